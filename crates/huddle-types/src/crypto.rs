@@ -1,0 +1,91 @@
+//! Hashes, keys and signatures.
+
+use serde::Serialize;
+
+use crate::codec;
+
+define_byte_array!(
+    /// A BLAKE3 digest.
+    Hash,
+    32
+);
+define_byte_array!(
+    /// Identifies a group: the hash of its genesis record.
+    GroupId,
+    32
+);
+define_byte_array!(
+    /// The secret that a group's members share to encrypt frames.
+    GroupKey,
+    32
+);
+define_byte_array!(
+    /// An Ed25519 public key.
+    PublicKey,
+    32
+);
+define_byte_array!(
+    /// An Ed25519 signature over a [`struct@Hash`].
+    Signature,
+    64
+);
+
+impl Hash {
+    /// The all-zero value, which is the digest of no known input.
+    pub const ZERO: Self = Self([0; 32]);
+
+    /// Hashes the canonical encoding of `value`. Each kind of value has its own `domain` tag.
+    pub fn compute<T: Serialize + ?Sized>(domain: &'static str, value: &T) -> Self {
+        Self(blake3::hash(&codec::encode(&(domain, value))).into())
+    }
+}
+
+/// An Ed25519 signing key.
+#[derive(Clone)]
+pub struct SecretKey(ed25519_zebra::SigningKey);
+
+impl SecretKey {
+    /// Builds the key from `seed`, which must come from a cryptographic random number generator.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(seed.into())
+    }
+
+    /// Returns the argument of [`Self::from_seed`].
+    pub fn to_seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// Returns the key that verifies this key's signatures.
+    pub fn get_public_key(&self) -> PublicKey {
+        PublicKey(self.0.verification_key().into())
+    }
+
+    /// Signs `digest`, which gets its domain tag from [`Hash::compute`].
+    pub fn sign(&self, digest: &Hash) -> Signature {
+        Signature(self.0.sign(&digest.0).to_bytes())
+    }
+}
+
+impl std::fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("SecretKey").field(&self.get_public_key()).finish()
+    }
+}
+
+/// Checks signatures. A simulator shares one caching implementation among its nodes.
+pub trait Verifier: Send + Sync {
+    /// Returns whether `signature` is `key`'s signature over `digest`.
+    fn verify(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> bool;
+}
+
+/// Checks each signature under the ZIP 215 rules, on which all platforms agree.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct DirectVerifier;
+
+impl Verifier for DirectVerifier {
+    fn verify(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
+        ed25519_zebra::VerificationKey::try_from(key.0)
+            .and_then(|key| key.verify(&signature.0.into(), &digest.0))
+            .is_ok()
+    }
+}

@@ -1,0 +1,85 @@
+//! Who votes, and how far each voter's events are ordered.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{PublicKey, TimestampMs};
+
+/// The largest roster. A set of voters fits in a `u128`.
+pub const MAX_VOTERS: usize = 128;
+
+/// The number of an event among its voter's events. The first event has sequence 1.
+pub type Sequence = u32;
+
+/// The number of roster changes since genesis.
+pub type Epoch = u32;
+
+/// The highest ordered sequence of each voter in the roster; 0 before its first event is ordered.
+pub type Frontier = BTreeMap<VoterId, Sequence>;
+
+/// Identifies one term of an account in the roster. Ids increase and are never reused.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VoterId(pub u32);
+
+/// Identifies an account within its group, in the order of joining.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AccountId(pub u32);
+
+/// Returns the smallest count that exceeds two-thirds of `voter_count`.
+pub const fn get_quorum(voter_count: usize) -> usize {
+    2 * voter_count / 3 + 1
+}
+
+/// One member of a [`Roster`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Voter {
+    /// The id under which it signs events.
+    pub id: VoterId,
+    /// The account that it votes for.
+    pub account: AccountId,
+    /// That account's key.
+    pub key: PublicKey,
+}
+
+/// The voters of one epoch.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Roster {
+    /// The epoch in which these voters vote.
+    pub epoch: Epoch,
+    /// At most [`MAX_VOTERS`] voters, by increasing id.
+    pub voters: Vec<Voter>,
+}
+
+impl Roster {
+    /// Returns the number of voters that form a quorum.
+    pub fn get_quorum(&self) -> usize {
+        get_quorum(self.voters.len())
+    }
+
+    /// Returns the index of `id` in `voters`.
+    pub fn find_index(&self, id: VoterId) -> Option<usize> {
+        self.voters.binary_search_by_key(&id, |voter| voter.id).ok()
+    }
+
+    /// Returns the voter with this `id`.
+    pub fn find_voter(&self, id: VoterId) -> Option<&Voter> {
+        self.find_index(id).map(|index| &self.voters[index])
+    }
+
+    /// Returns the voter that signs with `key`.
+    pub fn find_voter_by_key(&self, key: &PublicKey) -> Option<&Voter> {
+        self.voters.iter().find(|voter| voter.key == *key)
+    }
+}
+
+/// What ordering needs, besides the roster, to run the next block's election. Checkpoints commit to it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OrderingState {
+    /// How far each voter's events are ordered.
+    pub frontier: Frontier,
+    /// The order in which the next block takes each voter's famous candidates.
+    pub slot_order: Vec<VoterId>,
+    /// The time of the last block.
+    pub block_time_ms: TimestampMs,
+}

@@ -1,0 +1,59 @@
+//! What the protocol knows about the network below it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The link-layer source of a datagram, as numbered by the local transport. Limits per sender are keyed by it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PeerId(pub u64);
+
+/// How datagrams reach other devices.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Medium {
+    /// One shared channel, on which a datagram can reach every device in range.
+    #[default]
+    Broadcast,
+    /// One receiver per datagram, with a bitrate per device.
+    Unicast,
+    /// One receiver per datagram, with one bitrate shared by all devices.
+    SharedUnicast,
+}
+
+/// The receivers of a datagram.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Destination {
+    /// Every device in range.
+    Broadcast,
+    /// One device. Others overhear the datagram on [`Medium::Broadcast`].
+    Peer(PeerId),
+}
+
+/// A datagram to send.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Transmit {
+    /// The receivers.
+    pub destination: Destination,
+    /// The datagram's bytes.
+    pub payload: Vec<u8>,
+}
+
+/// The measured properties of the channel, from which senders derive their rate.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct ChannelEstimate {
+    /// The channel's capacity.
+    pub bytes_per_s: f64,
+    /// The airtime that a gossip frame costs beyond its plaintext, encryption included.
+    pub frame_overhead_bytes: f64,
+    /// The fraction of the capacity that the gossip frames of the whole group may use. On [`Medium::Unicast`], the
+    /// fraction of its own link that one device may use.
+    pub airtime_share: f64,
+}
+
+impl ChannelEstimate {
+    /// Returns the interval at which frames of `frame_bytes` of plaintext use exactly `airtime_share`.
+    pub fn get_frame_interval(&self, frame_bytes: f64) -> Duration {
+        Duration::from_secs_f64((frame_bytes + self.frame_overhead_bytes) / (self.bytes_per_s * self.airtime_share))
+    }
+}
