@@ -22,7 +22,7 @@ pub enum Medium {
 }
 
 /// The receivers of a datagram.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Destination {
     /// Every device in range.
     Broadcast,

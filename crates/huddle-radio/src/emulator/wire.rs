@@ -1,0 +1,63 @@
+//! The datagrams between a station and the emulator.
+
+use std::time::Duration;
+
+use huddle_types::{Destination, Medium, PeerId};
+use serde::{Deserialize, Serialize};
+
+/// First bytes of every datagram: a magic byte and the version of this format.
+const PREFIX: [u8; 2] = [b'R', 1];
+
+/// A station sends [`Message::Attach`] when it has sent nothing for this long, so that the emulator keeps, or after a
+/// restart learns, its address.
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Upper bound of the bytes that [`Message::encode`] adds to a payload.
+pub const MAX_HEADER_BYTES: usize = 32;
+
+/// One UDP datagram. Its header costs no airtime.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message<'a> {
+    /// From a station: registers the sender's address and requests [`Message::Welcome`].
+    Attach {
+        /// The sender's id, which it chooses.
+        station: PeerId,
+    },
+    /// From the emulator: all that a node may know about the radio.
+    Welcome {
+        /// The radio's medium.
+        medium: Medium,
+        /// The largest payload that the radio carries.
+        max_payload_bytes: usize,
+    },
+    /// From a station: a frame to transmit. Also registers the sender's address.
+    Transmit {
+        /// The sender's id.
+        station: PeerId,
+        /// The frame's receivers.
+        destination: Destination,
+        /// The opaque frame.
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
+    /// From the emulator: a frame that reached the station.
+    Deliver {
+        /// The station that sent the frame.
+        source: PeerId,
+        /// The opaque frame.
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
+}
+
+impl<'a> Message<'a> {
+    /// Returns the datagram for this message.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, PREFIX.to_vec()).expect("every Message is serializable")
+    }
+
+    /// Parses `datagram`. Returns `None` if it is malformed or has another version.
+    pub fn decode(datagram: &'a [u8]) -> Option<Self> {
+        postcard::from_bytes(datagram.strip_prefix(&PREFIX)?).ok()
+    }
+}

@@ -1,0 +1,18 @@
+//! A model of a slow, lossy radio, and an emulator that relays UDP datagrams through it.
+//!
+//! [`Radio`] is deterministic and does no I/O: the simulator drives it in virtual time. [`Emulator`] drives the same
+//! model in real time for node processes. Both treat frames as opaque bytes.
+
+mod channel;
+mod config;
+pub mod emulator;
+mod loss;
+mod model;
+mod statistics;
+mod topology;
+
+pub use config::{ConfigError, RadioConfig};
+pub use emulator::{Emulator, EmulatorStatistics};
+pub use model::{Delivery, Radio, RadioFault};
+pub use statistics::{RadioStatistics, StationStatistics};
+pub use topology::{Partition, Placement};

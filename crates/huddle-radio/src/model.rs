@@ -1,0 +1,269 @@
+//! The radio as a deterministic state machine.
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use huddle_types::{Destination, Instant, Medium, PeerId};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+use crate::channel::{Channel, Frame};
+use crate::config::{ConfigError, RadioConfig, convert_to_micros};
+use crate::loss::{LossModel, sample_event};
+use crate::statistics::RadioStatistics;
+use crate::topology::{Partition, Placement, Topology};
+
+/// A change to one station's radio conditions. Each kind stays in force until the same kind is set again.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RadioFault {
+    /// Takes the station out of everyone's range, or with `false` brings it back.
+    Disconnect(bool),
+    /// Puts the station in a partition, or with `None` takes it out.
+    Partition(Option<Partition>),
+    /// Gives frames to and from the station this independent loss probability, or with `None` the configured loss.
+    /// Between two degraded stations the higher probability applies.
+    Degrade(Option<f64>),
+}
+
+/// A frame that reaches one receiver.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Delivery {
+    /// Arrival time.
+    pub time: Instant,
+    /// The station that sent the frame.
+    pub source: PeerId,
+    /// The station that receives it.
+    pub receiver: PeerId,
+    /// The frame, shared among all its receivers.
+    pub payload: Arc<[u8]>,
+}
+
+/// A [`Delivery`] in a max-heap whose top is the earliest.
+#[derive(Debug, PartialEq, Eq)]
+struct ScheduledDelivery {
+    delivery: Delivery,
+    /// Unique and increasing, so that simultaneous deliveries keep their transmission order.
+    index: u64,
+}
+
+impl Ord for ScheduledDelivery {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (other.delivery.time, other.index).cmp(&(self.delivery.time, self.index))
+    }
+}
+
+impl PartialOrd for ScheduledDelivery {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum ChannelId {
+    Shared,
+    Uplink(PeerId),
+    Downlink(PeerId),
+}
+
+/// Stations, their queues and the frames in flight between them.
+///
+/// Add stations, pass their frames to [`Self::handle_transmit`], and at the time that [`Self::poll_timeout`] returns
+/// call [`Self::handle_timeout`] and then [`Self::poll_delivery`] until it returns `None`. The `now` arguments must not
+/// decrease. The same seed and calls give the same deliveries.
+///
+/// A station's id is the [`PeerId`] by which other stations address it and recognize its frames.
+#[derive(Debug)]
+pub struct Radio {
+    config: RadioConfig,
+    loss: LossModel,
+    rng: Xoshiro256PlusPlus,
+    topology: Topology,
+    channels: BTreeMap<ChannelId, Channel>,
+    /// For each channel with a backlog, the time in microseconds at which its next frame starts.
+    frame_starts: BinaryHeap<Reverse<(u64, ChannelId)>>,
+    deliveries: BinaryHeap<ScheduledDelivery>,
+    statistics: RadioStatistics,
+}
+
+impl Radio {
+    /// Creates a radio with no stations.
+    pub fn new(config: RadioConfig, seed: u64) -> Result<Self, ConfigError> {
+        config.validate()?;
+        Ok(Self {
+            loss: LossModel::new(&config),
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            topology: Topology::new(&config),
+            channels: BTreeMap::new(),
+            frame_starts: BinaryHeap::new(),
+            deliveries: BinaryHeap::new(),
+            statistics: RadioStatistics::new(config.medium),
+            config,
+        })
+    }
+
+    /// Returns the settings.
+    pub fn get_config(&self) -> &RadioConfig {
+        &self.config
+    }
+
+    /// Adds `station` with no faults, replacing any station with that id. With `max_links` this can change other
+    /// stations' links.
+    pub fn add_station(&mut self, now: Instant, station: PeerId, placement: Placement) {
+        self.handle_timeout(now);
+        self.topology.add_station(station, placement, &mut self.rng);
+    }
+
+    /// Removes `station` permanently. With `max_links` its neighbors form new links.
+    pub fn remove_station(&mut self, now: Instant, station: PeerId) {
+        self.handle_timeout(now);
+        self.topology.remove_station(station, &mut self.rng);
+        self.statistics.stations.remove(&station);
+        self.channels.retain(|&id, channel| {
+            channel.remove_sender(station);
+            channel.has_backlog() || (id != ChannelId::Uplink(station) && id != ChannelId::Downlink(station))
+        });
+    }
+
+    /// Lists the stations to which `station` has a unicast link, whatever the faults. The broadcast medium has none.
+    pub fn list_links(&self, station: PeerId) -> Vec<PeerId> {
+        self.topology.stations.get(&station).into_iter().flat_map(|station| &station.links).copied().collect()
+    }
+
+    /// Applies `fault` to the frames of `station` that start after `now`. An unknown station is ignored.
+    pub fn set_fault(&mut self, now: Instant, station: PeerId, fault: RadioFault) {
+        self.handle_timeout(now);
+        let Some(station) = self.topology.stations.get_mut(&station) else { return };
+        match fault {
+            RadioFault::Disconnect(is_disconnected) => station.antenna.is_disconnected = is_disconnected,
+            RadioFault::Partition(partition) => station.antenna.partition = partition,
+            RadioFault::Degrade(loss) => station.antenna.degraded_loss = loss,
+        }
+    }
+
+    /// Queues a frame from `source`.
+    ///
+    /// On the broadcast medium a frame can reach every station in range, of any network, whatever its `destination`.
+    /// On unicast media a broadcast becomes one frame per link, each with its own airtime.
+    pub fn handle_transmit(&mut self, now: Instant, source: PeerId, destination: Destination, payload: &[u8]) {
+        self.handle_timeout(now);
+        if payload.len() > self.config.max_payload_bytes {
+            self.statistics.oversized_count += 1;
+            return;
+        }
+        let airtime_us = self.config.compute_airtime_us(payload.len());
+        let destination = if self.config.medium == Medium::Broadcast { Destination::Broadcast } else { destination };
+        let frame = Frame { source, destination, payload: payload.into(), airtime_us };
+        let channel = if self.config.medium == Medium::Unicast { ChannelId::Uplink(source) } else { ChannelId::Shared };
+        if destination == Destination::Broadcast && self.config.medium != Medium::Broadcast {
+            for peer in self.list_links(source) {
+                let copy = Frame { destination: Destination::Peer(peer), ..frame.clone() };
+                self.enqueue_frame(now.0, channel, copy);
+            }
+        } else {
+            self.enqueue_frame(now.0, channel, frame);
+        }
+    }
+
+    /// Transmits the queued frames whose turn comes by `now`, and schedules their deliveries.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        while let Some(&Reverse((start_us, channel))) = self.frame_starts.peek()
+            && start_us <= now.0
+        {
+            self.frame_starts.pop();
+            self.start_frame(start_us, channel);
+        }
+    }
+
+    /// Returns a time no later than the next delivery, or `None` if no frame is queued or in flight.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let latency_us = convert_to_micros(self.config.latency_ms);
+        let queued = self.frame_starts.peek().map(|Reverse((start_us, _))| Instant(start_us + latency_us));
+        let scheduled = self.deliveries.peek().map(|scheduled| scheduled.delivery.time);
+        queued.into_iter().chain(scheduled).min()
+    }
+
+    /// Returns the earliest scheduled delivery whose time is at most `deadline`.
+    ///
+    /// After `handle_timeout(now)` every delivery up to `now + latency_ms` is scheduled, so a parallel simulator may
+    /// read that far ahead.
+    pub fn poll_delivery(&mut self, deadline: Instant) -> Option<Delivery> {
+        let earliest = self.deliveries.peek_mut().filter(|scheduled| scheduled.delivery.time <= deadline)?;
+        Some(PeekMut::pop(earliest).delivery)
+    }
+
+    /// Returns the counters at `now`.
+    pub fn get_statistics(&mut self, now: Instant) -> RadioStatistics {
+        self.handle_timeout(now);
+        self.statistics.time_us = now.0;
+        self.statistics.clone()
+    }
+
+    fn enqueue_frame(&mut self, now_us: u64, id: ChannelId, frame: Frame) {
+        let channel = self.channels.entry(id).or_default();
+        let had_backlog = channel.has_backlog();
+        if !channel.enqueue_frame(now_us, frame, self.config.queue_frames) {
+            self.statistics.overflow_count += 1;
+        } else if !had_backlog {
+            self.frame_starts.push(Reverse((channel.get_busy_until_us().max(now_us), id)));
+        }
+    }
+
+    fn start_frame(&mut self, start_us: u64, id: ChannelId) {
+        let Some(channel) = self.channels.get_mut(&id) else { return };
+        let Some(frame) = channel.start_frame(start_us) else { return };
+        if channel.has_backlog() {
+            self.frame_starts.push(Reverse((channel.get_busy_until_us(), id)));
+        }
+        if !matches!(id, ChannelId::Downlink(_)) {
+            self.statistics.record_transmission(frame.source, frame.payload.len(), frame.airtime_us);
+        }
+        match (id, frame.destination) {
+            (_, Destination::Peer(peer)) if !self.can_reach(frame.source, peer) => {}
+            // Cut-through: on an idle downlink the frame takes its airtime once, not twice.
+            (ChannelId::Uplink(_), Destination::Peer(peer)) => {
+                self.enqueue_frame(start_us, ChannelId::Downlink(peer), frame);
+            }
+            _ => self.schedule_deliveries(start_us, &frame),
+        }
+    }
+
+    fn can_reach(&self, source: PeerId, peer: PeerId) -> bool {
+        let stations = &self.topology.stations;
+        stations.get(&source).zip(stations.get(&peer)).is_some_and(|(sender, receiver)| {
+            receiver.antenna.can_hear(&sender.antenna) && sender.links.contains(&peer)
+        })
+    }
+
+    fn schedule_deliveries(&mut self, start_us: u64, frame: &Frame) {
+        let Some(sender) = self.topology.stations.get(&frame.source).map(|station| station.antenna) else { return };
+        let end_us = (start_us + frame.airtime_us).next_multiple_of(self.config.get_relay_interval_us().unwrap_or(1));
+        let arrival_us = end_us + convert_to_micros(self.config.latency_ms);
+        let jitter_us = convert_to_micros(self.config.jitter_ms);
+        let has_collided = self.loss.sample_collision(&mut self.rng);
+        let bound = match frame.destination {
+            Destination::Broadcast => Bound::Unbounded,
+            Destination::Peer(peer) => Bound::Included(peer),
+        };
+        for (&receiver, station) in self.topology.stations.range_mut((bound, bound)) {
+            if receiver == frame.source || !station.antenna.can_hear(&sender) {
+                continue;
+            }
+            let is_lost = match sender.degraded_loss.into_iter().chain(station.antenna.degraded_loss).reduce(f64::max) {
+                Some(loss) => sample_event(&mut self.rng, loss),
+                None => has_collided || self.loss.sample_fade(&mut self.rng, &mut station.fade, start_us),
+            };
+            if is_lost {
+                self.statistics.lost_count += 1;
+                continue;
+            }
+            let time = Instant(arrival_us + self.rng.random_range(0..=jitter_us));
+            let delivery = Delivery { time, source: frame.source, receiver, payload: frame.payload.clone() };
+            self.deliveries.push(ScheduledDelivery { delivery, index: self.statistics.delivered_count });
+            self.statistics.delivered_count += 1;
+        }
+    }
+}
