@@ -1,0 +1,173 @@
+//! The inputs and outputs of a [`Link`](crate::Link).
+
+use huddle_types::{GroupKey, Hash, Medium, PeerId, PublicKey};
+use serde::{Deserialize, Serialize};
+
+/// The smallest supported [`LinkConfig::max_payload_bytes`].
+pub const MIN_PAYLOAD_BYTES: usize = 128;
+/// The size limit of a gossip frame.
+pub const MAX_GOSSIP_BYTES: usize = 32 * 1024;
+/// The size limit of a control message.
+pub const MAX_MESSAGE_BYTES: usize = 8 * 1024;
+/// The size limit of a blob.
+pub const MAX_BLOB_BYTES: usize = 1024 * 1024;
+/// The limit on simultaneous blob fetches.
+pub const MAX_FETCH_COUNT: usize = 8;
+
+/// The parameters of a [`Link`](crate::Link).
+#[derive(Clone)]
+pub struct LinkConfig {
+    /// The secret from which the encryption keys are derived.
+    pub group_key: GroupKey,
+    /// This node's address.
+    pub member: MemberId,
+    /// How datagrams reach other devices.
+    pub medium: Medium,
+    /// The size of the largest datagram that the transport carries.
+    pub max_payload_bytes: usize,
+    /// Seeds message ids and timing. It must differ at every start, but encryption does not depend on it.
+    pub seed: u64,
+}
+
+/// A member's link-layer address: a prefix of its public key. Non-voters have one too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MemberId(pub [u8; 4]);
+
+impl From<&PublicKey> for MemberId {
+    fn from(key: &PublicKey) -> Self {
+        Self(std::array::from_fn(|index| key.0[index]))
+    }
+}
+
+/// The receivers of a control message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recipient {
+    /// The members one hop away. Use it to look for a source of a blob.
+    Neighbors,
+    /// Every member, over as many hops as it takes.
+    All,
+    /// One member, over as many hops as it takes.
+    Member(MemberId),
+}
+
+/// Where a control message came from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Sender {
+    /// The address that the origin claims. Reply to it with [`Recipient::Member`].
+    pub member: MemberId,
+    /// The last hop. A member cannot choose it, so key limits and blame by it.
+    pub peer: PeerId,
+}
+
+/// Identifies a blob by its content. Members with the same payload limit derive the same id from the same bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlobId {
+    pub(crate) hash: Hash,
+    pub(crate) length: u32,
+    pub(crate) symbol_bytes: u16,
+}
+
+impl BlobId {
+    /// Returns the blob's length in bytes.
+    pub fn get_length(&self) -> usize {
+        self.length as usize
+    }
+}
+
+/// How much airtime a blob transfer may use.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Priority {
+    /// What is left below the channel's target utilization: a few kB/s at most while the group is busy.
+    Spare,
+    /// All that gossip leaves of the channel.
+    Urgent,
+}
+
+/// Why a fetch ended without its blob.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FetchError {
+    /// The source sent nothing, or sent too slowly. Fetching the same id from another source resumes the transfer.
+    Timeout,
+    /// The symbols from the source alone decode to bytes with another hash, so the source is dishonest.
+    Corrupt,
+}
+
+/// An output of [`Link::poll_event`](crate::Link::poll_event).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum LinkEvent {
+    /// A neighbor's gossip frame.
+    Gossip {
+        /// The neighbor.
+        peer: PeerId,
+        /// The plaintext.
+        frame: Vec<u8>,
+    },
+    /// A control message for this node.
+    Message {
+        /// Its origin.
+        sender: Sender,
+        /// The plaintext.
+        payload: Vec<u8>,
+    },
+    /// The end of a fetch.
+    Blob {
+        /// The argument of [`Link::fetch_blob`](crate::Link::fetch_blob).
+        id: BlobId,
+        /// The member that was asked for the blob.
+        source: Sender,
+        /// The blob's bytes, which match `id`.
+        result: Result<Vec<u8>, FetchError>,
+    },
+}
+
+/// An argument is beyond a limit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum LinkError {
+    /// The transport's datagrams are too small.
+    #[error("max_payload_bytes is {0}, but must be at least {MIN_PAYLOAD_BYTES}")]
+    PayloadLimitTooSmall(usize),
+    /// A frame, message or blob is too large.
+    #[error("length is {length} bytes, but must be at most {limit}")]
+    TooLarge {
+        /// Its length.
+        length: usize,
+        /// The limit for its kind.
+        limit: usize,
+    },
+    /// No member can have derived the id with [`Link::publish_blob`](crate::Link::publish_blob).
+    #[error("blob id has an invalid length or symbol size")]
+    InvalidBlobId,
+    /// Too many fetches are in progress.
+    #[error("{MAX_FETCH_COUNT} blob fetches are already in progress")]
+    TooManyFetches,
+}
+
+/// Counts of dropped input, by cause.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DropCounts {
+    /// Datagrams of another wire version.
+    pub unknown_version: u64,
+    /// Datagrams that the group key does not authenticate: another group's, or corrupted ones.
+    pub wrong_key: u64,
+    /// Datagrams that are truncated, or authentic but invalid.
+    pub malformed: u64,
+    /// Messages, fragments and blob requests beyond their sender's limit.
+    pub rate_limited: u64,
+}
+
+/// Cumulative counters of a link.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkStatistics {
+    /// Datagrams passed to the transport.
+    pub sent_count: u64,
+    /// Their total length.
+    pub sent_bytes: u64,
+    /// The part of `sent_bytes` that carried urgent blobs.
+    pub sent_urgent_bytes: u64,
+    /// Authentic datagrams received.
+    pub received_count: u64,
+    /// Their total length.
+    pub received_bytes: u64,
+    /// Input that was dropped.
+    pub drops: DropCounts,
+}

@@ -1,0 +1,18 @@
+//! One group's link layer, with no I/O.
+//!
+//! [`Link`] encrypts datagrams, estimates the channel and multiplexes three services:
+//!
+//! | Service | Reach | Reliability |
+//! | --- | --- | --- |
+//! | Gossip frames | One hop | Best effort |
+//! | Control messages | One hop or several | Best effort: callers retry |
+//! | Blobs | One hop | Retried until the bytes match their hash, or the fetch fails |
+//!
+//! The group key is the only authentication here. Any member can put any [`MemberId`] on a message, and anyone can
+//! replay a datagram, so callers sign what matters and handle duplicates.
+
+mod api;
+mod link;
+
+pub use api::*;
+pub use link::Link;
