@@ -3,17 +3,43 @@
 #[macro_use]
 mod byte_array;
 
+mod account;
+mod amount;
+mod checkpoint;
 pub mod codec;
 mod crypto;
+mod deposit;
 mod event;
+mod genesis;
+mod invite;
+mod operation;
 mod payload;
+mod record;
+mod rejection;
 mod roster;
+mod text;
+mod text_form;
+mod ticket;
 mod time;
 mod transport;
 
+pub use account::{Account, AccountStatus, ArchivedAccount, Fingerprint, InclusionProof, TicketDraws};
+pub use amount::{Amount, AmountError, Balance, Currency, InvalidAmount, InvalidCurrency, MAX_AMOUNT};
+pub use checkpoint::{
+    Certificate, CertificateConflict, Checkpoint, Height, InvalidCertificate, RemovalReason, RosterChange,
+};
 pub use crypto::{DirectVerifier, GroupId, GroupKey, Hash, PublicKey, SecretKey, Signature, Verifier};
+pub use deposit::{Deposit, DepositTotal, TopUp};
 pub use event::{Event, EventBody, EventHeader, EventId, EventRef, ForkProof, InvalidEvent, SignedHeader};
-pub use payload::*;
+pub use genesis::{Genesis, InvalidGenesis};
+pub use invite::{Admission, Credential, Invite, InviteGrant, InviteSecret, KeySeed, RosterPin};
+pub use operation::{Join, Operation, PaymentRequest, Purpose, Share, Transfer, TransferDetails};
+pub use payload::{DebitEvidence, Entries, Item, Nonce, Payload, SignedEntries};
+pub use record::{EntryRecord, FundingSource, LogRecord, Position, RecordBody};
+pub use rejection::Rejection;
 pub use roster::{AccountId, Epoch, Frontier, MAX_VOTERS, OrderingState, Roster, Sequence, Voter, VoterId, get_quorum};
+pub use text::{InvalidText, Memo, Name, Text};
+pub use text_form::TextFormError;
+pub use ticket::{BearerTicket, DoubleDrawProof, Draw, GroupDraw, SignedRange, Ticket};
 pub use time::{Instant, TimestampMs};
 pub use transport::{ChannelEstimate, Destination, Medium, PeerId, Transmit};

@@ -2,13 +2,183 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The entries of one event.
+use crate::{
+    Amount, ArchivedAccount, DoubleDrawProof, ForkProof, GroupId, Hash, Height, Operation, PublicKey, SecretKey,
+    Signature, SignedHeader, Verifier, codec,
+};
+
+/// The number of an entry among its account's entries, from 0.
+pub type Nonce = u64;
+
+/// The items of one event, which execute in order. A payload beyond the limits has no effect.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Payload {}
+pub struct Payload {
+    /// At most one of them is [`Item::Own`].
+    pub items: Vec<Item>,
+}
 
 impl Payload {
+    /// The most items in one payload.
+    pub const MAX_ITEMS: usize = 16;
+    /// The most account entries in one payload, own and carried together.
+    pub const MAX_ENTRIES: usize = 256;
+    /// The largest encoding of one payload. Any single valid operation fits.
+    pub const MAX_BYTES: usize = 2048;
+
+    /// Returns whether there is nothing to order.
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
     /// Returns the creator's running total of debits, if the payload holds entries of its own.
-    pub fn get_spent_total(&self) -> Option<u64> {
-        None
+    pub fn get_spent_total(&self) -> Option<Amount> {
+        self.items.iter().find_map(|item| if let Item::Own(entries) = item { Some(entries.spent_total) } else { None })
+    }
+
+    /// Returns whether the ledger will execute this payload.
+    pub fn is_within_limits(&self) -> bool {
+        let entry_count: usize = self.items.iter().filter_map(Item::get_entries).map(|run| run.operations.len()).sum();
+        self.items.len() <= Self::MAX_ITEMS
+            && entry_count <= Self::MAX_ENTRIES
+            && self.items.iter().filter(|item| matches!(item, Item::Own(_))).count() <= 1
+            && codec::get_encoded_size(self) <= Self::MAX_BYTES
+    }
+
+    /// Appends `item`, or returns it if the payload would exceed a limit.
+    pub fn try_push(&mut self, item: Item) -> Result<(), Item> {
+        self.items.push(item);
+        if self.is_within_limits() { Ok(()) } else { self.items.pop().map_or(Ok(()), Err) }
+    }
+}
+
+/// One element of a [`Payload`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Item {
+    /// Entries of the event's creator, which the event's signature covers.
+    Own(Entries),
+    /// Entries of an account outside the roster.
+    Carried(Box<SignedEntries>),
+    /// The creator's signature over a checkpoint.
+    CheckpointSignature {
+        /// The checkpoint's height.
+        height: Height,
+        /// The signature over [`crate::Checkpoint::compute_hash`].
+        signature: Signature,
+    },
+    /// Asks for a checkpoint as soon as the rate limit allows.
+    RequestCheckpoint,
+    /// Removes a forker for good.
+    Expel(Box<ForkProof>),
+    /// Makes the group refuse a ticket.
+    BlockTicket(Box<DoubleDrawProof>),
+    /// Returns an archived account to the active state, so that it can pay and be paid.
+    Revive(Box<ArchivedAccount>),
+}
+
+impl Item {
+    /// Returns the item's account entries, own or carried.
+    pub fn get_entries(&self) -> Option<&Entries> {
+        match self {
+            Self::Own(entries) => Some(entries),
+            Self::Carried(signed) => Some(&signed.entries),
+            _ => None,
+        }
+    }
+}
+
+/// Entries of one account with consecutive nonces. Each executes only if its nonce is the account's next, so a run
+/// may repeat entries that already have a result.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entries {
+    /// The nonce of `operations[0]`.
+    pub first_nonce: Nonce,
+    /// The account's spent total if all these and all earlier pending entries are applied. The ledger rejects a
+    /// transfer that would take the spent total beyond it.
+    pub spent_total: Amount,
+    /// One operation per nonce.
+    pub operations: Vec<Operation>,
+}
+
+impl Entries {
+    /// `spent_before` is the account's final spent total plus the debits of its pending entries below `first_nonce`.
+    pub fn new(first_nonce: Nonce, spent_before: Amount, operations: Vec<Operation>) -> Self {
+        let spent_total = operations.iter().map(Operation::get_debit).fold(spent_before, Amount::saturating_add);
+        Self { first_nonce, spent_total, operations }
+    }
+}
+
+/// [`Entries`] under their account's own signature, which any voter can carry.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedEntries {
+    /// The account's key. A joiner has no account id yet.
+    pub key: PublicKey,
+    /// The signed content.
+    pub entries: Entries,
+    /// The signature by `key`.
+    pub signature: Signature,
+}
+
+fn hash_entries(entries: &Entries) -> Hash {
+    Hash::compute("huddle/entries", entries)
+}
+
+fn compute_entries_digest(group: &GroupId, spent_total: Amount, entries_hash: &Hash) -> Hash {
+    Hash::compute("huddle/signed-entries", &(group, spent_total, entries_hash))
+}
+
+impl SignedEntries {
+    /// Signs `entries` for `group`.
+    pub fn sign(group: &GroupId, entries: Entries, key: &SecretKey) -> Self {
+        let signature = key.sign(&compute_entries_digest(group, entries.spent_total, &hash_entries(&entries)));
+        Self { key: key.get_public_key(), entries, signature }
+    }
+
+    /// Returns whether `key` signed the entries for `group`.
+    pub fn verify(&self, group: &GroupId, verifier: &dyn Verifier) -> bool {
+        self.to_debit_evidence().verify(group, &self.key, verifier)
+    }
+
+    /// Returns the signature in the form that proves the spent total without the entries.
+    pub fn to_debit_evidence(&self) -> DebitEvidence {
+        let entries_hash = hash_entries(&self.entries);
+        DebitEvidence::Carried { spent_total: self.entries.spent_total, entries_hash, signature: self.signature }
+    }
+}
+
+/// An account's signature over its spent total.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DebitEvidence {
+    /// The header of an event with [`Item::Own`].
+    Event(SignedHeader),
+    /// The signature of [`SignedEntries`].
+    Carried {
+        /// The entries' spent total.
+        spent_total: Amount,
+        /// The hash of the entries.
+        entries_hash: Hash,
+        /// The account's signature.
+        signature: Signature,
+    },
+}
+
+impl DebitEvidence {
+    /// Returns the total of debits that the signature authorizes.
+    pub fn get_spent_total(&self) -> Amount {
+        match self {
+            Self::Event(signed) => signed.header.spent_total.unwrap_or(0),
+            Self::Carried { spent_total, .. } => *spent_total,
+        }
+    }
+
+    /// Returns whether `key` made the signature in `group`.
+    pub fn verify(&self, group: &GroupId, key: &PublicKey, verifier: &dyn Verifier) -> bool {
+        match self {
+            Self::Event(signed) => signed.verify(group, key, verifier),
+            Self::Carried { spent_total, entries_hash, signature } => {
+                verifier.verify(key, &compute_entries_digest(group, *spent_total, entries_hash), signature)
+            }
+        }
     }
 }

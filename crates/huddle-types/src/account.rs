@@ -1,0 +1,139 @@
+//! The state of one account, with the signatures that justify its balance.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Amount, Balance, DebitEvidence, DepositTotal, ForkProof, GroupId, Hash, Height, Name, Nonce, PublicKey,
+    SignedRange, Ticket,
+};
+
+define_byte_array!(
+    /// A short hash, salted with the group id. A collision can refuse a join or a draw, and can never move money.
+    Fingerprint,
+    5
+);
+
+impl Fingerprint {
+    /// Returns the fingerprint in `group` of a key's or a hash's `bytes`.
+    pub fn compute(group: &GroupId, bytes: &[u8; 32]) -> Self {
+        let digest = Hash::compute("huddle/fingerprint", &(group, bytes));
+        Self(std::array::from_fn(|index| digest.0[index]))
+    }
+}
+
+/// A key with a balance and a nonce.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// The account's number in its group.
+    pub id: AccountId,
+    /// The key that signs its entries.
+    pub key: PublicKey,
+    /// Its display name.
+    pub name: Name,
+    /// Whether it can pay.
+    pub status: AccountStatus,
+    /// Its final balance.
+    pub balance: Balance,
+    /// The nonce of its next entry.
+    pub next_nonce: Nonce,
+    /// The sum of its applied transfers.
+    pub spent_total: Amount,
+    /// Its signature over a total of at least `spent_total`; `None` before its first transfer.
+    pub debit_evidence: Option<DebitEvidence>,
+    /// The latest total of each series of deposits, by increasing series.
+    pub deposits: Vec<DepositTotal>,
+    /// What it drew from each ticket.
+    pub draws: Vec<TicketDraws>,
+    /// The fingerprints of the invite and the tickets that it used. No other account can use them.
+    pub credentials: Vec<Fingerprint>,
+    /// The number of log records that involve it, with which a returning member checks that it fetched them all.
+    pub record_count: u64,
+    /// The height at the latest of those records.
+    pub last_active_height: Height,
+}
+
+impl Account {
+    /// Returns an open account with no history.
+    pub fn new(id: AccountId, key: PublicKey, name: Name) -> Self {
+        Self {
+            id,
+            key,
+            name,
+            status: AccountStatus::Open,
+            balance: 0,
+            next_nonce: 0,
+            spent_total: 0,
+            debit_evidence: None,
+            deposits: Vec::new(),
+            draws: Vec::new(),
+            credentials: Vec::new(),
+            record_count: 0,
+            last_active_height: 0,
+        }
+    }
+
+    /// Returns whether the account has neither left nor been expelled.
+    pub fn is_open(&self) -> bool {
+        self.status == AccountStatus::Open
+    }
+
+    /// Returns the sum of its deposits.
+    pub fn get_deposited_total(&self) -> i128 {
+        self.deposits.iter().map(|deposit| i128::from(deposit.total)).sum()
+    }
+
+    /// Returns the sum of its draws.
+    pub fn get_drawn_total(&self) -> i128 {
+        self.draws.iter().map(TicketDraws::get_total).sum()
+    }
+
+    /// Returns the transfers received minus the transfers paid. Over all accounts of a group this sums to zero.
+    pub fn get_net_transfers(&self) -> i128 {
+        i128::from(self.balance) - self.get_deposited_total() - self.get_drawn_total()
+    }
+}
+
+/// Whether an account can pay.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AccountStatus {
+    /// It can, whether or not it is in the roster.
+    Open,
+    /// It left, and may join again.
+    Left,
+    /// It forked, and is closed for good.
+    Expelled(Box<ForkProof>),
+}
+
+/// The parts of one ticket that one account drew.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TicketDraws {
+    /// The ticket.
+    pub ticket: Ticket,
+    /// Disjoint ranges in increasing order.
+    pub ranges: Vec<SignedRange>,
+}
+
+impl TicketDraws {
+    /// Returns the sum of the ranges' lengths.
+    pub fn get_total(&self) -> i128 {
+        self.ranges.iter().map(|range| i128::from(range.get_amount())).sum()
+    }
+}
+
+/// An account that was moved out of the snapshot, with the Merkle path that ties it to the snapshot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivedAccount {
+    /// The account's state when it was archived.
+    pub account: Account,
+    /// The Merkle root of its segment.
+    pub segment_root: Hash,
+    /// Its index in the segment.
+    pub index: u8,
+    /// The path from it to `segment_root`.
+    pub proof: InclusionProof,
+}
+
+/// The sibling hashes from a leaf up to a Merkle root.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InclusionProof(pub Vec<Hash>);

@@ -1,0 +1,64 @@
+//! Money that the issuer credits to one account in one group.
+
+use serde::{Deserialize, Serialize};
+
+use crate::text_form::define_text_form;
+use crate::{Amount, GroupId, Hash, PublicKey, SecretKey, Signature, Verifier};
+
+/// The issuer's signature over the running total of one series of deposits. The ledger keeps only the latest of each
+/// series, which both prevents replay and proves the sum.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DepositTotal {
+    /// 0 for an issuer that can read the previous total from the ledger; random for an offline [`TopUp`].
+    pub series: u64,
+    /// The sum of the series so far.
+    pub total: Amount,
+    /// The issuer's signature, which also covers the group and the payee.
+    pub signature: Signature,
+}
+
+fn compute_digest(group: &GroupId, payee: &PublicKey, series: u64, total: Amount) -> Hash {
+    Hash::compute("huddle/deposit", &(group, payee, series, total))
+}
+
+impl DepositTotal {
+    /// Signs that the deposits of `series` to `payee` in `group` sum to `total`.
+    pub fn sign(group: &GroupId, payee: &PublicKey, series: u64, total: Amount, issuer: &SecretKey) -> Self {
+        Self { series, total, signature: issuer.sign(&compute_digest(group, payee, series, total)) }
+    }
+
+    /// Returns whether `issuer` signed this total for `payee` in `group`.
+    pub fn verify(&self, group: &GroupId, payee: &PublicKey, issuer: &PublicKey, verifier: &dyn Verifier) -> bool {
+        verifier.verify(issuer, &compute_digest(group, payee, self.series, self.total), &self.signature)
+    }
+}
+
+/// One deposit. Any account may submit it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposit {
+    /// The key of the credited account.
+    pub payee: PublicKey,
+    /// The credit, which must equal the increase of the series' total.
+    pub amount: Amount,
+    /// The series' total after this deposit.
+    pub signed_total: DepositTotal,
+}
+
+/// A deposit issued offline. `Display` and `FromStr` use the text form `huddle-topup:...`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TopUp {
+    /// The only group that accepts the deposit.
+    pub group: GroupId,
+    /// What to submit as [`crate::Operation::Deposit`].
+    pub deposit: Deposit,
+}
+
+define_text_form!(TopUp, "topup");
+
+impl TopUp {
+    /// Issues `amount` to `payee`. `series` must be nonzero and unique among that account's top-ups: draw it at random.
+    pub fn issue(group: GroupId, payee: PublicKey, amount: Amount, series: u64, issuer: &SecretKey) -> Self {
+        let signed_total = DepositTotal::sign(&group, &payee, series, amount, issuer);
+        Self { group, deposit: Deposit { payee, amount, signed_total } }
+    }
+}

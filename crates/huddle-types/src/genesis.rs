@@ -1,0 +1,85 @@
+//! The record that founds a group.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Amount, Currency, GroupId, Hash, MAX_AMOUNT, MAX_VOTERS, Name, PublicKey, Roster, TimestampMs, Voter,
+    VoterId,
+};
+
+/// A group's immutable parameters. Its hash is the [`GroupId`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// Random bytes that distinguish groups with equal parameters.
+    pub salt: [u8; 16],
+    /// The founder's wall clock at creation.
+    pub created_ms: TimestampMs,
+    /// The group's name.
+    pub name: Name,
+    /// The key of account 0, which is the first voter and the first host.
+    pub founder: PublicKey,
+    /// The name of account 0.
+    pub founder_name: Name,
+    /// The key that signs deposits and tickets.
+    pub issuer: PublicKey,
+    /// The unit of every amount.
+    pub currency: Currency,
+    /// How far below zero a balance may go.
+    pub credit_limit: Amount,
+    /// The most that one ticket may draw in this group.
+    pub draw_limit: Amount,
+    /// Suspension never reduces the roster below this size.
+    pub min_voters: u8,
+}
+
+/// Why a [`Genesis`] cannot found a group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidGenesis {
+    /// A limit exceeds [`MAX_AMOUNT`].
+    #[error("credit_limit and draw_limit must be at most {MAX_AMOUNT} minor units")]
+    Limit,
+    /// `min_voters` is out of range.
+    #[error("min_voters must be between 1 and {MAX_VOTERS}")]
+    MinVoters,
+}
+
+impl Genesis {
+    /// The default of `min_voters`: the smallest roster that tolerates a dishonest voter.
+    pub const DEFAULT_MIN_VOTERS: u8 = 4;
+    /// The default of `draw_limit`.
+    pub const DEFAULT_DRAW_LIMIT: Amount = 10_000;
+
+    /// Returns the default parameters: empty names, euros, no credit, and `founder` as the issuer.
+    pub fn new(founder: PublicKey, salt: [u8; 16], created_ms: TimestampMs) -> Self {
+        Self {
+            salt,
+            created_ms,
+            name: Name::default(),
+            founder,
+            founder_name: Name::default(),
+            issuer: founder,
+            currency: Currency::default(),
+            credit_limit: 0,
+            draw_limit: Self::DEFAULT_DRAW_LIMIT,
+            min_voters: Self::DEFAULT_MIN_VOTERS,
+        }
+    }
+
+    /// Checks that every parameter is in range.
+    pub fn check_limits(&self) -> Result<(), InvalidGenesis> {
+        if self.credit_limit.max(self.draw_limit) > MAX_AMOUNT {
+            return Err(InvalidGenesis::Limit);
+        }
+        if (1..=MAX_VOTERS).contains(&self.min_voters.into()) { Ok(()) } else { Err(InvalidGenesis::MinVoters) }
+    }
+
+    /// Returns the group's id.
+    pub fn compute_group_id(&self) -> GroupId {
+        GroupId(Hash::compute("huddle/genesis", self).0)
+    }
+
+    /// Returns the roster of epoch 0, which is the founder alone.
+    pub fn get_initial_roster(&self) -> Roster {
+        Roster { epoch: 0, voters: vec![Voter { id: VoterId(0), account: AccountId(0), key: self.founder }] }
+    }
+}

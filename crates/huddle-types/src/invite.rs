@@ -1,0 +1,156 @@
+//! Invites, and the admission that a joiner derives from an invite or a ticket.
+
+use serde::{Deserialize, Serialize};
+
+use crate::text_form::define_text_form;
+use crate::{
+    AccountId, BearerTicket, Certificate, Epoch, Genesis, GroupId, GroupKey, Hash, PublicKey, Roster, SecretKey,
+    Signature, Ticket, Verifier,
+};
+
+define_byte_array!(
+    /// The seed of an invite's or a ticket's signing key.
+    KeySeed,
+    32
+);
+
+impl KeySeed {
+    /// Derives the signing key.
+    pub fn to_secret_key(&self) -> SecretKey {
+        SecretKey::from_seed(self.0)
+    }
+}
+
+/// A commitment to the roster from which a newcomer's trust starts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterPin {
+    /// The roster's epoch.
+    pub epoch: Epoch,
+    /// The roster's hash.
+    pub hash: Hash,
+}
+
+impl RosterPin {
+    /// Commits to `roster`.
+    pub fn new(roster: &Roster) -> Self {
+        Self { epoch: roster.epoch, hash: Hash::compute("huddle/roster", roster) }
+    }
+
+    /// Returns the pinned roster if `certificate` holds it as its roster or its next roster. `certificate` needs no
+    /// verification for this, and gets none from it.
+    pub fn find_roster(&self, certificate: &Certificate) -> Option<Roster> {
+        let checkpoint = &certificate.checkpoint;
+        [checkpoint.roster.clone(), checkpoint.get_next_roster()].into_iter().find(|roster| Self::new(roster) == *self)
+    }
+}
+
+/// A host's permission for the holder of `key` to open one account.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InviteGrant {
+    /// The host that signed.
+    pub host: AccountId,
+    /// The invite's own key.
+    pub key: PublicKey,
+    /// The host's signature.
+    pub signature: Signature,
+}
+
+fn compute_grant_digest(group: &GroupId, key: &PublicKey) -> Hash {
+    Hash::compute("huddle/invite", &(group, key))
+}
+
+impl InviteGrant {
+    /// Returns whether `host_key` signed this grant for `group`.
+    pub fn verify(&self, group: &GroupId, host_key: &PublicKey, verifier: &dyn Verifier) -> bool {
+        verifier.verify(host_key, &compute_grant_digest(group, &self.key), &self.signature)
+    }
+}
+
+/// The single-use part of an [`Invite`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InviteSecret {
+    host: AccountId,
+    seed: KeySeed,
+    signature: Signature,
+}
+
+impl InviteSecret {
+    /// Signs a new invite. `seed` must come from a cryptographic random number generator.
+    pub fn issue(group: &GroupId, host: AccountId, host_key: &SecretKey, seed: KeySeed) -> Self {
+        let digest = compute_grant_digest(group, &seed.to_secret_key().get_public_key());
+        Self { host, seed, signature: host_key.sign(&digest) }
+    }
+}
+
+/// What a newcomer needs to find, decrypt and verify a group. `Display` and `FromStr` use `huddle-invite:...`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invite {
+    /// The group's parameters, which also give its id.
+    pub genesis: Genesis,
+    /// The key that encrypts the group's frames.
+    pub group_key: GroupKey,
+    /// The inviter's roster when it made the invite.
+    pub pin: RosterPin,
+    /// `None` in a stall's reusable code, with which only ticket holders can join.
+    pub secret: Option<InviteSecret>,
+    /// Transport addresses of members, for networks without broadcast.
+    pub peer_addresses: Vec<String>,
+}
+
+define_text_form!(Invite, "invite");
+
+/// The right to open one account.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Credential {
+    /// From a host.
+    Invite(InviteGrant),
+    /// From the group's issuer.
+    Ticket(Ticket),
+}
+
+impl Credential {
+    /// Returns the key that identifies the credential.
+    pub fn get_key(&self) -> &PublicKey {
+        match self {
+            Self::Invite(grant) => &grant.key,
+            Self::Ticket(ticket) => &ticket.key,
+        }
+    }
+}
+
+/// A credential bound to one account key, so that a member who relays the join cannot use it for another key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    /// The invite or ticket.
+    pub credential: Credential,
+    /// The credential key's signature over the group and the account key.
+    pub signature: Signature,
+}
+
+fn compute_admission_digest(group: &GroupId, account_key: &PublicKey) -> Hash {
+    Hash::compute("huddle/admission", &(group, account_key))
+}
+
+impl Admission {
+    /// Binds the invite `secret` to `account_key`.
+    pub fn from_invite(group: &GroupId, account_key: &PublicKey, secret: &InviteSecret) -> Self {
+        let key = secret.seed.to_secret_key();
+        let grant = InviteGrant { host: secret.host, key: key.get_public_key(), signature: secret.signature };
+        Self {
+            credential: Credential::Invite(grant),
+            signature: key.sign(&compute_admission_digest(group, account_key)),
+        }
+    }
+
+    /// Binds `bearer`'s ticket to `account_key`.
+    pub fn from_ticket(group: &GroupId, account_key: &PublicKey, bearer: &BearerTicket) -> Self {
+        let signature = bearer.seed.to_secret_key().sign(&compute_admission_digest(group, account_key));
+        Self { credential: Credential::Ticket(bearer.ticket.clone()), signature }
+    }
+
+    /// Returns whether the credential's holder bound it to `account_key` in `group`. The ledger checks the credential.
+    pub fn verify_binding(&self, group: &GroupId, account_key: &PublicKey, verifier: &dyn Verifier) -> bool {
+        verifier.verify(self.credential.get_key(), &compute_admission_digest(group, account_key), &self.signature)
+    }
+}

@@ -1,0 +1,136 @@
+//! What an account asks the ledger to do. Each operation consumes one nonce.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Admission, Amount, Deposit, Draw, Fingerprint, Memo, Name, Position};
+
+/// The content of an account entry.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    /// Pays another account.
+    Transfer(Transfer),
+    /// Credits an account with the issuer's money.
+    Deposit(Box<Deposit>),
+    /// Opens an account with nonce 0, or reopens one that left.
+    Join(Box<Join>),
+    /// Asks for a new voter id, and retires any that the account has.
+    Resume {
+        /// The fingerprint of a recent checkpoint, which shows that the account has caught up.
+        checkpoint: Fingerprint,
+    },
+    /// Leaves the roster and keeps the account open.
+    Suspend,
+    /// Leaves the roster and closes the account.
+    Leave,
+    /// From a host: makes another account a host.
+    AppointHost(AccountId),
+    /// Asks one or several accounts to pay.
+    Request(Box<PaymentRequest>),
+    /// Withdraws the request at this position, or declines the sender's share of it.
+    CancelRequest(Position),
+    /// From a host, ends the order. From another voter, counts toward a quorum that ends it.
+    Dissolve,
+}
+
+impl Operation {
+    /// Returns a transfer with no details.
+    pub fn new_transfer(payee: AccountId, amount: Amount) -> Self {
+        Self::Transfer(Transfer { payee, amount, details: None })
+    }
+
+    /// Returns the transfer, if this operation is one.
+    pub fn as_transfer(&self) -> Option<&Transfer> {
+        if let Self::Transfer(transfer) = self { Some(transfer) } else { None }
+    }
+
+    /// Returns what this operation adds to the account's spent total if it is applied.
+    pub fn get_debit(&self) -> Amount {
+        self.as_transfer().map_or(0, |transfer| transfer.amount)
+    }
+}
+
+/// A payment from the entry's account.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// The credited account.
+    pub payee: AccountId,
+    /// From 1 to [`crate::MAX_AMOUNT`].
+    pub amount: Amount,
+    /// The optional fields, which together cost one byte when absent.
+    pub details: Option<Box<TransferDetails>>,
+}
+
+impl Transfer {
+    /// Builds a transfer, omitting `details` if they equal the default.
+    pub fn new(payee: AccountId, amount: Amount, details: TransferDetails) -> Self {
+        Self { payee, amount, details: (details != TransferDetails::default()).then(|| Box::new(details)) }
+    }
+
+    /// Returns the memo, which may be empty.
+    pub fn get_memo(&self) -> &str {
+        self.details.as_ref().map_or("", |details| details.memo.as_str())
+    }
+
+    /// Returns the purpose.
+    pub fn get_purpose(&self) -> Purpose {
+        self.details.as_ref().map_or(Purpose::Payment, |details| details.purpose)
+    }
+
+    /// Returns the draw that funds the transfer.
+    pub fn get_draw(&self) -> Option<&Draw> {
+        self.details.as_ref()?.draw.as_ref()
+    }
+}
+
+/// The optional fields of a [`Transfer`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferDetails {
+    /// The payer's note.
+    pub memo: Memo,
+    /// The earlier record that the transfer answers.
+    pub purpose: Purpose,
+    /// Ticket value to credit to the payer first. The draw and the transfer apply together or not at all.
+    pub draw: Option<Draw>,
+}
+
+/// Why a transfer is made.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// It answers no earlier record.
+    #[default]
+    Payment,
+    /// It returns all or part of the transfer at this position.
+    Refund(Position),
+    /// It pays the payer's share of the request at this position.
+    Request(Position),
+}
+
+/// The content of [`Operation::Join`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join {
+    /// The member's display name, which need not be unique.
+    pub name: Name,
+    /// The member's right to join.
+    pub admission: Admission,
+}
+
+/// A request for payment to the entry's account. With several shares it is a split expense. It debits nobody: each
+/// debtor signs a transfer of its own.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaymentRequest {
+    /// What the payment is for.
+    pub memo: Memo,
+    /// What each debtor owes, by increasing account id.
+    pub shares: Vec<Share>,
+}
+
+/// One debtor's part of a [`PaymentRequest`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// The account asked to pay.
+    pub debtor: AccountId,
+    /// The amount asked for.
+    pub amount: Amount,
+}

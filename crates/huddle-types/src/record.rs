@@ -1,0 +1,153 @@
+//! The records of a group's log.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Amount, ArchivedAccount, Balance, DoubleDrawProof, Epoch, ForkProof, Genesis, Nonce, Operation,
+    Rejection, RemovalReason, TimestampMs, Transfer, VoterId,
+};
+
+/// The index of a record in the log, from 0.
+pub type Position = u64;
+
+/// One element of the log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRecord {
+    /// Seconds since the group's creation: the later of the block time and the clock of the voter whose event caused
+    /// the record. It is for display only.
+    pub elapsed_s: u32,
+    /// What happened.
+    pub body: RecordBody,
+}
+
+/// The content of a [`LogRecord`]. Only an applied transfer and `Funded` change balances.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RecordBody {
+    /// An account entry and its result.
+    Entry(EntryRecord),
+    /// The issuer's money entered the group. It follows the entry with the deposit or draw.
+    Funded {
+        /// The credited account.
+        account: AccountId,
+        /// The credit.
+        amount: Amount,
+        /// How the money entered.
+        source: FundingSource,
+    },
+    /// An account closed. It follows the `Leave` entry.
+    Left {
+        /// The closed account.
+        account: AccountId,
+        /// Its closing balance.
+        balance: Balance,
+    },
+    /// A voter is in the roster from the next block on.
+    VoterAdded {
+        /// The first epoch with the voter.
+        epoch: Epoch,
+        /// Its new id.
+        voter: VoterId,
+        /// Its account.
+        account: AccountId,
+    },
+    /// A voter is out of the roster from the next block on.
+    VoterRemoved {
+        /// The first epoch without the voter.
+        epoch: Epoch,
+        /// Its retired id.
+        voter: VoterId,
+        /// Its account.
+        account: AccountId,
+        /// Why it was removed.
+        reason: RemovalReason,
+    },
+    /// A fork proof closed an account.
+    Expelled {
+        /// The forker.
+        account: AccountId,
+        /// The evidence.
+        proof: Box<ForkProof>,
+    },
+    /// The group refuses this ticket from now on.
+    TicketBlocked(Box<DoubleDrawProof>),
+    /// A dormant account left the snapshot. The content is what [`crate::Item::Revive`] and statements need.
+    Archived(Box<ArchivedAccount>),
+    /// An archived account returned to the snapshot.
+    Revived(AccountId),
+    /// The order ended. No later entry has an effect or a result.
+    Dissolved,
+}
+
+/// How money enters a group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FundingSource {
+    /// A deposit or top-up.
+    Deposit,
+    /// A draw on a ticket.
+    Ticket,
+}
+
+/// An executed account entry. It consumed its nonce whatever its result.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryRecord {
+    /// The account that signed it.
+    pub account: AccountId,
+    /// Its nonce.
+    pub nonce: Nonce,
+    /// Its content, exactly as signed.
+    pub operation: Operation,
+    /// `None` if it was applied.
+    pub rejection: Option<Rejection>,
+}
+
+impl LogRecord {
+    /// Returns the record's wall-clock time.
+    pub fn get_time_ms(&self, genesis: &Genesis) -> TimestampMs {
+        genesis.created_ms.saturating_add(u64::from(self.elapsed_s) * 1000)
+    }
+
+    /// Returns the account entry, if this record is one.
+    pub fn as_entry(&self) -> Option<&EntryRecord> {
+        if let RecordBody::Entry(entry) = &self.body { Some(entry) } else { None }
+    }
+
+    /// Returns the payer and the transfer, if this record is an applied transfer.
+    pub fn as_applied_transfer(&self) -> Option<(AccountId, &Transfer)> {
+        let entry = self.as_entry().filter(|entry| entry.rejection.is_none())?;
+        Some((entry.account, entry.operation.as_transfer()?))
+    }
+
+    /// Returns the distinct accounts in whose history this record belongs. [`crate::Account::record_count`] counts
+    /// by this function.
+    pub fn get_involved_accounts(&self) -> Vec<AccountId> {
+        match &self.body {
+            RecordBody::Entry(entry) => entry.get_involved_accounts(),
+            RecordBody::Funded { account, .. }
+            | RecordBody::Left { account, .. }
+            | RecordBody::VoterAdded { account, .. }
+            | RecordBody::VoterRemoved { account, .. }
+            | RecordBody::Expelled { account, .. }
+            | RecordBody::Revived(account) => vec![*account],
+            RecordBody::Archived(archived) => vec![archived.account.id],
+            RecordBody::TicketBlocked(_) | RecordBody::Dissolved => Vec::new(),
+        }
+    }
+}
+
+impl EntryRecord {
+    fn get_involved_accounts(&self) -> Vec<AccountId> {
+        let mut accounts = vec![self.account];
+        match (&self.operation, self.rejection) {
+            // The ledger checks these three first, so with any other result the payee is a distinct active account.
+            (_, Some(Rejection::UnknownAccount | Rejection::AccountArchived | Rejection::SelfPayment)) => {}
+            (Operation::Transfer(transfer), _) => accounts.push(transfer.payee),
+            (Operation::AppointHost(host), None) => accounts.push(*host),
+            (Operation::Request(request), None) => accounts.extend(request.shares.iter().map(|share| share.debtor)),
+            _ => {}
+        }
+        accounts.dedup();
+        accounts
+    }
+}
