@@ -74,12 +74,15 @@ impl Roster {
 }
 
 /// What ordering needs, besides the roster, to run the next block's election. Checkpoints commit to it.
+///
+/// The default value is the state before the first block.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OrderingState {
     /// How far each voter's events are ordered.
     pub frontier: Frontier,
-    /// The order in which the next block takes each voter's famous candidates.
-    pub slot_order: Vec<VoterId>,
+    /// The estimated creation time of each active voter's frontier event, in 1/1024 of the period at which voters
+    /// create events. The next block's slot order is derived from it.
+    pub turn_offsets: BTreeMap<VoterId, i16>,
     /// The time of the last block.
     pub block_time_ms: TimestampMs,
 }

@@ -1,0 +1,336 @@
+//! The crate's interface.
+
+use std::sync::Arc;
+
+use huddle_types::{Event, EventId, EventRef, ForkProof, GroupId, OrderingState, Roster, SignedHeader, VoterId};
+
+use crate::admission::Admission;
+use crate::block::BlockBuilder;
+use crate::creation;
+use crate::dag::{Dag, FORKED};
+use crate::election::{COIN_PERIOD, Election, Rule, Stage};
+use crate::forks::ForkDetector;
+use crate::incomplete::IncompleteEvents;
+use crate::rounds::Rounds;
+use crate::scope::{IdStatus, Scope};
+use crate::voter_set::{VoterIndex, VoterSet};
+
+/// The most live events that a node holds, which keeps every position below [`FORKED`].
+const MAX_LIVE_EVENTS: usize = FORKED as usize - 1;
+
+/// The result of inserting an event.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Insertion {
+    /// The event is now held, complete or not. Sync it before reporting later output or sending a later own event.
+    Accepted,
+    /// The event was held already.
+    Duplicate,
+    /// The event is at or below the frontier, or its voter id is retired.
+    Obsolete,
+    /// The event exceeds a per-voter limit, or its voter id is not assigned yet. It may be accepted later.
+    Refused,
+}
+
+/// The next part of the order. Every honest node gets the same sequence of outputs.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Output {
+    /// One or more events whose positions are final. A block may hold both sides of a fork.
+    Ordered(Vec<Arc<Event>>),
+    /// The block is complete, and this is the state after it. No output follows until [`Consensus::start_block`].
+    BlockEnd(OrderingState),
+}
+
+/// Counts slots by the rule that decided them at this node.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// Slots decided by every voter's commitment, in two message phases.
+    pub unanimous_slot_count: u64,
+    /// Slots decided by a quorum of certified commitments, in three message phases.
+    pub certified_slot_count: u64,
+    /// Slots decided by the witnesses' votes.
+    pub voted_slot_count: u64,
+    /// Voted slots that took at least one coin round.
+    pub coin_slot_count: u64,
+    /// Voted slots of a fallback election.
+    pub fallback_slot_count: u64,
+}
+
+impl Statistics {
+    fn count_slot(&mut self, stage: Stage, rule: Rule) {
+        match rule {
+            Rule::UnanimousCommitments => self.unanimous_slot_count += 1,
+            Rule::CertifiedCommitments => self.certified_slot_count += 1,
+            Rule::Votes(round) => {
+                self.voted_slot_count += 1;
+                self.coin_slot_count += u64::from(round >= COIN_PERIOD);
+                self.fallback_slot_count += u64::from(stage == Stage::Fallback);
+            }
+        }
+    }
+}
+
+/// One node's view of a group's live DAG, and the order that follows from it.
+///
+/// After each insertion, call [`Self::poll_output`] until it returns `None`. After [`Output::BlockEnd`], finish
+/// executing the block and call [`Self::start_block`] with the resulting roster, then continue to poll.
+#[derive(Debug, Clone)]
+pub struct Consensus {
+    /// The state after the last complete block.
+    state: OrderingState,
+    dag: Dag,
+    rounds: Rounds,
+    /// `None` between [`Output::BlockEnd`] and [`Self::start_block`], and for an empty roster.
+    block: Option<BlockBuilder>,
+    /// Whether the next slot was found undecided, and the DAG has not changed since.
+    is_slot_undecided: bool,
+    incomplete: IncompleteEvents,
+    admission: Admission,
+    forks: ForkDetector,
+    statistics: Statistics,
+}
+
+impl Consensus {
+    /// Starts the block that follows `state`, which is a value of [`Output::BlockEnd`], or the default at genesis.
+    ///
+    /// `roster` votes in that block, and every id from `next_voter_id` up is not assigned yet.
+    pub fn new(group: GroupId, roster: Roster, next_voter_id: VoterId, state: OrderingState) -> Self {
+        let scope = Scope::new(Roster::default(), next_voter_id, &state.frontier);
+        let mut consensus = Self {
+            state,
+            admission: Admission::new(&scope),
+            dag: Dag::new(scope),
+            rounds: Rounds::default(),
+            block: None,
+            is_slot_undecided: false,
+            incomplete: IncompleteEvents::default(),
+            forks: ForkDetector::new(group),
+            statistics: Statistics::default(),
+        };
+        consensus.start_block(roster, next_voter_id);
+        consensus
+    }
+
+    /// Starts the next block, with `roster` and `next_voter_id` as in [`Self::new`].
+    ///
+    /// # Panics
+    ///
+    /// If the last output was not [`Output::BlockEnd`].
+    pub fn start_block(&mut self, roster: Roster, next_voter_id: VoterId) {
+        assert!(self.block.is_none(), "start_block was called before Output::BlockEnd");
+        self.forks.retain_roster(&roster);
+        let scope = Scope::new(roster, next_voter_id, &self.state.frontier);
+        self.block = (scope.voter_count() > 0).then(|| BlockBuilder::new(&scope, &self.state));
+        self.is_slot_undecided = false;
+        self.admission.advance_scope(&scope);
+        self.dag.advance_scope(scope);
+        self.rounds.recompute_all(&self.dag);
+        for event in std::mem::take(&mut self.incomplete).iter_events() {
+            self.store_event(Arc::clone(event));
+        }
+    }
+
+    /// Inserts an `event` from a peer, which the caller has verified under the key of its voter.
+    pub fn insert_event(&mut self, event: Arc<Event>) -> Insertion {
+        self.insert_event_if(event, Self::admit_event)
+    }
+
+    /// Inserts an `event` that this node created or read from its own store. The per-voter limits do not apply.
+    pub fn insert_trusted_event(&mut self, event: Arc<Event>) -> Insertion {
+        self.insert_event_if(event, |_, _| true)
+    }
+
+    fn insert_event_if(&mut self, event: Arc<Event>, admit: fn(&mut Self, &NewEvent) -> bool) -> Insertion {
+        let reference = event.to_ref();
+        let (voter, depth) = match self.dag.scope().classify_id(reference.id) {
+            IdStatus::Live { voter, depth } => (voter, depth),
+            IdStatus::Unassigned => return Insertion::Refused,
+            IdStatus::Obsolete => {
+                self.detect_fork(&event, self.forks.find_ordered_header(reference.id));
+                return Insertion::Obsolete;
+            }
+        };
+        if self.dag.find_vertex(voter, depth, &reference.hash).is_some() || self.incomplete.contains(&reference) {
+            return Insertion::Duplicate;
+        }
+        let conflicting = self.find_live_header(voter, depth, reference.id);
+        self.detect_fork(&event, conflicting);
+        let new_event = NewEvent { reference, voter, depth, is_fork: conflicting.is_some() };
+        if self.get_live_event_count() >= MAX_LIVE_EVENTS || !admit(self, &new_event) {
+            return Insertion::Refused;
+        }
+        self.store_event(event);
+        Insertion::Accepted
+    }
+
+    fn find_live_header(&self, voter: VoterIndex, depth: usize, id: EventId) -> Option<SignedHeader> {
+        // The `depth - 1` live self-ancestors of an event precede it.
+        let complete = self.dag.iter_voter(voter).skip(depth - 1).map(|vertex| &*self.dag.get_vertex(vertex).event);
+        let event = complete.chain(self.incomplete.find_first_from(id)).find(|event| event.id() == id)?;
+        Some(*event.signed_header())
+    }
+
+    fn detect_fork(&mut self, event: &Event, same_id_header: Option<SignedHeader>) {
+        if let Some(header) = same_id_header
+            && let Some(voter) = self.dag.scope().roster.find_voter(event.id().voter)
+        {
+            self.forks.compare_headers(voter, [header, *event.signed_header()]);
+        }
+    }
+
+    fn admit_event(&mut self, event: &NewEvent) -> bool {
+        let scope = self.dag.scope();
+        let is_in_window = event.depth <= self.admission.get_window_depth();
+        if is_in_window && !event.is_fork {
+            return true;
+        }
+        let descendant_voters = self.incomplete.find_descendant_voters(&event.reference);
+        let mut sponsors: VoterSet = descendant_voters.into_iter().filter_map(|id| scope.find_voter(id)).collect();
+        if is_in_window || event.depth <= self.dag.iter_voter(event.voter).len() + 1 {
+            sponsors.insert(event.voter);
+        }
+        if self.admission.charge_sponsor(scope, event.reference.id, sponsors) {
+            return true;
+        }
+        if sponsors.is_empty() || !self.is_stalled_by_limits() {
+            return false;
+        }
+        self.admission.raise_limits();
+        self.admission.charge_sponsor(scope, event.reference.id, sponsors)
+    }
+
+    /// Returns whether a quorum of voters each have refused events or no event to add to the election.
+    fn is_stalled_by_limits(&self) -> bool {
+        let scope = self.dag.scope();
+        let mut active_voters = (0..scope.voter_count()).filter(|&voter| {
+            !self.admission.blocked_voters().contains(voter)
+                && creation::would_advance_election(&self.dag, &self.rounds, voter)
+        });
+        active_voters.nth(scope.voter_count() - scope.quorum).is_none()
+    }
+
+    /// Stores `event` if it is live, and moves every event that it completes into the DAG.
+    fn store_event(&mut self, event: Arc<Event>) {
+        let mut stack = vec![event];
+        while let Some(event) = stack.pop() {
+            let IdStatus::Live { voter, .. } = self.dag.scope().classify_id(event.id()) else { continue };
+            let (parents, unresolved) = self.dag.resolve_parents(&event);
+            if !unresolved.is_empty() {
+                self.incomplete.insert_event(event, &unresolved);
+                continue;
+            }
+            self.incomplete.resolve_parent(&event.to_ref(), &mut stack);
+            let mut certified = Vec::new();
+            let id = self.dag.insert_event(voter, event, &parents, &mut certified);
+            self.rounds.add_event(&self.dag, id, &certified);
+            self.is_slot_undecided = false;
+        }
+    }
+
+    /// Returns the next part of the order, if the held events decide it.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        let block = self.block.as_mut().filter(|_| !self.is_slot_undecided)?;
+        while let Some((stage, voter)) = block.get_next_slot() {
+            let election = Election { dag: &self.dag, rounds: &self.rounds, stage, voter };
+            let Some(decision) = election.decide_slot() else {
+                self.is_slot_undecided = true;
+                return None;
+            };
+            self.statistics.count_slot(stage, decision.rule);
+            let events = block.release_slot(&self.dag, &decision.famous);
+            events.iter().for_each(|event| self.forks.record_ordered(event.signed_header()));
+            if !events.is_empty() {
+                return Some(Output::Ordered(events));
+            }
+        }
+        self.state = block.compute_next_state(self.dag.scope(), &self.state)?;
+        self.block = None;
+        Some(Output::BlockEnd(self.state.clone()))
+    }
+
+    /// Returns the next proof of a fork. There is at most one per voter id.
+    pub fn poll_fork_proof(&mut self) -> Option<ForkProof> {
+        self.forks.poll_proof()
+    }
+
+    /// Returns the live parents that incomplete events wait for, in increasing order.
+    ///
+    /// Fetch them even if they were refused before. A dishonest voter can cite events that do not exist.
+    pub fn list_missing_events(&self) -> Vec<EventRef> {
+        let is_live = |parent: &EventRef| matches!(self.dag.scope().classify_id(parent.id), IdStatus::Live { .. });
+        self.incomplete.iter_missing_parents().filter(is_live).collect()
+    }
+
+    /// Iterates over the held events: the complete ones with parents first, then the incomplete ones.
+    pub fn iter_live_events(&self) -> impl Iterator<Item = &Arc<Event>> {
+        let complete = self.dag.insertion_order().iter().map(|&id| &self.dag.get_vertex(id).event);
+        complete.chain(self.incomplete.iter_events())
+    }
+
+    /// Returns the number of held events, complete or not.
+    pub fn get_live_event_count(&self) -> usize {
+        self.dag.insertion_order().len() + self.incomplete.len()
+    }
+
+    /// The state after the last complete block.
+    pub fn state(&self) -> &OrderingState {
+        &self.state
+    }
+
+    /// Counters since [`Self::new`].
+    pub fn statistics(&self) -> Statistics {
+        self.statistics
+    }
+
+    /// Returns the sorted parent list for the next event of `creator`, whose last event is `self_parent`.
+    pub fn select_parents(&self, creator: VoterId, self_parent: Option<EventRef>) -> Vec<EventRef> {
+        let others = self.dag.scope().find_voter(creator).map(|voter| creation::select_other_parents(&self.dag, voter));
+        let others = others.into_iter().flatten().map(|id| self.dag.get_vertex(id).event.to_ref());
+        let mut parents: Vec<EventRef> = others.chain(self_parent).collect();
+        parents.sort_by_key(|parent| parent.id.voter);
+        parents
+    }
+
+    /// The creation rule: returns whether `creator` should create an event, whose payload is empty unless `has_payload`.
+    ///
+    /// A voter may always have one unordered event with a payload, which wakes an idle group.
+    pub fn should_create_event(&self, creator: VoterId, has_payload: bool) -> bool {
+        let Some(voter) = self.find_complete_voter(creator) else { return false };
+        let has_own_live_payload = self.dag.iter_voter(voter).any(|id| self.dag.get_vertex(id).has_payload);
+        (has_payload && !has_own_live_payload) || (self.has_unordered_payload() && self.can_advance_agreement(creator))
+    }
+
+    /// Returns whether another event of `creator` would help to order events.
+    ///
+    /// This stays true while a quorum creates events. Without a quorum it turns false after a bounded number of them.
+    pub fn can_advance_agreement(&self, creator: VoterId) -> bool {
+        self.find_complete_voter(creator).is_some_and(|voter| {
+            creation::has_pipeline_capacity(&self.dag, voter)
+                || creation::would_advance_election(&self.dag, &self.rounds, voter)
+        })
+    }
+
+    /// Finds `id` in the roster, unless it has an incomplete event, which would make its next event incomplete too.
+    fn find_complete_voter(&self, id: VoterId) -> Option<VoterIndex> {
+        let incomplete_event = self.incomplete.find_first_from(EventId { voter: id, sequence: 0 });
+        self.dag.scope().find_voter(id).filter(|_| incomplete_event.is_none())
+    }
+
+    /// Returns whether an event with a payload awaits the end of its block. If not, the group may become idle.
+    ///
+    /// Ignores the sides of forks that this node does not cite, because they may never be ordered.
+    pub fn has_unordered_payload(&self) -> bool {
+        self.dag.insertion_order().iter().any(|&id| {
+            self.dag.get_vertex(id).has_payload
+                && self.dag.get_chain_tip(id.voter).is_some_and(|tip| id.position <= tip.position)
+        })
+    }
+}
+
+/// A live event that is not held yet.
+struct NewEvent {
+    reference: EventRef,
+    voter: VoterIndex,
+    depth: usize,
+    /// Whether another event with the same id is held.
+    is_fork: bool,
+}

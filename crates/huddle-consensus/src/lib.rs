@@ -1,0 +1,19 @@
+//! Orders a group's events by virtual voting, with one election per block.
+//!
+//! [`Consensus`] is the entry point. `docs/protocol/ordering.md` defines the rules and their terms, and
+//! `docs/safety.md` proves them.
+
+mod admission;
+mod block;
+mod consensus;
+mod creation;
+mod dag;
+mod election;
+mod forks;
+mod incomplete;
+mod rounds;
+mod schedule;
+mod scope;
+mod voter_set;
+
+pub use consensus::{Consensus, Insertion, Output, Statistics};

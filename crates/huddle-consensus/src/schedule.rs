@@ -1,0 +1,102 @@
+//! Predicts the order in which voters create their next events, so that no slot waits for a later event.
+//!
+//! Timestamps are too coarse for this, and clocks are not synchronized. Instead, an event's creation time is
+//! estimated as the mean of its parents' times plus a delay that is common to all voters. The result affects only
+//! latency, but all nodes must compute the same one, so it uses only ordered events and integer arithmetic.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use huddle_types::{Event, EventId, OrderingState, VoterId};
+
+use crate::scope::Scope;
+use crate::voter_set::{VoterIndex, VoterSet};
+
+/// The time between two events of one voter, in the unit of [`OrderingState::turn_offsets`].
+const PERIOD: i64 = 1024;
+
+/// Bounds the effect of a reference that is very old, or far ahead, on an estimate.
+const MAX_SEQUENCE_DISTANCE: i64 = 8;
+
+/// Each block corrects an offset by its error divided by this.
+const SMOOTHING_DIVISOR: i64 = 2;
+
+fn list_offsets(scope: &Scope, state: &OrderingState) -> Vec<Option<i64>> {
+    scope.voter_ids.iter().map(|id| state.turn_offsets.get(id).map(|&offset| i64::from(offset))).collect()
+}
+
+/// Returns the slots of the primary election: at least a quorum of voters, by increasing offset.
+///
+/// A voter has no slot if it has no offset, or if its candidate is expected after another voter's second event. Its
+/// events are then ordered as ancestors of other candidates, or in the next block.
+pub(crate) fn compute_slot_order(scope: &Scope, state: &OrderingState) -> Vec<VoterIndex> {
+    let offsets = list_offsets(scope, state);
+    let mut slots: Vec<VoterIndex> = (0..scope.voter_count()).collect();
+    slots.sort_by_key(|&voter| offsets[voter].unwrap_or(i64::MAX));
+    let sorted_offsets: Vec<i64> = slots.iter().filter_map(|&voter| offsets[voter]).collect();
+    if sorted_offsets.len() >= scope.quorum {
+        let slot_count = sorted_offsets.partition_point(|&offset| offset <= sorted_offsets[0] + PERIOD);
+        slots.truncate(slot_count.max(scope.quorum));
+    }
+    slots
+}
+
+/// The creation times that the offsets from before a block predict.
+struct Predictor<'a> {
+    scope: &'a Scope,
+    offsets: Vec<Option<i64>>,
+}
+
+impl Predictor<'_> {
+    fn predict_time(&self, id: EventId) -> Option<i64> {
+        let voter = self.scope.find_voter(id.voter)?;
+        let distance = i64::from(id.sequence) - i64::from(self.scope.frontier[voter]);
+        Some(self.offsets[voter]? + distance.clamp(-MAX_SEQUENCE_DISTANCE, MAX_SEQUENCE_DISTANCE) * PERIOD)
+    }
+
+    fn compute_mean_parent_time(&self, event: &Event) -> Option<i64> {
+        let other_parents = event.body().parents.iter().filter(|parent| parent.id.voter != event.id().voter);
+        let times = other_parents.filter_map(|parent| self.predict_time(parent.id));
+        let (sum, count) = times.fold((0, 0), |(sum, count), time| (sum + time, count + 1));
+        i64::checked_div(sum, count)
+    }
+}
+
+fn compute_median(values: impl Iterator<Item = i64>) -> i64 {
+    let mut values: Vec<i64> = values.collect();
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or(0)
+}
+
+/// Returns the offsets after a block that ordered each voter's events up to its element of `frontier_events`.
+///
+/// A voter in `empty_slots` loses its offset until a later block orders one of its events.
+pub(crate) fn estimate_turn_offsets(
+    scope: &Scope,
+    previous: &OrderingState,
+    frontier_events: &[Option<Arc<Event>>],
+    empty_slots: VoterSet,
+) -> BTreeMap<VoterId, i16> {
+    let predictor = Predictor { scope, offsets: list_offsets(scope, previous) };
+    let samples: Vec<(VoterIndex, Option<i64>, Option<i64>)> = (frontier_events.iter().enumerate())
+        .filter_map(|(voter, event)| Some((voter, event.as_ref()?)))
+        .map(|(voter, event)| (voter, predictor.predict_time(event.id()), predictor.compute_mean_parent_time(event)))
+        .collect();
+    let delay =
+        compute_median(samples.iter().filter_map(|&(_, predicted, parent_time)| Some(predicted? - parent_time?)));
+
+    let mut offsets = predictor.offsets;
+    for (voter, predicted, parent_time) in samples {
+        let observed = parent_time.map(|time| time + delay).or(predicted).unwrap_or(PERIOD);
+        let predicted = predicted.unwrap_or(observed);
+        offsets[voter] = Some(predicted + (observed - predicted) / SMOOTHING_DIVISOR);
+    }
+    for voter in empty_slots.iter() {
+        offsets[voter] = None;
+    }
+    let origin = compute_median(offsets.iter().flatten().copied());
+    let limit = MAX_SEQUENCE_DISTANCE * PERIOD;
+    (scope.voter_ids.iter().zip(offsets))
+        .filter_map(|(&id, offset)| Some((id, (offset? - origin).clamp(-limit, limit) as i16)))
+        .collect()
+}
