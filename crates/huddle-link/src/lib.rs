@@ -12,7 +12,16 @@
 //! replay a datagram, so callers sign what matters and handle duplicates.
 
 mod api;
+mod blob;
+mod channel;
+mod fountain;
+mod fragment;
 mod link;
+mod packet;
+mod peer_table;
+mod router;
+mod seal;
+mod token_bucket;
 
 pub use api::*;
 pub use link::Link;

@@ -1,53 +1,155 @@
 //! The state machine that composes the link layer's parts.
-#![allow(unused_variables)]
 
-use huddle_types::{ChannelEstimate, Destination, Instant, PeerId, Transmit};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_types::{ChannelEstimate, Destination, Instant, Medium, PeerId, Transmit};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 
 use crate::api::*;
+use crate::blob::{BlobClient, BlobServer};
+use crate::channel::{ChannelEstimator, ProbeHeader, TrafficClass};
+use crate::fragment::{self, Reassembler};
+use crate::packet::{Header, Rejection, decode_packet, encode_packet};
+use crate::peer_table::PeerTable;
+use crate::router::{Forwarding, MessageHeader, Router};
+use crate::seal::{Cipher, Content, OpenError, SEAL_OVERHEAD_BYTES};
+
+/// The least interval between updates of the estimate and removals of expired state. Traffic drives them, not a timer.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+/// The encoded size of [`Header::Gossip`] with a report.
+const REPORT_HEADER_BYTES: usize = 10;
 
 /// One group's link layer.
 ///
 /// After any call that takes `now`, drain [`Self::poll_event`] and [`Self::poll_transmit`], and call
 /// [`Self::handle_timeout`] at the time that [`Self::poll_timeout`] returns.
-pub struct Link {}
+pub struct Link {
+    member: MemberId,
+    medium: Medium,
+    max_payload_bytes: usize,
+    cipher: Cipher,
+    rng: Xoshiro256PlusPlus,
+    channel: ChannelEstimator,
+    router: Router,
+    blob_server: BlobServer,
+    blob_client: BlobClient,
+    reassemblers: PeerTable<Reassembler>,
+    next_packet_id: u8,
+    maintenance_time: Instant,
+    events: VecDeque<LinkEvent>,
+    transmits: VecDeque<Transmit>,
+    statistics: LinkStatistics,
+}
 
 impl Link {
     /// Creates a link that knows no peers.
     pub fn new(config: LinkConfig, now: Instant) -> Result<Self, LinkError> {
-        todo!()
+        if config.max_payload_bytes < MIN_PAYLOAD_BYTES {
+            return Err(LinkError::PayloadLimitTooSmall(config.max_payload_bytes));
+        }
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed);
+        Ok(Self {
+            member: config.member,
+            medium: config.medium,
+            max_payload_bytes: config.max_payload_bytes,
+            cipher: Cipher::new(&config.group_key),
+            channel: ChannelEstimator::new(config.medium, Xoshiro256PlusPlus::from_rng(&mut rng)),
+            router: Router::new(config.member, Xoshiro256PlusPlus::from_rng(&mut rng)),
+            blob_server: BlobServer::default(),
+            blob_client: BlobClient::default(),
+            reassemblers: PeerTable::default(),
+            next_packet_id: rng.random(),
+            rng,
+            maintenance_time: now,
+            events: VecDeque::new(),
+            transmits: VecDeque::new(),
+            statistics: LinkStatistics::default(),
+        })
     }
 
     /// Sets the size of the roster, from which the link infers how many members are out of range.
     pub fn set_voter_count(&mut self, voter_count: usize) {
-        todo!()
+        self.channel.set_voter_count(voter_count);
     }
 
     /// Processes a datagram. Pass every datagram that the device hears to the link of each of its groups: other
     /// groups' traffic is rejected cheaply, and counts toward the channel's load.
     pub fn handle_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) {
-        todo!()
+        self.run_maintenance(now);
+        match self.cipher.open_datagram(datagram) {
+            Ok((content, plaintext)) => {
+                self.statistics.received_count += 1;
+                self.statistics.received_bytes += datagram.len() as u64;
+                match self.handle_plaintext(now, peer, content, plaintext) {
+                    Ok(()) => {}
+                    Err(Rejection::Malformed) => self.statistics.drops.malformed += 1,
+                    Err(Rejection::RateLimited) => self.statistics.drops.rate_limited += 1,
+                }
+            }
+            Err(error) => {
+                self.channel.record_received(now, peer, TrafficClass::Foreign, datagram.len());
+                match error {
+                    OpenError::Truncated => self.statistics.drops.malformed += 1,
+                    OpenError::UnknownVersion => self.statistics.drops.unknown_version += 1,
+                    OpenError::WrongKey => self.statistics.drops.wrong_key += 1,
+                }
+            }
+        }
     }
 
     /// Sends what is due at `now`.
     pub fn handle_timeout(&mut self, now: Instant) {
-        todo!()
+        self.run_maintenance(now);
+        self.blob_client.handle_timeout(now, &mut self.events);
+        while let Some((peer, request)) = self.blob_client.poll_request(now, self.channel.get_delivery_ratio()) {
+            self.send_packet(Destination::Peer(peer), Header::SymbolRequest(request), &[]);
+        }
+        for priority in [Priority::Urgent, Priority::Spare] {
+            while let Some((destination, header, symbol)) = self.blob_server.poll_symbol(now, priority, &self.channel) {
+                let previous_bytes = self.statistics.sent_bytes;
+                self.send_packet(destination, Header::Symbol(header), &symbol);
+                if priority == Priority::Urgent {
+                    self.statistics.sent_urgent_bytes += self.statistics.sent_bytes - previous_bytes;
+                }
+            }
+        }
     }
 
-    /// Queues a gossip frame for immediate transmission. A frame longer than [`Self::get_max_frame_bytes`] takes
+    /// Queues a gossip frame for immediate transmission. A frame longer than [`Self::get_max_frame_bytes`] can take
     /// several datagrams.
     pub fn send_gossip(&mut self, now: Instant, destination: Destination, frame: &[u8]) -> Result<(), LinkError> {
-        todo!()
+        check_length(frame, MAX_GOSSIP_BYTES)?;
+        self.run_maintenance(now);
+        let destination = self.resolve_destination(destination);
+        // A report must not be the cause of fragmentation.
+        let free_bytes = self.get_max_plaintext_bytes().checked_sub(frame.len());
+        let has_room = free_bytes.is_none_or(|free_bytes| free_bytes >= REPORT_HEADER_BYTES);
+        match has_room.then(|| self.channel.poll_report(now, destination)).flatten() {
+            None if free_bytes.is_some() => {
+                self.send_plaintext(destination, TrafficClass::Gossip, Content::Gossip, frame)
+            }
+            report => self.send_packet(destination, Header::Gossip(report), frame),
+        }
+        self.send_train_if_due(destination);
+        Ok(())
     }
 
     /// Sends a control message once. It is lost about as often as one datagram.
     pub fn send_message(&mut self, now: Instant, recipient: Recipient, payload: &[u8]) -> Result<(), LinkError> {
-        todo!()
+        check_length(payload, MAX_MESSAGE_BYTES)?;
+        self.run_maintenance(now);
+        let forwarding = self.router.originate_message(now, recipient, self.channel.get_topology());
+        self.forward_message(forwarding, payload);
+        Ok(())
     }
 
     /// Lets neighbors fetch `bytes` at up to `priority`. Nothing is sent until one does, so pass the id to them in a
     /// message. The blob is dropped after 30 s without a transfer, or when newer blobs need its memory.
     pub fn publish_blob(&mut self, now: Instant, bytes: &[u8], priority: Priority) -> Result<BlobId, LinkError> {
-        todo!()
+        check_length(bytes, MAX_BLOB_BYTES)?;
+        Ok(self.blob_server.publish_blob(now, bytes, priority, self.get_max_plaintext_bytes(), self.rng.random()))
     }
 
     /// Starts fetching a blob that the neighbor `source` published, or moves a fetch of `id` to `source`. The fetch
@@ -59,41 +161,192 @@ impl Link {
         source: Sender,
         priority: Priority,
     ) -> Result<(), LinkError> {
-        todo!()
+        self.blob_client.start_fetch(now, id, source, priority, &self.channel)?;
+        self.handle_timeout(now);
+        Ok(())
     }
 
     /// Ends the fetch of `id`, if there is one, without an event.
     pub fn cancel_fetch(&mut self, id: &BlobId) {
-        todo!()
+        self.blob_client.cancel_fetch(id);
     }
 
     /// Returns the next output for the layers above.
     pub fn poll_event(&mut self) -> Option<LinkEvent> {
-        todo!()
+        self.events.pop_front()
     }
 
     /// Returns the next datagram to send. On unicast media the transport copies a broadcast to each of its peers.
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
-        todo!()
+        self.transmits.pop_front()
     }
 
     /// Returns the time of the next [`Self::handle_timeout`] call. An idle link has none.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        todo!()
+        self.blob_client.poll_timeout().into_iter().chain(self.blob_server.poll_timeout()).min()
     }
 
-    /// Returns the length of the largest gossip frame that takes one datagram.
+    /// Returns the length of the largest gossip frame that always takes one datagram.
     pub fn get_max_frame_bytes(&self) -> usize {
-        todo!()
+        self.get_max_plaintext_bytes() - REPORT_HEADER_BYTES
     }
 
     /// Returns the current estimate of the channel.
     pub fn get_channel_estimate(&self) -> ChannelEstimate {
-        todo!()
+        self.channel.get_estimate()
     }
 
     /// Returns the traffic and drop counters.
     pub fn get_statistics(&self) -> LinkStatistics {
-        todo!()
+        self.statistics
     }
+
+    fn get_max_plaintext_bytes(&self) -> usize {
+        self.max_payload_bytes - SEAL_OVERHEAD_BYTES
+    }
+
+    /// On a broadcast medium every neighbor hears every datagram.
+    fn resolve_destination(&self, destination: Destination) -> Destination {
+        if self.medium == Medium::Broadcast { Destination::Broadcast } else { destination }
+    }
+
+    fn run_maintenance(&mut self, now: Instant) {
+        let elapsed = now - self.maintenance_time;
+        if elapsed < MAINTENANCE_INTERVAL {
+            return;
+        }
+        self.maintenance_time = now;
+        self.channel.update_estimate(now, elapsed);
+        self.router.remove_expired(now);
+        self.blob_server.remove_expired(now);
+        self.blob_client.remove_expired(now);
+        self.reassemblers.remove_expired(now);
+    }
+
+    fn handle_plaintext(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        content: Content,
+        plaintext: Vec<u8>,
+    ) -> Result<(), Rejection> {
+        let datagram_bytes = plaintext.len() + SEAL_OVERHEAD_BYTES;
+        if content == Content::Gossip {
+            self.channel.record_received(now, peer, TrafficClass::Gossip, datagram_bytes);
+            self.events.push_back(LinkEvent::Gossip { peer, frame: plaintext });
+            return Ok(());
+        }
+        let packet = decode_packet(&plaintext);
+        let class = packet.map_or(TrafficClass::Control, |(header, _)| header.get_class());
+        self.channel.record_received(now, peer, class, datagram_bytes);
+        match packet? {
+            (Header::Fragment(header), symbol) => {
+                match self.reassemblers.get_or_insert(now, peer).handle_fragment(now, header, symbol)? {
+                    Some(packet) => self.handle_whole_packet(now, peer, decode_packet(&packet)?),
+                    None => Ok(()),
+                }
+            }
+            (Header::SymbolRequest(request), _) if request.source != self.member => Ok(()),
+            (Header::SymbolRequest(request), _) => {
+                self.blob_server.handle_request(
+                    now,
+                    peer,
+                    self.resolve_destination(Destination::Peer(peer)),
+                    request,
+                )?;
+                self.handle_timeout(now);
+                Ok(())
+            }
+            (Header::Symbol(header), symbol) => {
+                if self.medium == Medium::Broadcast {
+                    let interval = self.channel.get_symbol_interval(header.priority, symbol.len());
+                    self.blob_server
+                        .handle_overheard_symbol(header.priority, interval.div_f64(self.channel.get_delivery_ratio()));
+                }
+                self.events.extend(self.blob_client.handle_symbol(now, peer, header, symbol)?);
+                Ok(())
+            }
+            (Header::Probe(header), _) => {
+                self.channel.handle_probe(now, peer, header, datagram_bytes);
+                Ok(())
+            }
+            packet => self.handle_whole_packet(now, peer, packet),
+        }
+    }
+
+    /// Handles the kinds of packet that may have been fragmented.
+    fn handle_whole_packet(&mut self, now: Instant, peer: PeerId, packet: (Header, &[u8])) -> Result<(), Rejection> {
+        match packet {
+            (Header::Gossip(report), frame) => {
+                if let Some(report) = report {
+                    self.channel.handle_report(now, peer, report);
+                }
+                self.events.push_back(LinkEvent::Gossip { peer, frame: frame.to_vec() });
+                Ok(())
+            }
+            (Header::Message(header), payload) => self.handle_message(now, peer, header, payload),
+            _ => Err(Rejection::Malformed),
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        header: MessageHeader,
+        payload: &[u8],
+    ) -> Result<(), Rejection> {
+        let (topology, estimate) = (self.channel.get_topology(), self.channel.get_estimate());
+        let disposition = self.router.handle_message(now, peer, (header, payload), topology, estimate)?;
+        if disposition.is_delivered {
+            let sender = Sender { member: header.origin, peer };
+            self.events.push_back(LinkEvent::Message { sender, payload: payload.to_vec() });
+        }
+        if let Some(forwarding) = disposition.forwarding {
+            self.forward_message(forwarding, payload);
+        }
+        Ok(())
+    }
+
+    fn forward_message(&mut self, forwarding: Forwarding, payload: &[u8]) {
+        for _ in 0..forwarding.copy_count {
+            self.send_packet(forwarding.destination, Header::Message(forwarding.header), payload);
+        }
+    }
+
+    fn send_train_if_due(&mut self, destination: Destination) {
+        let Some(plan) = self.channel.poll_train(destination, self.max_payload_bytes) else { return };
+        for index in 0..plan.probe_count {
+            let mut packet = encode_packet(Header::Probe(ProbeHeader { train_id: plan.train_id, index }), &[]);
+            packet.resize(plan.datagram_bytes.saturating_sub(SEAL_OVERHEAD_BYTES).max(packet.len()), 0);
+            self.send_plaintext(destination, TrafficClass::Control, Content::Packet, &packet);
+        }
+    }
+
+    fn send_packet(&mut self, destination: Destination, header: Header, body: &[u8]) {
+        let (packet, class) = (encode_packet(header, body), header.get_class());
+        let max_bytes = self.get_max_plaintext_bytes();
+        if packet.len() <= max_bytes {
+            return self.send_plaintext(destination, class, Content::Packet, &packet);
+        }
+        self.next_packet_id = self.next_packet_id.wrapping_add(1);
+        for fragment in
+            fragment::split_packet(&packet, class, self.next_packet_id, max_bytes, self.channel.get_delivery_ratio())
+        {
+            self.send_plaintext(destination, class, Content::Packet, &fragment);
+        }
+    }
+
+    fn send_plaintext(&mut self, destination: Destination, class: TrafficClass, content: Content, plaintext: &[u8]) {
+        let destination = self.resolve_destination(destination);
+        let payload = self.cipher.seal_datagram(content, plaintext);
+        self.channel.record_sent(destination, class, payload.len());
+        self.statistics.sent_count += 1;
+        self.statistics.sent_bytes += payload.len() as u64;
+        self.transmits.push_back(Transmit { destination, payload });
+    }
+}
+
+fn check_length(bytes: &[u8], limit: usize) -> Result<(), LinkError> {
+    if bytes.len() <= limit { Ok(()) } else { Err(LinkError::TooLarge { length: bytes.len(), limit }) }
 }

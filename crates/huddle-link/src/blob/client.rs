@@ -1,0 +1,192 @@
+//! The receiving side of blob transfers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use huddle_types::{Instant, PeerId};
+
+use super::{BlobTag, SymbolHeader, SymbolRequest};
+use crate::api::{BlobId, FetchError, LinkError, LinkEvent, MAX_FETCH_COUNT, Priority, Sender};
+use crate::channel::ChannelEstimator;
+use crate::fountain::{self, MAX_EXTRA_SYMBOL_COUNT};
+use crate::packet::Rejection;
+
+/// How long to wait after a stream's last symbol for symbols that it overtook.
+const REORDER_DELAY: Duration = Duration::from_millis(20);
+/// How long the symbols of a failed fetch are kept for a fetch from another source.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The timing of a fetch, derived from the interval at which an honest source sends symbols.
+#[derive(Clone, Copy)]
+struct Timing {
+    /// The silence after which the request is repeated.
+    retry_interval: Duration,
+    /// The silence after which the fetch fails.
+    stall_timeout: Duration,
+    /// How much each symbol extends the deadline. A source that is slower on average runs out of time.
+    time_per_symbol: Duration,
+    margin_sigmas: f64,
+}
+
+impl Timing {
+    fn new(priority: Priority, symbol_airtime: Duration) -> Self {
+        match priority {
+            Priority::Urgent => Self {
+                retry_interval: Duration::from_millis(150) + 4 * symbol_airtime,
+                stall_timeout: Duration::from_millis(1500) + 32 * symbol_airtime,
+                time_per_symbol: Duration::from_millis(50) + 32 * symbol_airtime,
+                margin_sigmas: 1.5,
+            },
+            Priority::Spare => Self {
+                retry_interval: Duration::from_secs(2) + 200 * symbol_airtime,
+                stall_timeout: Duration::from_secs(20) + 2400 * symbol_airtime,
+                time_per_symbol: Duration::from_secs(1) + 2400 * symbol_airtime,
+                margin_sigmas: 0.0,
+            },
+        }
+    }
+}
+
+/// Symbols by index, each with the peer that sent it.
+type Symbols = BTreeMap<u16, (PeerId, Vec<u8>)>;
+
+struct Fetch {
+    id: BlobId,
+    source: Sender,
+    priority: Priority,
+    timing: Timing,
+    symbols: Symbols,
+    /// Set once symbols from several peers have decoded to wrong bytes.
+    is_source_only: bool,
+    request_time: Instant,
+    deadline: Instant,
+}
+
+impl Fetch {
+    fn handle_symbol(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        header: SymbolHeader,
+        symbol: &[u8],
+    ) -> Option<Result<Vec<u8>, FetchError>> {
+        let is_from_source = peer == self.source.peer;
+        if (self.is_source_only && !is_from_source) || self.symbols.contains_key(&header.index) {
+            return None;
+        }
+        if is_from_source {
+            self.request_time = now + if header.is_last { REORDER_DELAY } else { self.timing.retry_interval };
+            self.deadline = (self.deadline + self.timing.time_per_symbol).min(now + self.timing.stall_timeout);
+        }
+        self.symbols.insert(header.index, (peer, symbol.to_vec()));
+        self.try_decode()
+    }
+
+    fn try_decode(&mut self) -> Option<Result<Vec<u8>, FetchError>> {
+        let layout = self.id.get_layout();
+        let symbols = self.symbols.iter().map(|(index, (_, symbol))| (*index, &symbol[..]));
+        match fountain::decode_symbols(self.id.get_length(), layout, symbols) {
+            Some(bytes) if BlobId::compute_hash(&bytes) == self.id.hash => Some(Ok(bytes)),
+            None if self.symbols.len() < layout.symbol_count + MAX_EXTRA_SYMBOL_COUNT => None,
+            _ if self.symbols.values().all(|(peer, _)| *peer == self.source.peer) => Some(Err(FetchError::Corrupt)),
+            _ => {
+                self.symbols.retain(|_, (peer, _)| *peer == self.source.peer);
+                self.is_source_only = true;
+                None
+            }
+        }
+    }
+}
+
+struct FailedFetch {
+    id: BlobId,
+    symbols: Symbols,
+    failure_time: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct BlobClient {
+    fetches: BTreeMap<BlobTag, Fetch>,
+    /// The latest fetch of each priority that timed out.
+    failed_fetches: [Option<FailedFetch>; 2],
+}
+
+impl BlobClient {
+    pub fn start_fetch(
+        &mut self,
+        now: Instant,
+        id: BlobId,
+        source: Sender,
+        priority: Priority,
+        channel: &ChannelEstimator,
+    ) -> Result<(), LinkError> {
+        if !id.is_valid() {
+            return Err(LinkError::InvalidBlobId);
+        }
+        let tag = id.compute_tag();
+        let active_symbols = self.fetches.remove(&tag).map(|fetch| fetch.symbols);
+        if self.fetches.len() >= MAX_FETCH_COUNT {
+            return Err(LinkError::TooManyFetches);
+        }
+        let failed = self.failed_fetches.iter_mut().find_map(|slot| slot.take_if(|failed| failed.id == id));
+        let symbols = active_symbols.or(failed.map(|failed| failed.symbols)).unwrap_or_default();
+        let timing = Timing::new(priority, channel.get_airtime(id.symbol_bytes.into()));
+        let deadline = now + timing.stall_timeout;
+        let fetch = Fetch { id, source, priority, timing, symbols, is_source_only: false, request_time: now, deadline };
+        self.fetches.insert(tag, fetch);
+        Ok(())
+    }
+
+    pub fn cancel_fetch(&mut self, id: &BlobId) {
+        self.fetches.remove(&id.compute_tag());
+    }
+
+    /// Returns the event of the fetch that `symbol` ends, if any.
+    pub fn handle_symbol(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        header: SymbolHeader,
+        symbol: &[u8],
+    ) -> Result<Option<LinkEvent>, Rejection> {
+        let Some(fetch) = self.fetches.get_mut(&header.tag) else { return Ok(None) };
+        if symbol.len() != usize::from(fetch.id.symbol_bytes) {
+            return Err(Rejection::Malformed);
+        }
+        let Some(result) = fetch.handle_symbol(now, peer, header, symbol) else { return Ok(None) };
+        let event = LinkEvent::Blob { id: fetch.id, source: fetch.source, result };
+        self.fetches.remove(&header.tag);
+        Ok(Some(event))
+    }
+
+    /// Ends the fetches whose deadline has passed, and appends their events to `events`.
+    pub fn handle_timeout(&mut self, now: Instant, events: &mut VecDeque<LinkEvent>) {
+        for (_, fetch) in self.fetches.extract_if(.., |_, fetch| fetch.deadline <= now) {
+            let Fetch { id, source, priority, symbols, .. } = fetch;
+            self.failed_fetches[priority as usize] = Some(FailedFetch { id, symbols, failure_time: now });
+            events.push_back(LinkEvent::Blob { id, source, result: Err(FetchError::Timeout) });
+        }
+    }
+
+    pub fn poll_request(&mut self, now: Instant, delivery_ratio: f64) -> Option<(PeerId, SymbolRequest)> {
+        let (&tag, fetch) = self.fetches.iter_mut().find(|(_, fetch)| fetch.request_time <= now)?;
+        fetch.request_time = now + fetch.timing.retry_interval;
+        let missing_count = fetch.id.get_layout().symbol_count.saturating_sub(fetch.symbols.len()).max(1);
+        let send_count = fountain::compute_send_count(missing_count, delivery_ratio, fetch.timing.margin_sigmas);
+        let symbol_count = send_count.try_into().unwrap_or(u16::MAX);
+        Some((
+            fetch.source.peer,
+            SymbolRequest { source: fetch.source.member, tag, symbol_count, priority: fetch.priority },
+        ))
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.fetches.values().map(|fetch| fetch.request_time.min(fetch.deadline)).min()
+    }
+
+    pub fn remove_expired(&mut self, now: Instant) {
+        for slot in &mut self.failed_fetches {
+            slot.take_if(|failed| now - failed.failure_time >= RESUME_TIMEOUT);
+        }
+    }
+}

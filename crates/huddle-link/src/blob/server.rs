@@ -1,0 +1,164 @@
+//! The sending side of blob transfers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use huddle_types::{Destination, Instant, PeerId};
+
+use super::{BlobTag, SYMBOL_HEADER_BYTES, SymbolHeader, SymbolRequest};
+use crate::api::{BlobId, MAX_BLOB_BYTES, Priority};
+use crate::channel::ChannelEstimator;
+use crate::fountain::{Encoder, Layout};
+use crate::packet::Rejection;
+use crate::peer_table::PeerTable;
+
+const BLOB_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_BLOB_COUNT: usize = 256;
+const MAX_TOTAL_BYTES: usize = 2 * MAX_BLOB_BYTES;
+/// After each publication, one peer may cause this many times a blob's symbols to be sent.
+const MAX_GRANT_FACTOR: usize = 6;
+/// Lets a blob of very few symbols be requested several times.
+const EXTRA_GRANT_COUNT: usize = 16;
+
+struct PublishedBlob {
+    id: BlobId,
+    encoder: Encoder,
+    max_priority: Priority,
+    next_index: u16,
+    use_time: Instant,
+    granted_counts: PeerTable<usize>,
+}
+
+struct Stream {
+    tag: BlobTag,
+    destination: Destination,
+    remaining_count: usize,
+}
+
+/// The streams of one priority, which take turns.
+#[derive(Default)]
+struct SendQueue {
+    streams: VecDeque<Stream>,
+    next_send_time: Instant,
+    /// The limit to which other senders' symbols can postpone `next_send_time`.
+    max_send_time: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct BlobServer {
+    blobs: BTreeMap<BlobTag, PublishedBlob>,
+    /// Indexed by priority.
+    queues: [SendQueue; 2],
+}
+
+impl BlobServer {
+    /// Stores `bytes`. `first_index` must be random, so that different sources send different symbols.
+    pub fn publish_blob(
+        &mut self,
+        now: Instant,
+        bytes: &[u8],
+        priority: Priority,
+        max_plaintext_bytes: usize,
+        first_index: u16,
+    ) -> BlobId {
+        let layout = Layout::from_limit(bytes.len(), max_plaintext_bytes - SYMBOL_HEADER_BYTES);
+        let id =
+            BlobId { hash: BlobId::compute_hash(bytes), length: bytes.len() as u32, symbol_bytes: layout.symbol_bytes };
+        let tag = id.compute_tag();
+        let (encoder, next_index, max_priority) = match self.blobs.remove(&tag) {
+            Some(blob) => (blob.encoder, blob.next_index, blob.max_priority.max(priority)),
+            None => (Encoder::new(bytes, layout), first_index, priority),
+        };
+        while (self.blobs.len() >= MAX_BLOB_COUNT
+            || self.blobs.values().map(|blob| blob.id.get_length()).sum::<usize>() + bytes.len() > MAX_TOTAL_BYTES)
+            && let Some((&oldest, _)) = self.blobs.iter().min_by_key(|(_, blob)| blob.use_time)
+        {
+            self.blobs.remove(&oldest);
+        }
+        let granted_counts = PeerTable::default();
+        self.blobs.insert(tag, PublishedBlob { id, encoder, max_priority, next_index, use_time: now, granted_counts });
+        self.remove_expired(now);
+        id
+    }
+
+    /// Extends the stream to `destination`. Requests that share a destination share its symbols.
+    pub fn handle_request(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        destination: Destination,
+        request: SymbolRequest,
+    ) -> Result<(), Rejection> {
+        let tag = request.tag;
+        let Some(blob) = self.blobs.get_mut(&tag) else { return Ok(()) };
+        let max_granted_count = MAX_GRANT_FACTOR * blob.id.get_layout().symbol_count + EXTRA_GRANT_COUNT;
+        let granted_count = blob.granted_counts.get_or_insert(now, peer);
+        if *granted_count == max_granted_count {
+            return Err(Rejection::RateLimited);
+        }
+        let streams = &mut self.queues[request.priority.min(blob.max_priority) as usize].streams;
+        let stream = streams.iter_mut().find(|stream| stream.tag == tag && stream.destination == destination);
+        let queued_count = stream.as_ref().map_or(0, |stream| stream.remaining_count);
+        let added_count =
+            usize::from(request.symbol_count).saturating_sub(queued_count).min(max_granted_count - *granted_count);
+        *granted_count += added_count;
+        match stream {
+            Some(stream) => stream.remaining_count += added_count,
+            None if added_count > 0 => streams.push_back(Stream { tag, destination, remaining_count: added_count }),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Postpones the next own symbol for one from another sender, so that all senders together keep to the rate.
+    pub fn handle_overheard_symbol(&mut self, priority: Priority, interval: Duration) {
+        let queue = &mut self.queues[priority as usize];
+        queue.next_send_time = (queue.next_send_time + interval).min(queue.max_send_time);
+    }
+
+    pub fn poll_symbol(
+        &mut self,
+        now: Instant,
+        priority: Priority,
+        channel: &ChannelEstimator,
+    ) -> Option<(Destination, SymbolHeader, Vec<u8>)> {
+        let queue = &mut self.queues[priority as usize];
+        if now < queue.next_send_time {
+            return None;
+        }
+        let Stream { tag, destination, remaining_count } = queue.streams.pop_front()?;
+        let blob = self.blobs.get_mut(&tag)?;
+        let header = SymbolHeader { tag, index: blob.next_index, priority, is_last: remaining_count == 1 };
+        let symbol = blob.encoder.encode_symbol(header.index);
+        blob.next_index = blob.next_index.wrapping_add(1);
+        blob.use_time = now;
+        if !header.is_last {
+            queue.streams.push_back(Stream { tag, destination, remaining_count: remaining_count - 1 });
+        }
+        let interval = channel.get_symbol_interval(priority, symbol.len());
+        // A timer that fires late must not lower the rate.
+        let send_time = if now - queue.next_send_time < interval { queue.next_send_time } else { now };
+        queue.next_send_time = send_time + interval;
+        queue.max_send_time = send_time + interval * get_max_slowdown(priority);
+        Some((destination, header, symbol))
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.queues.iter().filter(|queue| !queue.streams.is_empty()).map(|queue| queue.next_send_time).min()
+    }
+
+    pub fn remove_expired(&mut self, now: Instant) {
+        self.blobs.retain(|_, blob| now - blob.use_time < BLOB_TIMEOUT);
+        for queue in &mut self.queues {
+            queue.streams.retain(|stream| self.blobs.contains_key(&stream.tag));
+        }
+    }
+}
+
+/// Returns the factor by which other senders, dishonest ones included, can slow this node's symbols.
+fn get_max_slowdown(priority: Priority) -> u32 {
+    match priority {
+        Priority::Urgent => 4,
+        Priority::Spare => 12,
+    }
+}

@@ -1,0 +1,100 @@
+//! Fits an airtime model to the probe trains that this node heard.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_types::{Instant, PeerId};
+
+use super::traffic::{AirtimeModel, Traffic};
+use super::train::TrainSample;
+
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(240);
+const MAX_SAMPLES_PER_PEER: usize = 4;
+const MAX_SAMPLE_COUNT: usize = 256;
+/// The relative error of a sample beyond its timing error, mostly from counting cross traffic under loss.
+const RELATIVE_ERROR: f64 = 0.06;
+const OUTLIER_SIGMAS: f64 = 3.0;
+/// The candidates for `overhead_bytes` are the squares up to this number's.
+const MAX_OVERHEAD_ROOT: u32 = 40;
+/// The standard deviation of the prior on the square root of `overhead_bytes`.
+const OVERHEAD_ROOT_SIGMA: f64 = 4.0;
+
+/// `traffic` took `airtime_s`, with a standard error of `error_s`.
+struct Observation {
+    traffic: Traffic,
+    airtime_s: f64,
+    error_s: f64,
+}
+
+impl Observation {
+    /// Returns the time per byte under `overhead_bytes`, and its timing error.
+    fn compute_byte_time_s(&self, overhead_bytes: f64) -> (f64, f64) {
+        let bytes = self.traffic.bytes + self.traffic.frame_count * overhead_bytes;
+        (self.airtime_s / bytes, self.error_s / bytes)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct SampleWindow {
+    samples: VecDeque<(Instant, PeerId, TrainSample)>,
+}
+
+impl SampleWindow {
+    pub fn insert_sample(&mut self, now: Instant, peer: PeerId, sample: TrainSample) {
+        let mut indices = (0..self.samples.len()).rev().filter(|&index| self.samples[index].1 == peer);
+        if let Some(oldest) = indices.nth(MAX_SAMPLES_PER_PEER - 1) {
+            self.samples.remove(oldest);
+        } else if self.samples.len() >= MAX_SAMPLE_COUNT {
+            self.samples.pop_front();
+        }
+        self.samples.push_back((now, peer, sample));
+    }
+
+    pub fn remove_expired(&mut self, now: Instant) {
+        self.samples.retain(|(time, ..)| now - *time < SAMPLE_TIMEOUT);
+    }
+
+    pub fn clear(&mut self) {
+        self.samples.clear();
+    }
+
+    pub fn len(&self) -> usize {
+        self.samples.len()
+    }
+
+    /// Returns the most probable model. `hidden_factor` is the ratio of all senders to the senders in range.
+    pub fn fit_model(&self, hidden_factor: f64) -> Option<AirtimeModel> {
+        let observations: Vec<Observation> = (self.samples.iter())
+            .map(|(.., sample)| Observation {
+                traffic: sample.probe + sample.cross_traffic * hidden_factor,
+                airtime_s: sample.interval_s,
+                error_s: sample.interval_error_s,
+            })
+            .collect();
+        let prior_root = AirtimeModel::INITIAL.overhead_bytes.sqrt();
+        let candidates = (0..=MAX_OVERHEAD_ROOT).map(f64::from).filter_map(|root| {
+            let (model, cost) = fit_byte_time(&observations, root * root)?;
+            Some((model, cost + ((root - prior_root) / OVERHEAD_ROOT_SIGMA).powi(2)))
+        });
+        candidates.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(model, _)| model)
+    }
+}
+
+/// Returns the best model with `overhead_bytes`, and its sum of squared residuals in units of the standard errors.
+///
+/// A sender can stretch its train but cannot outrun the channel, so observations far slower than the fastest one are
+/// outliers however many they are.
+fn fit_byte_time(observations: &[Observation], overhead_bytes: f64) -> Option<(AirtimeModel, f64)> {
+    let points = observations.iter().map(|observation| observation.compute_byte_time_s(overhead_bytes));
+    let upper_bounds =
+        points.clone().map(|(time, error)| time.max(0.0) + OUTLIER_SIGMAS * error.hypot(RELATIVE_ERROR * time));
+    let upper_bound = upper_bounds.min_by(f64::total_cmp)?.max(AirtimeModel::MIN_BYTE_TIME_S);
+    let points = points.map(|(time, error)| (time, error.hypot(RELATIVE_ERROR * upper_bound)));
+    let inliers = points.clone().filter(|(time, error)| *time <= upper_bound + OUTLIER_SIGMAS * error);
+    let weight: f64 = inliers.clone().map(|(_, error)| error.powi(-2)).sum();
+    let mean = inliers.map(|(time, error)| time / (error * error)).sum::<f64>() / weight;
+    let cost = points.map(|(time, error)| ((time - mean) / error).abs().min(2.0 * OUTLIER_SIGMAS).powi(2)).sum();
+    // A channel too fast for the jitter is reported as no faster than the standard error can show.
+    let byte_time_s = mean.max(weight.sqrt().recip());
+    Some((AirtimeModel { byte_time_s, overhead_bytes }, cost))
+}

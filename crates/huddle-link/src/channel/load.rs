@@ -1,0 +1,105 @@
+//! Measures the load on the channel by kind of traffic, and divides the target utilization.
+
+use huddle_types::{Instant, Medium, PeerId};
+
+use super::Topology;
+use super::traffic::{AirtimeModel, RateMeter, Traffic};
+use crate::peer_table::PeerTable;
+
+/// The target for all traffic on a shared channel, other than `MIN_SPARE_SHARE`. The rest absorbs bursts.
+const SHARED_TARGET: f64 = 0.67;
+/// The target for a device's own link, which also has to carry its other applications.
+const UNICAST_TARGET: f64 = 0.44;
+/// What spare-priority blobs may use when the channel is at its target.
+const MIN_SPARE_SHARE: f64 = 0.01;
+/// Spare-priority blobs stop this far below the target, so that they yield before gossip reaches it.
+const SPARE_MARGIN: f64 = 0.1;
+/// Urgent blobs fill the channel up to this utilization.
+const URGENT_TARGET: f64 = 0.97;
+const MIN_URGENT_SHARE: f64 = 0.25;
+/// The most that gossip yields to the group's control traffic, which dishonest members can inflate.
+const MAX_CONTROL_FRACTION: f64 = 0.1;
+/// The least fraction of the target that a group claims, however many other senders it hears.
+const MIN_FAIR_FRACTION: f64 = 0.03;
+const TIME_CONSTANT_S: f64 = 2.0;
+/// Control traffic comes in bursts, whose cost gossip repays slowly.
+const CONTROL_TIME_CONSTANT_S: f64 = 20.0;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum TrafficClass {
+    Gossip,
+    /// Messages, probes and urgent blobs.
+    Control,
+    Spare,
+    /// Datagrams that the group key does not open.
+    Foreign,
+}
+
+/// Fractions of the channel's capacity.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Shares {
+    pub gossip: f64,
+    pub urgent: f64,
+    pub spare: f64,
+}
+
+#[derive(Default)]
+pub(super) struct LoadMeter {
+    /// Indexed by class.
+    meters: [RateMeter; 4],
+    foreign_senders: PeerTable<RateMeter>,
+    control_utilization: f64,
+}
+
+impl LoadMeter {
+    pub fn record_traffic(&mut self, class: TrafficClass, traffic: Traffic) {
+        self.meters[class as usize].record_traffic(traffic);
+    }
+
+    pub fn record_foreign_sender(&mut self, now: Instant, peer: PeerId, traffic: Traffic) {
+        self.foreign_senders.get_or_insert(now, peer).record_traffic(traffic);
+    }
+
+    pub fn update_rates(&mut self, now: Instant, elapsed_s: f64, model: AirtimeModel) {
+        self.foreign_senders.remove_expired(now);
+        for meter in self.meters.iter_mut().chain(self.foreign_senders.iter_mut().map(|(_, meter)| meter)) {
+            meter.update_rate(elapsed_s, TIME_CONSTANT_S);
+        }
+        let utilization = self.compute_utilization(TrafficClass::Control, model).min(MIN_URGENT_SHARE);
+        let weight = elapsed_s / (CONTROL_TIME_CONSTANT_S + elapsed_s);
+        self.control_utilization += weight * (utilization - self.control_utilization);
+    }
+
+    pub fn get_total_rate(&self) -> Traffic {
+        self.meters.iter().fold(Traffic::default(), |sum, meter| sum + meter.get_rate())
+    }
+
+    /// A group takes what other groups leave of the target, and at least its part by number of senders. A group above
+    /// its part therefore yields to one below it, which is max-min fairness.
+    pub fn compute_shares(&self, model: AirtimeModel, topology: Topology) -> Shares {
+        let target = if topology.medium == Medium::Unicast { UNICAST_TARGET } else { SHARED_TARGET };
+        let foreign = self.compute_utilization(TrafficClass::Foreign, model);
+        let own_count = topology.voter_count.max(1) as f64;
+        let hidden_factor = if topology.medium == Medium::Broadcast { topology.get_hidden_factor() } else { 1.0 };
+        let fair_fraction = own_count / (own_count + self.count_foreign_senders(model) * hidden_factor);
+        let group_share = (target - foreign).max(target * fair_fraction.max(MIN_FAIR_FRACTION));
+        let regular = foreign + self.compute_utilization(TrafficClass::Gossip, model);
+        let control = self.compute_utilization(TrafficClass::Control, model);
+        Shares {
+            gossip: group_share - self.control_utilization.min(MAX_CONTROL_FRACTION * group_share),
+            urgent: (URGENT_TARGET - regular).max(MIN_URGENT_SHARE),
+            spare: (target - SPARE_MARGIN - regular - control).max(MIN_SPARE_SHARE),
+        }
+    }
+
+    fn compute_utilization(&self, class: TrafficClass, model: AirtimeModel) -> f64 {
+        model.compute_airtime_s(self.meters[class as usize].get_rate())
+    }
+
+    /// Returns the effective number of foreign senders (the inverse Simpson index), to which idle ones add little.
+    fn count_foreign_senders(&self, model: AirtimeModel) -> f64 {
+        let utilizations = || self.foreign_senders.values().map(|meter| model.compute_airtime_s(meter.get_rate()));
+        let square_sum: f64 = utilizations().map(|utilization| utilization * utilization).sum();
+        if square_sum > 0.0 { utilizations().sum::<f64>().powi(2) / square_sum } else { 0.0 }
+    }
+}

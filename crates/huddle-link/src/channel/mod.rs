@@ -1,0 +1,305 @@
+//! Channel estimation: the airtime of a datagram, the loss, and the share of the channel that this group may use.
+//!
+//! Each node fits an airtime model to the probe trains that it hears, and reports it. The estimate is the median of the
+//! reported models, which averages out each receiver's jitter and ignores a minority of false reports.
+
+mod fit;
+mod load;
+mod report;
+mod topology;
+mod traffic;
+mod train;
+
+use std::time::Duration;
+
+use huddle_types::{ChannelEstimate, Destination, Instant, Medium, PeerId};
+use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+
+use fit::SampleWindow;
+pub(crate) use load::TrafficClass;
+use load::{LoadMeter, Shares};
+pub(crate) use report::Report;
+use report::ReportHistory;
+pub(crate) use topology::Topology;
+use traffic::{AirtimeModel, Traffic};
+pub(crate) use train::ProbeHeader;
+use train::{MAX_PROBE_COUNT, MIN_PROBE_COUNT, TrainReceiver};
+
+use crate::api::Priority;
+use crate::peer_table::PeerTable;
+use crate::seal::SEAL_OVERHEAD_BYTES;
+
+/// The mean number of gossip frames per train, indexed by the number of samples held.
+const FRAMES_PER_TRAIN: [u32; 7] = [40, 100, 200, 500, 1200, 3000, 10_000];
+const TRAIN_AIRTIME_S: f64 = 0.06;
+/// One in this many trains has large probes, which separate the overhead of a frame from the cost of its bytes.
+const LARGE_TRAIN_PERIOD: u32 = 4;
+const LARGE_PROBE_FACTOR: f64 = 6.0;
+/// Gossip frames per report while the model is new or queues are long, and otherwise.
+const FRAMES_PER_REPORT: (u32, u32) = (4, 32);
+const SETTLED_SAMPLE_COUNT: usize = 5;
+const INITIAL_DELIVERY_RATIO: f64 = 0.8;
+const MIN_DELIVERY_RATIO: f64 = 0.25;
+/// A train that loses much more than other traffic may have skipped indices in order to look fast.
+const MIN_RELATIVE_TRAIN_DELIVERY: f64 = 0.7;
+/// How long the throughput of a saturated channel limits the fitted model.
+const SATURATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// A saturated channel's throughput is measured with some error, so the fitted airtime may be this fraction of it.
+const SATURATION_TOLERANCE: f64 = 0.8;
+const INITIAL_GOSSIP_BYTES: f64 = 128.0;
+const GOSSIP_BYTES_GAIN: f64 = 1.0 / 16.0;
+
+/// An instruction to send probes back to back.
+pub(crate) struct TrainPlan {
+    pub train_id: u8,
+    pub probe_count: u8,
+    pub datagram_bytes: usize,
+}
+
+#[derive(Default)]
+struct Neighbor {
+    reports: ReportHistory,
+    train: Option<TrainReceiver>,
+    /// Datagrams sent to this neighbor alone, modulo 2^16.
+    sent_count: u16,
+}
+
+pub(crate) struct ChannelEstimator {
+    medium: Medium,
+    voter_count: usize,
+    rng: Xoshiro256PlusPlus,
+    neighbors: PeerTable<Neighbor>,
+    samples: SampleWindow,
+    load: LoadMeter,
+    /// Every datagram heard so far.
+    heard: Traffic,
+    /// Datagrams sent to all neighbors, modulo 2^16. It starts at random so that receivers notice a restart.
+    broadcast_count: u16,
+    mean_gossip_bytes: f64,
+    frames_since_report: u32,
+    is_latest_report_delayed: bool,
+    /// When most neighbors last had a standing queue, and the model that the throughput then implied.
+    saturation: Option<(Instant, AirtimeModel)>,
+    local_model: Option<AirtimeModel>,
+    pooled_model: AirtimeModel,
+    pooled_sample_count: usize,
+    delivery_ratio: f64,
+    shares: Shares,
+}
+
+impl ChannelEstimator {
+    pub fn new(medium: Medium, mut rng: Xoshiro256PlusPlus) -> Self {
+        let load = LoadMeter::default();
+        Self {
+            medium,
+            voter_count: 0,
+            broadcast_count: rng.random(),
+            rng,
+            neighbors: PeerTable::default(),
+            samples: SampleWindow::default(),
+            shares: load.compute_shares(AirtimeModel::INITIAL, Topology { medium, voter_count: 0, neighbor_count: 0 }),
+            load,
+            heard: Traffic::default(),
+            mean_gossip_bytes: INITIAL_GOSSIP_BYTES,
+            frames_since_report: 0,
+            is_latest_report_delayed: false,
+            saturation: None,
+            local_model: None,
+            pooled_model: AirtimeModel::INITIAL,
+            pooled_sample_count: 0,
+            delivery_ratio: INITIAL_DELIVERY_RATIO,
+        }
+    }
+
+    pub fn set_voter_count(&mut self, voter_count: usize) {
+        self.voter_count = voter_count;
+    }
+
+    /// Accounts for a received datagram. Call it before [`Self::handle_probe`] and [`Self::handle_report`].
+    pub fn record_received(&mut self, now: Instant, peer: PeerId, class: TrafficClass, datagram_bytes: usize) {
+        let traffic = Traffic::from_datagram(datagram_bytes);
+        self.heard += traffic;
+        if class == TrafficClass::Foreign {
+            self.load.record_foreign_sender(now, peer, traffic);
+        } else {
+            self.neighbors.get_or_insert(now, peer).reports.record_datagram();
+        }
+        // A device's own link has a capacity in each direction. Its other groups send about as much as they receive.
+        if self.medium != Medium::Unicast || class == TrafficClass::Foreign {
+            self.load.record_traffic(class, traffic * (self.get_topology().get_hidden_factor() / self.delivery_ratio));
+        }
+    }
+
+    pub fn record_sent(&mut self, destination: Destination, class: TrafficClass, datagram_bytes: usize) {
+        let copy_count = self.get_topology().count_copies(destination);
+        self.load.record_traffic(class, Traffic::from_datagram(datagram_bytes) * copy_count as f64);
+        if class == TrafficClass::Gossip {
+            self.mean_gossip_bytes += GOSSIP_BYTES_GAIN * (datagram_bytes as f64 - self.mean_gossip_bytes);
+        }
+        match destination {
+            Destination::Broadcast => self.broadcast_count = self.broadcast_count.wrapping_add(1),
+            Destination::Peer(peer) => {
+                if let Some(neighbor) = self.neighbors.get_mut(peer) {
+                    neighbor.sent_count = neighbor.sent_count.wrapping_add(1);
+                }
+            }
+        }
+    }
+
+    pub fn handle_probe(&mut self, now: Instant, peer: PeerId, header: ProbeHeader, datagram_bytes: usize) {
+        let train = &mut self.neighbors.get_or_insert(now, peer).train;
+        let train = train.get_or_insert_with(|| TrainReceiver::new(header, datagram_bytes));
+        train.record_probe(now, header, datagram_bytes, self.heard);
+    }
+
+    pub fn handle_report(&mut self, now: Instant, peer: PeerId, report: Report) {
+        self.is_latest_report_delayed = self.neighbors.get_or_insert(now, peer).reports.handle_report(now, report);
+    }
+
+    /// Returns the report to attach to a gossip frame for `destination`, if one is due.
+    pub fn poll_report(&mut self, now: Instant, destination: Destination) -> Option<Report> {
+        self.frames_since_report += 1;
+        let is_settled = self.pooled_sample_count >= SETTLED_SAMPLE_COUNT && !self.is_latest_report_delayed;
+        let mean_interval = if is_settled { FRAMES_PER_REPORT.1 } else { FRAMES_PER_REPORT.0 };
+        // The random interval keeps reports from locking onto one destination of a round-robin.
+        if self.frames_since_report + 1 < mean_interval || self.rng.random() {
+            return None;
+        }
+        let unicast_count = match destination {
+            Destination::Peer(peer) => self.neighbors.get_mut(peer)?.sent_count,
+            Destination::Broadcast if self.medium == Medium::Broadcast => 0,
+            Destination::Broadcast => return None,
+        };
+        self.frames_since_report = 0;
+        Some(Report::new(now, self.broadcast_count.wrapping_add(unicast_count), self.local_model, self.samples.len()))
+    }
+
+    /// Returns the train to send after a gossip frame, if one is due. So probing costs nothing while the group is idle.
+    pub fn poll_train(&mut self, destination: Destination, max_datagram_bytes: usize) -> Option<TrainPlan> {
+        let frames_per_train = FRAMES_PER_TRAIN[self.pooled_sample_count.min(FRAMES_PER_TRAIN.len() - 1)];
+        let is_copied = destination == Destination::Broadcast && self.medium != Medium::Broadcast;
+        if is_copied || self.neighbors.len() == 0 || !self.rng.random_ratio(1, frames_per_train) {
+            return None;
+        }
+        let size_factor = if self.rng.random_ratio(1, LARGE_TRAIN_PERIOD) { LARGE_PROBE_FACTOR } else { 1.0 };
+        let datagram_bytes = ((self.mean_gossip_bytes * size_factor) as usize).min(max_datagram_bytes);
+        let probe_count = TRAIN_AIRTIME_S / self.pooled_model.compute_airtime_s(Traffic::from_datagram(datagram_bytes));
+        let probe_count = (probe_count as u8).clamp(MIN_PROBE_COUNT, MAX_PROBE_COUNT);
+        Some(TrainPlan { train_id: self.rng.random(), probe_count, datagram_bytes })
+    }
+
+    /// Recomputes the estimate from the observations of the last `elapsed`, which must be positive.
+    pub fn update_estimate(&mut self, now: Instant, elapsed: Duration) {
+        self.load.update_rates(now, elapsed.as_secs_f64(), self.pooled_model);
+        if let Some(ratio) =
+            compute_median(self.neighbors.values().filter_map(|peer| peer.reports.get_delivery_ratio()))
+        {
+            self.delivery_ratio = ratio.clamp(MIN_DELIVERY_RATIO, 1.0);
+        }
+        self.samples.remove_expired(now);
+        self.detect_saturation(now);
+        if self.collect_samples(now) {
+            self.fit_local_model(now);
+        }
+        self.neighbors.remove_expired(now);
+        self.pool_models();
+        self.shares = self.load.compute_shares(self.pooled_model, self.get_topology());
+    }
+
+    pub fn get_estimate(&self) -> ChannelEstimate {
+        ChannelEstimate {
+            bytes_per_s: self.pooled_model.byte_time_s.recip(),
+            frame_overhead_bytes: self.pooled_model.overhead_bytes + SEAL_OVERHEAD_BYTES as f64,
+            airtime_share: self.shares.gossip,
+        }
+    }
+
+    pub fn get_topology(&self) -> Topology {
+        Topology { medium: self.medium, voter_count: self.voter_count, neighbor_count: self.neighbors.len() }
+    }
+
+    /// Returns the fraction of a typical neighbor's datagrams that arrive.
+    pub fn get_delivery_ratio(&self) -> f64 {
+        self.delivery_ratio
+    }
+
+    pub fn get_airtime(&self, datagram_bytes: usize) -> Duration {
+        Duration::from_secs_f64(self.pooled_model.compute_airtime_s(Traffic::from_datagram(datagram_bytes)))
+    }
+
+    /// Returns the interval at which symbols of `symbol_bytes` use the share of `priority`.
+    pub fn get_symbol_interval(&self, priority: Priority, symbol_bytes: usize) -> Duration {
+        let share = if priority == Priority::Urgent { self.shares.urgent } else { self.shares.spare };
+        self.get_airtime(symbol_bytes).div_f64(share)
+    }
+
+    fn get_mean_frame(&self) -> Traffic {
+        Traffic { frame_count: 1.0, bytes: self.mean_gossip_bytes }
+    }
+
+    /// Turns finished trains into samples, and returns whether there was one.
+    fn collect_samples(&mut self, now: Instant) -> bool {
+        let rate_in_range = self.load.get_total_rate() * self.get_topology().get_hidden_factor().recip();
+        let mut has_new_sample = false;
+        for (peer, neighbor) in self.neighbors.iter_mut() {
+            let train = neighbor.train.take_if(|train| train.is_finished(now));
+            let Some(mut sample) = train.and_then(|train| train.compute_sample()) else { continue };
+            if self.medium == Medium::SharedUnicast {
+                // A receiver hears too little of the cross traffic to count it during one train.
+                sample.cross_traffic = rate_in_range * sample.interval_s.max(0.0);
+            }
+            if sample.delivery_ratio >= MIN_RELATIVE_TRAIN_DELIVERY * self.delivery_ratio {
+                self.samples.insert_sample(now, peer, sample);
+                has_new_sample = true;
+            }
+        }
+        has_new_sample
+    }
+
+    fn fit_local_model(&mut self, now: Instant) {
+        let Some(model) = self.samples.fit_model(self.get_topology().get_hidden_factor()) else { return };
+        let frame = self.get_mean_frame();
+        let saturation = self.saturation.filter(|(time, limit)| {
+            now - *time < SATURATION_TIMEOUT
+                && model.compute_airtime_s(frame) < SATURATION_TOLERANCE * limit.compute_airtime_s(frame)
+        });
+        self.local_model = Some(saturation.map_or(model, |(_, limit)| limit));
+    }
+
+    /// When most neighbors have a standing queue the model is wrong, and the channel's throughput is its capacity.
+    fn detect_saturation(&mut self, now: Instant) {
+        let states = self.neighbors.values().filter_map(|neighbor| neighbor.reports.has_standing_queue());
+        if states.map(|has_queue| if has_queue { 1 } else { -1 }).sum::<i32>() <= 0 {
+            return;
+        }
+        let model = AirtimeModel::from_airtime(self.load.get_total_rate(), 1.0, self.pooled_model.overhead_bytes);
+        self.saturation = Some((now, model));
+        self.local_model = Some(model);
+        self.samples.clear();
+        for (_, neighbor) in self.neighbors.iter_mut() {
+            neighbor.reports.clear_delay();
+            neighbor.reports.model = None;
+        }
+    }
+
+    fn pool_models(&mut self) {
+        let frame = self.get_mean_frame();
+        let models = || self.neighbors.values().filter_map(|neighbor| neighbor.reports.model).chain(self.local_model);
+        if let Some(airtime_s) = compute_median(models().map(|model| model.compute_airtime_s(frame)))
+            && let Some(overhead_bytes) = compute_median(models().map(|model| model.overhead_bytes))
+        {
+            self.pooled_model = AirtimeModel::from_airtime(frame, airtime_s, overhead_bytes);
+        }
+        let reports =
+            self.neighbors.values().map(|neighbor| &neighbor.reports).filter(|reports| reports.model.is_some());
+        let reported_count = compute_median(reports.map(|reports| reports.sample_count.into())).unwrap_or(0.0);
+        self.pooled_sample_count = self.samples.len().max(reported_count as usize);
+    }
+}
+
+fn compute_median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values: Vec<f64> = values.collect();
+    values.sort_unstable_by(f64::total_cmp);
+    Some(values.get(values.len() / 2)?.midpoint(values[(values.len() - 1) / 2]))
+}

@@ -1,0 +1,118 @@
+//! Reports, which ride on a few gossip frames, and what a node learns about a peer from them.
+
+use std::time::Duration;
+
+use huddle_types::Instant;
+use serde::{Deserialize, Serialize};
+
+use super::traffic::AirtimeModel;
+
+/// `Report::byte_time` counts steps of this size on a logarithmic scale.
+const BYTE_TIME_STEP: f64 = 0.001;
+/// The delivery ratio averages over about this many datagrams.
+const DELIVERY_WINDOW_FRAMES: f64 = 200.0;
+const MIN_DELIVERY_FRAMES: f64 = 8.0;
+/// More datagrams than this between two reports mean a restart, an outage or a replay.
+const MAX_REPORT_GAP_FRAMES: u16 = 1024;
+/// More than jitter and an access point's relay interval explain.
+const MAX_QUEUE_DELAY_MS: i16 = 350;
+/// Longer than a receiver takes to drain its socket after a pause.
+const MIN_DELAYED_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// How many datagrams the sender has sent to the receiver, modulo 2^16.
+    sent_count: [u8; 2],
+    /// The sender's clock, modulo 2^16.
+    time_ms: [u8; 2],
+    /// How many measurements the model rests on. With 0 there is no model.
+    sample_count: u8,
+    byte_time: [u8; 2],
+    overhead_root: u8,
+}
+
+impl Report {
+    pub(super) fn new(now: Instant, sent_count: u16, model: Option<AirtimeModel>, sample_count: usize) -> Self {
+        let AirtimeModel { byte_time_s, overhead_bytes } = model.unwrap_or(AirtimeModel::INITIAL);
+        let byte_time = ((byte_time_s / AirtimeModel::MIN_BYTE_TIME_S).ln() / BYTE_TIME_STEP).round() as u16;
+        Self {
+            sent_count: sent_count.to_le_bytes(),
+            time_ms: get_wrapped_ms(now).to_le_bytes(),
+            sample_count: if model.is_some() { sample_count.clamp(1, u8::MAX.into()) as u8 } else { 0 },
+            byte_time: byte_time.to_le_bytes(),
+            overhead_root: overhead_bytes.sqrt().round() as u8,
+        }
+    }
+
+    fn decode_model(&self) -> Option<AirtimeModel> {
+        let exponent = f64::from(u16::from_le_bytes(self.byte_time)) * BYTE_TIME_STEP;
+        (self.sample_count > 0).then(|| AirtimeModel {
+            byte_time_s: AirtimeModel::MIN_BYTE_TIME_S * exponent.exp(),
+            overhead_bytes: f64::from(self.overhead_root).powi(2),
+        })
+    }
+}
+
+fn get_wrapped_ms(time: Instant) -> u16 {
+    (time.0 / 1000) as u16
+}
+
+/// The loss, queueing delay and airtime model of one peer.
+#[derive(Debug, Default)]
+pub(super) struct ReportHistory {
+    pub model: Option<AirtimeModel>,
+    pub sample_count: u8,
+    /// Datagrams heard since the previous report.
+    heard_count: u32,
+    previous_sent_count: Option<u16>,
+    sent_sum: f64,
+    heard_sum: f64,
+    /// The least difference between the two clocks at an arrival: their offset plus the delay of an idle channel.
+    base_delay_ms: u16,
+    /// The first and last arrival of the current run of delayed reports.
+    delayed_interval: Option<(Instant, Instant)>,
+}
+
+impl ReportHistory {
+    pub fn record_datagram(&mut self) {
+        self.heard_count = self.heard_count.saturating_add(1);
+    }
+
+    /// Returns whether `report` waited in a long queue.
+    pub fn handle_report(&mut self, now: Instant, report: Report) -> bool {
+        self.model = report.decode_model();
+        self.sample_count = report.sample_count;
+        let sent_count = u16::from_le_bytes(report.sent_count);
+        let delay_ms = get_wrapped_ms(now).wrapping_sub(u16::from_le_bytes(report.time_ms));
+        let heard_count = std::mem::take(&mut self.heard_count);
+        let gap_count = self.previous_sent_count.replace(sent_count).map(|previous| sent_count.wrapping_sub(previous));
+        let Some(gap_count) = gap_count.filter(|&count| count <= MAX_REPORT_GAP_FRAMES) else {
+            (self.base_delay_ms, self.delayed_interval) = (delay_ms, None);
+            return false;
+        };
+        let decay = DELIVERY_WINDOW_FRAMES / (DELIVERY_WINDOW_FRAMES + f64::from(gap_count));
+        self.sent_sum = self.sent_sum * decay + f64::from(gap_count);
+        self.heard_sum = self.heard_sum * decay + f64::from(heard_count);
+
+        let queue_delay_ms = delay_ms.wrapping_sub(self.base_delay_ms).cast_signed();
+        // The base follows a lower delay at once, and clock drift at 1 ms per report.
+        self.base_delay_ms = self.base_delay_ms.wrapping_add_signed(queue_delay_ms.min(1));
+        let start_time = self.delayed_interval.map_or(now, |(start_time, _)| start_time);
+        self.delayed_interval = (queue_delay_ms > MAX_QUEUE_DELAY_MS).then_some((start_time, now));
+        self.delayed_interval.is_some()
+    }
+
+    pub fn get_delivery_ratio(&self) -> Option<f64> {
+        (self.sent_sum >= MIN_DELIVERY_FRAMES).then(|| self.heard_sum / self.sent_sum)
+    }
+
+    /// Returns whether the peer has a standing queue, or `None` if it has not reported twice.
+    pub fn has_standing_queue(&self) -> Option<bool> {
+        (self.sent_sum > 0.0)
+            .then(|| self.delayed_interval.is_some_and(|(start, end)| end - start >= MIN_DELAYED_DURATION))
+    }
+
+    pub fn clear_delay(&mut self) {
+        self.delayed_interval = None;
+    }
+}

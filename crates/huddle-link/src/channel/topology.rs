@@ -1,0 +1,41 @@
+//! Who shares the channel with this node.
+
+use huddle_types::{Destination, Medium};
+
+/// The most that hidden senders are assumed to multiply the traffic in range by.
+const MAX_HIDDEN_FACTOR: f64 = 4.0;
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Topology {
+    pub medium: Medium,
+    pub voter_count: usize,
+    /// Members heard directly in the last minute.
+    pub neighbor_count: usize,
+}
+
+impl Topology {
+    pub fn has_hidden_voters(self) -> bool {
+        self.neighbor_count + 1 < self.voter_count
+    }
+
+    /// Returns how many voters divide the capacity that this node sends on.
+    pub fn count_channel_users(self) -> usize {
+        if self.medium == Medium::Unicast { 1 } else { self.voter_count.max(1) }
+    }
+
+    /// Returns how many times a datagram to `destination` is transmitted.
+    pub fn count_copies(self, destination: Destination) -> usize {
+        let is_copied = destination == Destination::Broadcast && self.medium != Medium::Broadcast;
+        if is_copied { self.neighbor_count.max(1) } else { 1 }
+    }
+
+    /// Returns the ratio of the other senders' traffic on the channel to the part of it that can reach this node.
+    pub fn get_hidden_factor(self) -> f64 {
+        let other_count = self.voter_count.saturating_sub(1).max(1) as f64;
+        match self.medium {
+            Medium::Broadcast => (other_count / self.neighbor_count.max(1) as f64).clamp(1.0, MAX_HIDDEN_FACTOR),
+            Medium::Unicast => 1.0,
+            Medium::SharedUnicast => other_count,
+        }
+    }
+}

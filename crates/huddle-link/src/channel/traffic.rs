@@ -1,0 +1,88 @@
+//! Amounts and rates of traffic, and the airtime that they take.
+
+use std::ops::{Add, AddAssign, Mul};
+
+/// A number of datagrams and their total length, or a rate of both.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Traffic {
+    pub frame_count: f64,
+    pub bytes: f64,
+}
+
+impl Traffic {
+    pub fn from_datagram(length: usize) -> Self {
+        Self { frame_count: 1.0, bytes: length as f64 }
+    }
+}
+
+impl Add for Traffic {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { frame_count: self.frame_count + other.frame_count, bytes: self.bytes + other.bytes }
+    }
+}
+
+impl AddAssign for Traffic {
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
+impl Mul<f64> for Traffic {
+    type Output = Self;
+
+    fn mul(self, factor: f64) -> Self {
+        Self { frame_count: self.frame_count * factor, bytes: self.bytes * factor }
+    }
+}
+
+/// A datagram occupies the channel for `(length + overhead_bytes) * byte_time_s`.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) struct AirtimeModel {
+    pub byte_time_s: f64,
+    pub overhead_bytes: f64,
+}
+
+impl AirtimeModel {
+    /// The assumption before any measurement: the lowest Wi-Fi rate, with its MAC, IP and UDP headers.
+    pub const INITIAL: Self = Self { byte_time_s: 8e-6, overhead_bytes: 100.0 };
+    /// 200 Mbit/s.
+    pub const MIN_BYTE_TIME_S: f64 = 4e-8;
+    /// 8 kbit/s.
+    pub const MAX_BYTE_TIME_S: f64 = 1e-3;
+
+    /// Returns the model with `overhead_bytes` in which `traffic` takes `airtime_s`.
+    pub fn from_airtime(traffic: Traffic, airtime_s: f64, overhead_bytes: f64) -> Self {
+        let byte_time_s = airtime_s / (traffic.bytes + traffic.frame_count * overhead_bytes).max(1.0);
+        Self { byte_time_s: byte_time_s.clamp(Self::MIN_BYTE_TIME_S, Self::MAX_BYTE_TIME_S), overhead_bytes }
+    }
+
+    /// Returns the airtime of `traffic`, which for a rate is the fraction of the channel that it uses.
+    pub fn compute_airtime_s(self, traffic: Traffic) -> f64 {
+        (traffic.bytes + traffic.frame_count * self.overhead_bytes) * self.byte_time_s
+    }
+}
+
+/// An exponentially weighted moving average of traffic per second.
+#[derive(Debug, Default)]
+pub(super) struct RateMeter {
+    pending: Traffic,
+    rate: Traffic,
+}
+
+impl RateMeter {
+    pub fn record_traffic(&mut self, traffic: Traffic) {
+        self.pending += traffic;
+    }
+
+    /// Folds in the traffic of the last `elapsed_s`, which must be positive.
+    pub fn update_rate(&mut self, elapsed_s: f64, time_constant_s: f64) {
+        let decay = time_constant_s / (time_constant_s + elapsed_s);
+        self.rate = self.rate * decay + std::mem::take(&mut self.pending) * ((1.0 - decay) / elapsed_s);
+    }
+
+    pub fn get_rate(&self) -> Traffic {
+        self.rate
+    }
+}

@@ -1,0 +1,57 @@
+//! The plaintext of every datagram other than a bare gossip frame: a header, then a body that runs to the end.
+
+use huddle_types::codec;
+use serde::{Deserialize, Serialize};
+
+use crate::api::Priority;
+use crate::blob::{SymbolHeader, SymbolRequest};
+use crate::channel::{ProbeHeader, Report, TrafficClass};
+use crate::fragment::FragmentHeader;
+use crate::router::MessageHeader;
+
+/// An upper bound on the encoded size of a [`Header`].
+pub(crate) const MAX_HEADER_BYTES: usize = 32;
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Header {
+    /// The body is a gossip frame.
+    Gossip(Option<Report>),
+    /// The body is a control message.
+    Message(MessageHeader),
+    /// The body is a symbol of a `Gossip` or `Message` packet that exceeds one datagram.
+    Fragment(FragmentHeader),
+    /// The body is empty.
+    SymbolRequest(SymbolRequest),
+    /// The body is a symbol of a blob.
+    Symbol(SymbolHeader),
+    /// The body is padding.
+    Probe(ProbeHeader),
+}
+
+impl Header {
+    pub fn get_class(&self) -> TrafficClass {
+        match self {
+            Self::Gossip(_) | Self::Fragment(FragmentHeader { is_gossip: true, .. }) => TrafficClass::Gossip,
+            Self::Symbol(SymbolHeader { priority: Priority::Spare, .. }) => TrafficClass::Spare,
+            _ => TrafficClass::Control,
+        }
+    }
+}
+
+/// Why an authentic packet is dropped.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Rejection {
+    Malformed,
+    RateLimited,
+}
+
+pub(crate) fn encode_packet(header: Header, body: &[u8]) -> Vec<u8> {
+    let mut packet = codec::encode(&header);
+    packet.extend_from_slice(body);
+    packet
+}
+
+pub(crate) fn decode_packet(mut packet: &[u8]) -> Result<(Header, &[u8]), Rejection> {
+    let header = codec::decode_prefix(&mut packet).map_err(|_| Rejection::Malformed)?;
+    Ok((header, packet))
+}

@@ -1,0 +1,228 @@
+//! Delivery of control messages over one hop or several.
+//!
+//! A message is relayed only if its origin does not hear every voter. It is then flooded by a few random relays in each
+//! neighborhood, and replies follow the reverse path.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use huddle_types::{ChannelEstimate, Destination, Hash, Instant, Medium, PeerId};
+use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+use serde::{Deserialize, Serialize};
+
+use crate::api::{MAX_MESSAGE_BYTES, MemberId, Recipient};
+use crate::channel::Topology;
+use crate::packet::Rejection;
+use crate::peer_table::PeerTable;
+use crate::token_bucket::{RateLimit, TokenBucket};
+
+const MAX_HOP_COUNT: u8 = 10;
+/// The mean number of a sender's neighbors that relay a flooded message.
+const FLOOD_RELAY_COUNT: f64 = 5.0;
+/// Two copies per hop make a path of several hops about as reliable as one datagram.
+const PATH_COPY_COUNT: usize = 2;
+/// The probability of flooding a message that has a path, so that retries get past a relay that drops them.
+const PATH_BYPASS_PROBABILITY: f64 = 0.05;
+const ROUTE_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_ROUTE_COUNT: usize = 512;
+const MAX_SEEN_COUNT: usize = 4096;
+const MESSAGES_PER_PEER: RateLimit = RateLimit { tokens_per_s: 100.0, burst_tokens: 400.0 };
+/// The fraction of the channel that the relays of the whole group may use.
+const RELAY_AIRTIME_SHARE: f64 = 0.15;
+const RELAY_BURST_BYTES: f64 = 4096.0;
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct MessageHeader {
+    pub origin: MemberId,
+    /// Distinguishes a retry from a duplicate.
+    nonce: [u8; 2],
+    recipient: Recipient,
+    /// `None` if the message takes one hop.
+    relay: Option<RelayHeader>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct RelayHeader {
+    previous_hop: MemberId,
+    /// `None` floods the message.
+    next_hop: Option<MemberId>,
+    hop_count: u8,
+}
+
+/// An instruction to send a message's payload under `header`.
+pub(crate) struct Forwarding {
+    pub header: MessageHeader,
+    pub destination: Destination,
+    pub copy_count: usize,
+}
+
+/// What to do with a received message.
+#[derive(Default)]
+pub(crate) struct Disposition {
+    pub is_delivered: bool,
+    pub forwarding: Option<Forwarding>,
+}
+
+#[derive(Clone, Copy)]
+struct Route {
+    next_hop: MemberId,
+    peer: PeerId,
+    update_time: Instant,
+}
+
+#[derive(Default)]
+struct PeerLimits {
+    messages: TokenBucket,
+    relayed_bytes: TokenBucket,
+}
+
+pub(crate) struct Router {
+    member: MemberId,
+    rng: Xoshiro256PlusPlus,
+    next_nonce: u16,
+    routes: BTreeMap<MemberId, Route>,
+    seen: BTreeSet<u64>,
+    seen_order: VecDeque<u64>,
+    limits: PeerTable<PeerLimits>,
+    relayed_bytes: TokenBucket,
+}
+
+impl Router {
+    pub fn new(member: MemberId, mut rng: Xoshiro256PlusPlus) -> Self {
+        Self {
+            member,
+            next_nonce: rng.random(),
+            rng,
+            routes: BTreeMap::new(),
+            seen: BTreeSet::new(),
+            seen_order: VecDeque::new(),
+            limits: PeerTable::default(),
+            relayed_bytes: TokenBucket::default(),
+        }
+    }
+
+    /// Routes a message from this node.
+    pub fn originate_message(&mut self, now: Instant, recipient: Recipient, topology: Topology) -> Forwarding {
+        self.next_nonce = self.next_nonce.wrapping_add(1);
+        let header =
+            MessageHeader { origin: self.member, nonce: self.next_nonce.to_le_bytes(), recipient, relay: None };
+        let route = self.find_route(now, recipient);
+        let is_neighbor = route.is_some_and(|route| recipient == Recipient::Member(route.next_hop));
+        // A forged origin can capture a route, so a bypass also applies to an apparent neighbor.
+        let route = route.filter(|_| !self.rng.random_bool(PATH_BYPASS_PROBABILITY));
+        if let Some(route) = route.filter(|_| is_neighbor) {
+            Forwarding { header, destination: Destination::Peer(route.peer), copy_count: 1 }
+        } else if recipient == Recipient::Neighbors || !topology.has_hidden_voters() {
+            Forwarding { header, destination: Destination::Broadcast, copy_count: 1 }
+        } else {
+            self.build_hop(header, route, 1)
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        (header, payload): (MessageHeader, &[u8]),
+        topology: Topology,
+        estimate: ChannelEstimate,
+    ) -> Result<Disposition, Rejection> {
+        if payload.len() > MAX_MESSAGE_BYTES {
+            return Err(Rejection::Malformed);
+        }
+        let is_sole_recipient = header.recipient == Recipient::Member(self.member);
+        let is_delivered = is_sole_recipient || !matches!(header.recipient, Recipient::Member(_));
+        let relay = header.relay.filter(|relay| {
+            !is_sole_recipient && relay.hop_count < MAX_HOP_COUNT && relay.next_hop.is_none_or(|id| id == self.member)
+        });
+        if header.origin == self.member || (!is_delivered && relay.is_none()) {
+            return Ok(Disposition::default());
+        }
+        if !self.limits.get_or_insert(now, peer).messages.try_consume(now, MESSAGES_PER_PEER, 1.0) {
+            return Err(Rejection::RateLimited);
+        }
+        if !self.insert_seen(&header, payload) {
+            return Ok(Disposition::default());
+        }
+        let next_hop = header.relay.map_or(header.origin, |relay| relay.previous_hop);
+        self.insert_route(header.origin, Route { next_hop, peer, update_time: now });
+        let forwarding = relay.and_then(|relay| self.select_hop(now, header, relay, topology)).filter(|forwarding| {
+            let frame_count = forwarding.copy_count * topology.count_copies(forwarding.destination);
+            let cost_bytes = frame_count as f64 * (payload.len() as f64 + estimate.frame_overhead_bytes);
+            let bytes_per_s = RELAY_AIRTIME_SHARE * estimate.bytes_per_s / topology.count_channel_users() as f64;
+            self.try_charge_relay(now, peer, cost_bytes, bytes_per_s)
+        });
+        Ok(Disposition { is_delivered, forwarding })
+    }
+
+    pub fn remove_expired(&mut self, now: Instant) {
+        self.limits.remove_expired(now);
+        self.routes.retain(|_, route| now - route.update_time < ROUTE_TIMEOUT);
+    }
+
+    fn select_hop(
+        &mut self,
+        now: Instant,
+        header: MessageHeader,
+        relay: RelayHeader,
+        topology: Topology,
+    ) -> Option<Forwarding> {
+        if relay.next_hop.is_some() {
+            return Some(self.build_hop(header, self.find_route(now, header.recipient), relay.hop_count + 1));
+        }
+        // After a restart of the whole group few neighbors are known yet, and all of them would relay.
+        let assumed_count = if topology.medium == Medium::Broadcast { topology.voter_count / 3 } else { 0 };
+        let neighbor_count = topology.neighbor_count.max(assumed_count).max(1);
+        let is_relay = self.rng.random_bool((FLOOD_RELAY_COUNT / neighbor_count as f64).min(1.0));
+        is_relay.then(|| self.build_hop(header, None, relay.hop_count + 1))
+    }
+
+    fn build_hop(&self, header: MessageHeader, route: Option<Route>, hop_count: u8) -> Forwarding {
+        let relay = RelayHeader { previous_hop: self.member, next_hop: route.map(|route| route.next_hop), hop_count };
+        let header = MessageHeader { relay: Some(relay), ..header };
+        match route {
+            Some(route) => {
+                Forwarding { header, destination: Destination::Peer(route.peer), copy_count: PATH_COPY_COUNT }
+            }
+            None => Forwarding { header, destination: Destination::Broadcast, copy_count: 1 },
+        }
+    }
+
+    /// Charges a relayed message to this node's budget, of which one peer may use half.
+    fn try_charge_relay(&mut self, now: Instant, peer: PeerId, cost_bytes: f64, bytes_per_s: f64) -> bool {
+        let limit = RateLimit { tokens_per_s: bytes_per_s, burst_tokens: RELAY_BURST_BYTES + bytes_per_s };
+        self.limits.get_or_insert(now, peer).relayed_bytes.try_consume(now, limit, 2.0 * cost_bytes)
+            && self.relayed_bytes.try_consume(now, limit, cost_bytes)
+    }
+
+    fn find_route(&self, now: Instant, recipient: Recipient) -> Option<Route> {
+        let Recipient::Member(member) = recipient else { return None };
+        self.routes.get(&member).copied().filter(|route| now - route.update_time < ROUTE_TIMEOUT)
+    }
+
+    fn insert_route(&mut self, member: MemberId, route: Route) {
+        self.routes.insert(member, route);
+        if self.routes.len() > MAX_ROUTE_COUNT
+            && let Some((&oldest, _)) = self.routes.iter().min_by_key(|(_, route)| route.update_time)
+        {
+            self.routes.remove(&oldest);
+        }
+    }
+
+    /// Returns whether the message is new. The digest covers the payload, so a forged copy cannot suppress the original.
+    fn insert_seen(&mut self, header: &MessageHeader, payload: &[u8]) -> bool {
+        let hash = Hash::compute("link message", &(header.origin, header.nonce, header.recipient, payload));
+        let digest = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
+        if !self.seen.insert(digest) {
+            return false;
+        }
+        self.seen_order.push_back(digest);
+        if self.seen_order.len() > MAX_SEEN_COUNT
+            && let Some(oldest) = self.seen_order.pop_front()
+        {
+            self.seen.remove(&oldest);
+        }
+        true
+    }
+}

@@ -1,0 +1,88 @@
+//! Deterministic authenticated encryption of datagrams: the SIV construction over keyed BLAKE3.
+//!
+//! A datagram is a header byte, a tag and the ciphertext. The tag is a MAC of the header and the plaintext, and also
+//! selects the keystream. There is no nonce, so no state has to survive a restart or a disk rollback.
+
+use huddle_types::GroupKey;
+
+const WIRE_VERSION: u8 = 1;
+const VERSION_SHIFT: u8 = 6;
+const PACKET_FLAG: u8 = 0b10_0000;
+const GROUP_HINT_MASK: u8 = 0b1_1111;
+const TAG_BYTES: usize = 8;
+
+/// How much longer a datagram is than its plaintext.
+pub(crate) const SEAL_OVERHEAD_BYTES: usize = 1 + TAG_BYTES;
+
+/// What the plaintext of a datagram holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Content {
+    /// A gossip frame and nothing else.
+    Gossip,
+    /// A [`Header`](crate::packet::Header) and its body.
+    Packet,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum OpenError {
+    Truncated,
+    UnknownVersion,
+    WrongKey,
+}
+
+pub(crate) struct Cipher {
+    mac_key: [u8; 32],
+    stream_key: [u8; 32],
+    /// Lets a receiver reject the datagrams of 31 in 32 other groups without hashing them.
+    group_hint: u8,
+}
+
+impl Cipher {
+    pub fn new(group_key: &GroupKey) -> Self {
+        Self {
+            mac_key: blake3::derive_key("huddle link v1 mac", &group_key.0),
+            stream_key: blake3::derive_key("huddle link v1 stream", &group_key.0),
+            group_hint: blake3::derive_key("huddle link v1 hint", &group_key.0)[0] & GROUP_HINT_MASK,
+        }
+    }
+
+    pub fn seal_datagram(&self, content: Content, plaintext: &[u8]) -> Vec<u8> {
+        let flag = if content == Content::Packet { PACKET_FLAG } else { 0 };
+        let header = WIRE_VERSION << VERSION_SHIFT | flag | self.group_hint;
+        let tag = self.compute_tag(header, plaintext);
+        let mut datagram = [&[header], &tag[..], plaintext].concat();
+        self.apply_keystream(&tag, &mut datagram[SEAL_OVERHEAD_BYTES..]);
+        datagram
+    }
+
+    pub fn open_datagram(&self, datagram: &[u8]) -> Result<(Content, Vec<u8>), OpenError> {
+        let (&header, remainder) = datagram.split_first().ok_or(OpenError::Truncated)?;
+        let (tag, ciphertext) = remainder.split_first_chunk().ok_or(OpenError::Truncated)?;
+        if header >> VERSION_SHIFT != WIRE_VERSION {
+            return Err(OpenError::UnknownVersion);
+        }
+        if header & GROUP_HINT_MASK != self.group_hint {
+            return Err(OpenError::WrongKey);
+        }
+        let mut plaintext = ciphertext.to_vec();
+        self.apply_keystream(tag, &mut plaintext);
+        if !constant_time_eq::constant_time_eq_n(tag, &self.compute_tag(header, &plaintext)) {
+            return Err(OpenError::WrongKey);
+        }
+        Ok((if header & PACKET_FLAG == 0 { Content::Gossip } else { Content::Packet }, plaintext))
+    }
+
+    fn compute_tag(&self, header: u8, plaintext: &[u8]) -> [u8; TAG_BYTES] {
+        let digest = blake3::Hasher::new_keyed(&self.mac_key).update(&[header]).update(plaintext).finalize();
+        std::array::from_fn(|index| digest.as_bytes()[index])
+    }
+
+    fn apply_keystream(&self, tag: &[u8; TAG_BYTES], bytes: &mut [u8]) {
+        let mut keystream = blake3::Hasher::new_keyed(&self.stream_key).update(tag).finalize_xof();
+        let mut block = [0; blake3::BLOCK_LEN];
+        for chunk in bytes.chunks_mut(block.len()) {
+            keystream.fill(&mut block);
+            chunk.iter_mut().zip(&block).for_each(|(byte, mask)| *byte ^= mask);
+        }
+    }
+}

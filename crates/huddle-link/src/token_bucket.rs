@@ -1,0 +1,28 @@
+//! A rate limiter.
+
+use huddle_types::Instant;
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct RateLimit {
+    pub tokens_per_s: f64,
+    pub burst_tokens: f64,
+}
+
+/// Starts full. Any cost is admitted while tokens remain, and may leave the bucket in debt.
+#[derive(Debug, Default)]
+pub(crate) struct TokenBucket {
+    used_tokens: f64,
+    update_time: Instant,
+}
+
+impl TokenBucket {
+    pub fn try_consume(&mut self, now: Instant, limit: RateLimit, cost: f64) -> bool {
+        self.used_tokens = (self.used_tokens - (now - self.update_time).as_secs_f64() * limit.tokens_per_s).max(0.0);
+        self.update_time = self.update_time.max(now);
+        let is_admitted = self.used_tokens < limit.burst_tokens;
+        if is_admitted {
+            self.used_tokens += cost;
+        }
+        is_admitted
+    }
+}
