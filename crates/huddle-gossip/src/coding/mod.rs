@@ -1,0 +1,170 @@
+//! Sliding-window random linear coding across all voters' events.
+//!
+//! A symbol is a combination over GF(256) of whole compact events, padded with zeros. Repair data is not signed, so
+//! what it yields is verified like any other event, and its senders are audited against events that verified.
+
+mod decoder;
+mod field;
+mod window;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_types::{EventId, Instant, PeerId, VoterId, codec};
+
+use crate::pool::{Pool, Table};
+use crate::wire::{Coverage, CoverageRun, Repair};
+use decoder::Decoder;
+use field::{add_scaled, is_zero};
+use window::Window;
+
+/// How many used repair sections are kept, to find the sender of wrong data once decoding has failed.
+const MAX_AUDIT_BACKLOG: usize = 256;
+/// How long after a decoding failure all repair data is audited.
+const AUDIT_DURATION: Duration = Duration::from_secs(10);
+
+/// Which events a repair section covers, and how many symbols it has.
+pub(crate) struct RepairPlan {
+    /// Events that arrived since this time are covered.
+    pub start: Instant,
+    /// The most events of one voter to cover.
+    pub max_run_length: u32,
+    /// How many events of one voter a receiver may hold beyond the last one covered.
+    pub max_receiver_lead: u32,
+    pub symbol_count: usize,
+    pub salt: u8,
+}
+
+struct ReceivedRepair {
+    peer: PeerId,
+    ids: Vec<EventId>,
+    salt: u8,
+    symbols: Vec<Vec<u8>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Coder {
+    window: Window,
+    decoder: Decoder,
+    audit_backlog: VecDeque<ReceivedRepair>,
+    audit_until: Instant,
+}
+
+impl Coder {
+    /// Makes the encoding of an event available for coding. Returns whether it was new.
+    pub fn insert_event(&mut self, now: Instant, id: EventId, bytes: Arc<[u8]>, is_verified: bool) -> bool {
+        let is_new = self.window.get(id).is_none();
+        if is_new || is_verified && self.window.get(id) != Some(&bytes) {
+            self.decoder.substitute(id, &bytes);
+            self.window.insert(now, id, bytes);
+        }
+        is_new
+    }
+
+    pub fn exclude_voter(&mut self, now: Instant, voter: VoterId) {
+        self.window.exclude_voter(now, voter);
+    }
+
+    /// Returns whether peers will cover an event of `byte_count` bytes.
+    pub fn is_codable(&self, byte_count: usize) -> bool {
+        byte_count <= self.window.get_max_event_bytes()
+    }
+
+    pub fn iter_pivots(&self) -> impl Iterator<Item = EventId> {
+        self.decoder.iter_pivots()
+    }
+
+    pub fn take_solution(&mut self) -> Option<(EventId, Vec<u8>)> {
+        self.decoder.take_solution()
+    }
+
+    pub fn remove_unknowns(&mut self, is_obsolete: impl Fn(EventId) -> bool) {
+        self.decoder.remove_unknowns(is_obsolete);
+    }
+
+    /// Discards all equations, and the `unverified` events derived from them, after a wrong result.
+    pub fn reset(&mut self, now: Instant, unverified: &[EventId]) {
+        self.decoder = Decoder::default();
+        unverified.iter().for_each(|&id| self.window.remove(id));
+        self.audit_until = now + AUDIT_DURATION;
+    }
+
+    /// Builds repair symbols that together take at most `max_bytes`, or one symbol if none fits.
+    pub fn build_repair(&self, now: Instant, table: &Table, plan: &RepairPlan, max_bytes: usize) -> Option<Repair> {
+        let max_run_length = plan.max_run_length.clamp(1, CoverageRun::MAX_LENGTH);
+        let runs = self.window.select_runs(now, plan.start, table.get_voters(), max_run_length);
+        let sequence_bits = (plan.max_receiver_lead.max(1).ilog2() + 2).min(u8::BITS);
+        let coverage = Coverage::new(table.epoch.into(), sequence_bits, runs);
+        let ids: Vec<EventId> = coverage.iter_ids().collect();
+        let symbol_bytes = ids.iter().filter_map(|&id| self.window.get(id)).map(|bytes| bytes.len()).max()?;
+        let symbol_count = plan.symbol_count.min(max_bytes / symbol_bytes).clamp(1, Repair::MAX_SYMBOLS);
+        let symbols = self.combine_known(&ids, plan.salt, vec![Vec::new(); symbol_count]).map(|(_, sum)| sum).collect();
+        Some(Repair { coverage, salt: plan.salt, symbols })
+    }
+
+    /// Adds to each of `symbols` its combination of the held events among `ids`. Yields the terms that are left, and
+    /// the sum. Starting from empty symbols this encodes; starting from received ones it cancels what is known.
+    fn combine_known(
+        &self,
+        ids: &[EventId],
+        salt: u8,
+        symbols: Vec<Vec<u8>>,
+    ) -> impl Iterator<Item = (Vec<(EventId, u8)>, Vec<u8>)> {
+        let mut generator = blake3::Hasher::new().update(&codec::encode(&(salt, ids))).finalize_xof();
+        symbols.into_iter().map(move |mut sum| {
+            let mut coefficients = vec![0; ids.len()];
+            generator.fill(&mut coefficients);
+            let mut unknown_terms = Vec::new();
+            for (&id, coefficient) in ids.iter().zip(coefficients) {
+                match self.window.get(id) {
+                    Some(bytes) => add_scaled(&mut sum, bytes, coefficient.max(1)),
+                    None => unknown_terms.push((id, coefficient.max(1))),
+                }
+            }
+            (unknown_terms, sum)
+        })
+    }
+
+    /// Feeds `repair` to the decoder if `peer` is trusted, and tells `pool` which events it reveals as missing.
+    pub fn handle_repair(&mut self, now: Instant, peer: PeerId, repair: Repair, pool: &mut Pool) {
+        let get_latest = |voter| pool.table.get_chain(voter).map_or(0, |chain| chain.latest);
+        let Some(coverage) = repair.coverage.expand(get_latest) else { return };
+        let repair =
+            ReceivedRepair { peer, ids: coverage.iter_ids().collect(), salt: repair.salt, symbols: repair.symbols };
+        let is_trusted = pool.peers.is_trusted(peer);
+        if is_trusted && repair.ids.iter().any(|&id| self.window.get(id).is_none()) {
+            let equations: Vec<_> = self.combine_known(&repair.ids, repair.salt, repair.symbols.clone()).collect();
+            for (terms, value) in equations {
+                let is_useful = self.decoder.add_equation(&terms, value);
+                for (id, _) in terms {
+                    match pool.missing.gaps.get_mut(&id.into()) {
+                        Some(gap) if is_useful && gap.request_count == 0 => gap.updated_at = now,
+                        Some(_) => {}
+                        None => pool.record_held_by_peer(now, id, Duration::ZERO),
+                    }
+                }
+            }
+        }
+        self.audit_backlog.push_back(repair);
+        self.audit_repairs(now, pool);
+    }
+
+    /// Checks the oldest repair data whose events have all verified: that of suspects, and after a failure all of it.
+    fn audit_repairs(&mut self, now: Instant, pool: &mut Pool) {
+        let is_auditing = now < self.audit_until;
+        while let Some(repair) = self.audit_backlog.front() {
+            let is_due = self.audit_backlog.len() > MAX_AUDIT_BACKLOG;
+            let is_verified = |&id: &EventId| matches!(pool.table.get_records(id), [record] if record.compact.is_some() && record.compact.as_ref() == self.window.get(id));
+            let is_settled = |id: &EventId| !pool.table.get_records(*id).is_empty();
+            if !(is_due || is_auditing && repair.ids.iter().all(is_settled)) {
+                return;
+            }
+            if (is_auditing || !pool.peers.is_trusted(repair.peer)) && repair.ids.iter().all(is_verified) {
+                let mut residuals = self.combine_known(&repair.ids, repair.salt, repair.symbols.clone());
+                pool.peers.record_audit(repair.peer, residuals.all(|(_, residual)| is_zero(&residual)));
+            }
+            self.audit_backlog.pop_front();
+        }
+    }
+}

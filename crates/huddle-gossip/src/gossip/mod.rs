@@ -1,0 +1,254 @@
+//! The interface between dissemination and the engine.
+
+mod receive;
+mod transmit;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_types::{
+    ChannelEstimate, Event, EventId, EventRef, ForkProof, Frontier, GroupId, Instant, Medium, Roster, Verifier, VoterId,
+};
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+
+use crate::GossipStatistics;
+use crate::coding::Coder;
+use crate::pacer::Pacer;
+use crate::pool::Pool;
+use crate::responder::Responder;
+use crate::wire::{EpochTable, Frame, ParentHint};
+use receive::FrameHistory;
+
+/// How long the frontier must stand still, while peers are far ahead, before a node counts as behind.
+const BEHIND_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// The fixed settings of a [`Gossip`].
+#[derive(Debug, Clone, Copy)]
+pub struct GossipConfig {
+    /// The group whose events are disseminated.
+    pub group: GroupId,
+    /// How frames reach other members.
+    pub medium: Medium,
+    /// The longest frame that takes one datagram. Only a single longer event makes a longer frame.
+    pub max_frame_bytes: usize,
+    /// Seeds the phase, the coding coefficients and the choice of peers.
+    pub seed: u64,
+}
+
+/// One member's side of event dissemination in one group. It does no I/O.
+///
+/// Call [`Self::restore`] first. After each [`Self::handle_frame`], and at [`Self::poll_timeout`]:
+///
+/// 1. Drain [`Self::poll_event`] and [`Self::poll_fork_proof`].
+/// 2. Update [`Self::set_active`] and [`Self::set_waiting`].
+/// 3. If [`Self::is_turn_due`], sign and sync an event and pass it to [`Self::publish_event`].
+/// 4. Drain [`Self::poll_frame`].
+pub struct Gossip {
+    config: GossipConfig,
+    rng: ChaCha8Rng,
+    own_voter: Option<VoterId>,
+    /// The id under which this node answers requests. It outlasts the node's term in the roster.
+    serving_voter: Option<VoterId>,
+    pool: Pool,
+    coder: Coder,
+    pacer: Pacer,
+    responder: Responder,
+    history: FrameHistory,
+    events: VecDeque<Arc<Event>>,
+    fork_proofs: VecDeque<ForkProof>,
+    exposed_voters: BTreeSet<VoterId>,
+    /// The frame of the own event that was just published.
+    turn_frame: Option<Frame>,
+    /// Extra copies of that event, if repair data will not cover it.
+    repeats: Vec<Frame>,
+    is_active: bool,
+    is_waiting: bool,
+    /// Whether the next turn is now, because this node wakes a quiet group.
+    is_waking: bool,
+    last_event_at: Option<Instant>,
+    frontier_moved_at: Instant,
+    /// Requests wait until this time, unless they can ride on a turn's frame.
+    request_allowed_at: Instant,
+    behind_since: Option<Instant>,
+    next_summary_at: Instant,
+    summary_sent_at: Instant,
+    /// When this node last received a new event or probed for one, and how many probes found nothing since.
+    probe: (Instant, u32),
+    statistics: GossipStatistics,
+}
+
+impl Gossip {
+    /// Creates an instance that knows no roster and only buffers what it overhears.
+    pub fn new(config: GossipConfig, verifier: Arc<dyn Verifier>, channel: ChannelEstimate, now: Instant) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
+        Self {
+            config,
+            own_voter: None,
+            serving_voter: None,
+            pool: Pool::new(config.group, verifier),
+            coder: Coder::default(),
+            pacer: Pacer::new(now, channel, rng.random()),
+            responder: Responder::default(),
+            history: FrameHistory::default(),
+            events: VecDeque::new(),
+            fork_proofs: VecDeque::new(),
+            exposed_voters: BTreeSet::new(),
+            turn_frame: None,
+            repeats: Vec::new(),
+            is_active: false,
+            is_waiting: false,
+            is_waking: false,
+            last_event_at: None,
+            frontier_moved_at: now,
+            request_allowed_at: now,
+            behind_since: None,
+            next_summary_at: now,
+            summary_sent_at: now,
+            probe: (now, 0),
+            statistics: GossipStatistics::default(),
+            rng,
+        }
+    }
+
+    /// Starts again from a checkpoint, and processes the frames of the last seconds again. `anchors` come from
+    /// [`Self::export_anchors`] on any node and need not be trusted; without them the first events cost more airtime.
+    pub fn restore(&mut self, now: Instant, roster: &Roster, frontier: &Frontier, anchors: &[u8]) {
+        self.pool.clear();
+        self.coder = Coder::default();
+        self.events.clear();
+        self.pool.table.set_roster(roster);
+        if let Err(error) = self.pool.table.import_anchors(anchors, frontier) {
+            tracing::debug!(%error, byte_count = anchors.len(), "starting without anchors");
+        }
+        self.set_frontier(now, frontier);
+        self.history.mark_all_unread();
+        self.set_roster(now, roster, None);
+    }
+
+    /// Starts the epoch of `roster`, in which this node votes as `own_voter`.
+    pub fn set_roster(&mut self, now: Instant, roster: &Roster, own_voter: Option<VoterId>) {
+        self.pool.table.set_roster(roster);
+        self.pool.peers.retain_voters(|voter| self.pool.table.get_chain(voter).is_some());
+        self.exposed_voters.retain(|&voter| self.pool.table.get_chain(voter).is_some());
+        self.pacer.set_voters(self.pool.table.get_voters());
+        if own_voter != self.own_voter {
+            self.pacer.set_phase(now, self.rng.random());
+        }
+        self.own_voter = own_voter;
+        self.serving_voter = own_voter.or(self.serving_voter);
+        self.replay_unread_frames(now);
+    }
+
+    /// Announces the next epoch's roster, so that frames of members who reach it first can be read.
+    pub fn add_next_roster(&mut self, now: Instant, roster: &Roster) {
+        self.pool.table.add_roster(roster);
+        self.replay_unread_frames(now);
+    }
+
+    /// Records the frontier after a block. Events up to it are no longer sought.
+    pub fn set_frontier(&mut self, now: Instant, frontier: &Frontier) {
+        self.pool.table.set_frontier(frontier);
+        self.pool.remove_obsolete(now);
+        // An ordered event is still an unknown for as long as peers cover it.
+        let margin = self.pool.get_max_gap();
+        self.coder.remove_unknowns(|EventId { voter, sequence }| {
+            self.pool.table.get_chain(voter).is_none_or(|chain| sequence.saturating_add(margin) < chain.complete)
+        });
+        self.frontier_moved_at = now;
+        self.behind_since = None;
+    }
+
+    /// Drops the events that are well below the `frontier` of a certified checkpoint.
+    pub fn prune(&mut self, frontier: &Frontier) {
+        self.pool.table.prune(frontier, self.pool.get_max_gap());
+    }
+
+    /// Describes the last events up to the `frontier` of the block that just ended, for [`Self::restore`].
+    pub fn export_anchors(&self, frontier: &Frontier) -> Vec<u8> {
+        self.pool.table.export_anchors(frontier)
+    }
+
+    /// Adds an event from this node's own store, after its parents.
+    pub fn insert_stored_event(&mut self, event: Arc<Event>) {
+        if self.pool.table.find_record(&event.to_ref()).is_none() {
+            self.pool.missing.remove_verified(event.id(), &event.hash().0);
+            self.pool.table.insert_event(event, None);
+        }
+    }
+
+    /// Seeks an event that ordering lacks. The search times out, so repeat the call while the event is needed.
+    pub fn request_event(&mut self, now: Instant, event: EventRef) {
+        self.pool.request_event(now, ParentHint { id: event.id, hash_prefix: event.hash.0.to_vec() });
+    }
+
+    /// Returns the next verified event. Its parents came first, unless it arrived with whole hashes.
+    pub fn poll_event(&mut self) -> Option<Arc<Event>> {
+        self.events.pop_front()
+    }
+
+    /// Returns the next proof of a fork; at most one per voter.
+    pub fn poll_fork_proof(&mut self) -> Option<ForkProof> {
+        self.fork_proofs.pop_front()
+    }
+
+    /// Updates the estimate from which the period is derived.
+    pub fn set_channel(&mut self, channel: ChannelEstimate) {
+        self.pacer.channel = channel;
+    }
+
+    /// Sets whether this node has a reason to create an event at its next turn.
+    pub fn set_active(&mut self, now: Instant, is_active: bool) {
+        if is_active && !self.is_active {
+            self.pacer.skip_past_turns(now);
+            let quiet_interval = 2 * self.pacer.get_period();
+            self.is_waking = self.last_event_at.is_none_or(|at| now - at > quiet_interval);
+        }
+        self.is_active = is_active;
+    }
+
+    /// Sets whether this node waits for something to be ordered, and so probes its peers when events stop arriving.
+    pub fn set_waiting(&mut self, now: Instant, is_waiting: bool) {
+        if is_waiting && !self.is_waiting {
+            self.probe = (now, 0);
+        }
+        self.is_waiting = is_waiting;
+    }
+
+    /// Returns whether this node should create an event now.
+    pub fn is_turn_due(&self, now: Instant) -> bool {
+        self.is_active && self.turn_frame.is_none() && (self.is_waking || now >= self.pacer.get_next_turn())
+    }
+
+    /// Returns whether a checkpoint is probably cheaper than the missing events. Peers can fake the evidence.
+    pub fn is_behind(&self, now: Instant) -> bool {
+        now - self.frontier_moved_at > BEHIND_TIMEOUT
+            && self.pool.far_ahead_at.is_some_and(|at| now - at < BEHIND_TIMEOUT)
+    }
+
+    /// Returns when `voter` last had an event verified or was heard directly.
+    pub fn get_last_heard(&self, voter: VoterId) -> Option<Instant> {
+        self.pool.table.get_chain(voter)?.verified_at.max(self.pool.peers.get_heard_at(voter))
+    }
+
+    /// Returns the interval between this node's turns.
+    pub fn get_period(&self) -> Duration {
+        self.pacer.get_period()
+    }
+
+    /// Returns the measured time from an own event to the first event that cites it.
+    pub fn get_round_trip(&self) -> Duration {
+        self.pacer.get_round_trip()
+    }
+
+    /// Returns the context with which to parse and encode frames.
+    pub fn get_epochs(&self) -> &EpochTable {
+        &self.pool.table.epochs
+    }
+
+    /// Returns the traffic and drop counters.
+    pub fn get_statistics(&self) -> GossipStatistics {
+        self.statistics
+    }
+}

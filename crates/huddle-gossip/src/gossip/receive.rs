@@ -1,0 +1,219 @@
+//! Processing of received frames.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_types::{Event, EventId, ForkProof, Instant, PeerId};
+use rand::RngExt;
+
+use super::Gossip;
+use crate::pool::{Origin, PoolOutput};
+use crate::wire::{Detail, Frame, Request, Section, Summary, WireError};
+
+const HISTORY_DURATION: Duration = Duration::from_secs(8);
+const MAX_HISTORY_BYTES: usize = 512 * 1024;
+/// How many of the members that find a fork send both sides unasked, on average.
+const FORK_ANNOUNCER_COUNT: f64 = 6.0;
+
+struct HeardFrame {
+    heard_at: Instant,
+    peer: PeerId,
+    bytes: Box<[u8]>,
+    is_read: bool,
+}
+
+impl HeardFrame {
+    fn get_size(&self) -> usize {
+        size_of::<Self>() + self.bytes.len()
+    }
+}
+
+/// The latest frames, kept to be read again once a checkpoint or a roster makes them meaningful.
+#[derive(Default)]
+pub(super) struct FrameHistory {
+    frames: VecDeque<HeardFrame>,
+    byte_count: usize,
+}
+
+impl FrameHistory {
+    fn push(&mut self, frame: HeardFrame) {
+        let now = frame.heard_at;
+        self.byte_count += frame.get_size();
+        self.frames.push_back(frame);
+        while let Some(oldest) = (self.frames)
+            .pop_front_if(|oldest| now - oldest.heard_at > HISTORY_DURATION || self.byte_count > MAX_HISTORY_BYTES)
+        {
+            self.byte_count -= oldest.get_size();
+        }
+    }
+
+    pub fn mark_all_unread(&mut self) {
+        self.frames.iter_mut().for_each(|frame| frame.is_read = false);
+    }
+}
+
+impl Gossip {
+    /// Processes the plaintext of a gossip frame from `peer`.
+    pub fn handle_frame(&mut self, now: Instant, peer: PeerId, bytes: &[u8]) {
+        if !self.is_turn_scheduled() {
+            self.pacer.skip_past_turns(now);
+        }
+        let result = Frame::parse(bytes, self.get_epochs()).and_then(|frame| self.process_frame(now, peer, frame));
+        let is_read = result != Err(WireError::UnknownEpoch);
+        if !is_read {
+            self.pool.far_ahead_at = Some(now);
+        }
+        self.statistics.malformed_frames += u64::from(result.is_err());
+        self.history.push(HeardFrame { heard_at: now, peer, bytes: bytes.into(), is_read });
+        if self.is_behind(now) {
+            self.behind_since.get_or_insert(now);
+        }
+    }
+
+    pub(super) fn replay_unread_frames(&mut self, now: Instant) {
+        let mut history = std::mem::take(&mut self.history);
+        for heard in history.frames.iter_mut().filter(|heard| !heard.is_read) {
+            if let Ok(mut frame) = Frame::parse(&heard.bytes, self.get_epochs()) {
+                frame.lag = Duration::ZERO;
+                frame.sections.retain(|section| !matches!(section, Section::Request(_)));
+                heard.is_read = self.process_frame(now, heard.peer, frame) != Err(WireError::UnknownEpoch);
+            }
+        }
+        self.history = history;
+    }
+
+    fn process_frame(&mut self, now: Instant, peer: PeerId, frame: Frame) -> Result<(), WireError> {
+        self.pool.peers.record_frame(now, peer);
+        self.pool.period = self.pacer.get_period();
+        self.pacer.record_lag(now, frame.lag);
+        if let Some(bytes) = frame.event {
+            let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?;
+            if self.pool.table.record_direct_event(id) {
+                self.pacer.record_direct_event();
+            }
+            self.last_event_at = Some(now);
+            self.pool.insert_compact(now, Origin::Creator(peer), parsed);
+            self.drain_outputs(now);
+        }
+        if let Some(repair) = frame.repair {
+            self.coder.handle_repair(now, peer, repair, &mut self.pool);
+        }
+        let result = frame.sections.into_iter().try_for_each(|section| self.process_section(now, peer, section));
+        self.drain_outputs(now);
+        result
+    }
+
+    fn process_section(&mut self, now: Instant, peer: PeerId, section: Section) -> Result<(), WireError> {
+        let origin = Origin::Retransmission(peer);
+        match section {
+            Section::Feedback(feedback) => {
+                if let Some(voter) = self.pool.peers.get_voter(peer) {
+                    self.pacer.record_feedback(voter, feedback);
+                }
+            }
+            Section::Request(request) => self.process_request(now, peer, &request),
+            Section::Summary(summary) => self.process_summary(now, &summary),
+            Section::CompactEvent(bytes) => self.pool.insert_compact(now, origin, self.pool.parse_compact(&bytes)?),
+            Section::ExplicitEvent(event) => self.pool.insert_explicit(now, origin, *event),
+        }
+        Ok(())
+    }
+
+    fn process_request(&mut self, now: Instant, peer: PeerId, request: &Request) {
+        let Some(own_voter) = self.serving_voter else { return };
+        let round_trip = self.pacer.get_round_trip();
+        if request.ranges.is_empty() && request.relay == own_voter {
+            self.next_summary_at = self.next_summary_at.min(self.summary_sent_at + 2 * round_trip);
+        }
+        self.responder.handle_request(now, peer, request, own_voter, &self.pool.table, round_trip);
+    }
+
+    fn process_summary(&mut self, now: Instant, summary: &Summary) {
+        let known = self.get_epochs().iter().find(|&(epoch, _)| epoch == summary.epoch);
+        match known.map(|(_, voters)| voters.to_vec()) {
+            Some(voters) => {
+                for (voter, &sequence) in voters.into_iter().zip(&summary.sequences) {
+                    self.pool.record_held_by_peer(now, EventId { voter, sequence }, Duration::ZERO);
+                }
+            }
+            None if summary.epoch > self.pool.table.epoch => self.pool.far_ahead_at = Some(now),
+            None => {}
+        }
+    }
+
+    /// Passes events between the pool and the decoder until neither makes progress.
+    fn drain_outputs(&mut self, now: Instant) {
+        loop {
+            if let Some(output) = self.pool.outputs.pop_front() {
+                self.process_output(now, output);
+            } else if let Some((id, bytes)) = self.coder.take_solution() {
+                self.process_solution(now, id, &bytes);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn process_output(&mut self, now: Instant, output: PoolOutput) {
+        match output {
+            PoolOutput::Credible { id, compact } => self.add_coded_event(now, id, compact, false),
+            PoolOutput::Verified { event, compact } => self.process_verified(now, event, compact),
+            PoolOutput::Fork(proof) => self.process_fork(now, *proof),
+            PoolOutput::Ambiguous(id) => self.coder.exclude_voter(now, id.voter),
+            PoolOutput::Rejected { id, origin } => {
+                tracing::debug!(?id, ?origin, "rejected an event");
+                self.statistics.rejected_events += 1;
+                if origin == Origin::Decoder {
+                    self.reset_decoder(now, id);
+                }
+            }
+        }
+    }
+
+    fn process_verified(&mut self, now: Instant, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
+        if let Some(compact) = compact {
+            self.add_coded_event(now, event.id(), compact, true);
+        }
+        let mut parents = event.body().parents.iter().map(|parent| parent.id);
+        self.pacer.record_foreign_event(now, parents.find(|parent| Some(parent.voter) == self.own_voter));
+        self.last_event_at = Some(now);
+        self.probe = (now, 0);
+        self.events.push_back(event);
+    }
+
+    fn process_fork(&mut self, now: Instant, proof: ForkProof) {
+        let id = proof.headers[0].header.id;
+        if !self.exposed_voters.insert(id.voter) {
+            return;
+        }
+        self.fork_proofs.push_back(proof);
+        if self.rng.random::<f64>() * (self.pool.table.get_voters().len() as f64) < FORK_ANNOUNCER_COUNT {
+            self.responder.push_event(now, now, &self.pool.table, &id.into(), Detail::Compact);
+        }
+    }
+
+    fn process_solution(&mut self, now: Instant, id: EventId, bytes: &[u8]) {
+        match self.pool.parse_compact(bytes) {
+            Ok(parsed) if parsed.0 == id => {
+                self.statistics.decoded_events += 1;
+                self.add_coded_event(now, id, parsed.2.clone(), false);
+                self.pool.insert_compact(now, Origin::Decoder, parsed);
+            }
+            _ => self.reset_decoder(now, id),
+        }
+    }
+
+    fn reset_decoder(&mut self, now: Instant, wrong_id: EventId) {
+        self.statistics.decoder_resets += 1;
+        let mut unverified = self.pool.discard_decoded(now);
+        unverified.push(wrong_id);
+        self.coder.reset(now, &unverified);
+    }
+
+    pub(super) fn add_coded_event(&mut self, now: Instant, id: EventId, compact: Arc<[u8]>, is_verified: bool) {
+        if self.coder.insert_event(now, id, compact, is_verified) && self.own_voter.is_some() {
+            self.pacer.add_repair_credit();
+        }
+    }
+}

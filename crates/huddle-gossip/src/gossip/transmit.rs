@@ -1,0 +1,158 @@
+//! Assembly and timing of outgoing frames.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_types::{Destination, Event, Instant};
+use rand::RngExt;
+
+use super::Gossip;
+use crate::requester::{address_request, build_request, get_next_request_time, measure_lag};
+use crate::wire::{Detail, ExplicitEvent, Frame, Section, Summary};
+
+/// The mean interval between two unrequested summaries of the whole group.
+const SUMMARY_INTERVAL: Duration = Duration::from_secs(1);
+/// The mean interval between two probes of the whole group, once a stall has lasted.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a node that is far behind leaves the channel to catch-up before it requests events as well.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(4);
+/// How many extra copies are sent of an event that is too long for coded repair.
+const UNCODED_REPEAT_COUNT: usize = 2;
+/// An upper bound on the frame header and the length of its section list.
+const HEADER_BYTES: usize = 3;
+
+impl Gossip {
+    /// Returns the compact encoding of `event`, if it has one relative to the events that this node holds.
+    pub fn encode_event(&self, event: &Event) -> Option<Vec<u8>> {
+        self.pool.table.compact_event(event)?.encode(self.get_epochs())
+    }
+
+    /// Sends an own event, which must be on disk, and ends the turn.
+    pub fn publish_event(&mut self, now: Instant, event: Arc<Event>) {
+        let compact = self.encode_event(&event);
+        let feedback = self.pacer.record_own_event(now, event.id());
+        let mut frame = Frame { sections: Vec::from_iter(feedback.map(Section::Feedback)), ..Frame::default() };
+        let uncoded = match &compact {
+            Some(bytes) => (!self.coder.is_codable(bytes.len())).then(|| Section::CompactEvent(bytes.clone())),
+            None => {
+                frame.sections.push(Section::ExplicitEvent(Box::new(ExplicitEvent::new(&event, Detail::HashPrefixes))));
+                frame.sections.last().cloned()
+            }
+        };
+        for section in std::iter::repeat_n(uncoded, UNCODED_REPEAT_COUNT).flatten() {
+            self.repeats.push(Frame { sections: vec![section], ..Frame::default() });
+        }
+        let shared: Option<Arc<[u8]>> = compact.as_deref().map(Arc::from);
+        if let Some(bytes) = &shared {
+            self.statistics.sent_event_bytes += bytes.len() as u64;
+            self.add_coded_event(now, event.id(), bytes.clone(), true);
+        }
+        self.statistics.sent_events += 1;
+        self.pool.missing.remove_verified(event.id(), &event.hash().0);
+        self.pool.table.insert_event(event, shared);
+        frame.event = compact;
+        self.turn_frame = Some(frame);
+        self.last_event_at = Some(now);
+        self.is_waking = false;
+    }
+
+    /// Returns whether a timer runs for the next turn: for an event, or to send repair data without one.
+    pub(super) fn is_turn_scheduled(&self) -> bool {
+        self.is_active || self.pacer.has_repair_credit()
+    }
+
+    /// Returns when [`Self::is_turn_due`] or [`Self::poll_frame`] next has something to do.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let turn = self.is_turn_scheduled().then(|| self.pacer.get_next_turn());
+        let summary = self.serving_voter.map(|_| self.next_summary_at);
+        let request = self.get_request_time().map(|due| due.max(self.request_allowed_at));
+        [turn, summary, request, self.get_probe_time()].into_iter().flatten().min()
+    }
+
+    /// Returns the next frame to send.
+    pub fn poll_frame(&mut self, now: Instant) -> Option<(Destination, Vec<u8>)> {
+        let mut frame = self.turn_frame.take().unwrap_or_default();
+        let is_turn = !frame.is_empty() || self.is_turn_scheduled() && now >= self.pacer.get_next_turn();
+        if is_turn {
+            self.pacer.skip_past_turns(now);
+        } else if let Some(repeat) = self.repeats.pop() {
+            frame = repeat;
+        } else if !self.responder.is_empty() {
+            frame.sections = self.responder.take_sections(self.config.max_frame_bytes.saturating_sub(HEADER_BYTES));
+            self.statistics.retransmitted_events += frame.sections.len() as u64;
+        }
+        if is_turn || frame.is_empty() {
+            self.add_request(now, &mut frame);
+            self.add_summary(now, &mut frame);
+        }
+        if is_turn {
+            self.add_repair(now, &mut frame);
+        }
+        if frame.is_empty() {
+            return None;
+        }
+        if self.behind_since.is_none() {
+            frame.lag = measure_lag(now, &self.pool, &self.coder, &self.pacer);
+        }
+        let bytes = frame.encode(self.get_epochs());
+        self.pacer.record_sent_frame(bytes.len());
+        self.statistics.sent_frames += 1;
+        self.statistics.sent_bytes += bytes.len() as u64;
+        Some((Destination::Broadcast, bytes))
+    }
+
+    fn get_request_time(&self) -> Option<Instant> {
+        let due = get_next_request_time(&self.pool, &self.pacer)?;
+        Some(self.behind_since.map_or(due, |since| due.max(since + CATCH_UP_TIMEOUT)))
+    }
+
+    /// Returns when a node that waits in vain for events next asks a peer for its summary.
+    fn get_probe_time(&self) -> Option<Instant> {
+        let (since, probe_count) = self.probe;
+        let voter_count = self.pool.table.get_voters().len() as u32;
+        let first_timeout = self.pacer.get_round_trip() + self.pacer.get_period();
+        let timeout = (first_timeout * (1 << probe_count.min(8))).min(first_timeout.max(PROBE_INTERVAL * voter_count));
+        (self.is_waiting && voter_count > 0).then_some(since + timeout)
+    }
+
+    fn add_request(&mut self, now: Instant, frame: &mut Frame) {
+        let is_allowed = !frame.is_empty() || now >= self.request_allowed_at;
+        let mut content = None;
+        if is_allowed && self.get_request_time().is_some_and(|due| due <= now) {
+            let max_bytes = self.config.max_frame_bytes * 3 / 4;
+            content = build_request(now, &mut self.pool, &self.coder, &self.pacer, max_bytes, &mut self.rng);
+            self.request_allowed_at = now + self.pacer.get_round_trip() / 2;
+        } else if let Some(due) = self.get_probe_time().filter(|&due| due <= now) {
+            // The random offset spreads the probes of members that stalled at the same moment.
+            let (since, probe_count) = self.probe;
+            self.probe = (now + (due - since).mul_f64(self.rng.random()), probe_count + 1);
+            content = Some((Vec::new(), 0));
+        }
+        let request = content.and_then(|content| address_request(&self.pool, self.own_voter, content, &mut self.rng));
+        self.statistics.sent_requests += u64::from(request.is_some());
+        frame.sections.extend(request.map(Section::Request));
+    }
+
+    fn add_summary(&mut self, now: Instant, frame: &mut Frame) {
+        if self.serving_voter.is_none() || now < self.next_summary_at {
+            return;
+        }
+        let table = &self.pool.table;
+        let chains = table.get_voters().iter().filter_map(|&voter| table.get_chain(voter));
+        let sequences: Vec<_> = chains.map(|chain| chain.complete).collect();
+        let interval = SUMMARY_INTERVAL * sequences.len() as u32;
+        self.next_summary_at = now + SUMMARY_INTERVAL + interval.mul_f64(self.rng.random_range(0.0..2.0));
+        self.summary_sent_at = now;
+        frame.sections.push(Section::Summary(Summary { epoch: table.epoch, sequences }));
+    }
+
+    fn add_repair(&mut self, now: Instant, frame: &mut Frame) {
+        let Some(plan) = self.pacer.plan_repair(now, self.rng.random()) else { return };
+        // The coverage takes up to 2 bytes per voter.
+        let used_bytes = frame.encode(self.get_epochs()).len() + 2 * self.pool.table.get_voters().len();
+        let free_bytes = self.config.max_frame_bytes.saturating_sub(used_bytes);
+        frame.repair = self.coder.build_repair(now, &self.pool.table, &plan, free_bytes);
+        let symbols = frame.repair.iter().flat_map(|repair| &repair.symbols);
+        self.statistics.sent_repair_bytes += symbols.map(|symbol| symbol.len() as u64).sum::<u64>();
+    }
+}

@@ -1,0 +1,233 @@
+//! When this voter speaks, and how much repair data it adds.
+//!
+//! Every voter speaks once per period at a phase of its own, so the order of speakers is stable, which early release
+//! relies on. Voters derive the same period and repair rate from each other's [`Feedback`].
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use huddle_types::{ChannelEstimate, EventId, Instant, VoterId};
+
+use crate::coding::RepairPlan;
+use crate::wire::{Feedback, Frame};
+
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(150);
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(3);
+/// Each turn costs a disk sync and a wake-up of every member, however fast the channel is.
+const MIN_PERIOD: Duration = Duration::from_millis(20);
+const MAX_EVENTS_PER_S: f64 = 800.0;
+/// A period below this fraction of the round trip gains little latency.
+const MIN_PERIOD_PER_ROUND_TRIP: f64 = 0.2;
+const MAX_PERIOD: Duration = Duration::from_secs(10);
+const TURNS_PER_FEEDBACK: u64 = 8;
+const INITIAL_FRAME_BYTES: f64 = 140.0;
+const INITIAL_LOSS: f64 = 0.2;
+/// Repair symbols received per lost event. The surplus sets how soon a receiver's backlog clears.
+const REPAIR_SURPLUS: f64 = 1.9;
+const MIN_REPAIR_RATIO: f64 = 0.02;
+const MAX_REPAIR_RATIO: f64 = 6.0;
+/// A repair symbol covers about this many events unless a receiver reports a longer lag.
+const WINDOW_EVENTS: u32 = 32;
+
+pub(crate) struct Pacer {
+    pub channel: ChannelEstimate,
+    voter_count: u32,
+    feedback: BTreeMap<VoterId, Feedback>,
+    period: Duration,
+    next_turn: Instant,
+    turn_count: u64,
+    /// The airtime of what this node sent since its last event, in bytes.
+    turn_bytes: f64,
+    mean_turn_bytes: f64,
+    round_trip: Duration,
+    /// The own events that no other voter has cited yet.
+    uncited: VecDeque<(EventId, Instant)>,
+    /// Decaying counts of other voters' events: all of them, and those heard from their creator.
+    event_count: f64,
+    direct_count: f64,
+    repair_ratio: f64,
+    repair_credit: f64,
+    /// For the lags that peers report: until when to cover events that arrived since when.
+    lag_reports: VecDeque<(Instant, Instant)>,
+}
+
+impl Pacer {
+    /// `phase`, from 0 to 1, is this node's random offset within the period and within the repair schedule.
+    pub fn new(now: Instant, channel: ChannelEstimate, phase: [f64; 2]) -> Self {
+        let mut pacer = Self {
+            channel,
+            voter_count: 1,
+            feedback: BTreeMap::new(),
+            period: MIN_PERIOD,
+            next_turn: now + MIN_PERIOD.mul_f64(phase[0]),
+            turn_count: 0,
+            turn_bytes: 0.0,
+            mean_turn_bytes: INITIAL_FRAME_BYTES + channel.frame_overhead_bytes,
+            round_trip: INITIAL_ROUND_TRIP,
+            uncited: VecDeque::new(),
+            event_count: 32.0,
+            direct_count: 32.0 * (1.0 - INITIAL_LOSS),
+            repair_ratio: 0.0,
+            repair_credit: phase[1],
+            lag_reports: VecDeque::new(),
+        };
+        pacer.update_rates();
+        pacer
+    }
+
+    pub fn get_period(&self) -> Duration {
+        self.period
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub fn get_next_turn(&self) -> Instant {
+        self.next_turn
+    }
+
+    /// Returns the mean interval between two events of the group.
+    pub fn get_event_interval(&self) -> Duration {
+        self.period / self.voter_count
+    }
+
+    pub fn set_voters(&mut self, voters: &[VoterId]) {
+        let voter_count = voters.len().max(1) as u32;
+        self.feedback.retain(|voter, _| voters.contains(voter));
+        for feedback in self.feedback.values_mut() {
+            let period_ms = u32::from(feedback.period_ms) * voter_count / self.voter_count;
+            feedback.period_ms = period_ms.try_into().unwrap_or(u16::MAX);
+        }
+        self.voter_count = voter_count;
+        self.update_rates();
+    }
+
+    /// Moves the next turn to `phase`, from 0 to 1, of a period from `now`.
+    pub fn set_phase(&mut self, now: Instant, phase: f64) {
+        self.next_turn = now + self.period.mul_f64(phase);
+    }
+
+    /// Moves a turn that is not after `now` forward by whole periods, which keeps the phase.
+    pub fn skip_past_turns(&mut self, now: Instant) {
+        if self.next_turn <= now {
+            let elapsed = Duration::from_nanos(((now - self.next_turn).as_nanos() % self.period.as_nanos()) as u64);
+            self.next_turn = now + (self.period - elapsed).max(Duration::from_micros(1));
+        }
+    }
+
+    pub fn record_sent_frame(&mut self, byte_count: usize) {
+        self.turn_bytes += byte_count as f64 + self.channel.frame_overhead_bytes;
+    }
+
+    /// Records an own event. Returns the feedback to send with it, if that is due.
+    pub fn record_own_event(&mut self, now: Instant, id: EventId) -> Option<Feedback> {
+        if self.turn_bytes > 0.0 {
+            // The cap keeps the frames of an idle hour, or one burst of retransmissions, from setting the period.
+            self.mean_turn_bytes += (self.turn_bytes.min(4.0 * self.mean_turn_bytes) - self.mean_turn_bytes) / 16.0;
+        }
+        self.turn_bytes = 0.0;
+        self.uncited.retain(|&(_, sent_at)| now - sent_at < MAX_ROUND_TRIP);
+        self.uncited.push_back((id, now));
+        self.update_rates();
+        self.turn_count += 1;
+        (self.turn_count % TURNS_PER_FEEDBACK == 2).then(|| self.get_own_feedback())
+    }
+
+    /// Records another voter's verified event, and the own event that it cites.
+    pub fn record_foreign_event(&mut self, now: Instant, cited: Option<EventId>) {
+        const DECAY: f64 = 1.0 - 1.0 / 1024.0;
+        self.event_count = self.event_count * DECAY + 1.0;
+        self.direct_count *= DECAY;
+        while let Some((id, sent_at)) = self.uncited.pop_front_if(|&mut (id, _)| Some(id) <= cited) {
+            if Some(id) == cited {
+                // Loss only ever lengthens a sample, so short samples weigh more.
+                let sample = (now - sent_at).clamp(MIN_PERIOD / 2, MAX_ROUND_TRIP).min(2 * self.round_trip);
+                let weight = if sample < self.round_trip { 0.25 } else { 0.0625 };
+                self.round_trip = self.round_trip.mul_f64(1.0 - weight) + sample.mul_f64(weight);
+            }
+        }
+    }
+
+    pub fn record_direct_event(&mut self) {
+        self.direct_count += 1.0;
+    }
+
+    pub fn record_feedback(&mut self, voter: VoterId, feedback: Feedback) {
+        self.feedback.insert(voter, feedback);
+    }
+
+    fn get_own_feedback(&self) -> Feedback {
+        let frame_bytes = self.mean_turn_bytes - self.channel.frame_overhead_bytes;
+        let period = self.channel.get_frame_interval(frame_bytes) * self.voter_count;
+        Feedback {
+            period_ms: (period.as_secs_f64() * 1e3).round() as u16,
+            loss_percent: (100.0 * (1.0 - self.direct_count / self.event_count)).round() as u8,
+        }
+    }
+
+    fn update_rates(&mut self) {
+        let own = self.get_own_feedback();
+        let reports = || self.feedback.values().chain([&own]);
+        let periods = sort_and_clamp(reports().map(|feedback| f64::from(feedback.period_ms) / 1e3));
+        let busy_period = Duration::from_secs_f64(periods.iter().sum::<f64>() / periods.len() as f64);
+        let min_period = (self.round_trip.mul_f64(MIN_PERIOD_PER_ROUND_TRIP))
+            .max(Duration::from_secs_f64(f64::from(self.voter_count) / MAX_EVENTS_PER_S));
+        self.period = busy_period.max(min_period).clamp(MIN_PERIOD, MAX_PERIOD);
+
+        let losses = sort_and_clamp(reports().map(|feedback| f64::from(feedback.loss_percent.min(90)) / 100.0));
+        let loss = losses[losses.len() * 3 / 4];
+        self.repair_ratio = (REPAIR_SURPLUS * loss / (1.0 - loss)).clamp(MIN_REPAIR_RATIO, MAX_REPAIR_RATIO);
+    }
+
+    /// Adds this voter's share of the repair data for one more event.
+    pub fn add_repair_credit(&mut self) {
+        let credit = self.repair_credit + self.repair_ratio / f64::from(self.voter_count);
+        self.repair_credit = credit.min(1.0 + 2.0 * self.repair_ratio);
+    }
+
+    pub fn has_repair_credit(&self) -> bool {
+        self.repair_credit >= 1.0 && self.voter_count > 1
+    }
+
+    pub fn record_lag(&mut self, now: Instant, lag: Duration) {
+        if lag.is_zero() {
+            return;
+        }
+        let report = (now + 2 * self.period, now.saturating_sub(lag + self.round_trip));
+        while self.lag_reports.pop_back_if(|&mut (_, start)| start >= report.1).is_some() {}
+        while self.lag_reports.pop_front_if(|&mut (until, _)| until < now).is_some() {}
+        self.lag_reports.push_back(report);
+    }
+
+    /// Returns how long an event stays covered when no receiver reports a lag.
+    pub fn get_base_window(&self) -> Duration {
+        self.get_event_interval() * WINDOW_EVENTS
+    }
+
+    /// Spends the repair credit.
+    pub fn plan_repair(&mut self, now: Instant, salt: u8) -> Option<RepairPlan> {
+        if !self.has_repair_credit() {
+            return None;
+        }
+        let symbol_count = self.repair_credit as usize;
+        self.repair_credit = self.repair_credit.fract();
+        let reported = self.lag_reports.iter().find(|&&(until, _)| until >= now).map(|&(_, start)| now - start);
+        let window = self.get_base_window().max(reported.unwrap_or_default()).min(Frame::MAX_LAG);
+        Some(RepairPlan {
+            start: now.saturating_sub(window),
+            max_run_length: window.div_duration_f64(self.period).ceil() as u32,
+            max_receiver_lead: (window + self.round_trip).div_duration_f64(self.period) as u32,
+            symbol_count,
+            salt,
+        })
+    }
+}
+
+/// Sorts `values` and clamps them to a factor of 1.5 around their median, which bounds what a minority's lies can do.
+fn sort_and_clamp(values: impl Iterator<Item = f64>) -> Vec<f64> {
+    let mut values: Vec<f64> = values.collect();
+    values.sort_by(f64::total_cmp);
+    let median = values[values.len() / 2];
+    values.iter().map(|value| value.clamp(median / 1.5, median * 1.5)).collect()
+}

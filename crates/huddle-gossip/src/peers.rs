@@ -1,0 +1,94 @@
+//! What this node has learned about each link-layer sender.
+//!
+//! Every member holds the group key, so a frame does not prove who sent it. Only signatures decide what is accepted.
+//! The records here decide whose unverified data is worth using early.
+
+use std::time::Duration;
+
+use huddle_types::{Instant, PeerId, VoterId};
+use rustc_hash::FxHashMap;
+
+const MAX_PEERS: usize = 1024;
+/// A voter moves to another peer only after this long without an event from its present one.
+const BINDING_TIMEOUT: Duration = Duration::from_secs(3);
+/// A peer that passes this many audits is forgiven one strike.
+const AUDITS_PER_STRIKE: u32 = 64;
+const MAX_STRIKES: u32 = 10;
+
+#[derive(Default)]
+struct Peer {
+    heard_at: Instant,
+    voter: Option<VoterId>,
+    strike_count: u32,
+    /// Consecutive repair symbols that proved correct.
+    passed_audit_count: u32,
+    is_suspect: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    peers: FxHashMap<PeerId, Peer>,
+    /// The peer from which each voter's new events verify, and when the last one did.
+    bindings: FxHashMap<VoterId, (PeerId, Instant)>,
+}
+
+impl Peers {
+    pub fn record_frame(&mut self, now: Instant, peer: PeerId) {
+        self.peers.entry(peer).or_default().heard_at = now;
+        if self.peers.len() > MAX_PEERS
+            && let Some((_, oldest)) = self.peers.iter().map(|(&id, peer)| (peer.heard_at, id)).min()
+        {
+            self.peers.remove(&oldest);
+        }
+    }
+
+    /// Records that `peer` sent a valid event of `voter` as its own.
+    pub fn bind_voter(&mut self, now: Instant, peer: PeerId, voter: VoterId) {
+        if self.may_be_voter(now, peer, voter)
+            && let Some(state) = self.peers.get_mut(&peer)
+        {
+            if let Some(previous) = state.voter.replace(voter) {
+                self.bindings.remove(&previous);
+            }
+            self.bindings.insert(voter, (peer, now));
+        }
+    }
+
+    pub fn may_be_voter(&self, now: Instant, peer: PeerId, voter: VoterId) -> bool {
+        self.bindings.get(&voter).is_none_or(|&(bound, bound_at)| bound == peer || now - bound_at > BINDING_TIMEOUT)
+    }
+
+    pub fn get_voter(&self, peer: PeerId) -> Option<VoterId> {
+        self.peers.get(&peer)?.voter
+    }
+
+    /// Returns when a frame last came from `voter` itself, if it has ever been in range.
+    pub fn get_heard_at(&self, voter: VoterId) -> Option<Instant> {
+        Some(self.peers.get(&self.bindings.get(&voter)?.0)?.heard_at)
+    }
+
+    pub fn retain_voters(&mut self, is_retained: impl Fn(VoterId) -> bool) {
+        self.bindings.retain(|&voter, _| is_retained(voter));
+    }
+
+    pub fn is_trusted(&self, peer: PeerId) -> bool {
+        self.peers.get(&peer).is_none_or(|peer| !peer.is_suspect)
+    }
+
+    /// Records whether data from `peer` proved correct. A fork makes honest peers fail once, so a first failure is
+    /// soon forgiven; each further one doubles the passes that restore trust.
+    pub fn record_audit(&mut self, peer: PeerId, is_correct: bool) {
+        let Some(peer) = self.peers.get_mut(&peer) else { return };
+        if !is_correct {
+            peer.strike_count = (peer.strike_count + u32::from(!peer.is_suspect)).min(MAX_STRIKES);
+            (peer.is_suspect, peer.passed_audit_count) = (true, 0);
+            return;
+        }
+        peer.passed_audit_count += 1;
+        if peer.is_suspect {
+            peer.is_suspect = 2 * peer.passed_audit_count < 1 << peer.strike_count;
+        } else if peer.passed_audit_count >= AUDITS_PER_STRIKE << peer.strike_count {
+            (peer.strike_count, peer.passed_audit_count) = (peer.strike_count.saturating_sub(1), 0);
+        }
+    }
+}

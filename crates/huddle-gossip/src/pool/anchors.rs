@@ -1,0 +1,86 @@
+//! Anchors: what a node that starts from a checkpoint needs of the last ordered events to expand the next ones.
+//!
+//! Anchors are not authenticated. A wrong one only makes a signature check fail, and the node then requests that event
+//! with whole hashes.
+
+use huddle_types::{EventId, Frontier, Hash, MAX_VOTERS, Sequence, TimestampMs, VoterId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::table::{Record, Table, VectorClock};
+use crate::wire::{EpochTable, Reader, WireError, Writer};
+
+/// How many ordered events per voter are described at most.
+const MAX_DEPTH: Sequence = 3;
+
+#[derive(Serialize, Deserialize)]
+struct Anchors {
+    epochs: EpochTable,
+    /// The last ordered sequence of each voter, retired ones included.
+    tips: Vec<EventId>,
+    events: Vec<(EventId, Hash, TimestampMs)>,
+    /// For each event and each tip, how far the event's ancestry is below that tip, in gamma codes.
+    clocks: Vec<u8>,
+}
+
+impl Table {
+    pub fn export_anchors(&self, frontier: &Frontier) -> Vec<u8> {
+        let mut epochs = EpochTable::default();
+        let mut tips = frontier.clone();
+        for (epoch, voters) in self.epochs.iter().filter(|&(epoch, _)| self.epoch.checked_sub(1) == Some(epoch)) {
+            epochs.insert(epoch, voters.to_vec());
+            for &voter in voters {
+                tips.entry(voter).or_insert(self.get_chain(voter).map_or(0, |chain| chain.complete));
+            }
+        }
+        let tips: Vec<EventId> = tips.into_iter().map(|(voter, sequence)| EventId { voter, sequence }).collect();
+        let mut events = Vec::new();
+        let mut clocks = Writer::new();
+        for id in tips.iter().flat_map(|&tip| self.list_citable_events(tip, &tips)) {
+            let Some(record) = self.get_records(id).first() else { continue };
+            events.push((id, record.hash, record.timestamp_ms));
+            for tip in &tips {
+                clocks.write_gamma(tip.sequence.saturating_sub(self.get_next_sequence(Some(record), tip.voter) - 1));
+            }
+        }
+        codec::encode(&Anchors { epochs, tips, events, clocks: clocks.finish() })
+    }
+
+    /// Lists `tip` and the events below it that some other tip does not descend from, which a later event may cite.
+    fn list_citable_events(&self, tip: EventId, tips: &[EventId]) -> impl Iterator<Item = EventId> + use<> {
+        let records = tips.iter().filter_map(|&other| self.get_records(other).first());
+        let uncited = records.map(|record| self.get_next_sequence(Some(record), tip.voter));
+        let recent = uncited.filter(|sequence| sequence.saturating_add(MAX_DEPTH) > tip.sequence);
+        let first = recent.fold(tip.sequence, Sequence::min);
+        (first..=tip.sequence).map(move |sequence| EventId { voter: tip.voter, sequence })
+    }
+
+    /// Loads `bytes` into a table that holds only the checkpoint's roster and `frontier`.
+    pub fn import_anchors(&mut self, bytes: &[u8], frontier: &Frontier) -> Result<(), WireError> {
+        let anchors: Anchors = codec::decode(bytes)?;
+        if anchors.tips.len() > 2 * MAX_VOTERS || anchors.events.len() > anchors.tips.len() * MAX_DEPTH as usize {
+            return Err(WireError::Malformed);
+        }
+        // A voter of an earlier epoch that is not in the roster counts as retired, so it must not be a future voter.
+        let last_voter = self.get_voters().last().copied().unwrap_or_default();
+        let is_roster = |voters: &[VoterId]| (1..=MAX_VOTERS).contains(&voters.len()) && voters.is_sorted();
+        for (epoch, voters) in anchors.epochs.iter() {
+            if self.epoch.checked_sub(1) == Some(epoch) && is_roster(voters) && voters.last() <= Some(&last_voter) {
+                self.add_epoch(epoch, voters.to_vec());
+            }
+        }
+        let mut clocks = Reader::new(&anchors.clocks);
+        for (id, hash, timestamp_ms) in anchors.events {
+            let mut clock = VectorClock::default();
+            for tip in &anchors.tips {
+                let sequence = tip.sequence.saturating_sub(clocks.read_gamma()?);
+                if let Some(chain) = self.get_chain(tip.voter) {
+                    clock.raise(chain.column, sequence);
+                }
+            }
+            if frontier.get(&id.voter).is_none_or(|&ordered| id.sequence <= ordered) {
+                self.insert_record(id, Record { hash, timestamp_ms, clock, event: None, compact: None });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,285 @@
+//! The event pool: verifies received events in dependency order, and tracks which events are missing.
+
+mod anchors;
+mod missing;
+mod orphans;
+mod resolve;
+mod table;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_types::{Event, EventId, ForkProof, GroupId, Instant, Sequence, Verifier, codec};
+
+pub(crate) use missing::Gap;
+pub(crate) use orphans::Origin;
+pub(crate) use table::Table;
+
+use crate::peers::Peers;
+use crate::wire::{CompactEvent, Detail, ExplicitEvent, ParentHint, WireError, expand_sequence};
+use missing::Missing;
+use orphans::{Orphan, Orphans};
+use resolve::{Unresolved, WireEvent};
+
+/// A checkpoint costs about as much airtime as replaying this many events.
+const MAX_REPLAYED_EVENTS: usize = 1280;
+/// Further sides of a fork are accepted only on this node's own request.
+const MAX_UNREQUESTED_SIDES: usize = 2;
+
+/// A result of feeding the pool.
+pub(crate) enum PoolOutput {
+    /// A probably genuine event waits for its parents.
+    Credible {
+        id: EventId,
+        compact: Arc<[u8]>,
+    },
+    Verified {
+        event: Arc<Event>,
+        compact: Option<Arc<[u8]>>,
+    },
+    Fork(Box<ForkProof>),
+    /// Two different encodings with this id circulate, so repair data that covers it is ambiguous.
+    Ambiguous(EventId),
+    /// An event does not verify, or its sender exceeded a limit.
+    Rejected {
+        id: EventId,
+        origin: Origin,
+    },
+}
+
+pub(crate) struct Pool {
+    group: GroupId,
+    verifier: Arc<dyn Verifier>,
+    pub table: Table,
+    pub peers: Peers,
+    pub missing: Missing,
+    orphans: Orphans,
+    /// The interval between one voter's events, from which the age of a gap is estimated.
+    pub period: Duration,
+    /// When a peer last named an event or epoch too far ahead to replay.
+    pub far_ahead_at: Option<Instant>,
+    pub outputs: VecDeque<PoolOutput>,
+}
+
+impl Pool {
+    pub fn new(group: GroupId, verifier: Arc<dyn Verifier>) -> Self {
+        Self {
+            group,
+            verifier,
+            table: Table::default(),
+            peers: Peers::default(),
+            missing: Missing::default(),
+            orphans: Orphans::default(),
+            period: Duration::ZERO,
+            far_ahead_at: None,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::new(self.group, self.verifier.clone());
+    }
+
+    /// Returns how many events per voter a node replays before it prefers a checkpoint.
+    pub fn get_max_gap(&self) -> Sequence {
+        (MAX_REPLAYED_EVENTS / self.table.get_voters().len().max(1)).min(64) as Sequence
+    }
+
+    /// Parses the compact event at the start of `bytes`. Returns its id, the event and its exact encoding.
+    pub fn parse_compact(&self, bytes: &[u8]) -> Result<(EventId, CompactEvent, Arc<[u8]>), WireError> {
+        let mut padding = bytes;
+        let event = CompactEvent::parse(&mut padding, &self.table.epochs)?;
+        if padding.iter().any(|&byte| byte != 0) {
+            return Err(WireError::Malformed);
+        }
+        let bit_count = CompactEvent::get_sequence_bits(self.table.epochs.get_voters(event.epoch)?.len());
+        let reference = self.table.get_chain(event.voter).map_or(0, |chain| chain.complete);
+        let id = EventId { voter: event.voter, sequence: expand_sequence(event.sequence, bit_count, reference) };
+        Ok((id, event, bytes[..bytes.len() - padding.len()].into()))
+    }
+
+    pub fn insert_compact(&mut self, now: Instant, origin: Origin, parsed: (EventId, CompactEvent, Arc<[u8]>)) {
+        let (id, event, compact) = parsed;
+        self.insert(now, origin, id, WireEvent::Compact(event), compact.len(), Some(compact));
+    }
+
+    pub fn insert_explicit(&mut self, now: Instant, origin: Origin, event: ExplicitEvent) {
+        let (id, byte_count) = (event.id, codec::get_encoded_size(&event));
+        self.insert(now, origin, id, WireEvent::Explicit(event), byte_count, None);
+    }
+
+    fn insert(
+        &mut self,
+        now: Instant,
+        origin: Origin,
+        id: EventId,
+        event: WireEvent,
+        byte_count: usize,
+        compact: Option<Arc<[u8]>>,
+    ) {
+        let is_credible = match origin {
+            Origin::Creator(peer) => self.peers.may_be_voter(now, peer, id.voter),
+            Origin::Retransmission(peer) => self.peers.is_trusted(peer) && self.missing.gaps.contains_key(&id.into()),
+            Origin::Decoder => true,
+        };
+        let orphan = Orphan { id, event, compact, byte_count, origin, received_at: now, is_credible };
+        if is_credible {
+            self.record_held_by_peer(now, EventId { sequence: id.sequence.saturating_sub(1), ..id }, self.period);
+        }
+        if !self.is_in_window(id) || self.is_duplicate(&orphan) {
+            return;
+        }
+        let mut ready = vec![orphan];
+        while let Some(orphan) = ready.pop() {
+            match orphan.event.resolve(orphan.id, &self.table, &self.group, &*self.verifier) {
+                Ok(event) => {
+                    ready.extend(self.orphans.take_children(orphan.id));
+                    self.accept_event(now, event, orphan);
+                }
+                Err(Unresolved::MissingParents(parents)) => self.wait_for_parents(now, orphan, parents),
+                Err(Unresolved::Mismatch) => self.reject_event(now, &orphan),
+            }
+        }
+    }
+
+    fn is_in_window(&self, id: EventId) -> bool {
+        let limit = 4 * self.get_max_gap();
+        let chain = self.table.get_chain(id.voter).filter(|chain| chain.key.is_some());
+        chain.is_some_and(|chain| match id.sequence.checked_sub(chain.complete) {
+            Some(distance @ 1..) => distance <= limit,
+            _ => self.table.get_records(id).iter().any(|record| record.event.is_some()),
+        })
+    }
+
+    fn is_duplicate(&self, orphan: &Orphan) -> bool {
+        let signature = orphan.event.get_signature();
+        let mut events = self.table.get_records(orphan.id).iter().filter_map(|record| record.event.as_ref());
+        let is_same = |held: &Orphan| held.compact == orphan.compact && held.is_credible >= orphan.is_credible;
+        events.any(|event| event.signed_header().signature == signature)
+            || orphan.compact.is_some() && self.orphans.get(orphan.id).iter().any(is_same)
+    }
+
+    fn accept_event(&mut self, now: Instant, event: Event, Orphan { id, compact, origin, .. }: Orphan) {
+        let gap_count = self.missing.gaps.len();
+        self.missing.remove_verified(id, &event.hash().0);
+        let is_requested = self.missing.gaps.len() < gap_count;
+        let records = self.table.get_records(id);
+        if let Some(first) = records.iter().find_map(|record| record.event.as_ref()) {
+            self.outputs.push_back(PoolOutput::Ambiguous(id));
+            let is_held = self.table.find_record(&event.to_ref()).is_some();
+            if is_held || records.len() >= MAX_UNREQUESTED_SIDES && !is_requested {
+                return;
+            }
+            if let Some(key) = self.table.get_chain(id.voter).and_then(|chain| chain.key) {
+                let proof = ForkProof::new(self.group, key, [*first.signed_header(), *event.signed_header()]);
+                self.outputs.push_back(PoolOutput::Fork(Box::new(proof)));
+            }
+        }
+        if let Origin::Creator(peer) = origin {
+            self.peers.bind_voter(now, peer, id.voter);
+        }
+        if let Some(chain) = self.table.get_chain_mut(id.voter) {
+            chain.verified_at = Some(now);
+        }
+        let event = Arc::new(event);
+        self.table.insert_event(event.clone(), compact.clone());
+        self.outputs.push_back(PoolOutput::Verified { event, compact });
+    }
+
+    fn wait_for_parents(&mut self, now: Instant, orphan: Orphan, parents: Vec<ParentHint>) {
+        let Orphan { id, origin, is_credible, .. } = orphan;
+        let first_parent = parents[0].id;
+        if is_credible {
+            self.missing.remove_received(id, orphan.event.get_detail());
+            if let Some(chain) = self.table.get_chain_mut(id.voter) {
+                chain.latest = chain.latest.max(id.sequence);
+            }
+            self.outputs.extend(orphan.compact.clone().map(|compact| PoolOutput::Credible { id, compact }));
+        }
+        if is_credible || orphan.compact.is_none() {
+            for parent in parents {
+                // Peers may have pruned an ordered parent, and it is not needed except for its hash.
+                if self.is_ordered(parent.id) && !self.is_ordered(id) && self.table.get_records(id).is_empty() {
+                    self.missing.insert(now, now, id.into(), Detail::Hashes);
+                }
+                self.request_event(now, parent);
+            }
+        }
+        if !self.orphans.insert(orphan, first_parent) {
+            self.outputs.push_back(PoolOutput::Rejected { id, origin });
+        }
+    }
+
+    fn reject_event(&mut self, now: Instant, orphan: &Orphan) {
+        self.outputs.push_back(PoolOutput::Rejected { id: orphan.id, origin: orphan.origin });
+        if orphan.is_credible {
+            self.request_more_detail(now, orphan);
+        }
+        if let (Detail::Hashes, Some(peer)) = (orphan.event.get_detail(), orphan.origin.get_peer()) {
+            self.peers.record_audit(peer, false);
+        }
+    }
+
+    fn request_more_detail(&mut self, now: Instant, orphan: &Orphan) {
+        if !self.is_ordered(orphan.id) && self.table.get_records(orphan.id).is_empty() {
+            let detail = if orphan.compact.is_some() { Detail::HashPrefixes } else { Detail::Hashes };
+            self.missing.insert(now, now, orphan.id.into(), detail);
+        }
+    }
+
+    /// Returns whether ordering ignores the event: it is at or below the frontier, or its voter is retired or unknown.
+    fn is_ordered(&self, id: EventId) -> bool {
+        self.table.get_chain(id.voter).is_none_or(|chain| id.sequence <= chain.ordered)
+    }
+
+    /// Seeks the event that `hint` names: the missing events up to it, or the other side of a fork.
+    pub fn request_event(&mut self, now: Instant, hint: ParentHint) {
+        if self.table.get_records(hint.id).is_empty() {
+            self.record_held_by_peer(now, hint.id, Duration::ZERO);
+        } else if self.table.find_records(&hint).next().is_none() {
+            self.missing.insert(now, now, hint, Detail::HashPrefixes);
+        }
+    }
+
+    /// Records that a peer has held `last`, and so that voter's earlier events, for `age`.
+    pub fn record_held_by_peer(&mut self, now: Instant, last: EventId, age: Duration) {
+        let Some(chain) = self.table.get_chain(last.voter).filter(|chain| last.sequence > chain.ordered) else {
+            return;
+        };
+        let limit = chain.complete.saturating_add(self.get_max_gap());
+        if last.sequence > limit {
+            self.far_ahead_at = Some(now);
+        }
+        for sequence in chain.complete.saturating_add(1)..=last.sequence.min(limit) {
+            let id = EventId { sequence, ..last };
+            if self.table.get_records(id).is_empty() && !self.orphans.get(id).iter().any(|orphan| orphan.is_credible) {
+                let age = age + self.period * (last.sequence - sequence);
+                self.missing.insert(now, now.saturating_sub(age), id.into(), Detail::Compact);
+            }
+        }
+    }
+
+    /// Stops seeking `hint`. The events that wait for it are requested in more detail, in case it was misread.
+    pub fn abandon_gap(&mut self, now: Instant, hint: &ParentHint) {
+        self.missing.gaps.remove(hint);
+        for child in self.orphans.take_children(hint.id) {
+            self.request_more_detail(now, &child);
+        }
+    }
+
+    /// Drops every unverified event that came from the decoder, and seeks it again.
+    pub fn discard_decoded(&mut self, now: Instant) -> Vec<EventId> {
+        let ids = self.orphans.remove_matching(|orphan| orphan.origin == Origin::Decoder);
+        ids.iter().for_each(|&id| self.record_held_by_peer(now, id, Duration::ZERO));
+        ids
+    }
+
+    /// Drops expired orphans, and the gaps that ordering has passed.
+    pub fn remove_obsolete(&mut self, now: Instant) {
+        self.orphans.remove_expired(now);
+        let mut gaps = std::mem::take(&mut self.missing.gaps);
+        gaps.retain(|hint, _| !hint.hash_prefix.is_empty() || !self.is_ordered(hint.id));
+        self.missing.gaps = gaps;
+    }
+}

@@ -1,0 +1,218 @@
+//! The verified events that this node can cite, expand compact events against, and serve.
+
+use std::sync::Arc;
+
+use huddle_types::{
+    Epoch, Event, EventBody, EventId, EventRef, Frontier, Hash, Instant, PublicKey, Roster, Sequence, TimestampMs,
+    VoterId,
+};
+use rustc_hash::FxHashMap;
+
+use crate::wire::{CompactEvent, CompactTimestamp, EpochTable, ParentHint};
+
+/// The highest sequence of each voter among an event's ancestors, indexed by [`Chain::column`].
+#[derive(Default)]
+pub(crate) struct VectorClock(Vec<Sequence>);
+
+impl VectorClock {
+    pub fn get(&self, column: usize) -> Sequence {
+        self.0.get(column).copied().unwrap_or(0)
+    }
+
+    pub fn raise(&mut self, column: usize, sequence: Sequence) {
+        self.0.resize(self.0.len().max(column + 1), 0);
+        self.0[column] = self.0[column].max(sequence);
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(own, other)| *own = (*own).max(*other));
+    }
+}
+
+pub(crate) struct Record {
+    pub hash: Hash,
+    pub timestamp_ms: TimestampMs,
+    pub clock: VectorClock,
+    /// `None` for an anchor, which a peer described and this node never verified.
+    pub event: Option<Arc<Event>>,
+    /// The creator's compact encoding, if the event arrived in it.
+    pub compact: Option<Arc<[u8]>>,
+}
+
+/// One voter's progress.
+#[derive(Default)]
+pub(crate) struct Chain {
+    /// `None` for a voter that retired before the checkpoint from which this node started.
+    pub key: Option<PublicKey>,
+    pub column: usize,
+    /// The voter's frontier; [`Sequence::MAX`] once it is retired. No event up to it is waited for.
+    pub ordered: Sequence,
+    /// Every event up to this one is held or ordered.
+    pub complete: Sequence,
+    /// The highest sequence that is verified or came from the voter itself.
+    pub latest: Sequence,
+    /// The last sequence heard from the voter itself.
+    direct: Sequence,
+    /// When an event of this voter last verified.
+    pub verified_at: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(crate) struct Table {
+    pub epoch: Epoch,
+    pub epochs: EpochTable,
+    chains: FxHashMap<VoterId, Chain>,
+    /// More than one record per id means a fork.
+    records: FxHashMap<EventId, Vec<Record>>,
+}
+
+impl Table {
+    /// Returns the voters of the present epoch.
+    pub fn get_voters(&self) -> &[VoterId] {
+        self.epochs.get_voters(self.epoch.into()).unwrap_or_default()
+    }
+
+    pub fn get_chain(&self, voter: VoterId) -> Option<&Chain> {
+        self.chains.get(&voter)
+    }
+
+    pub fn get_chain_mut(&mut self, voter: VoterId) -> Option<&mut Chain> {
+        self.chains.get_mut(&voter)
+    }
+
+    pub fn get_records(&self, id: EventId) -> &[Record] {
+        self.records.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn find_records(&self, hint: &ParentHint) -> impl Iterator<Item = &Record> + Clone {
+        self.get_records(hint.id).iter().filter(|record| record.hash.0.starts_with(&hint.hash_prefix))
+    }
+
+    pub fn find_record(&self, event: &EventRef) -> Option<&Record> {
+        self.get_records(event.id).iter().find(|record| record.hash == event.hash)
+    }
+
+    /// Records that `id` was heard from its creator. Returns whether that is new, and so counts as not lost.
+    pub fn record_direct_event(&mut self, id: EventId) -> bool {
+        let is_plausible = |chain: &&mut Chain| id.sequence > chain.ordered && id.sequence.abs_diff(chain.latest) < 64;
+        let chain = self.chains.get_mut(&id.voter).filter(is_plausible);
+        chain.is_some_and(|chain| std::mem::replace(&mut chain.direct, id.sequence) != id.sequence)
+    }
+
+    pub fn add_roster(&mut self, roster: &Roster) {
+        self.add_epoch(roster.epoch, roster.voters.iter().map(|voter| voter.id).collect());
+        for voter in &roster.voters {
+            self.chains.entry(voter.id).and_modify(|chain| chain.key = Some(voter.key));
+        }
+    }
+
+    /// Adds chains for `voters`, and drops those of voters that are in none of the known epochs.
+    pub fn add_epoch(&mut self, epoch: Epoch, voters: Vec<VoterId>) {
+        for &voter in &voters {
+            if !self.chains.contains_key(&voter) {
+                let is_free = |column: &usize| self.chains.values().all(|chain| chain.column != *column);
+                let column = (0..self.chains.len()).rev().find(is_free).unwrap_or(self.chains.len());
+                self.chains.insert(voter, Chain { column, ..Chain::default() });
+            }
+        }
+        self.epochs.insert(epoch, voters);
+        let is_expired = |voter: &VoterId| self.epochs.iter().all(|(_, voters)| !voters.contains(voter));
+        for (voter, chain) in self.chains.extract_if(|voter, _| is_expired(voter)) {
+            self.records.retain(|id, _| id.voter != voter);
+            let clocks = self.records.values_mut().flatten().map(|record| &mut record.clock.0);
+            clocks.filter_map(|clock| clock.get_mut(chain.column)).for_each(|sequence| *sequence = 0);
+        }
+    }
+
+    /// Makes `roster` the present one.
+    pub fn set_roster(&mut self, roster: &Roster) {
+        self.add_roster(roster);
+        self.epoch = roster.epoch;
+        let earlier_voters = self.epochs.iter().filter(|&(epoch, _)| epoch < roster.epoch).flat_map(|(_, ids)| ids);
+        for &voter in earlier_voters.filter(|&&voter| roster.find_index(voter).is_none()) {
+            self.chains.entry(voter).and_modify(|chain| chain.ordered = Sequence::MAX);
+        }
+    }
+
+    pub fn set_frontier(&mut self, frontier: &Frontier) {
+        for (&voter, &sequence) in frontier {
+            if let Some(chain) = self.chains.get_mut(&voter) {
+                chain.ordered = chain.ordered.max(sequence);
+                chain.complete = chain.complete.max(sequence);
+                self.advance_chain(EventId { voter, sequence });
+            }
+        }
+    }
+
+    fn advance_chain(&mut self, EventId { voter, sequence }: EventId) {
+        let Some(chain) = self.chains.get_mut(&voter) else { return };
+        chain.latest = chain.latest.max(sequence);
+        while let Some(sequence) = chain.complete.checked_add(1)
+            && self.records.contains_key(&EventId { voter, sequence })
+        {
+            chain.complete = sequence;
+        }
+    }
+
+    /// Drops the events that are more than `margin` below `frontier`, or below a retired voter's last event.
+    pub fn prune(&mut self, frontier: &Frontier, margin: Sequence) {
+        self.records.retain(|id, _| {
+            let retired_chain = self.chains.get(&id.voter).filter(|chain| chain.ordered == Sequence::MAX);
+            let limit = frontier.get(&id.voter).copied().or(retired_chain.map(|chain| chain.complete));
+            id.sequence.saturating_add(margin) > limit.unwrap_or(0)
+        });
+    }
+
+    pub fn insert_event(&mut self, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
+        let body = event.body();
+        let mut clock = VectorClock::default();
+        for parent in &body.parents {
+            match (self.find_record(parent), self.get_chain(parent.id.voter)) {
+                (Some(record), _) => clock.merge(&record.clock),
+                (None, Some(chain)) => clock.raise(chain.column, parent.id.sequence),
+                (None, None) => {}
+            }
+        }
+        let (id, hash, timestamp_ms) = (body.id, event.hash(), body.timestamp_ms);
+        self.insert_record(id, Record { hash, timestamp_ms, clock, event: Some(event), compact });
+    }
+
+    pub fn insert_record(&mut self, id: EventId, mut record: Record) {
+        let Some(chain) = self.get_chain(id.voter) else { return };
+        record.clock.raise(chain.column, id.sequence);
+        let records = self.records.entry(id).or_insert_with(|| Vec::with_capacity(1));
+        records.retain(|held| held.hash != record.hash);
+        records.push(record);
+        self.advance_chain(id);
+    }
+
+    /// Returns the compact form of `event`, or `None` if its parents cannot be stated relative to its self-parent.
+    pub fn compact_event(&self, event: &Event) -> Option<CompactEvent> {
+        let body @ EventBody { id, coin, .. } = event.body();
+        let self_parent = match body.get_self_parent() {
+            Some(parent) => Some(self.find_record(parent)?),
+            None => None,
+        };
+        let other_parents = body.parents.iter().map(|parent| parent.id).filter(|parent| parent.voter != id.voter);
+        let parents = other_parents.map(|parent| {
+            Some((parent.voter, parent.sequence.checked_sub(self.get_next_sequence(self_parent, parent.voter))?))
+        });
+        Some(CompactEvent {
+            epoch: self.epoch.into(),
+            voter: id.voter,
+            sequence: id.sequence,
+            coin: *coin,
+            timestamp: CompactTimestamp::new(body.timestamp_ms, self_parent.map_or(0, |record| record.timestamp_ms)),
+            parents: parents.collect::<Option<_>>()?,
+            payload: body.payload.clone(),
+            signature: event.signed_header().signature,
+        })
+    }
+
+    /// Returns the first sequence of `voter` that is not an ancestor of `self_parent`.
+    pub fn get_next_sequence(&self, self_parent: Option<&Record>, voter: VoterId) -> Sequence {
+        let known = self_parent.zip(self.get_chain(voter)).map(|(record, chain)| record.clock.get(chain.column));
+        known.unwrap_or(0).saturating_add(1)
+    }
+}

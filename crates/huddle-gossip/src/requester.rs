@@ -1,0 +1,107 @@
+//! Decides when to request missing events, and from whom.
+
+use std::time::Duration;
+
+use huddle_types::{EventId, Instant, VoterId};
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rustc_hash::FxHashSet;
+
+use crate::coding::Coder;
+use crate::pacer::Pacer;
+use crate::pool::{Gap, Pool};
+use crate::wire::{Detail, Frame, ParentHint, Request, RequestedRange};
+
+/// A gap is abandoned after this many requests, until a peer names the event again.
+const MAX_REQUESTS_PER_GAP: u32 = 6;
+/// An upper bound on the encoded size of a range without a hash prefix.
+const RANGE_BYTES: usize = 12;
+
+/// Returns when `gap` is next requested.
+fn get_due_time(gap: &Gap, pacer: &Pacer) -> Instant {
+    let round_trip = pacer.get_round_trip();
+    match (gap.request_count, gap.detail) {
+        // Coded repair gets its chance for as long as it makes progress.
+        (0, Detail::Compact) => {
+            (gap.updated_at + round_trip / 2 + 8 * pacer.get_event_interval()).min(gap.expected_at + Frame::MAX_LAG)
+        }
+        (0, _) => gap.updated_at,
+        (count, _) => gap.updated_at + round_trip.mul_f64(1.0 + 0.25 * f64::from(count * count)),
+    }
+}
+
+/// Returns the earliest time at which [`build_request`] has work.
+pub(crate) fn get_next_request_time(pool: &Pool, pacer: &Pacer) -> Option<Instant> {
+    pool.missing.gaps.values().map(|gap| get_due_time(gap, pacer)).min()
+}
+
+/// Returns the age of the oldest missing event that has left the usual coding window without an equation.
+pub(crate) fn measure_lag(now: Instant, pool: &Pool, coder: &Coder, pacer: &Pacer) -> Duration {
+    let pivots: FxHashSet<EventId> = coder.iter_pivots().collect();
+    let gaps =
+        pool.missing.gaps.iter().filter(|(hint, gap)| gap.detail == Detail::Compact && !pivots.contains(&hint.id));
+    let ages = gaps.map(|(_, gap)| now - gap.expected_at);
+    ages.filter(|age| (pacer.get_base_window()..Frame::MAX_LAG).contains(age)).max().unwrap_or_default()
+}
+
+/// Builds a request of about `max_bytes` at most for the gaps that are due.
+pub(crate) fn build_request(
+    now: Instant,
+    pool: &mut Pool,
+    coder: &Coder,
+    pacer: &Pacer,
+    max_bytes: usize,
+    rng: &mut impl Rng,
+) -> Option<(Vec<RequestedRange>, u8)> {
+    let pivots: FxHashSet<EventId> = coder.iter_pivots().collect();
+    let mut ranges: Vec<RequestedRange> = Vec::new();
+    let mut abandoned: Vec<ParentHint> = Vec::new();
+    let mut max_request_count = 0;
+    for (hint, gap) in pool.missing.gaps.iter_mut().filter(|(_, gap)| get_due_time(gap, pacer) <= now) {
+        if gap.request_count >= MAX_REQUESTS_PER_GAP {
+            abandoned.push(hint.clone());
+            continue;
+        }
+        // An event with an equation is solved by the arrival of the others, so the first request leaves it out.
+        if gap.request_count > 0 || !pivots.contains(&hint.id) {
+            if ranges.len() * RANGE_BYTES >= max_bytes {
+                break;
+            }
+            append_event(&mut ranges, hint, gap.detail);
+        }
+        gap.request_count += 1;
+        gap.updated_at = now;
+        max_request_count = max_request_count.max(gap.request_count);
+    }
+    abandoned.iter().for_each(|hint| pool.abandon_gap(now, hint));
+    // The relay serves the first ranges, and all requesters overhear it, so they should ask for different ones.
+    ranges.shuffle(rng);
+    (!ranges.is_empty()).then_some((ranges, 1 << max_request_count))
+}
+
+fn append_event(ranges: &mut Vec<RequestedRange>, hint: &ParentHint, detail: Detail) {
+    let is_continued = |range: &&mut RequestedRange| {
+        let next = EventId { sequence: range.first.id.sequence.saturating_add(range.length.into()), ..range.first.id };
+        range.first.hash_prefix.is_empty() && *hint == next.into() && range.detail == detail && range.length < u8::MAX
+    };
+    match ranges.last_mut().filter(is_continued) {
+        Some(range) => range.length += 1,
+        None => ranges.push(RequestedRange { first: hint.clone(), length: 1, detail }),
+    }
+}
+
+/// Addresses a request to a random voter, preferably one of those most recently in range.
+pub(crate) fn address_request(
+    pool: &Pool,
+    own_voter: Option<VoterId>,
+    (ranges, relay_limit): (Vec<RequestedRange>, u8),
+    rng: &mut impl Rng,
+) -> Option<Request> {
+    const IN_RANGE_WINDOW: Duration = Duration::from_secs(2);
+    const IN_RANGE_WEIGHT: u32 = 16;
+    let others: Vec<VoterId> = pool.table.get_voters().iter().copied().filter(|&id| Some(id) != own_voter).collect();
+    let last_heard_at = others.iter().filter_map(|&voter| pool.peers.get_heard_at(voter)).max().unwrap_or_default();
+    let is_in_range = |voter| pool.peers.get_heard_at(voter).is_some_and(|at| last_heard_at - at < IN_RANGE_WINDOW);
+    let relay = *others.choose_weighted(rng, |&voter| if is_in_range(voter) { IN_RANGE_WEIGHT } else { 1 }).ok()?;
+    Some(Request { relay, relay_limit, ranges })
+}

@@ -1,0 +1,164 @@
+//! The gossip frame: a header byte, then only the parts that the sender has.
+
+use std::time::Duration;
+
+use huddle_types::{Epoch, Sequence, VoterId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::{CompactEvent, Coverage, Detail, EpochTable, ExplicitEvent, ParentHint, Reader, WireError, Writer};
+
+const HAS_EVENT: u8 = 1 << 7;
+const HAS_REPAIR: u8 = 1 << 6;
+const HAS_SECTIONS: u8 = 1 << 5;
+const LAG_MASK: u8 = HAS_SECTIONS - 1;
+/// The header holds the square root of the lag in this unit, so that short lags are precise.
+const LAG_UNIT: Duration = Duration::from_millis(5);
+
+/// Random linear combinations of recent events.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Repair {
+    /// The combined events.
+    pub coverage: Coverage,
+    /// Seeds the coefficients.
+    pub salt: u8,
+    /// From 1 to [`Repair::MAX_SYMBOLS`] combinations, each as long as the longest covered event.
+    pub symbols: Vec<Vec<u8>>,
+}
+
+impl Repair {
+    /// The most symbols in one frame.
+    pub const MAX_SYMBOLS: usize = 16;
+}
+
+/// What a voter measured, from which all voters derive the same rates.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feedback {
+    /// The period at which the group would use its airtime if every voter sent as much as this one.
+    pub period_ms: u16,
+    /// The percentage of events that this voter does not hear from their creator.
+    pub loss_percent: u8,
+}
+
+/// Consecutive events of one voter that the sender of a [`Request`] lacks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestedRange {
+    /// The first event. A hash prefix selects one side of a fork.
+    pub first: ParentHint,
+    /// The number of events.
+    pub length: u8,
+    /// The form in which to send them.
+    pub detail: Detail,
+}
+
+/// Asks for events. Each creator answers for its own events, so that equal requests share one answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The voter that answers too, in case a creator is out of range, gone or dishonest.
+    pub relay: VoterId,
+    /// How many events `relay` sends at most.
+    pub relay_limit: u8,
+    /// The missing events. With none, the request asks `relay` for its [`Summary`].
+    pub ranges: Vec<RequestedRange>,
+}
+
+/// What the sender holds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The sender's epoch.
+    pub epoch: Epoch,
+    /// The highest sequence that it holds of each voter, in roster order.
+    pub sequences: Vec<Sequence>,
+}
+
+/// An occasional part of a frame.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Section {
+    /// See [`Feedback`].
+    Feedback(Feedback),
+    /// See [`Request`].
+    Request(Request),
+    /// See [`Summary`].
+    Summary(Summary),
+    /// A retransmitted [`CompactEvent`], exactly as its creator encoded it.
+    CompactEvent(Vec<u8>),
+    /// A retransmitted event with explicit parents.
+    ExplicitEvent(Box<ExplicitEvent>),
+}
+
+/// The plaintext of one gossip datagram.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Frame {
+    /// The age of the oldest event for which the sender lacks repair data; rounded up, at most [`Frame::MAX_LAG`].
+    pub lag: Duration,
+    /// The occasional parts.
+    pub sections: Vec<Section>,
+    /// The sender's new event: an encoded [`CompactEvent`].
+    pub event: Option<Vec<u8>>,
+    /// Coded repair data.
+    pub repair: Option<Repair>,
+}
+
+impl Frame {
+    /// The largest `lag` that a frame can state.
+    pub const MAX_LAG: Duration = LAG_UNIT.saturating_mul((LAG_MASK as u32).pow(2));
+
+    /// Returns whether the frame has no part worth sending.
+    pub fn is_empty(&self) -> bool {
+        self.sections.is_empty() && self.event.is_none() && self.repair.is_none()
+    }
+
+    /// Returns the frame's bytes.
+    pub fn encode(&self, epochs: &EpochTable) -> Vec<u8> {
+        let mut bytes = vec![self.lag.min(Self::MAX_LAG).div_duration_f64(LAG_UNIT).sqrt().ceil() as u8];
+        if !self.sections.is_empty() {
+            bytes[0] |= HAS_SECTIONS;
+            bytes.extend(codec::encode(&self.sections));
+        }
+        if let Some(event) = &self.event {
+            bytes[0] |= HAS_EVENT;
+            bytes.extend(event);
+        }
+        if let Some(repair) = &self.repair {
+            bytes[0] |= HAS_REPAIR;
+            let mut writer = Writer::new();
+            repair.coverage.write(&mut writer, epochs);
+            writer.write_bits(u8::BITS, repair.salt.into());
+            writer.write_gamma(repair.symbols.len().saturating_sub(1) as u32);
+            bytes.extend(writer.finish());
+            bytes.extend(repair.symbols.iter().flatten());
+        }
+        bytes
+    }
+
+    /// Parses a frame.
+    pub fn parse(bytes: &[u8], epochs: &EpochTable) -> Result<Self, WireError> {
+        let (&header, mut bytes) = bytes.split_first().ok_or(WireError::Malformed)?;
+        let mut frame = Self { lag: LAG_UNIT * u32::from(header & LAG_MASK).pow(2), ..Self::default() };
+        if header & HAS_SECTIONS != 0 {
+            frame.sections = codec::decode_prefix(&mut bytes)?;
+        }
+        if header & HAS_EVENT != 0 {
+            let start = bytes;
+            CompactEvent::parse(&mut bytes, epochs)?;
+            frame.event = Some(start[..start.len() - bytes.len()].to_vec());
+        }
+        if header & HAS_REPAIR != 0 {
+            frame.repair = Some(parse_repair(bytes, epochs)?);
+        } else if !bytes.is_empty() {
+            return Err(WireError::Malformed);
+        }
+        Ok(frame)
+    }
+}
+
+fn parse_repair(bytes: &[u8], epochs: &EpochTable) -> Result<Repair, WireError> {
+    let mut reader = Reader::new(bytes);
+    let coverage = Coverage::read(&mut reader, epochs)?;
+    let salt = reader.read_bits(u8::BITS)? as u8;
+    let symbol_count = (reader.read_gamma()? as usize).saturating_add(1);
+    let data = reader.finish();
+    if symbol_count > Repair::MAX_SYMBOLS || data.is_empty() || !data.len().is_multiple_of(symbol_count) {
+        return Err(WireError::Malformed);
+    }
+    Ok(Repair { coverage, salt, symbols: data.chunks(data.len() / symbol_count).map(<[u8]>::to_vec).collect() })
+}
