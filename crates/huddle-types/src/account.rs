@@ -77,6 +77,21 @@ impl Account {
         self.status == AccountStatus::Open
     }
 
+    /// Returns whether a fork proof closed the account.
+    pub fn is_expelled(&self) -> bool {
+        matches!(self.status, AccountStatus::Expelled(_))
+    }
+
+    /// Returns the sum of its deposits in `series`.
+    pub fn get_series_total(&self, series: u64) -> Amount {
+        self.deposits.iter().find(|deposit| deposit.series == series).map_or(0, |deposit| deposit.total)
+    }
+
+    /// Returns the ranges that it drew from the ticket with `ticket_key`.
+    pub fn get_drawn_ranges(&self, ticket_key: &PublicKey) -> &[SignedRange] {
+        self.draws.iter().find(|drawn| drawn.ticket.key == *ticket_key).map_or(&[], |drawn| &drawn.ranges)
+    }
+
     /// Returns the sum of its deposits.
     pub fn get_deposited_total(&self) -> i128 {
         self.deposits.iter().map(|deposit| i128::from(deposit.total)).sum()

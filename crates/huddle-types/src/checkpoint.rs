@@ -127,6 +127,11 @@ fn is_well_formed(roster: &Roster) -> bool {
 }
 
 impl Certificate {
+    /// Returns `checkpoint` with no signatures yet.
+    pub fn new_unsigned(checkpoint: Checkpoint) -> Self {
+        Self { checkpoint, signatures: BTreeMap::new() }
+    }
+
     /// Returns the keys that `signatures` names.
     pub fn get_signers(&self) -> BTreeSet<PublicKey> {
         let voters = &self.checkpoint.roster.voters;

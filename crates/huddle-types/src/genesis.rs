@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Currency, GroupId, Hash, MAX_AMOUNT, MAX_VOTERS, Name, PublicKey, Roster, TimestampMs, Voter,
-    VoterId,
+    AccountId, Amount, Currency, GroupId, Hash, MAX_AMOUNT, MAX_VOTERS, Name, PublicKey, Roster, Ticket, TimestampMs,
+    Voter, VoterId,
 };
 
 /// A group's immutable parameters. Its hash is the [`GroupId`].
@@ -71,6 +71,11 @@ impl Genesis {
             return Err(InvalidGenesis::Limit);
         }
         if (1..=MAX_VOTERS).contains(&self.min_voters.into()) { Ok(()) } else { Err(InvalidGenesis::MinVoters) }
+    }
+
+    /// Returns whether `ticket` names this group's issuer and currency. It checks no signature.
+    pub fn accepts_ticket(&self, ticket: &Ticket) -> bool {
+        ticket.issuer == self.issuer && ticket.currency == self.currency
     }
 
     /// Returns the group's id.

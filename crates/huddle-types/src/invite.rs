@@ -94,7 +94,7 @@ pub struct Invite {
     /// `None` in a stall's reusable code, with which only ticket holders can join.
     pub secret: Option<InviteSecret>,
     /// Transport addresses of members, for networks without broadcast.
-    pub peer_addresses: Vec<String>,
+    pub addresses: Vec<std::net::SocketAddr>,
 }
 
 define_text_form!(Invite, "invite");

@@ -1,0 +1,138 @@
+//! Keeps snapshots small by moving dormant accounts into the log.
+
+use huddle_types::{Account, AccountId, ArchivedAccount, Fingerprint, Hash, RecordBody};
+use serde::{Deserialize, Serialize};
+
+use crate::admission::MAX_ACTIVE_ACCOUNTS;
+use crate::merkle::Accumulator;
+use crate::{Ledger, merkle};
+
+const SEGMENT_LENGTH: usize = 32;
+/// Nothing is archived up to this many active accounts, so a group of 80 with some turnover never needs a revival.
+const RETAINED_ACTIVE_COUNT: usize = 112;
+/// This many of the most recently active dormant accounts are never archived.
+const RETAINED_DORMANT_COUNT: usize = 16;
+/// An account outside the roster is dormant once no record has involved it for this many blocks.
+const DORMANCY_BLOCK_COUNT: u64 = 32;
+/// Revivals are refused from this many active accounts on, so that they cannot take the capacity that joins need.
+const MAX_ACTIVE_FOR_REVIVAL: usize = MAX_ACTIVE_ACCOUNTS / 2;
+
+/// What a snapshot retains of archived accounts.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Archive {
+    segments: Vec<Segment>,
+    /// The sum of their [`Account::get_net_transfers`].
+    pub net_transfers: i128,
+}
+
+/// Accounts that were archived together.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Segment {
+    root: Hash,
+    /// By leaf index; `None` once revived.
+    summaries: Vec<Option<Summary>>,
+}
+
+/// Enough of an archived account to refuse a second use of its key, invite or tickets.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Summary {
+    id: AccountId,
+    key: Fingerprint,
+    credentials: Vec<Fingerprint>,
+}
+
+fn hash_account(account: &Account) -> Hash {
+    Hash::compute("huddle/archived-account", account)
+}
+
+impl Archive {
+    fn iter_summaries(&self) -> impl Iterator<Item = &Summary> {
+        self.segments.iter().flat_map(|segment| &segment.summaries).flatten()
+    }
+
+    pub fn iter_account_ids(&self) -> impl Iterator<Item = AccountId> {
+        self.iter_summaries().map(|summary| summary.id)
+    }
+
+    pub fn find_account_id(&self, key: Fingerprint) -> Option<AccountId> {
+        self.iter_summaries().find(|summary| summary.key == key).map(|summary| summary.id)
+    }
+
+    pub fn contains_credential(&self, credential: Fingerprint) -> bool {
+        self.iter_summaries().any(|summary| summary.credentials.contains(&credential))
+    }
+
+    /// Returns the index of the segment that proves `archived` to be the current state of an archived account.
+    pub fn find_segment(&self, archived: &ArchivedAccount) -> Option<usize> {
+        let segment_index = self.segments.iter().position(|segment| segment.root == archived.segment_root)?;
+        let Segment { root, summaries } = &self.segments[segment_index];
+        let summary = summaries.get(usize::from(archived.index))?.as_ref()?;
+        let leaf = hash_account(&archived.account);
+        let is_included =
+            merkle::verify_proof(&archived.proof, leaf, archived.index.into(), SEGMENT_LENGTH as u64, root);
+        (summary.id == archived.account.id && is_included).then_some(segment_index)
+    }
+}
+
+impl Ledger {
+    /// Runs only while no checkpoint is pending, so no account in a pending roster is archived.
+    pub(crate) fn archive_dormant_accounts(&mut self) {
+        let is_dormant = |account: &&Account| {
+            let membership = self.get_membership(account.id);
+            let inactive_block_count = self.state.height.saturating_sub(account.last_active_height);
+            membership.voter.is_none() && !membership.is_resuming && inactive_block_count >= DORMANCY_BLOCK_COUNT
+        };
+        let mut dormant: Vec<&Account> = self.iter_accounts().filter(is_dormant).collect();
+        // Hosts go last: in a stall they are the payees.
+        dormant.sort_by_key(|account| (self.is_host(account.id), account.last_active_height));
+        dormant.truncate(dormant.len().saturating_sub(RETAINED_DORMANT_COUNT));
+        let ids: Vec<AccountId> = dormant.iter().map(|account| account.id).collect();
+        for segment_ids in ids.chunks_exact(SEGMENT_LENGTH) {
+            if self.state.accounts.len() > RETAINED_ACTIVE_COUNT {
+                self.archive_segment(segment_ids);
+            }
+        }
+    }
+
+    fn archive_segment(&mut self, ids: &[AccountId]) {
+        let mut accounts: Vec<Account> = ids.iter().filter_map(|id| self.state.accounts.remove(id)).collect();
+        for account in &mut accounts {
+            // `append_record` cannot count the `Archived` record, which contains the count.
+            account.record_count = account.record_count.saturating_add(1);
+        }
+        let leaves: Vec<Hash> = accounts.iter().map(hash_account).collect();
+        let root = leaves.iter().copied().collect::<Accumulator>().compute_root();
+        let mut summaries = Vec::new();
+        for (index, account) in (0u8..).zip(accounts) {
+            let key = self.compute_fingerprint(&account.key);
+            summaries.push(Some(Summary { id: account.id, key, credentials: account.credentials.clone() }));
+            self.state.archive.net_transfers += account.get_net_transfers();
+            self.state.requests.remove_payee(account.id);
+            let proof = merkle::build_proof_from_leaves(index.into(), &leaves).expect("index is below leaves.len()");
+            self.append_record(RecordBody::Archived(Box::new(ArchivedAccount {
+                account,
+                segment_root: root,
+                index,
+                proof,
+            })));
+        }
+        self.state.archive.segments.push(Segment { root, summaries });
+    }
+
+    pub(crate) fn can_revive(&self, archived: &ArchivedAccount) -> bool {
+        // Restoring a snapshot audits only active accounts, so an archived one is audited when it becomes active.
+        self.state.accounts.len() < MAX_ACTIVE_FOR_REVIVAL
+            && self.state.archive.find_segment(archived).is_some()
+            && self.get_auditor().audit_account(&archived.account).is_ok()
+    }
+
+    pub(crate) fn revive_account(&mut self, archived: &ArchivedAccount) {
+        let archive = &mut self.state.archive;
+        let Some(segment_index) = archive.find_segment(archived) else { return };
+        archive.segments[segment_index].summaries[usize::from(archived.index)] = None;
+        archive.segments.retain(|segment| segment.summaries.iter().any(Option::is_some));
+        archive.net_transfers -= archived.account.get_net_transfers();
+        self.state.accounts.insert(archived.account.id, archived.account.clone());
+        self.append_record(RecordBody::Revived(archived.account.id));
+    }
+}

@@ -1,0 +1,185 @@
+//! What happens between blocks: checkpoints start, become certified, and change the roster.
+
+use huddle_types::{
+    Certificate, Checkpoint, Fingerprint, Height, Item, LogRecord, OrderingState, RecordBody, RosterChange, SecretKey,
+    Signature, Voter, VoterId,
+};
+
+use crate::{Ledger, Snapshot};
+
+/// The bounds of what one block adds to *active time*, which paces suspension and checkpoints. Block time leaps after
+/// an idle period, and stands still after most clocks were set back.
+const STEP_RANGE_MS: (u64, u64) = (5, 1000);
+/// The active time between periodic checkpoints, which bounds the events that a node keeps and replays.
+const PERIODIC_INTERVAL_MS: u64 = 10_000;
+/// The least active time from the start of any checkpoint to the start of a requested one.
+const REQUESTED_INTERVAL_MS: u64 = 1500;
+const RECENT_CHECKPOINT_COUNT: usize = 16;
+
+/// What has happened since the last checkpoint started.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct CheckpointSchedule {
+    pub is_requested: bool,
+    active_time_ms: u64,
+}
+
+impl CheckpointSchedule {
+    fn is_due(self) -> bool {
+        self.active_time_ms >= if self.is_requested { REQUESTED_INTERVAL_MS } else { PERIODIC_INTERVAL_MS }
+    }
+}
+
+/// The result of [`Ledger::finish_block`]. Handle the fields in their order.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct BlockOutcome {
+    /// The records appended to the log.
+    pub records: Vec<LogRecord>,
+    /// The previous `certificate` again, with signatures that were ordered after its quorum. Replacing the stored copy
+    /// shortens chains. A ledger restored from a snapshot reports none for checkpoints before that snapshot.
+    pub extended_certificate: Option<Certificate>,
+    /// The certificate that this block completed, which belongs to the previous `snapshot`. A ledger restored from a
+    /// snapshot completes that snapshot's certificate again.
+    pub certificate: Option<Certificate>,
+    /// Whether `certificate` changed [`Ledger::roster`].
+    pub is_roster_changed: bool,
+    /// The checkpoint that started after this block.
+    pub snapshot: Option<Snapshot>,
+}
+
+impl Ledger {
+    /// Ends the current block. `ordering` is the consensus state after it.
+    pub fn finish_block(&mut self, ordering: OrderingState) -> BlockOutcome {
+        let mut outcome = BlockOutcome::default();
+        if self.is_closed() {
+            return outcome;
+        }
+        let elapsed_ms = ordering.block_time_ms.saturating_sub(self.state.ordering.block_time_ms);
+        let step_ms = elapsed_ms.clamp(STEP_RANGE_MS.0, STEP_RANGE_MS.1);
+        self.update_silences(&ordering.frontier, step_ms);
+        self.schedule.active_time_ms += step_ms;
+        self.set_record_time(ordering.block_time_ms);
+        self.state.ordering = ordering;
+        self.state.height += 1;
+
+        if std::mem::take(&mut self.has_late_signatures) {
+            outcome.extended_certificate = self.completed.clone();
+        }
+        let quorum = self.roster.get_quorum();
+        if let Some(certificate) = self.pending.take_if(|pending| pending.signatures.len() >= quorum) {
+            self.apply_certificate(&certificate);
+            outcome.is_roster_changed = certificate.checkpoint.ends_epoch();
+            outcome.certificate = Some(certificate);
+        }
+        if self.pending.is_none() && !outcome.is_roster_changed && !self.is_closed() {
+            outcome.snapshot = self.start_checkpoint_if_due();
+        }
+        outcome.records = std::mem::take(&mut self.new_records);
+        outcome
+    }
+
+    /// Returns whether the ledger has work that only further blocks complete, even if no payload is unordered: a
+    /// checkpoint to start or certify, or a voter whose silence may lead to suspension. Voters must keep creating
+    /// events while it is true.
+    pub fn needs_blocks(&self) -> bool {
+        !self.is_closed()
+            && (self.state.is_dissolved
+                || self.pending.is_some()
+                || self.schedule.is_requested
+                || self.has_dissolve_quorum()
+                || self.is_roster_unsettled())
+    }
+
+    /// Returns whether the closing checkpoint is certified. The state never changes again.
+    pub fn is_closed(&self) -> bool {
+        self.completed.as_ref().is_some_and(|certificate| certificate.checkpoint.is_closing)
+    }
+
+    /// Returns the checkpoint that awaits a quorum's signatures.
+    pub fn get_pending_checkpoint(&self) -> Option<&Checkpoint> {
+        self.pending.as_ref().map(|pending| &pending.checkpoint)
+    }
+
+    /// Signs the pending checkpoint. Returns `None` if there is none, `key` is not in its roster, or a signature by
+    /// `key` is already ordered. Signing twice is harmless.
+    pub fn sign_checkpoint(&self, key: &SecretKey) -> Option<Item> {
+        let Certificate { checkpoint, signatures } = self.pending.as_ref()?;
+        let public_key = key.get_public_key();
+        let index = checkpoint.roster.voters.iter().position(|voter| voter.key == public_key)?;
+        (!signatures.contains_key(&(index as u8))).then(|| Item::CheckpointSignature {
+            height: checkpoint.height,
+            signature: key.sign(&checkpoint.compute_hash(&self.group)),
+        })
+    }
+
+    pub(crate) fn add_signature(&mut self, signer: &Voter, height: Height, signature: &Signature) {
+        let is_late = self.get_pending_checkpoint().is_none_or(|checkpoint| checkpoint.height != height);
+        let target = if is_late { &mut self.completed } else { &mut self.pending };
+        if let Some(Certificate { checkpoint, signatures }) = target
+            && checkpoint.height == height
+            && let Some(index) = checkpoint.roster.find_index(signer.id)
+            && !signatures.contains_key(&(index as u8))
+            && self.verifier.verify(&signer.key, &checkpoint.compute_hash(&self.group), signature)
+        {
+            signatures.insert(index as u8, *signature);
+            self.has_late_signatures |= is_late;
+        }
+    }
+
+    /// Returns the fingerprint of the last checkpoint that started, or of the group id before the first.
+    pub(crate) fn get_latest_fingerprint(&self) -> Fingerprint {
+        let pending = self.get_pending_checkpoint().map(|checkpoint| self.compute_checkpoint_fingerprint(checkpoint));
+        (pending.or(self.state.recent_checkpoints.back().copied())).expect("recent_checkpoints is never empty")
+    }
+
+    fn compute_checkpoint_fingerprint(&self, checkpoint: &Checkpoint) -> Fingerprint {
+        Fingerprint::compute(&self.group, &checkpoint.compute_hash(&self.group).0)
+    }
+
+    fn apply_certificate(&mut self, certificate: &Certificate) {
+        let checkpoint = &certificate.checkpoint;
+        if self.state.recent_checkpoints.len() >= RECENT_CHECKPOINT_COUNT {
+            self.state.recent_checkpoints.pop_front();
+        }
+        self.state.recent_checkpoints.push_back(self.compute_checkpoint_fingerprint(checkpoint));
+        self.completed = Some(certificate.clone());
+        self.roster = checkpoint.get_next_roster();
+        let epoch = self.roster.epoch;
+        for voter in &checkpoint.roster.voters {
+            if let Some(&reason) = checkpoint.change.removed.get(&voter.id) {
+                self.append_record(RecordBody::VoterRemoved { epoch, voter: voter.id, account: voter.account, reason });
+            }
+        }
+        for voter in &checkpoint.change.added {
+            self.state.planner.next_voter_id = VoterId(voter.id.0.saturating_add(1));
+            self.append_record(RecordBody::VoterAdded { epoch, voter: voter.id, account: voter.account });
+        }
+        for accounts in [&mut self.state.planner.suspending, &mut self.state.dissolve_votes] {
+            accounts.retain(|&account| self.roster.voters.iter().any(|voter| voter.account == account));
+        }
+    }
+
+    fn start_checkpoint_if_due(&mut self) -> Option<Snapshot> {
+        let change = self.plan_roster_change();
+        let is_abandoned = change.added.is_empty() && change.removed.len() == self.roster.voters.len();
+        if !self.state.is_dissolved && (is_abandoned || self.has_dissolve_quorum()) {
+            self.dissolve_group();
+        }
+        if self.state.is_dissolved {
+            return Some(self.start_checkpoint(RosterChange::default()));
+        }
+        (!change.is_empty() || self.schedule.is_due()).then(|| {
+            self.archive_dormant_accounts();
+            self.start_checkpoint(change)
+        })
+    }
+
+    fn start_checkpoint(&mut self, change: RosterChange) -> Snapshot {
+        for voter in &change.added {
+            self.state.planner.cancel_addition(voter.account);
+        }
+        self.schedule = CheckpointSchedule::default();
+        let snapshot = Snapshot::new(&self.state, self.roster.clone(), change);
+        self.pending = Some(Certificate::new_unsigned(snapshot.checkpoint.clone()));
+        snapshot
+    }
+}

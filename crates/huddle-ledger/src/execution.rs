@@ -1,0 +1,162 @@
+//! Executes an event's items and appends the results to the log.
+
+use huddle_types::{
+    AccountId, DebitEvidence, Entries, EntryRecord, Event, Item, LogRecord, Nonce, Operation, RecordBody, Rejection,
+    SignedEntries, TimestampMs,
+};
+
+use crate::{Ledger, merkle};
+
+/// Returns `Err(rejection)` unless `condition` holds.
+pub(crate) fn ensure<E>(condition: bool, rejection: E) -> Result<(), E> {
+    if condition { Ok(()) } else { Err(rejection) }
+}
+
+/// Returns the operations of `entries` from `next_nonce` on, or none if `entries` starts after it.
+fn get_executable(entries: &Entries, next_nonce: Nonce) -> &[Operation] {
+    let offset = next_nonce.checked_sub(entries.first_nonce).and_then(|offset| usize::try_from(offset).ok());
+    offset.and_then(|offset| entries.operations.get(offset..)).unwrap_or_default()
+}
+
+impl Ledger {
+    /// Executes the next ordered event and returns the records that it appended to the log.
+    pub fn execute_event(&mut self, event: &Event) -> Vec<LogRecord> {
+        let payload = &event.body().payload;
+        if payload.is_empty() || !payload.is_within_limits() {
+            return Vec::new();
+        }
+        let Some(&creator) = self.roster.find_voter(event.id().voter) else { return Vec::new() };
+        self.set_record_time(event.body().timestamp_ms);
+        for item in payload.items.iter() {
+            match item {
+                Item::CheckpointSignature { height, signature } => self.add_signature(&creator, *height, signature),
+                _ if !self.has_effect(item) => {}
+                Item::Own(entries) => {
+                    self.execute_entries(creator.account, entries, &DebitEvidence::Event(*event.signed_header()));
+                }
+                Item::Carried(signed) => self.execute_carried(signed),
+                Item::RequestCheckpoint => self.schedule.is_requested = true,
+                Item::Expel(proof) => self.expel_account(proof),
+                Item::BlockTicket(proof) => self.block_ticket(proof),
+                Item::Revive(archived) => self.revive_account(archived),
+            }
+        }
+        std::mem::take(&mut self.new_records)
+    }
+
+    /// Returns whether `item` is authentic and would change the state if it executed now. A voter checks this before it
+    /// carries another node's item, and drops a queued item once it turns false. For `Own` and `CheckpointSignature`,
+    /// whose effect depends on the event's creator, it checks nothing but dissolution.
+    pub fn has_effect(&self, item: &Item) -> bool {
+        match item {
+            Item::CheckpointSignature { .. } => !self.is_closed(),
+            _ if self.state.is_dissolved => false,
+            Item::Own(_) => true,
+            Item::Carried(signed) => self.is_executable(signed) && signed.verify(&self.group, &*self.verifier),
+            Item::RequestCheckpoint => !self.schedule.is_requested,
+            Item::Expel(proof) => self.can_expel(proof),
+            Item::BlockTicket(proof) => self.can_block_ticket(proof),
+            Item::Revive(archived) => self.can_revive(archived),
+        }
+    }
+
+    fn is_executable(&self, signed: &SignedEntries) -> bool {
+        match (self.find_account(&signed.key), get_executable(&signed.entries, 0)) {
+            (Some(account), _) => {
+                !account.is_expelled() && !get_executable(&signed.entries, account.next_nonce).is_empty()
+            }
+            (None, [Operation::Join(join), ..]) => self.check_join(&signed.key, &join.admission).is_ok(),
+            (None, _) => false,
+        }
+    }
+
+    fn execute_carried(&mut self, signed: &SignedEntries) {
+        let account = match (self.find_account(&signed.key), signed.entries.operations.first()) {
+            (Some(account), _) => account.id,
+            (None, Some(Operation::Join(join))) => self.open_account(signed.key, join),
+            (None, _) => return,
+        };
+        self.execute_entries(account, &signed.entries, &signed.to_debit_evidence());
+    }
+
+    fn execute_entries(&mut self, sender: AccountId, entries: &Entries, evidence: &DebitEvidence) {
+        // An expelled account gets no results, so that it cannot grow the log.
+        let Some(account) = self.get_account(sender).filter(|account| !account.is_expelled()) else { return };
+        for operation in get_executable(entries, account.next_nonce) {
+            if self.state.is_dissolved {
+                return;
+            }
+            let spent_total = self.state.accounts[&sender].spent_total.saturating_add(operation.get_debit());
+            let is_authorized = operation.get_debit() == 0 || spent_total <= evidence.get_spent_total();
+            let result =
+                self.check_operation(sender, operation).and(ensure(is_authorized, Rejection::SpentTotalExceeded));
+            self.append_entry(sender, operation.clone(), result.err());
+            if result.is_ok() {
+                self.apply_operation(sender, operation, evidence);
+            }
+        }
+    }
+
+    /// Returns the result that `operation` would get as the next entry of `sender`, with no pending entry before it.
+    pub fn check_operation(&self, sender: AccountId, operation: &Operation) -> Result<(), Rejection> {
+        ensure(!self.state.is_dissolved, Rejection::Dissolved)?;
+        let account = self.state.get_account(sender)?;
+        let is_open = ensure(account.is_open(), Rejection::SenderClosed);
+        match operation {
+            Operation::Transfer(transfer) => self.check_transfer(account, transfer),
+            Operation::Join(join) => self.check_join(&account.key, &join.admission),
+            Operation::Deposit(deposit) => is_open.and_then(|()| self.check_deposit(deposit)),
+            Operation::Resume { checkpoint } => is_open.and(self.check_resume(checkpoint)),
+            Operation::Suspend | Operation::Leave => is_open,
+            Operation::AppointHost(host) => is_open.and(self.check_appointment(sender, *host)),
+            Operation::Request(request) => is_open.and(self.check_request(sender, request)),
+            Operation::CancelRequest(position) => {
+                is_open.and(self.state.requests.check_cancellation(*position, sender))
+            }
+            Operation::Dissolve => {
+                is_open.and(ensure(self.is_host(sender) || self.is_voter(sender), Rejection::NotHost))
+            }
+        }
+    }
+
+    /// Applies an `operation` that passed `check_operation` and is the last record of the log.
+    fn apply_operation(&mut self, sender: AccountId, operation: &Operation, evidence: &DebitEvidence) {
+        match operation {
+            Operation::Transfer(transfer) => self.apply_transfer(sender, transfer, evidence),
+            Operation::Join(join) => self.reopen_account(sender, join),
+            Operation::Deposit(deposit) => self.apply_deposit(deposit),
+            Operation::Resume { .. } => self.state.planner.request_addition(sender),
+            Operation::Suspend => self.suspend_account(sender),
+            Operation::Leave => self.close_account(sender),
+            Operation::AppointHost(host) => self.appoint_host(*host),
+            Operation::Request(request) => self.state.requests.insert(self.state.log.length() - 1, sender, request),
+            Operation::CancelRequest(position) => self.state.requests.remove_party(*position, sender),
+            Operation::Dissolve => self.count_dissolve_vote(sender),
+        }
+    }
+
+    /// Consumes the next nonce of `account` and logs the entry.
+    pub(crate) fn append_entry(&mut self, account: AccountId, operation: Operation, rejection: Option<Rejection>) {
+        let next_nonce = &mut self.state.get_account_mut(account).next_nonce;
+        let nonce = std::mem::replace(next_nonce, next_nonce.saturating_add(1));
+        self.append_record(RecordBody::Entry(EntryRecord { account, nonce, operation, rejection }));
+    }
+
+    pub(crate) fn append_record(&mut self, body: RecordBody) {
+        let record = LogRecord { elapsed_s: self.elapsed_s, body };
+        for id in record.get_involved_accounts() {
+            if let Some(account) = self.state.accounts.get_mut(&id) {
+                account.record_count = account.record_count.saturating_add(1);
+                account.last_active_height = self.state.height;
+            }
+        }
+        self.state.log.append_leaf(merkle::hash_record(&record));
+        self.new_records.push(record);
+    }
+
+    /// The last block's time alone would date the first payment after an idle period at the start of that period.
+    pub(crate) fn set_record_time(&mut self, timestamp_ms: TimestampMs) {
+        let elapsed_ms = timestamp_ms.max(self.state.ordering.block_time_ms).saturating_sub(self.genesis.created_ms);
+        self.elapsed_s = (elapsed_ms / 1000).try_into().unwrap_or(u32::MAX);
+    }
+}

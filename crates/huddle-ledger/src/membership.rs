@@ -1,0 +1,99 @@
+//! The entries that take an account into or out of the roster, or end the group.
+
+use huddle_types::{AccountId, AccountStatus, Fingerprint, ForkProof, RecordBody, Rejection, RosterChange, VoterId};
+
+use crate::Ledger;
+use crate::execution::ensure;
+
+const MAX_WAITING_ACCOUNTS: usize = 256;
+
+/// An account's relation to the roster.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Membership {
+    /// Its id in the current roster.
+    pub voter: Option<VoterId>,
+    /// Whether an applied `Resume` will give it a new voter id, so that it needs to submit no other.
+    pub is_resuming: bool,
+    /// Whether an applied `Suspend` or the pending checkpoint will retire its voter id.
+    pub is_retiring: bool,
+}
+
+impl Ledger {
+    /// Returns the relation of `account` to the roster.
+    pub fn get_membership(&self, account: AccountId) -> Membership {
+        let voter = self.roster.voters.iter().find(|voter| voter.account == account).map(|voter| voter.id);
+        let no_change = RosterChange::default();
+        let change = self.get_pending_checkpoint().map_or(&no_change, |checkpoint| &checkpoint.change);
+        let planner = &self.state.planner;
+        Membership {
+            voter,
+            is_resuming: planner.waiting.contains(&account)
+                || change.added.iter().any(|added| added.account == account),
+            is_retiring: planner.suspending.contains(&account)
+                || voter.is_some_and(|id| change.removed.contains_key(&id)),
+        }
+    }
+
+    pub(crate) fn is_voter(&self, account: AccountId) -> bool {
+        self.get_membership(account).voter.is_some()
+    }
+
+    pub(crate) fn check_resume(&self, checkpoint: &Fingerprint) -> Result<(), Rejection> {
+        let is_recent =
+            self.state.recent_checkpoints.contains(checkpoint) || *checkpoint == self.get_latest_fingerprint();
+        ensure(is_recent, Rejection::StaleResume)?;
+        ensure(self.state.planner.waiting.len() < MAX_WAITING_ACCOUNTS, Rejection::GroupFull)
+    }
+
+    pub(crate) fn suspend_account(&mut self, account: AccountId) {
+        self.state.planner.cancel_addition(account);
+        let membership = self.get_membership(account);
+        if membership.voter.is_some() || membership.is_resuming {
+            self.state.planner.suspending.insert(account);
+        }
+    }
+
+    pub(crate) fn close_account(&mut self, account: AccountId) {
+        self.set_closed_status(account, AccountStatus::Left);
+        self.append_record(RecordBody::Left { account, balance: self.state.accounts[&account].balance });
+    }
+
+    pub(crate) fn can_expel(&self, proof: &ForkProof) -> bool {
+        proof.group == self.group
+            && self.find_account(&proof.key).is_some_and(|account| !account.is_expelled())
+            && proof.verify(&*self.verifier)
+    }
+
+    pub(crate) fn expel_account(&mut self, proof: &ForkProof) {
+        let Some(account) = self.find_account_id(&proof.key) else { return };
+        let proof = Box::new(proof.clone());
+        self.set_closed_status(account, AccountStatus::Expelled(proof.clone()));
+        self.state.hosts.remove(&account);
+        self.append_record(RecordBody::Expelled { account, proof });
+    }
+
+    fn set_closed_status(&mut self, account: AccountId, status: AccountStatus) {
+        self.state.get_account_mut(account).status = status;
+        self.state.planner.cancel_addition(account);
+        self.state.requests.remove_payee(account);
+    }
+
+    /// `dissolve_votes` holds only accounts of the current roster.
+    pub(crate) fn count_dissolve_vote(&mut self, account: AccountId) {
+        if !self.is_host(account) {
+            self.state.dissolve_votes.insert(account);
+        }
+        if self.is_host(account) || self.has_dissolve_quorum() {
+            self.dissolve_group();
+        }
+    }
+
+    pub(crate) fn has_dissolve_quorum(&self) -> bool {
+        self.state.dissolve_votes.len() >= self.roster.get_quorum()
+    }
+
+    pub(crate) fn dissolve_group(&mut self) {
+        self.state.is_dissolved = true;
+        self.append_record(RecordBody::Dissolved);
+    }
+}

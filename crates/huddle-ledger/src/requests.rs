@@ -1,0 +1,91 @@
+//! Payment requests that still have an unpaid share.
+
+use std::collections::BTreeMap;
+
+use huddle_types::{AccountId, Amount, MAX_VOTERS, PaymentRequest, Position, Rejection};
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::execution::ensure;
+use crate::money::check_amount;
+
+/// The most open requests and unpaid shares of one requester.
+const ACCOUNT_LIMITS: (usize, usize) = (16, 256);
+/// The most open requests and unpaid shares of a group.
+const GROUP_LIMITS: (usize, usize) = (256, 4096);
+
+/// A payment request that has an unpaid share.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenRequest {
+    /// The account that asked for payment.
+    pub payee: AccountId,
+    /// The request, without the shares that were paid or declined.
+    pub request: PaymentRequest,
+}
+
+/// The open requests by log position.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OpenRequests(BTreeMap<Position, OpenRequest>);
+
+impl OpenRequests {
+    /// Returns the payee and the amount of the unpaid share of `debtor`.
+    pub fn find_share(&self, position: Position, debtor: AccountId) -> Option<(AccountId, Amount)> {
+        let open = self.0.get(&position)?;
+        open.request.shares.iter().find(|share| share.debtor == debtor).map(|share| (open.payee, share.amount))
+    }
+
+    pub fn check_cancellation(&self, position: Position, sender: AccountId) -> Result<(), Rejection> {
+        let is_payee = self.0.get(&position).is_some_and(|open| open.payee == sender);
+        ensure(is_payee || self.find_share(position, sender).is_some(), Rejection::UnknownRequest)
+    }
+
+    pub fn insert(&mut self, position: Position, payee: AccountId, request: &PaymentRequest) {
+        self.0.insert(position, OpenRequest { payee, request: request.clone() });
+    }
+
+    /// Removes the share of `party`, or the whole request if `party` is its payee or its last debtor.
+    pub fn remove_party(&mut self, position: Position, party: AccountId) {
+        let Some(open) = self.0.get_mut(&position) else { return };
+        open.request.shares.retain(|share| share.debtor != party);
+        if open.payee == party || open.request.shares.is_empty() {
+            self.0.remove(&position);
+        }
+    }
+
+    /// Removes the requests of a `payee` that can no longer be paid.
+    pub fn remove_payee(&mut self, payee: AccountId) {
+        self.0.retain(|_, open| open.payee != payee);
+    }
+}
+
+fn has_capacity<'a>(
+    open: impl Iterator<Item = &'a OpenRequest>,
+    request: &'a PaymentRequest,
+    (max_requests, max_shares): (usize, usize),
+) -> bool {
+    let share_counts: Vec<_> = open.map(|open| &open.request).chain([request]).map(|each| each.shares.len()).collect();
+    share_counts.len() <= max_requests && share_counts.iter().sum::<usize>() <= max_shares
+}
+
+impl Ledger {
+    /// Returns the open payment requests by increasing log position.
+    pub fn iter_open_requests(&self) -> impl Iterator<Item = (Position, &OpenRequest)> {
+        self.state.requests.0.iter().map(|(&position, open)| (position, open))
+    }
+
+    pub(crate) fn check_request(&self, payee: AccountId, request: &PaymentRequest) -> Result<(), Rejection> {
+        let is_sorted = request.shares.is_sorted_by(|left, right| left.debtor < right.debtor);
+        ensure(is_sorted && (1..=MAX_VOTERS).contains(&request.shares.len()), Rejection::InvalidRequest)?;
+        for share in &request.shares {
+            self.state.get_open_recipient(share.debtor)?;
+            ensure(share.debtor != payee, Rejection::SelfPayment)?;
+            check_amount(share.amount)?;
+        }
+        let open = self.state.requests.0.values();
+        let own = open.clone().filter(|open| open.payee == payee);
+        ensure(
+            has_capacity(own, request, ACCOUNT_LIMITS) && has_capacity(open, request, GROUP_LIMITS),
+            Rejection::LimitReached,
+        )
+    }
+}

@@ -1,0 +1,176 @@
+//! Derives the next roster from the order: who asked to be added or removed, and who is silent.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use huddle_types::{
+    AccountId, AccountStatus, Frontier, MAX_VOTERS, RemovalReason, RosterChange, Voter, VoterId, get_quorum,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+
+/// A voter is suspended once both spans have passed. The time dominates on a fast channel, the blocks on a slow one.
+const SUSPENSION: Silence = Silence { block_count: 8, duration_ms: 4000 };
+/// The same for a voter that has no ordered event yet, and may still be applying the blocks that admitted it.
+const NEWCOMER_SUSPENSION: Silence = Silence { block_count: 12, duration_ms: 6000 };
+/// From here on a voter no longer counts as live when additions are sized.
+const UNRESPONSIVE: Silence = Silence { block_count: 3, duration_ms: 1500 };
+
+/// How long a voter's frontier has not moved.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Silence {
+    block_count: u32,
+    duration_ms: u64,
+}
+
+impl Silence {
+    fn has_reached(self, threshold: Self) -> bool {
+        self.block_count >= threshold.block_count && self.duration_ms >= threshold.duration_ms
+    }
+}
+
+/// The state from which the next roster change is planned.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RosterPlanner {
+    pub next_voter_id: VoterId,
+    /// The open accounts with an applied `Resume` that no checkpoint has taken yet, oldest first.
+    pub waiting: Vec<AccountId>,
+    /// The accounts in the current or the pending roster with an applied `Suspend`.
+    pub suspending: BTreeSet<AccountId>,
+    /// The voters whose frontier did not move in the last block.
+    silences: BTreeMap<VoterId, Silence>,
+}
+
+impl RosterPlanner {
+    pub fn request_addition(&mut self, account: AccountId) {
+        self.suspending.remove(&account);
+        if !self.waiting.contains(&account) {
+            self.waiting.push(account);
+        }
+    }
+
+    pub fn cancel_addition(&mut self, account: AccountId) {
+        self.waiting.retain(|&waiting| waiting != account);
+    }
+
+    fn get_silence(&self, voter: VoterId) -> Silence {
+        self.silences.get(&voter).copied().unwrap_or_default()
+    }
+}
+
+/// Returns the largest roster in which `live_count` voters are a quorum.
+fn get_max_roster_size(live_count: usize) -> usize {
+    (0..=MAX_VOTERS).rev().find(|&size| get_quorum(size) <= live_count).unwrap_or(0)
+}
+
+impl Ledger {
+    /// Accounts for a block that lasted `step_ms` and moved the frontier from `self.state.ordering` to `frontier`.
+    pub(crate) fn update_silences(&mut self, frontier: &Frontier, step_ms: u64) {
+        let get_sequence = |frontier: &Frontier, id| frontier.get(&id).copied().unwrap_or(0);
+        let planner = &self.state.planner;
+        let silences = (self.roster.voters.iter().map(|voter| voter.id))
+            .filter(|&id| get_sequence(frontier, id) <= get_sequence(&self.state.ordering.frontier, id))
+            .map(|id| {
+                let Silence { block_count, duration_ms } = planner.get_silence(id);
+                (
+                    id,
+                    Silence {
+                        block_count: block_count.saturating_add(1),
+                        duration_ms: duration_ms.saturating_add(step_ms),
+                    },
+                )
+            })
+            .collect();
+        self.state.planner.silences = silences;
+    }
+
+    /// Returns whether further blocks alone can lead to a roster change.
+    pub(crate) fn is_roster_unsettled(&self) -> bool {
+        let planner = &self.state.planner;
+        let can_remove = self.roster.voters.len() > self.genesis.min_voters.into() || !planner.waiting.is_empty();
+        let is_suspect = |voter: &Voter| {
+            let has_missed_blocks = planner.get_silence(voter.id).block_count >= UNRESPONSIVE.block_count;
+            (has_missed_blocks || self.is_newcomer(voter)) && !self.is_silent(voter)
+        };
+        (can_remove && self.roster.voters.iter().any(is_suspect)) || !self.plan_roster_change().is_empty()
+    }
+
+    fn is_newcomer(&self, voter: &Voter) -> bool {
+        self.state.ordering.frontier.get(&voter.id).is_none_or(|&sequence| sequence == 0)
+    }
+
+    fn is_silent(&self, voter: &Voter) -> bool {
+        let threshold = if self.is_newcomer(voter) { NEWCOMER_SUSPENSION } else { SUSPENSION };
+        self.state.planner.get_silence(voter.id).has_reached(threshold)
+    }
+
+    fn find_removal_reason(&self, voter: &Voter) -> Option<RemovalReason> {
+        let planner = &self.state.planner;
+        match self.get_account(voter.account)?.status {
+            AccountStatus::Left => Some(RemovalReason::Left),
+            AccountStatus::Expelled(_) => Some(RemovalReason::Expelled),
+            AccountStatus::Open if planner.waiting.contains(&voter.account) => Some(RemovalReason::Replaced),
+            AccountStatus::Open if planner.suspending.contains(&voter.account) => Some(RemovalReason::Suspended),
+            AccountStatus::Open => self.is_silent(voter).then_some(RemovalReason::Silent),
+        }
+    }
+
+    /// Returns the change for a checkpoint that starts now. It empties the roster only if every voter's account is
+    /// closed and no account is waiting.
+    pub(crate) fn plan_roster_change(&self) -> RosterChange {
+        let voters = &self.roster.voters;
+        let mut removed: BTreeMap<_, _> =
+            voters.iter().filter_map(|voter| Some((voter.id, self.find_removal_reason(voter)?))).collect();
+        let mut suspended: Vec<VoterId> = (removed.iter())
+            .filter(|(_, reason)| matches!(reason, RemovalReason::Suspended | RemovalReason::Silent))
+            .map(|(&id, _)| id)
+            .collect();
+        let continuing: Vec<&Voter> = voters.iter().filter(|voter| !removed.contains_key(&voter.id)).collect();
+
+        // A replacement trades an id that no longer signs for one that may, so it needs no capacity.
+        let (replacements, mut additions): (Vec<AccountId>, Vec<_>) = self
+            .state
+            .planner
+            .waiting
+            .iter()
+            .partition(|&&account| voters.iter().any(|voter| voter.account == account));
+        let base_size = continuing.len() + replacements.len();
+        let min_size = usize::from(self.genesis.min_voters).min(base_size + suspended.len());
+        let max_size = self.get_growth_limit(&continuing, base_size, base_size + additions.len()).max(min_size);
+        additions.truncate(max_size.saturating_sub(base_size));
+
+        // Those heard most recently are the likeliest to return, so they are the ones that `min_voters` retains.
+        suspended.sort_by_key(|&id| {
+            (removed[&id] == RemovalReason::Suspended, self.state.planner.get_silence(id).duration_ms)
+        });
+        for id in suspended.iter().take(min_size.saturating_sub(base_size + additions.len())) {
+            removed.remove(id);
+        }
+        RosterChange { removed, added: self.assign_voter_ids(replacements.into_iter().chain(additions)) }
+    }
+
+    /// Returns the size to which additions may bring a roster that has `base_size` voters without them.
+    fn get_growth_limit(&self, continuing: &[&Voter], base_size: usize, requested_size: usize) -> usize {
+        let (newcomers, live): (Vec<&Voter>, Vec<_>) = (continuing.iter())
+            .filter(|voter| !self.state.planner.get_silence(voter.id).has_reached(UNRESPONSIVE))
+            .partition(|voter| self.is_newcomer(voter));
+        // Only voters with an ordered event count, or two batches of joiners who vanish would outnumber a third.
+        let max_size = get_max_roster_size(live.len());
+        if max_size < requested_size && !newcomers.is_empty() {
+            // Their first events are about to allow a larger batch, which saves a checkpoint.
+            base_size
+        } else if live.len() == base_size {
+            // With 0 to 2 voters, no larger roster has a quorum without the newcomer.
+            max_size.max(base_size + 1).min(MAX_VOTERS)
+        } else {
+            max_size
+        }
+    }
+
+    fn assign_voter_ids(&self, accounts: impl Iterator<Item = AccountId>) -> Vec<Voter> {
+        (accounts.filter_map(|id| self.get_account(id)))
+            .zip(self.state.planner.next_voter_id.0..u32::MAX)
+            .map(|(account, id)| Voter { id: VoterId(id), account: account.id, key: account.key })
+            .collect()
+    }
+}

@@ -1,0 +1,51 @@
+//! The content of a snapshot.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use huddle_types::{Account, AccountId, Fingerprint, Height, OrderingState, PublicKey, Rejection};
+use serde::{Deserialize, Serialize};
+
+use crate::archive::Archive;
+use crate::merkle::Accumulator;
+use crate::requests::OpenRequests;
+use crate::roster_plan::RosterPlanner;
+
+/// Everything that ordering and execution read, except the genesis record and the roster.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub height: Height,
+    pub ordering: OrderingState,
+    pub log: Accumulator,
+    /// The active accounts: all that are not archived.
+    pub accounts: BTreeMap<AccountId, Account>,
+    /// The number of accounts ever opened, which is also the next account id.
+    pub account_count: u32,
+    pub archive: Archive,
+    /// Holds the keys too, so that a host's invites stay valid while its account is archived.
+    pub hosts: BTreeMap<AccountId, PublicKey>,
+    pub requests: OpenRequests,
+    pub blocked_tickets: BTreeSet<Fingerprint>,
+    pub planner: RosterPlanner,
+    /// The certified checkpoints that a `Resume` may name, oldest first. The group id stands for genesis.
+    pub recent_checkpoints: VecDeque<Fingerprint>,
+    pub dissolve_votes: BTreeSet<AccountId>,
+    pub is_dissolved: bool,
+}
+
+impl State {
+    /// Returns the active account `id`, or the reason that there is none.
+    pub fn get_account(&self, id: AccountId) -> Result<&Account, Rejection> {
+        let rejection = if id.0 < self.account_count { Rejection::AccountArchived } else { Rejection::UnknownAccount };
+        self.accounts.get(&id).ok_or(rejection)
+    }
+
+    /// Returns the account `id` if it is active and open.
+    pub fn get_open_recipient(&self, id: AccountId) -> Result<&Account, Rejection> {
+        Some(self.get_account(id)?).filter(|account| account.is_open()).ok_or(Rejection::RecipientClosed)
+    }
+
+    /// Returns the account `id`, which the caller has already found to be active.
+    pub fn get_account_mut(&mut self, id: AccountId) -> &mut Account {
+        self.accounts.get_mut(&id).expect("the caller checked that the account is active")
+    }
+}
