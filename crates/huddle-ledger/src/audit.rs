@@ -7,6 +7,7 @@ use huddle_types::{Account, AccountId, AccountStatus, Genesis, GroupId, MAX_AMOU
 
 use crate::Ledger;
 use crate::execution::ensure;
+use crate::state::State;
 
 /// How a certified state contradicts the rules of the ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -43,23 +44,25 @@ impl Ledger {
     }
 }
 
+/// Checks that no signature counts twice among `accounts`, and that their net transfers sum to `expected_net`.
+pub(crate) fn check_conservation<'a>(
+    accounts: impl IntoIterator<Item = &'a Account>,
+    expected_net: i128,
+) -> Result<(), AuditError> {
+    let (mut keys, mut tickets) = (BTreeSet::new(), BTreeSet::new());
+    let mut net_transfers = 0;
+    for account in accounts {
+        let is_unique = keys.insert(account.key) && account.draws.iter().all(|drawn| tickets.insert(drawn.ticket.key));
+        ensure(is_unique, AuditError::Duplicate(account.id))?;
+        net_transfers += account.get_net_transfers();
+    }
+    ensure(net_transfers == expected_net, AuditError::Conservation)
+}
+
 impl Auditor<'_> {
-    /// Audits `accounts`. `omitted_net_transfers` is the net of the group's other accounts.
-    pub fn audit_accounts<'a>(
-        &self,
-        accounts: impl IntoIterator<Item = &'a Account>,
-        omitted_net_transfers: i128,
-    ) -> Result<(), AuditError> {
-        let (mut keys, mut tickets) = (BTreeSet::new(), BTreeSet::new());
-        let mut net_transfers = 0;
-        for account in accounts {
-            let is_unique =
-                keys.insert(account.key) && account.draws.iter().all(|drawn| tickets.insert(drawn.ticket.key));
-            ensure(is_unique, AuditError::Duplicate(account.id))?;
-            self.audit_account(account)?;
-            net_transfers += account.get_net_transfers();
-        }
-        ensure(-net_transfers == omitted_net_transfers, AuditError::Conservation)
+    pub fn audit_active_accounts(&self, state: &State) -> Result<(), AuditError> {
+        check_conservation(state.accounts.values(), state.archive.net_transfers.saturating_neg())?;
+        state.accounts.values().try_for_each(|account| self.audit_account(account))
     }
 
     pub fn audit_account(&self, account: &Account) -> Result<(), AuditError> {

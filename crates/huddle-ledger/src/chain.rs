@@ -1,6 +1,6 @@
 //! Chains of certificates, which carry trust from an old roster to a recent checkpoint.
 
-use huddle_types::{Certificate, Epoch, GroupId, InvalidCertificate, Roster, Verifier};
+use huddle_types::{Certificate, Epoch, Genesis, GroupId, InvalidCertificate, Roster, Verifier};
 
 use crate::execution::ensure;
 
@@ -42,6 +42,15 @@ pub fn verify_chain<'a>(
         trusted = certificate.checkpoint.get_next_roster();
     }
     chain.last().ok_or(ChainError::Empty)
+}
+
+/// Runs [`verify_chain`] from the founder, which needs no trust beyond the group id.
+pub(crate) fn verify_chain_from_genesis<'a>(
+    genesis: &Genesis,
+    chain: &'a [Certificate],
+    verifier: &dyn Verifier,
+) -> Result<&'a Certificate, ChainError> {
+    verify_chain(&genesis.compute_group_id(), &genesis.get_initial_roster(), chain, verifier)
 }
 
 /// Selects a short chain that ends with `target` and passes [`verify_chain`] from `trusted`.

@@ -1,31 +1,40 @@
 //! The replicated state machine of one group: it executes ordered events and commits to the result.
 //!
 //! [`Ledger`] holds accounts, membership and the log's Merkle peaks. [`verify_chain`] and [`Ledger::from_snapshot`]
-//! let a node skip ahead. The rules are specified in `docs/protocol/ledger.md` and `docs/protocol/membership.md`.
+//! let a node skip ahead, and [`verify_proof_file`] checks exported evidence with no node.
+//! The rules are specified in `docs/protocol/ledger.md` and `docs/protocol/membership.md`.
 
 mod admission;
 mod archive;
 mod audit;
 mod block;
 mod chain;
+mod draw_index;
 mod execution;
 mod ledger;
 mod membership;
 pub mod merkle;
 mod money;
 mod prepare;
+mod proof_file;
+mod receipt;
 mod requests;
 mod roster_plan;
 mod snapshot;
 mod state;
+mod statement;
 #[cfg(feature = "testing")]
 pub mod testing;
 
 pub use audit::AuditError;
 pub use block::BlockOutcome;
 pub use chain::{ChainError, select_chain, verify_chain};
+pub use draw_index::DrawIndex;
 pub use ledger::Ledger;
 pub use membership::Membership;
 pub use prepare::{PrepareError, prepare_refund, split_expense};
+pub use proof_file::{Proof, ProofError, VerifiedProof, verify_proof_file};
+pub use receipt::Receipt;
 pub use requests::OpenRequest;
 pub use snapshot::{Snapshot, SnapshotError};
+pub use statement::{Statement, VerifiedStatement};

@@ -101,7 +101,7 @@ impl Ledger {
         let state: State = codec::decode(bytes)?;
         state.check_consistency(checkpoint)?;
         let mut ledger = Self::from_state(genesis, checkpoint.roster.clone(), state, verifier);
-        ledger.get_auditor().audit_accounts(ledger.iter_accounts(), ledger.state.archive.net_transfers)?;
+        ledger.get_auditor().audit_active_accounts(&ledger.state)?;
         let slot = if checkpoint.is_closing { &mut ledger.completed } else { &mut ledger.pending };
         *slot = Some(Certificate::new_unsigned(checkpoint.clone()));
         Ok(ledger)

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use huddle_types::{
-    Account, AccountId, Admission, Amount, BearerTicket, Certificate, DirectVerifier, Entries, Event, EventBody,
-    EventId, EventRef, Frontier, Genesis, Hash, InviteSecret, Item, Join, KeySeed, LogRecord, Operation, OrderingState,
-    Payload, Rejection, Roster, SecretKey, SignedEntries, TimestampMs, Transfer, TransferDetails, Verifier, Voter,
+    Account, AccountId, Admission, Amount, BearerTicket, Certificate, Currency, DirectVerifier, Entries, Event,
+    EventBody, EventId, EventRef, Frontier, Genesis, Hash, InviteSecret, Item, Join, KeySeed, LogRecord, Operation,
+    OrderingState, Payload, Rejection, Roster, SecretKey, SignedEntries, TimestampMs, Transfer, TransferDetails,
+    Verifier, Voter,
 };
 
-use crate::{BlockOutcome, Ledger, Snapshot, select_chain};
+use crate::{BlockOutcome, Ledger, Receipt, Snapshot, Statement, merkle, select_chain};
 
 /// The founder's account.
 pub const FOUNDER: AccountId = AccountId(0);
@@ -27,6 +28,11 @@ pub fn derive_key(account: AccountId) -> SecretKey {
 /// Returns the default genesis record of test group `index`.
 pub fn create_genesis(index: u128) -> Genesis {
     Genesis::new(derive_key(FOUNDER).get_public_key(), index.to_le_bytes(), 1_800_000_000_000)
+}
+
+/// Returns ticket number `index`, issued by the founder in the default currency.
+pub fn issue_ticket(index: u64, value: Amount) -> BearerTicket {
+    BearerTicket::issue(Currency::default(), value, derive_seed("ticket", index), &derive_key(FOUNDER))
 }
 
 /// One call to the ledger.
@@ -251,5 +257,24 @@ impl TestGroup {
         let epoch_ends: Vec<_> = self.certificates.iter().filter(|each| each.checkpoint.ends_epoch()).collect();
         let get_certificate = |epoch| epoch_ends.get(epoch as usize).copied().cloned();
         select_chain(trusted, self.certificates.last().unwrap(), get_certificate).unwrap()
+    }
+
+    /// Returns the statement at the latest certificate.
+    pub fn export_statement(&self) -> Statement {
+        let genesis = self.ledger.genesis().clone();
+        let snapshot = &self.snapshots[self.certificates.len() - 1];
+        let (certified, later) = self.log.split_at(snapshot.checkpoint.log_length as usize);
+        let chain = self.select_chain(&genesis.get_initial_roster());
+        Statement::new(genesis, chain, &snapshot.bytes, certified, later.to_vec()).unwrap()
+    }
+
+    /// Returns the receipt for `position`, which the latest certificate must cover.
+    pub fn export_receipt(&self, position: u64) -> Receipt {
+        let genesis = self.ledger.genesis().clone();
+        let chain = self.select_chain(&genesis.get_initial_roster());
+        let certified = &self.log[..chain.last().unwrap().checkpoint.log_length as usize];
+        let leaves: Vec<_> = certified.iter().map(merkle::hash_record).collect();
+        let proof = merkle::build_proof_from_leaves(position, &leaves).unwrap();
+        Receipt { position, record: certified[position as usize].clone(), genesis, proof, chain }
     }
 }

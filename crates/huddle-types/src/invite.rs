@@ -124,6 +124,8 @@ impl Credential {
 pub struct Admission {
     /// The invite or ticket.
     pub credential: Credential,
+    /// The admitted key. The log learns an account's key from here.
+    pub account_key: PublicKey,
     /// The credential key's signature over the group and the account key.
     pub signature: Signature,
 }
@@ -139,6 +141,7 @@ impl Admission {
         let grant = InviteGrant { host: secret.host, key: key.get_public_key(), signature: secret.signature };
         Self {
             credential: Credential::Invite(grant),
+            account_key: *account_key,
             signature: key.sign(&compute_admission_digest(group, account_key)),
         }
     }
@@ -146,11 +149,16 @@ impl Admission {
     /// Binds `bearer`'s ticket to `account_key`.
     pub fn from_ticket(group: &GroupId, account_key: &PublicKey, bearer: &BearerTicket) -> Self {
         let signature = bearer.seed.to_secret_key().sign(&compute_admission_digest(group, account_key));
-        Self { credential: Credential::Ticket(bearer.ticket.clone()), signature }
+        Self { credential: Credential::Ticket(bearer.ticket.clone()), account_key: *account_key, signature }
     }
 
     /// Returns whether the credential's holder bound it to `account_key` in `group`. The ledger checks the credential.
     pub fn verify_binding(&self, group: &GroupId, account_key: &PublicKey, verifier: &dyn Verifier) -> bool {
-        verifier.verify(self.credential.get_key(), &compute_admission_digest(group, account_key), &self.signature)
+        self.account_key == *account_key
+            && verifier.verify(
+                self.credential.get_key(),
+                &compute_admission_digest(group, account_key),
+                &self.signature,
+            )
     }
 }

@@ -6,7 +6,7 @@ use crate::text_form::define_text_form;
 use crate::{Amount, Currency, GroupId, Hash, KeySeed, PublicKey, SecretKey, Signature, Verifier};
 
 /// The issuer's promise of `value` to whoever holds the secret half of `key`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket {
     /// The key that signed the ticket.
     pub issuer: PublicKey,

@@ -1,0 +1,162 @@
+//! The JSON file format of everything that verifies offline, and its one verification entry point.
+
+use std::fmt;
+
+use huddle_types::{CertificateConflict, DoubleDrawProof, ForkProof, GroupId, Verifier};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use crate::execution::ensure;
+use crate::{AuditError, ChainError, Receipt, SnapshotError, Statement, VerifiedStatement};
+
+const VERSION: u32 = 1;
+
+/// The content of a proof file. `S` is [`Statement`] before verification and [`VerifiedStatement`] after it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Proof<S = Statement> {
+    /// A key signed two conflicting events.
+    Fork(Box<ForkProof>),
+    /// A ticket's value was signed over twice.
+    DoubleDraw(Box<DoubleDrawProof>),
+    /// Keys signed two conflicting checkpoints.
+    CertificateConflict(Box<CertificateConflict>),
+    /// A record is final.
+    Receipt(Box<Receipt>),
+    /// A group had these balances.
+    Statement(Box<S>),
+}
+
+/// A proof that passed [`verify_proof_file`]. `Display` states in one line what it shows.
+pub type VerifiedProof = Proof<VerifiedStatement>;
+
+#[derive(Serialize, Deserialize)]
+struct Envelope<P> {
+    version: u32,
+    proof: P,
+}
+
+/// Why a proof is refused.
+#[derive(Debug, thiserror::Error)]
+pub enum ProofError {
+    /// The file does not parse. The message escapes the parts of the file that it quotes.
+    #[error("not a Huddle proof file: {}", .0.to_string().escape_debug())]
+    Malformed(serde_json::Error),
+    /// The file has an unknown format version.
+    #[error("proof file version {0} is not supported; this build reads version {VERSION}")]
+    Version(u32),
+    /// The proof is about another group than the caller expects.
+    #[error("the proof is not about group {0}")]
+    OtherGroup(GroupId),
+    /// The certificates do not follow from the group id.
+    #[error(transparent)]
+    Chain(#[from] ChainError),
+    /// The state is not the certified one.
+    #[error(transparent)]
+    Snapshot(#[from] SnapshotError),
+    /// The certified state breaks a rule about money.
+    #[error(transparent)]
+    Audit(#[from] AuditError),
+    /// The proof does not show what it claims.
+    #[error("{0}")]
+    Invalid(&'static str),
+}
+
+impl Proof {
+    /// Returns the content of the proof's file.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(&Envelope { version: VERSION, proof: self }).expect("every map key is a number")
+    }
+}
+
+/// Parses and verifies a proof file of any kind, with no node and no group state.
+///
+/// Anyone can found a group and certify anything in it, so a receipt or a statement means something only for a known
+/// group id: pass it as `expected_group`, or compare the id in the result.
+pub fn verify_proof_file(
+    content: &[u8],
+    expected_group: Option<GroupId>,
+    verifier: &dyn Verifier,
+) -> Result<VerifiedProof, ProofError> {
+    let envelope: Envelope<&RawValue> = serde_json::from_slice(content).map_err(ProofError::Malformed)?;
+    ensure(envelope.version == VERSION, ProofError::Version(envelope.version))?;
+    let verified = match serde_json::from_str::<Proof>(envelope.proof.get()).map_err(ProofError::Malformed)? {
+        Proof::Fork(proof) if proof.verify(verifier) => Proof::Fork(proof),
+        Proof::DoubleDraw(proof) if proof.verify(verifier) => Proof::DoubleDraw(proof),
+        Proof::CertificateConflict(conflict) if conflict.verify(verifier) => Proof::CertificateConflict(conflict),
+        Proof::Receipt(receipt) => receipt.verify(verifier).map(|()| Proof::Receipt(receipt))?,
+        Proof::Statement(statement) => Proof::Statement(Box::new(statement.verify(verifier)?)),
+        _ => return Err(ProofError::Invalid("the two signed values do not conflict, or a signature does not verify")),
+    };
+    match expected_group {
+        Some(group) if !verified.list_groups().contains(&group) => Err(ProofError::OtherGroup(group)),
+        _ => Ok(verified),
+    }
+}
+
+impl VerifiedProof {
+    /// Returns the group that the proof is about, or both groups of a double draw.
+    pub fn list_groups(&self) -> Vec<GroupId> {
+        match self {
+            Self::Fork(proof) => vec![proof.group],
+            Self::DoubleDraw(proof) => proof.draws.iter().map(|draw| draw.group).collect(),
+            Self::CertificateConflict(conflict) => vec![conflict.group],
+            Self::Receipt(receipt) => vec![receipt.genesis.compute_group_id()],
+            Self::Statement(statement) => vec![*statement.group()],
+        }
+    }
+}
+
+fn describe_record(receipt: &Receipt) -> String {
+    let Some((entry, transfer)) =
+        receipt.record.as_entry().and_then(|entry| Some((entry, entry.operation.as_transfer()?)))
+    else {
+        return "a record that is not a transfer".to_owned();
+    };
+    let currency = &receipt.genesis.currency;
+    let result = entry.rejection.map_or("applied".to_owned(), |rejection| format!("REJECTED ({rejection})"));
+    let (amount, payer, payee) = (currency.format_amount(transfer.amount), entry.account.0, transfer.payee.0);
+    format!("transfer of {amount} {} from account {payer} to account {payee}, {result}", currency.code())
+}
+
+fn describe_statement(statement: &VerifiedStatement) -> String {
+    let account_count = statement.list_accounts().len();
+    let mut text = format!("{account_count} accounts after {} records", statement.certificate().checkpoint.log_length);
+    if let missing_count @ 1.. = statement.get_missing_account_count() {
+        text += &format!(", INCOMPLETE ({missing_count} archived accounts are missing)");
+    }
+    if statement.is_closed() {
+        text + ", closed"
+    } else {
+        text + &format!(", NOT CLOSED ({} later records are not certified)", statement.uncertified_records().len())
+    }
+}
+
+impl fmt::Display for VerifiedProof {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (kind, claim) = match self {
+            Self::Fork(proof) => {
+                let sequence = proof.headers[0].header.id.sequence;
+                ("fork", format!("key {} signed two different events with sequence {sequence}", proof.key))
+            }
+            Self::DoubleDraw(proof) => {
+                let DoubleDrawProof { ticket, draws: [first, second] } = &**proof;
+                let amount = ticket.currency.format_amount(first.range.get_overlap(&second.range));
+                (
+                    "double draw",
+                    format!("ticket {} was drawn twice for {amount} {}", ticket.key, ticket.currency.code()),
+                )
+            }
+            Self::CertificateConflict(conflict) => {
+                let keys: Vec<_> = conflict.get_accused_keys().iter().map(ToString::to_string).collect();
+                ("conflicting certificates", format!("both are signed by {}", keys.join(", ")))
+            }
+            Self::Receipt(receipt) => {
+                ("receipt", format!("{}, final at position {}", describe_record(receipt), receipt.position))
+            }
+            Self::Statement(statement) => ("statement", describe_statement(statement)),
+        };
+        let groups: Vec<_> = self.list_groups().iter().map(|group| format!("group {group}")).collect();
+        write!(formatter, "{kind} in {}: {claim}", groups.join(" and "))
+    }
+}

@@ -1,0 +1,49 @@
+//! Reads and verifies statement files on all cores.
+
+use std::path::{Path, PathBuf};
+
+use huddle_ledger::{Proof, ProofError, VerifiedStatement, verify_proof_file};
+use huddle_types::DirectVerifier;
+use rayon::iter::{Either, IntoParallelRefIterator, ParallelIterator};
+
+/// Why a file contributes no statement.
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    /// The file cannot be read.
+    #[error(transparent)]
+    Read(#[from] std::io::Error),
+    /// The file does not verify.
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    /// The file is another kind of proof.
+    #[error("the file is a valid proof but not a statement")]
+    NotStatement,
+}
+
+/// A file that [`read_statements`] left out.
+#[derive(Debug)]
+pub struct RefusedFile {
+    /// The file.
+    pub path: PathBuf,
+    /// The cause.
+    pub error: FileError,
+}
+
+fn read_statement(path: &Path) -> Result<VerifiedStatement, FileError> {
+    match verify_proof_file(&std::fs::read(path)?, None, &DirectVerifier)? {
+        Proof::Statement(statement) => Ok(*statement),
+        _ => Err(FileError::NotStatement),
+    }
+}
+
+/// Verifies the files at `paths`, and calls `report_progress` after each, from any thread.
+pub fn read_statements(
+    paths: &[PathBuf],
+    report_progress: impl Fn() + Sync,
+) -> (Vec<VerifiedStatement>, Vec<RefusedFile>) {
+    paths.par_iter().partition_map(|path| {
+        let result = read_statement(path);
+        report_progress();
+        result.map_or_else(|error| Either::Right(RefusedFile { path: path.clone(), error }), Either::Left)
+    })
+}

@@ -1,0 +1,200 @@
+//! Sums what each issuer owes across groups, and accounts for each ticket.
+
+use std::collections::BTreeMap;
+
+use huddle_ledger::{DrawIndex, VerifiedStatement};
+use huddle_types::{
+    AccountId, Amount, Currency, DirectVerifier, DoubleDrawProof, EntryRecord, GroupDraw, GroupId, Name, Operation,
+    PublicKey, Ticket,
+};
+use serde::Serialize;
+
+use crate::GroupSettlement;
+
+/// What one issuer owes in one currency.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct IssuerSettlement {
+    /// The issuer's key.
+    pub issuer: PublicKey,
+    /// The unit of the amounts.
+    pub currency: Currency,
+    /// The sums over groups and tickets.
+    pub totals: Totals,
+    /// What each vendor or other member is owed, by key.
+    pub payouts: Vec<Payout>,
+    /// Each ticket, by key.
+    pub tickets: Vec<TicketSettlement>,
+}
+
+/// The sums of an [`IssuerSettlement`]. They reconcile exactly: `owed == deposited + tickets.drawn`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct Totals {
+    /// The sum of the payouts.
+    pub owed: i128,
+    /// The sum of the deposits and top-ups that groups credited.
+    pub deposited: i128,
+    /// The sums over all tickets.
+    pub tickets: TicketAmounts,
+}
+
+/// What an issuer owes to one key, over all settled groups.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Payout {
+    /// The payee's key.
+    pub key: PublicKey,
+    /// The name that the payee chose in one of its groups.
+    pub name: Name,
+    /// The amount owed.
+    pub amount: i128,
+    /// The part of `amount` that comes from groups that are not closed.
+    pub unclosed_amount: i128,
+}
+
+/// The use of ticket value: `value + overdraft == drawn + reserved + leftover`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct TicketAmounts {
+    /// The prepaid amount.
+    pub value: i128,
+    /// The draws in settled groups.
+    pub drawn: i128,
+    /// The value that the holder signed over in uncertified records or withheld groups.
+    pub reserved: i128,
+    /// The value to return to the holder.
+    pub leftover: i128,
+    /// The draws beyond the value, which are the issuer's loss.
+    pub overdraft: i128,
+}
+
+impl TicketAmounts {
+    fn new(value: Amount, drawn: i128, signed: i128) -> Self {
+        let value = i128::from(value);
+        let undrawn = (value - drawn).max(0);
+        let reserved = undrawn.min(signed - drawn);
+        Self { value, drawn, reserved, leftover: undrawn - reserved, overdraft: (drawn - value).max(0) }
+    }
+}
+
+impl std::ops::AddAssign for TicketAmounts {
+    fn add_assign(&mut self, other: Self) {
+        self.value += other.value;
+        self.drawn += other.drawn;
+        self.reserved += other.reserved;
+        self.leftover += other.leftover;
+        self.overdraft += other.overdraft;
+    }
+}
+
+/// The outcome of one ticket.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct TicketSettlement {
+    /// The ticket's key.
+    pub key: PublicKey,
+    /// The use of its value.
+    pub amounts: TicketAmounts,
+    /// Present if the holder drew any value twice, as it must have for an overdraft.
+    pub proof: Option<Box<DoubleDrawProof>>,
+}
+
+/// Accumulates the groups of a settlement.
+#[derive(Default)]
+pub(crate) struct IssuerBooks {
+    /// The draws of the settled statements.
+    settled_draws: DrawIndex,
+    /// Those and every other validly signed draw in any copy.
+    signed_draws: DrawIndex,
+    by_issuer: BTreeMap<(PublicKey, Currency), IssuerBook>,
+}
+
+#[derive(Default)]
+struct IssuerBook {
+    totals: Totals,
+    payouts: BTreeMap<PublicKey, Payout>,
+    tickets: Vec<TicketSettlement>,
+}
+
+fn sum_draws(index: &DrawIndex) -> BTreeMap<&Ticket, i128> {
+    let sum = |draws: &[GroupDraw]| draws.iter().map(|draw| i128::from(draw.range.get_amount())).sum();
+    index.iter_tickets().map(|(ticket, draws)| (ticket, sum(draws))).collect()
+}
+
+/// Returns how much of `draw` the conflicting elements of `draws`, which is sorted by start, cover together.
+fn measure_conflict(draw: &GroupDraw, draws: &[GroupDraw]) -> Amount {
+    let (mut covered, mut cursor) = (0, draw.range.start);
+    for other in draws.iter().filter(|other| draw.conflicts_with(other)) {
+        let end = other.range.end.min(draw.range.end);
+        covered += end.saturating_sub(cursor.max(other.range.start));
+        cursor = cursor.max(end);
+    }
+    covered
+}
+
+impl IssuerBooks {
+    pub fn add_signed_draws(&mut self, statement: &VerifiedStatement) {
+        let group = statement.group();
+        let mut keys: BTreeMap<AccountId, PublicKey> = BTreeMap::new();
+        for account in statement.list_accounts() {
+            self.signed_draws.add_account(group, account);
+            keys.insert(account.id, account.key);
+        }
+        for record in statement.uncertified_records() {
+            if let Some(EntryRecord { account, operation: Operation::Join(join), .. }) = record.as_entry() {
+                keys.entry(*account).or_insert(join.admission.account_key);
+            } else if let Some((payer, transfer)) = record.as_applied_transfer()
+                && let (Some(draw), Some(&account_key)) = (transfer.get_draw(), keys.get(&payer))
+                && draw.ticket.verify(&DirectVerifier)
+                && draw.range.verify(&draw.ticket, group, &account_key, &DirectVerifier)
+            {
+                self.signed_draws.add_draw(&draw.ticket, GroupDraw { group: *group, account_key, range: draw.range });
+            }
+        }
+    }
+
+    pub fn add_settled_group(&mut self, statement: &VerifiedStatement, group: &GroupSettlement) {
+        for account in statement.list_accounts() {
+            self.settled_draws.add_account(&group.group, account);
+        }
+        let book = self.by_issuer.entry((group.issuer, group.currency.clone())).or_default();
+        book.totals.deposited += group.deposited;
+        for account in group.accounts.iter().filter(|account| account.owed_by_issuer > 0) {
+            let amount = i128::from(account.owed_by_issuer);
+            let new_payout = || Payout { key: account.key, name: account.name.clone(), amount: 0, unclosed_amount: 0 };
+            let payout = book.payouts.entry(account.key).or_insert_with(new_payout);
+            payout.amount += amount;
+            payout.unclosed_amount += if group.is_closed { 0 } else { amount };
+            book.totals.owed += amount;
+        }
+    }
+
+    pub fn sum_double_drawn_by_group(&self) -> BTreeMap<GroupId, i128> {
+        let mut sums: BTreeMap<GroupId, i128> = BTreeMap::new();
+        for (_, draws) in self.settled_draws.iter_tickets() {
+            for draw in draws {
+                *sums.entry(draw.group).or_default() += i128::from(measure_conflict(draw, draws));
+            }
+        }
+        sums
+    }
+
+    pub fn into_settlements(mut self, issued_tickets: &[Ticket]) -> Vec<IssuerSettlement> {
+        let mut proofs: BTreeMap<_, _> =
+            self.signed_draws.iter_proofs().map(|proof| (proof.ticket.clone(), Box::new(proof))).collect();
+        let drawn = sum_draws(&self.settled_draws);
+        let mut signed: BTreeMap<_, _> = issued_tickets.iter().map(|ticket| (ticket, 0)).collect();
+        signed.extend(sum_draws(&self.signed_draws));
+        for (ticket, signed) in signed {
+            let amounts = TicketAmounts::new(ticket.value, drawn.get(ticket).copied().unwrap_or(0), signed);
+            let book = self.by_issuer.entry((ticket.issuer, ticket.currency.clone())).or_default();
+            book.totals.tickets += amounts;
+            book.tickets.push(TicketSettlement { key: ticket.key, amounts, proof: proofs.remove(ticket) });
+        }
+        (self.by_issuer.into_iter())
+            .map(|((issuer, currency), IssuerBook { totals, payouts, tickets })| IssuerSettlement {
+                issuer,
+                currency,
+                totals,
+                payouts: payouts.into_values().collect(),
+                tickets,
+            })
+            .collect()
+    }
+}
