@@ -8,12 +8,9 @@ use serde::{Deserialize, Serialize};
 /// First bytes of every datagram: a magic byte and the version of this format.
 const PREFIX: [u8; 2] = [b'R', 1];
 
-/// A station sends [`Message::Attach`] when it has sent nothing for this long, so that the emulator keeps, or after a
+/// A station sends [`Message::Attach`] at this interval, so that the emulator keeps, or after a
 /// restart learns, its address.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
-
-/// Upper bound of the bytes that [`Message::encode`] adds to a payload.
-pub const MAX_HEADER_BYTES: usize = 32;
 
 /// One UDP datagram. Its header costs no airtime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,119 @@
+//! The emulator against its settings, measured from UDP sockets on loopback.
+//!
+//! A loaded machine can only delay frames. So lower bounds hold for every frame, and upper bounds for the fastest one.
+
+use std::net::UdpSocket;
+use std::time::{Duration, Instant};
+
+use huddle_radio::emulator::wire::Message;
+use huddle_radio::{Emulator, RadioConfig, RadioFault};
+use huddle_types::{Destination, Medium, PeerId};
+
+struct Station {
+    id: PeerId,
+    socket: UdpSocket,
+}
+
+impl Station {
+    fn attach(emulator: &Emulator, id: PeerId) -> Self {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.connect(emulator.get_address()).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        let station = Self { id, socket };
+        station.await_welcome();
+        station
+    }
+
+    /// Returns once the emulator has processed everything that this station sent before.
+    fn await_welcome(&self) {
+        self.socket.send(&Message::Attach { station: self.id }.encode()).unwrap();
+        let expected = Message::Welcome { medium: Medium::Broadcast, max_payload_bytes: 1400 };
+        assert_eq!(Message::decode(&self.receive_datagram()), Some(expected));
+    }
+
+    fn send_frame(&self, payload: &[u8]) {
+        let message = Message::Transmit { station: self.id, destination: Destination::Broadcast, payload };
+        self.socket.send(&message.encode()).unwrap();
+    }
+
+    fn receive_datagram(&self) -> Vec<u8> {
+        let mut buffer = [0; 2048];
+        let length = self.socket.recv(&mut buffer).unwrap();
+        buffer[..length].to_vec()
+    }
+
+    fn receive_frame(&self) -> Vec<u8> {
+        match Message::decode(&self.receive_datagram()) {
+            Some(Message::Deliver { source: PeerId(1), payload }) => payload.to_vec(),
+            other => panic!("expected a frame from station 1, got {other:?}"),
+        }
+    }
+}
+
+fn start_emulator(config: RadioConfig) -> (Emulator, Station, Station) {
+    let emulator =
+        Emulator::start("127.0.0.1:0".parse().unwrap(), RadioConfig { jitter_ms: 0.0, ..config }, 1).unwrap();
+    let (sender, receiver) = (Station::attach(&emulator, PeerId(1)), Station::attach(&emulator, PeerId(2)));
+    (emulator, sender, receiver)
+}
+
+#[test]
+fn latency_is_the_airtime_plus_the_configured_delay() {
+    let (_emulator, sender, receiver) = start_emulator(RadioConfig { loss: 0.0, ..RadioConfig::default() });
+    let measure_latency = |index| {
+        let sent_at = Instant::now();
+        sender.send_frame(&[index; 150]);
+        assert_eq!(receiver.receive_frame(), [index; 150]);
+        sent_at.elapsed().as_micros()
+    };
+    let min_latency_us = (0..60).map(measure_latency).min().unwrap();
+    assert!((51_999..62_000).contains(&min_latency_us), "expected 52,000 us, got {min_latency_us}");
+}
+
+#[test]
+fn backlog_drains_at_the_configured_bitrate() {
+    let config = RadioConfig { loss: 0.0, latency_ms: 0.0, bitrate_bps: 200_000, ..RadioConfig::default() };
+    let (_emulator, sender, receiver) = start_emulator(config);
+    let measure_bitrate = |_| {
+        let sent_at = Instant::now();
+        (0..50).for_each(|index| sender.send_frame(&[index; 150]));
+        (0..50).for_each(|index| assert_eq!(receiver.receive_frame(), [index; 150]));
+        (50.0 * 250.0 * 8.0 / sent_at.elapsed().as_secs_f64()) as u64
+    };
+    let max_bitrate_bps = (0..8).map(measure_bitrate).max().unwrap();
+    assert!((180_000..=200_000).contains(&max_bitrate_bps), "expected 200,000 bit/s, got {max_bitrate_bps}");
+}
+
+#[test]
+fn loss_has_the_configured_rate() {
+    let config = RadioConfig { latency_ms: 0.0, bitrate_bps: 100_000_000, ..RadioConfig::default() };
+    let (emulator, sender, receiver) = start_emulator(config);
+    let mut received_count = 0;
+    // Batches fit the socket buffers. Each ends with an empty marker frame, sent without loss.
+    for batch_index in 0..40 {
+        (0..50).for_each(|index| sender.send_frame(&[index]));
+        while emulator.get_statistics().radio.total.frame_count < batch_index * 51 + 50 {
+            sender.await_welcome();
+        }
+        emulator.set_fault(receiver.id, RadioFault::Degrade(Some(0.0)));
+        sender.send_frame(&[]);
+        received_count +=
+            std::iter::repeat_with(|| receiver.receive_frame()).take_while(|frame| !frame.is_empty()).count();
+        emulator.set_fault(receiver.id, RadioFault::Degrade(None));
+    }
+    assert!((1540..=1660).contains(&received_count), "expected 1,600 of 2,000 frames, got {received_count}");
+    assert_eq!(emulator.get_statistics().radio.lost_count, 2000 - received_count as u64);
+}
+
+#[test]
+fn malformed_and_oversized_datagrams_are_counted_and_dropped() {
+    let (emulator, sender, receiver) = start_emulator(RadioConfig { loss: 0.0, ..RadioConfig::default() });
+    for datagram in [&b""[..], b"R", b"R\x02\x00\x01", b"R\x01\x02\x01\x00\x7f"] {
+        sender.socket.send(datagram).unwrap();
+    }
+    sender.send_frame(&[0; 1401]);
+    sender.send_frame(b"valid");
+    assert_eq!(receiver.receive_frame(), b"valid");
+    let statistics = emulator.get_statistics();
+    assert_eq!((statistics.rejected_count, statistics.radio.oversized_count, statistics.relayed_count), (4, 1, 1));
+}
