@@ -1,0 +1,87 @@
+//! Errors of client calls, with stable codes.
+
+use huddle_types::PublicKey;
+
+use crate::SubmissionId;
+
+/// Result of a client call.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a client call was refused. A refused call changes nothing.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum Error {
+    #[error("invalid {parameter}: {reason}")]
+    InvalidArgument { parameter: &'static str, reason: String },
+    #[error("invalid invite: {0}")]
+    InvalidInvite(String),
+    #[error("no account in this group has the key {0}")]
+    UnknownAccount(PublicKey),
+    #[error("no submission has the id {0:?}")]
+    UnknownSubmission(SubmissionId),
+    #[error("submission id {0:?} was already used for a different request")]
+    SubmissionIdConflict(SubmissionId),
+    #[error("this call requires the {role} role")]
+    PermissionDenied { role: &'static str },
+    #[error("{pending_count} submissions are pending, which is the limit; retry later")]
+    Overloaded { pending_count: usize },
+    #[error("the node has not caught up with the group; retry later")]
+    NotCaughtUp,
+    #[error("log position {position} has not been fetched from the group yet; retry later")]
+    LogUnavailable { position: u64 },
+    #[error("this account is no longer a member of the group")]
+    NotMember,
+    #[error("the group is dissolved")]
+    Dissolved,
+    #[error("the node has halted this group: {0}")]
+    Halted(String),
+    #[error("storage failed: {0}")]
+    Storage(String),
+}
+
+/// Coarse category of an [`Error`], for mapping to HTTP statuses and exit codes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorClass {
+    /// The arguments are wrong.
+    InvalidInput,
+    /// The named object does not exist.
+    NotFound,
+    /// This account may not make the call.
+    Forbidden,
+    /// The call contradicts the group's state or an earlier call.
+    Conflict,
+    /// The same call may succeed later.
+    Retryable,
+    /// The node cannot work until an operator intervenes.
+    Internal,
+}
+
+impl Error {
+    /// Returns a machine-readable code that never changes between releases.
+    pub fn get_code(&self) -> &'static str {
+        self.get_code_and_class().0
+    }
+
+    /// Returns the error's category.
+    pub fn get_class(&self) -> ErrorClass {
+        self.get_code_and_class().1
+    }
+
+    fn get_code_and_class(&self) -> (&'static str, ErrorClass) {
+        match self {
+            Self::InvalidArgument { .. } => ("invalid_argument", ErrorClass::InvalidInput),
+            Self::InvalidInvite(_) => ("invalid_invite", ErrorClass::InvalidInput),
+            Self::UnknownAccount(_) => ("unknown_account", ErrorClass::NotFound),
+            Self::UnknownSubmission(_) => ("unknown_submission", ErrorClass::NotFound),
+            Self::SubmissionIdConflict(_) => ("submission_id_conflict", ErrorClass::Conflict),
+            Self::PermissionDenied { .. } => ("permission_denied", ErrorClass::Forbidden),
+            Self::Overloaded { .. } => ("overloaded", ErrorClass::Retryable),
+            Self::NotCaughtUp => ("not_caught_up", ErrorClass::Retryable),
+            Self::LogUnavailable { .. } => ("log_unavailable", ErrorClass::Retryable),
+            Self::NotMember => ("not_member", ErrorClass::Conflict),
+            Self::Dissolved => ("dissolved", ErrorClass::Conflict),
+            Self::Halted(_) => ("halted", ErrorClass::Internal),
+            Self::Storage(_) => ("storage_failed", ErrorClass::Internal),
+        }
+    }
+}

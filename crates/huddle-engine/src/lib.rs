@@ -1,0 +1,16 @@
+//! One group's state machine: consensus, ledger, storage, dissemination, catch-up and recovery.
+//!
+//! [`Engine`] has no sockets, threads, clock or ambient randomness. The daemon, the mobile bindings
+//! and the simulator drive it through the same calls.
+
+mod config;
+mod engine;
+mod error;
+mod request;
+mod view;
+
+pub use config::{Config, GroupSettings, NewGroup};
+pub use engine::Engine;
+pub use error::{Error, ErrorClass, Result};
+pub use request::{Request, SubmissionId};
+pub use view::*;

@@ -1,0 +1,92 @@
+//! What clients submit.
+
+use std::{fmt, str::FromStr};
+
+use huddle_types::PublicKey;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+const MAX_SUBMISSION_ID_BYTES: usize = 64;
+
+/// Client-chosen idempotency key: 1 to 64 ASCII letters, digits, `-`, `_` or `:`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(try_from = "String")]
+pub struct SubmissionId(String);
+
+impl SubmissionId {
+    /// Returns the id as text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for SubmissionId {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self, Error> {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_:".contains(&byte);
+        if (1..=MAX_SUBMISSION_ID_BYTES).contains(&text.len()) && text.bytes().all(is_allowed) {
+            return Ok(Self(text));
+        }
+        Err(Error::InvalidArgument {
+            parameter: "id",
+            reason: format!("expected 1 to {MAX_SUBMISSION_ID_BYTES} ASCII letters, digits, '-', '_' or ':'"),
+        })
+    }
+}
+
+impl FromStr for SubmissionId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        text.to_owned().try_into()
+    }
+}
+
+impl fmt::Display for SubmissionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(&self.0, formatter)
+    }
+}
+
+impl fmt::Debug for SubmissionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(&self.0, formatter)
+    }
+}
+
+/// An operation by this node's account. Amounts are in minor units.
+///
+/// Stored submissions encode the variant index, so new variants go at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Request {
+    /// Pays another account.
+    Transfer {
+        /// Key of the account to credit.
+        #[cfg_attr(feature = "openapi", schema(value_type = String))]
+        payee: PublicKey,
+        /// Must be positive.
+        amount: u64,
+        /// Short text that both sides see; may be empty.
+        #[serde(default)]
+        reference: String,
+    },
+    /// Credits an account with new money. Only the group's issuer may submit it.
+    Deposit {
+        /// Key of the account to credit.
+        #[cfg_attr(feature = "openapi", schema(value_type = String))]
+        account: PublicKey,
+        /// Must be positive.
+        amount: u64,
+    },
+    /// Lets another account issue invites. Only a host may submit it.
+    AppointHost {
+        /// Key of the account to appoint.
+        #[cfg_attr(feature = "openapi", schema(value_type = String))]
+        account: PublicKey,
+    },
+}

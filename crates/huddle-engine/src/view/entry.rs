@@ -1,0 +1,169 @@
+//! Log entries and submissions.
+
+use huddle_types::{Hash, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{Request, SubmissionId};
+
+/// What an entry does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum EntryKind {
+    /// `account` pays `amount` to `counterparty`.
+    Transfer,
+    /// `account` submits a deposit of `amount` for `counterparty`. A `Funded` entry follows and moves the money.
+    Deposit,
+    /// `account` is opened.
+    Join,
+    /// `account` asks for admission to the next roster.
+    Resume,
+    /// `account` gives notice of sleep.
+    Suspend,
+    /// `account` asks to be closed.
+    Leave,
+    /// `account` is removed for signing a fork.
+    Expel,
+    /// `account` makes `counterparty` a host.
+    AppointHost,
+    /// `account` asks others to pay it `amount` in all.
+    Request,
+    /// `account` withdraws or declines a payment request.
+    CancelRequest,
+    /// `account` asks to end the order.
+    Dissolve,
+    /// A deposit or a ticket adds `amount` to the balance of `account`.
+    Funded,
+    /// `account` is closed.
+    Left,
+    /// `account` is in the roster from the next block on.
+    VoterAdded,
+    /// `account` is out of the roster from the next block on; `reason` says why.
+    VoterRemoved,
+    /// The group refuses a ticket from now on.
+    TicketBlocked,
+    /// The dormant `account` moves out of the snapshot.
+    Archived,
+    /// The archived `account` is active again.
+    Revived,
+    /// The order ends.
+    Dissolved,
+}
+
+/// The result of a final entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum EntryResult {
+    /// The entry took effect.
+    Applied,
+    /// The entry only consumed its nonce.
+    Rejected,
+}
+
+/// An account as an entry names it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AccountLabel {
+    /// Index of the account within the group.
+    pub id: u32,
+    /// The account's key. Absent if the account is archived and this node lacks its record.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub key: Option<PublicKey>,
+    /// Display name that the member chose. It may be empty and need not be unique.
+    pub name: String,
+}
+
+/// A final entry of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct EntryView {
+    /// Zero-based index in the log, the same at every member.
+    pub position: u64,
+    /// Approximate wall-clock time, for display.
+    pub unix_time_ms: u64,
+    /// What the entry does.
+    pub kind: EntryKind,
+    /// The payer, or the subject of any other entry.
+    pub account: Option<AccountLabel>,
+    /// The payee, or the second account of any other entry.
+    pub counterparty: Option<AccountLabel>,
+    /// Minor units moved, or requested if the entry was rejected.
+    pub amount: Option<u64>,
+    /// The payer's text; may be empty.
+    pub reference: String,
+    /// Whether the entry took effect.
+    pub result: EntryResult,
+    /// Stable code of the reason for a rejection, such as `insufficient_funds`, or for a removal, such as `silent`.
+    pub reason: Option<String>,
+    /// The client's id, if the entry was submitted through this node.
+    pub submission_id: Option<SubmissionId>,
+}
+
+/// Consecutive results of a paged read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct EntryPage {
+    /// The entries, in the requested direction.
+    pub entries: Vec<EntryView>,
+    /// The `cursor` that continues the read. An empty page means that there is no more for now.
+    pub next_cursor: u64,
+}
+
+/// Selects a page of entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PageQuery {
+    /// Ascending reads return positions at or above it, and descending reads positions below it.
+    pub cursor: u64,
+    /// Largest number of entries to return: 1 to [`PageQuery::MAX_LIMIT`].
+    pub limit: usize,
+    /// Whether the newest entry comes first.
+    pub is_descending: bool,
+}
+
+impl PageQuery {
+    /// The largest `limit`.
+    pub const MAX_LIMIT: usize = 1000;
+}
+
+/// A commitment to a prefix of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct LogHead {
+    /// Number of entries in the prefix.
+    pub length: u64,
+    /// Merkle root of those entries.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub root: Hash,
+}
+
+/// How far a submission has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum SubmissionState {
+    /// Stored on this device and not final. It may still complete.
+    Pending,
+    /// Final, and it took effect.
+    Applied,
+    /// Final, and it had no effect.
+    Rejected,
+    /// It has no position and never will, for example because the group was dissolved first.
+    Failed,
+}
+
+/// A submission and its outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct SubmissionView {
+    /// The client's id.
+    pub id: SubmissionId,
+    /// What was submitted.
+    pub request: Request,
+    /// How far it has come.
+    pub state: SubmissionState,
+    /// Position in the log, once final.
+    pub position: Option<u64>,
+    /// Stable code of the reason for a rejection or failure.
+    pub reason: Option<String>,
+}

@@ -1,0 +1,178 @@
+//! The state of the node, the group and its members.
+
+use std::collections::BTreeMap;
+
+use huddle_types::{GroupId, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupSettings, LogHead};
+
+/// What this node is doing in the group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Its `Join` entry is not final yet.
+    Joining,
+    /// It has restarted, woken or fallen behind, and reports nothing as current.
+    CatchingUp,
+    /// It is current, can pay, and waits for admission to the roster.
+    Resuming,
+    /// It is current and in the roster.
+    Voting,
+    /// It has given notice of sleep and waits for its suspension.
+    Suspending,
+    /// It sends nothing until it is woken. The host may stop the process.
+    Asleep,
+    /// It has asked to leave and still serves the group.
+    Leaving,
+    /// Its account is closed. The host may stop the process.
+    Left,
+    /// Its key was expelled for signing a fork.
+    Expelled,
+    /// The group's order has ended.
+    Dissolved,
+    /// It has stopped taking part; [`Status::fault`] says why.
+    Halted,
+}
+
+/// Why a node has halted a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Fault {
+    /// `join_rejected`, `storage_failed` or `conflicting_certificates`.
+    pub code: String,
+    /// The cause, for people.
+    pub message: String,
+}
+
+/// A summary of this node and its group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Status {
+    /// The group's id.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub group_id: GroupId,
+    /// This node's key.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub key: PublicKey,
+    /// The genesis settings.
+    pub settings: GroupSettings,
+    /// What this node is doing.
+    pub phase: Phase,
+    /// Set when `phase` is `halted`.
+    pub fault: Option<Fault>,
+    /// Whether the node has caught up. While false, queries answer from the stored prefix.
+    pub is_current: bool,
+    /// Number of roster changes so far.
+    pub epoch: u64,
+    /// Number of blocks ordered so far.
+    pub height: u64,
+    /// The final, synced prefix of the log.
+    pub log_head: LogHead,
+    /// Number of entries in that prefix that this node has yet to backfill.
+    pub missing_entry_count: u64,
+    /// Size of the roster.
+    pub voter_count: u32,
+    /// Number of voters that ordering requires.
+    pub quorum: u32,
+    /// Number of dishonest voters that the roster tolerates.
+    pub tolerated_fault_count: u32,
+    /// How many more voters must come into range before anything becomes final; 0 with a quorum.
+    pub needed_voter_count: u32,
+    /// Voters that this node has not heard from recently.
+    pub missing_voters: Vec<crate::AccountLabel>,
+    /// Number of this node's submissions that are pending.
+    pub pending_count: u32,
+}
+
+/// This account's money, in minor units.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Balance {
+    /// The balance after all final entries.
+    #[serde(rename = "final")]
+    pub final_balance: i64,
+    /// Sum of this node's pending transfers.
+    pub pending_outgoing: u64,
+    /// The final balance plus the credit limit, minus `pending_outgoing`; at least 0.
+    pub spendable: u64,
+    /// False while the node is catching up, when later final entries may exist.
+    pub is_current: bool,
+}
+
+/// An account's standing in the group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    /// In the roster.
+    Voter,
+    /// Outside the roster: new, asleep or out of range. It can pay and be paid.
+    Suspended,
+    /// Closed by its owner.
+    Left,
+    /// Removed for signing a fork.
+    Expelled,
+}
+
+/// One account of the group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct MemberView {
+    /// Index of the account within the group.
+    pub id: u32,
+    /// The account's key.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub key: PublicKey,
+    /// Display name that the member chose. It may be empty and need not be unique.
+    pub name: String,
+    /// The account's standing.
+    pub state: MemberState,
+    /// Whether the account may issue invites.
+    pub is_host: bool,
+    /// Final balance in minor units.
+    pub balance: i64,
+}
+
+/// Evidence that a key signed two conflicting events.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ForkProofView {
+    /// The accused key.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub accused: PublicKey,
+    /// Display name of the accused account.
+    pub name: String,
+    /// Whether the group has ordered the expulsion.
+    pub is_expelled: bool,
+    /// The proof, which verifies from its own content.
+    #[cfg_attr(feature = "openapi", schema(value_type = Object))]
+    pub proof: huddle_types::ForkProof,
+}
+
+/// Diagnostic values by `snake_case` name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Metrics {
+    /// Totals since the engine started, such as dropped datagrams.
+    pub counters: BTreeMap<String, u64>,
+    /// Present sizes, such as the number of live events.
+    pub gauges: BTreeMap<String, u64>,
+}
+
+/// One event of the gossip DAG, for display.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct EventView {
+    /// The creator's voter id.
+    pub voter: u32,
+    /// The event's number among its creator's events.
+    pub sequence: u32,
+    /// The voter id and sequence of each parent.
+    pub parents: Vec<[u32; 2]>,
+    /// Number of entries that the event holds.
+    pub entry_count: u32,
+    /// Whether the event has a final position.
+    pub is_ordered: bool,
+}
