@@ -119,6 +119,11 @@ impl Ledger {
         self.state.archive.segments.push(Segment { root, summaries });
     }
 
+    /// Returns whether `archived` proves the present state of an archived account.
+    pub fn is_archived_state(&self, archived: &ArchivedAccount) -> bool {
+        self.state.archive.find_segment(archived).is_some()
+    }
+
     pub(crate) fn can_revive(&self, archived: &ArchivedAccount) -> bool {
         // Restoring a snapshot audits only active accounts, so an archived one is audited when it becomes active.
         self.state.accounts.len() < MAX_ACTIVE_FOR_REVIVAL

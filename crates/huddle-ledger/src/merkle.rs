@@ -16,7 +16,8 @@ pub fn hash_parent(left: &Hash, right: &Hash) -> Hash {
     Hash(blake3::keyed_hash(b"huddle/merkle-parent\0\0\0\0\0\0\0\0\0\0\0\0", [left.0, right.0].as_flattened()).into())
 }
 
-fn fold_peaks(peaks: &[Hash]) -> Option<Hash> {
+/// Returns the root of the tree with these `peaks`, or `None` if there are none.
+pub fn fold_peaks(peaks: &[Hash]) -> Option<Hash> {
     peaks.iter().rev().copied().reduce(|right, left| hash_parent(&left, &right))
 }
 

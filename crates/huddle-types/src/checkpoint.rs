@@ -44,6 +44,15 @@ impl RosterChange {
     pub fn is_empty(&self) -> bool {
         self.removed.is_empty() && self.added.is_empty()
     }
+
+    /// Returns the roster that follows `roster`.
+    pub fn apply_to(&self, roster: &Roster) -> Roster {
+        let continuing = roster.voters.iter().filter(|voter| !self.removed.contains_key(&voter.id));
+        Roster {
+            epoch: roster.epoch.saturating_add((!self.is_empty()).into()),
+            voters: continuing.chain(&self.added).copied().collect(),
+        }
+    }
 }
 
 /// Why a voter id is retired.
@@ -75,11 +84,7 @@ impl Checkpoint {
 
     /// Returns the roster in effect once this checkpoint is certified.
     pub fn get_next_roster(&self) -> Roster {
-        let continuing = self.roster.voters.iter().filter(|voter| !self.change.removed.contains_key(&voter.id));
-        Roster {
-            epoch: self.roster.epoch.saturating_add(self.ends_epoch().into()),
-            voters: continuing.chain(&self.change.added).copied().collect(),
-        }
+        self.change.apply_to(&self.roster)
     }
 
     /// Returns whether the fields of the two checkpoints show that no single history holds both.

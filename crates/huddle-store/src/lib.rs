@@ -1,0 +1,25 @@
+//! The durable state of one member of one group.
+//!
+//! [`Store`] holds the latest certified checkpoint, a journal of the events since, the log, the certificates that link
+//! the rosters, and its caller's own [`Table`]s. `docs/storage.md` describes the format.
+
+mod checkpoint;
+mod container;
+mod database;
+mod epochs;
+mod error;
+mod journal;
+mod log;
+mod memory_disk;
+mod store;
+mod table;
+
+pub use checkpoint::{CertifiedState, CheckpointState};
+pub use container::FORMAT_VERSION;
+pub use epochs::EpochRun;
+pub use error::{Result, StoreError};
+pub use journal::{EventCodec, JournalReader};
+pub use log::{LogSlice, SliceQuery};
+pub use memory_disk::MemoryDisk;
+pub use store::Store;
+pub use table::{Direction, Key, Table};

@@ -1,0 +1,204 @@
+//! The log: its stored chunks, its tail in memory, and its gaps.
+//!
+//! The stored part ends at the latest certified checkpoint. The tail after it is not written, because replaying the
+//! journal produces it again. Inside a gap, the store may hold single records with the Merkle nodes that prove them.
+
+mod chunk;
+mod discard;
+mod read;
+mod slice;
+mod tree;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use huddle_ledger::{Ledger, merkle};
+use huddle_types::{AccountId, ArchivedAccount, LogRecord, Position, RecordBody};
+use serde::{Deserialize, Serialize};
+
+use self::chunk::{CHUNK_LENGTH, Chunk};
+pub use self::slice::{LogSlice, SliceQuery};
+use self::tree::Node;
+use crate::database::Database;
+use crate::{Direction, Result, Store, StoreError, Table};
+
+const STATE: Table<(), State> = Table::new("store.log_state");
+const CHUNKS: Table<u64, Chunk> = Table::new("store.log_chunks");
+/// For each stored chunk with records that involve the own account, a bit set of their offsets.
+const OWN_OFFSETS: Table<u64, u64> = Table::new("store.log_own_offsets");
+/// The content of each account's latest [`RecordBody::Archived`].
+const ARCHIVE: Table<u32, ArchivedAccount> = Table::new("store.archived_accounts");
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct State {
+    stored_length: u64,
+    /// In increasing order.
+    gaps: Vec<Range<Position>>,
+    own_account: Option<AccountId>,
+    /// The number of stored records that involve `own_account`.
+    own_count: u64,
+    /// The ledger's count of such records below `stored_length`. It is unknown while the account is archived and its
+    /// archived state is missing.
+    expected_own_count: Option<u64>,
+    /// The first position at which an own record may be missing.
+    history_gap_start: Option<Position>,
+    are_foreign_records_discarded: bool,
+}
+
+pub(crate) struct Log {
+    state: State,
+    /// The records from `state.stored_length` on, by chunk index.
+    tail: BTreeMap<u64, Chunk>,
+    length: u64,
+}
+
+impl Log {
+    pub fn load(database: &Database) -> Result<Self> {
+        let state = database.get_row(&STATE, &())?.unwrap_or_default();
+        Ok(Self { length: state.stored_length, state, tail: BTreeMap::new() })
+    }
+
+    fn is_own_record(&self, record: &LogRecord) -> bool {
+        self.state.own_account.is_some_and(|account| record.get_involved_accounts().contains(&account))
+    }
+}
+
+impl Store {
+    /// Appends the `records` that `ledger` just produced.
+    pub fn append_records(&mut self, ledger: &Ledger, records: &[LogRecord]) -> Result<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        let (expected, actual) = (self.log.length + records.len() as u64, ledger.log().length());
+        if expected != actual {
+            return Err(StoreError::Corrupt(format!("the log has length {expected}, but the ledger's has {actual}")));
+        }
+        self.resolve_own_account(ledger)?;
+        for record in records {
+            self.index_archived_account(record)?;
+            let position = self.log.length;
+            self.log.tail.entry(position / CHUNK_LENGTH).or_default().append_record(position, record);
+            self.log.length += 1;
+        }
+        Ok(())
+    }
+
+    fn resolve_own_account(&mut self, ledger: &Ledger) -> Result<()> {
+        if self.log.state.own_account.is_none() {
+            self.log.state.own_account = ledger.find_account_id(&self.get_owner()?.key);
+        }
+        Ok(())
+    }
+
+    /// Returns how many records of `ledger`'s log involve the own account, if that is known.
+    pub(crate) fn count_own_records(&self, ledger: &Ledger) -> Result<Option<u64>> {
+        let Some(id) = self.log.state.own_account else { return Ok(Some(0)) };
+        Ok(match ledger.get_account(id) {
+            Some(account) => Some(account.record_count),
+            None => self.find_revival_proof(ledger, id)?.map(|archived| archived.account.record_count),
+        })
+    }
+
+    /// Moves the tail below `length` to the stored part, in which `expected_own_count` records involve the own account.
+    pub(crate) fn flush_log(&mut self, length: u64, expected_own_count: Option<u64>) -> Result<()> {
+        let mut builder =
+            self.resume_tree(self.log.state.stored_length)?.ok_or_else(tree::create_missing_node_error)?;
+        let remainder = self.log.tail.split_off(&length.div_ceil(CHUNK_LENGTH));
+        for (index, chunk) in std::mem::replace(&mut self.log.tail, remainder) {
+            let mut records = chunk.decode_records(index)?;
+            let unflushed = records.split_off(records.partition_point(|(position, _)| *position < length));
+            if !unflushed.is_empty() {
+                self.log.tail.insert(index, Chunk::from_records(&unflushed));
+            }
+            records.iter().for_each(|(position, record)| builder.append_record(*position, record));
+            self.merge_chunk(index, &records)?;
+        }
+        self.save_nodes(builder.into_new_nodes());
+        self.log.state.stored_length = length;
+        self.log.state.expected_own_count = expected_own_count;
+        self.save_log_state();
+        Ok(())
+    }
+
+    /// Stores the tail, and extends the log with a gap up to the length of `ledger`'s log.
+    pub(crate) fn skip_log(&mut self, ledger: &Ledger) -> Result<()> {
+        let gap = self.log.length..ledger.log().length();
+        if gap.start > gap.end {
+            return Err(StoreError::Corrupt(format!("the log of length {} exceeds the checkpoint's", gap.start)));
+        }
+        self.flush_log(gap.start, None)?;
+        self.resolve_own_account(ledger)?;
+        let peaks = merkle::get_peak_coordinates(gap.end).map(|(level, index)| Node { level, index });
+        self.save_nodes(peaks.zip(ledger.log().peaks().iter().copied()));
+        (self.log.length, self.log.state.stored_length) = (gap.end, gap.end);
+        if !gap.is_empty() {
+            self.log.state.history_gap_start.get_or_insert(gap.start);
+            self.log.state.gaps.push(gap);
+        }
+        Ok(())
+    }
+
+    /// Adds `records`, which are verified and in order, to the stored chunk `index`.
+    fn merge_chunk(&mut self, index: u64, records: &[(Position, LogRecord)]) -> Result<()> {
+        let stored = self.database.get_row(&CHUNKS, &index)?.unwrap_or_default();
+        self.database.put_row(&CHUNKS, &index, &stored.merge_records(index, records)?);
+        let own_records = records.iter().filter(|(_, record)| self.log.is_own_record(record));
+        let offsets = own_records.fold(0, |offsets, (position, _)| offsets | chunk::get_offset_bit(*position));
+        if offsets != 0 {
+            let stored_offsets = self.database.get_row(&OWN_OFFSETS, &index)?.unwrap_or(0);
+            self.log.state.own_count += u64::from((offsets & !stored_offsets).count_ones());
+            self.database.put_row(&OWN_OFFSETS, &index, &(offsets | stored_offsets));
+        }
+        Ok(())
+    }
+
+    fn save_log_state(&mut self) {
+        let state = &mut self.log.state;
+        let is_complete = state.expected_own_count == Some(state.own_count);
+        state.history_gap_start = (state.history_gap_start.filter(|_| !is_complete))
+            .and_then(|start| state.gaps.iter().find(|gap| gap.end > start).map(|gap| gap.start));
+        self.database.put_row(&STATE, &(), state);
+    }
+
+    fn index_archived_account(&mut self, record: &LogRecord) -> Result<()> {
+        let RecordBody::Archived(archived) = &record.body else { return Ok(()) };
+        let account = &archived.account;
+        if self.get_archived_account(account.id)?.is_none_or(|held| held.account.record_count < account.record_count) {
+            self.database.put_row(&ARCHIVE, &account.id.0, archived);
+        }
+        Ok(())
+    }
+
+    /// Returns the state of account `id` when it was last archived, as far as this node knows.
+    pub fn get_archived_account(&self, id: AccountId) -> Result<Option<ArchivedAccount>> {
+        self.database.get_row(&ARCHIVE, &id.0)
+    }
+
+    /// Returns what revives account `id` in `ledger`, if the account is archived there and this node holds its state.
+    pub fn find_revival_proof(&self, ledger: &Ledger, id: AccountId) -> Result<Option<ArchivedAccount>> {
+        Ok(self.get_archived_account(id)?.filter(|archived| ledger.is_archived_state(archived)))
+    }
+
+    /// Returns [`Self::find_revival_proof`] of every account for which there is one, by increasing id.
+    pub fn list_revival_proofs(&self, ledger: &Ledger) -> Result<Vec<ArchivedAccount>> {
+        let rows = self.read_rows(&ARCHIVE, .., Direction::Ascending, usize::MAX)?;
+        Ok(rows
+            .into_iter()
+            .map(|(_, archived)| archived)
+            .filter(|archived| ledger.is_archived_state(archived))
+            .collect())
+    }
+
+    /// Saves `archived`, which came from a peer, and returns true if it is the present state of an account of `ledger`.
+    pub fn insert_revival_proof(&mut self, ledger: &Ledger, archived: &ArchivedAccount) -> bool {
+        if !ledger.is_archived_state(archived) {
+            return false;
+        }
+        self.database.put_row(&ARCHIVE, &archived.account.id.0, archived);
+        if self.log.state.own_account == Some(archived.account.id) {
+            self.log.state.expected_own_count.get_or_insert(archived.account.record_count);
+            self.save_log_state();
+        }
+        true
+    }
+}

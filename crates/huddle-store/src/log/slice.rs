@@ -1,0 +1,127 @@
+//! Parts of the log with Merkle proofs, by which one store fills another's gaps.
+//!
+//! The receiver knows the tree's peaks at both ends of the queried range. A slice covers that range with records and
+//! subtree roots, and is authentic exactly if appending them to the first peaks gives the second.
+
+use std::ops::Range;
+
+use huddle_types::{AccountId, Hash, LogRecord, Position, codec};
+use serde::{Deserialize, Serialize};
+
+use super::chunk::CHUNK_LENGTH;
+use super::tree::{Node, TreeBuilder, TreeReader, cover_range};
+use crate::{Direction, Result, Store};
+
+/// A slice ends with the record that takes it past this size.
+const SLICE_BYTES: usize = 16 * 1024;
+/// The most records that one query examines, which bounds the time for which it blocks a node.
+const MAX_SCAN_LENGTH: usize = 1 << 16;
+
+/// Selects a [`LogSlice`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SliceQuery {
+    /// From the start of a gap or the `end` of an earlier slice, to the end of that gap.
+    pub range: Range<Position>,
+    /// If present, selects only the records that involve this account, and at most this many.
+    pub filter: Option<(AccountId, u64)>,
+}
+
+/// The selected records of a prefix of a [`SliceQuery::range`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogSlice {
+    /// Each record, after the number of positions skipped since the previous one.
+    pub records: Vec<(u64, LogRecord)>,
+    /// The end of the prefix. It is above the start of the range.
+    pub end: Position,
+    /// The subtree roots that cover the skipped positions up to `end`, and then the remainder of the range.
+    pub hashes: Vec<Hash>,
+}
+
+impl LogSlice {
+    /// Appends the slice to the tree at `range.start`, and returns its records. Returns `None` if it is malformed.
+    fn extend_tree(self, range: &Range<Position>, builder: &mut TreeBuilder) -> Option<Vec<(Position, LogRecord)>> {
+        if self.end <= range.start || self.end > range.end {
+            return None;
+        }
+        let mut hashes = self.hashes.into_iter();
+        let mut skip_range = |builder: &mut TreeBuilder, skipped| {
+            cover_range(skipped).try_for_each(|node| hashes.next().map(|hash| builder.append_subtree(node, hash)))
+        };
+        let mut records = Vec::with_capacity(self.records.len());
+        let mut next_position = range.start;
+        for (skipped_count, record) in self.records {
+            let position = next_position.checked_add(skipped_count).filter(|&position| position < self.end)?;
+            skip_range(builder, next_position..position)?;
+            builder.append_record(position, &record);
+            records.push((position, record));
+            next_position = position + 1;
+        }
+        skip_range(builder, next_position..self.end)?;
+        skip_range(builder, self.end..range.end)?;
+        hashes.next().is_none().then_some(records)
+    }
+}
+
+impl Store {
+    /// Answers a peer's `query`. Returns `None` if this store lacks the first record of the range or a Merkle node.
+    pub fn read_slice(&self, query: &SliceQuery) -> Result<Option<LogSlice>> {
+        let range = &query.range;
+        if range.end > self.log.length {
+            return Ok(None);
+        }
+        let mut nodes: Vec<Node> = Vec::new();
+        let mut records = Vec::new();
+        let (mut next_position, mut end, mut record_bytes) = (range.start, range.start, 0);
+        for row in self.scan_log(range.clone(), Direction::Ascending).take(MAX_SCAN_LENGTH) {
+            let (position, record) = row?;
+            end = position + 1;
+            if query.filter.is_some_and(|(account, _)| !record.get_involved_accounts().contains(&account)) {
+                continue;
+            }
+            nodes.extend(cover_range(next_position..position));
+            record_bytes += 1 + codec::get_encoded_size(&record);
+            records.push((position - next_position, record));
+            next_position = end;
+            if record_bytes + nodes.len() * size_of::<Hash>() >= SLICE_BYTES
+                || query.filter.is_some_and(|(_, limit)| records.len() as u64 >= limit)
+            {
+                break;
+            }
+        }
+        if end == range.start {
+            return Ok(None);
+        }
+        nodes.extend(cover_range(next_position..end).chain(cover_range(end..range.end)));
+        Ok(TreeReader::new(self).find_hashes(nodes)?.map(|hashes| LogSlice { records, end, hashes }))
+    }
+
+    /// Verifies a peer's answer to `query` and saves it. Returns false, and changes nothing, if it is not authentic.
+    ///
+    /// An authentic answer to a query with a filter may still omit records: see [`Self::get_history_length`].
+    pub fn insert_slice(&mut self, query: &SliceQuery, slice: LogSlice) -> Result<bool> {
+        let (range, end) = (&query.range, slice.end);
+        let gaps = &self.log.state.gaps;
+        let Some(gap_index) = gaps.iter().position(|gap| gap.contains(&range.start) && gap.end == range.end) else {
+            return Ok(false);
+        };
+        let Some(mut builder) = self.resume_tree(range.start)? else { return Ok(false) };
+        let Some(records) = slice.extend_tree(range, &mut builder) else { return Ok(false) };
+        let is_contiguous = records.len() as u64 == end - range.start;
+        if self.find_peaks(range.end)?.as_ref() != Some(&builder.peaks) || (query.filter.is_none() && !is_contiguous) {
+            return Ok(false);
+        }
+
+        self.save_nodes(builder.into_new_nodes());
+        records.iter().try_for_each(|(_, record)| self.index_archived_account(record))?;
+        for chunk_records in records.chunk_by(|left, right| left.0 / CHUNK_LENGTH == right.0 / CHUNK_LENGTH) {
+            self.merge_chunk(chunk_records[0].0 / CHUNK_LENGTH, chunk_records)?;
+        }
+        let gaps = &mut self.log.state.gaps;
+        if is_contiguous && gaps[gap_index].start == range.start {
+            gaps[gap_index].start = end;
+            gaps.retain(|gap| !gap.is_empty());
+        }
+        self.save_log_state();
+        Ok(true)
+    }
+}

@@ -1,0 +1,141 @@
+//! Opening a store, committing, and the caller's tables.
+
+use std::fs::{File, TryLockError};
+use std::ops::RangeBounds;
+use std::path::Path;
+use std::sync::Arc;
+
+use huddle_types::{Genesis, PublicKey};
+use redb::StorageBackend;
+use redb::backends::FileBackend;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::Checkpoints;
+use crate::database::Database;
+use crate::epochs::Epochs;
+use crate::journal::Journal;
+use crate::log::Log;
+use crate::{Direction, Key, MemoryDisk, Result, StoreError, Table};
+
+const OWNER: Table<(), Owner> = Table::new("store.owner");
+
+/// Whose store this is.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Owner {
+    pub genesis: Genesis,
+    pub key: PublicKey,
+}
+
+/// The durable state of one member of one group.
+///
+/// Every write is visible to reads at once, and becomes durable atomically with the next [`Self::commit`]. Dropping
+/// the store discards the uncommitted writes.
+///
+/// - **New member:** call [`Self::initialize`].
+/// - **Running:** pass each accepted event to [`Self::append_event`], the result of each executed event to
+///   [`Self::append_records`], and the result of each block to [`Self::save_block`].
+/// - **Restart:** restore the ledger from [`Self::get_certified_state`], or from genesis if there is none. Then order
+///   and execute [`Self::read_journal`], with the same calls as when running except `append_event`.
+/// - **Catch-up:** call [`Self::install_checkpoint`].
+pub struct Store {
+    pub(crate) database: Database,
+    pub(crate) owner: Option<Owner>,
+    pub(crate) journal: Journal,
+    pub(crate) log: Log,
+    pub(crate) checkpoints: Checkpoints,
+    pub(crate) epochs: Epochs,
+}
+
+impl Store {
+    /// Opens and locks the store at `path`, or creates an empty one that only its owner can read. It verifies the
+    /// checksum of every page.
+    pub fn open_file(path: &Path) -> Result<Self> {
+        let mut options = File::options();
+        #[cfg(unix)]
+        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+        let file = options.read(true).write(true).create(true).truncate(false).open(path)?;
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => StoreError::Locked,
+            TryLockError::Error(error) => error.into(),
+        })?;
+        // Syncing a new file does not make its directory entry durable.
+        #[cfg(unix)]
+        File::open(path.with_file_name("."))?.sync_all()?;
+        Self::open_disk(Arc::new(FileBackend::new(file)))
+    }
+
+    /// Opens the store on `disk`, or creates an empty one. A store that had `disk` open can no longer change it.
+    pub fn open_memory(disk: &MemoryDisk) -> Result<Self> {
+        Self::open_disk(disk.open_connection())
+    }
+
+    fn open_disk(disk: Arc<dyn StorageBackend>) -> Result<Self> {
+        let database = Database::open(disk)?;
+        Ok(Self {
+            owner: database.get_row(&OWNER, &())?,
+            journal: Journal::load(&database)?,
+            log: Log::load(&database)?,
+            checkpoints: Checkpoints::load(&database)?,
+            epochs: Epochs::load(&database)?,
+            database,
+        })
+    }
+
+    /// Assigns an empty store to the member with the account key `key` in the group of `genesis`.
+    pub fn initialize(&mut self, genesis: Genesis, key: PublicKey) {
+        self.database.put_row(&OWNER, &(), self.owner.insert(Owner { genesis, key }));
+    }
+
+    /// Returns the arguments of [`Self::initialize`], or `None` if the store is empty.
+    pub fn get_identity(&self) -> Option<(&Genesis, &PublicKey)> {
+        self.owner.as_ref().map(|owner| (&owner.genesis, &owner.key))
+    }
+
+    pub(crate) fn get_owner(&self) -> Result<&Owner> {
+        self.owner.as_ref().ok_or(StoreError::Uninitialized)
+    }
+
+    /// Makes all writes durable, atomically. It does no I/O if there are none.
+    pub fn commit(&mut self) -> Result<()> {
+        self.journal.flush_events(&mut self.database);
+        self.database.commit()
+    }
+
+    /// Returns whether [`Self::commit`] has anything to write.
+    pub fn has_uncommitted_writes(&self) -> bool {
+        self.journal.has_unflushed_events() || self.database.has_uncommitted_writes()
+    }
+
+    /// Returns the file's length.
+    pub fn get_size_bytes(&self) -> Result<u64> {
+        self.database.get_size_bytes()
+    }
+
+    /// Returns the value of `key` in `table`.
+    pub fn get_row<K: Key, V: DeserializeOwned>(&self, table: &Table<K, V>, key: &K) -> Result<Option<V>> {
+        self.database.get_row(table, key)
+    }
+
+    /// Returns the first `limit` rows of `table` in `range` and `direction`.
+    pub fn read_rows<K: Key, V: DeserializeOwned>(
+        &self,
+        table: &Table<K, V>,
+        range: impl RangeBounds<K>,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Vec<(K, V)>> {
+        self.database.scan_rows(table, range, direction)?.take(limit).collect()
+    }
+
+    /// Sets the value of `key` in `table`. A row costs 8 bytes beyond its key and value. Increasing keys fill pages
+    /// completely, and random keys to about 70%.
+    pub fn put_row<K: Key, V: Serialize>(&mut self, table: &Table<K, V>, key: &K, value: &V) {
+        self.database.put_row(table, key, value);
+    }
+
+    /// Removes `key` from `table`.
+    pub fn delete_row<K: Key, V>(&mut self, table: &Table<K, V>, key: &K) {
+        self.database.delete_row(table, key);
+    }
+}
