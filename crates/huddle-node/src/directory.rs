@@ -1,0 +1,121 @@
+//! The data directory: its lock, the identity key and the files of each group.
+
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use huddle_types::{GroupId, SecretKey};
+
+use crate::error::{Error, PathContext, Result};
+
+/// Name of the file in the data directory that holds the device's secret key.
+pub const KEY_FILE_NAME: &str = "identity.key";
+const LOCK_FILE_NAME: &str = "lock";
+const GROUPS_DIRECTORY_NAME: &str = "groups";
+
+/// A file that belongs to one group.
+#[derive(Clone, Copy)]
+pub(crate) enum GroupFile {
+    Store,
+    /// A store that is being initialized. It is renamed once complete, so a crash never leaves a partial group.
+    NewStore,
+    /// A store that failed, kept after the group was joined again.
+    FailedStore,
+    /// The UDP addresses of the group's members.
+    Peers,
+}
+
+impl GroupFile {
+    fn get_extension(self) -> &'static str {
+        match self {
+            Self::Store => "redb",
+            Self::NewStore => "new",
+            Self::FailedStore => "failed",
+            Self::Peers => "peers",
+        }
+    }
+}
+
+/// A data directory that this process has locked.
+pub(crate) struct DataDirectory {
+    groups_path: PathBuf,
+    lock_file: File,
+}
+
+impl DataDirectory {
+    /// Creates `path` if necessary, and locks it.
+    pub fn open(path: &Path) -> Result<Self> {
+        let groups_path = path.join(GROUPS_DIRECTORY_NAME);
+        DirBuilder::new().recursive(true).mode(0o700).create(&groups_path).with_path(&groups_path)?;
+        let lock_path = path.join(LOCK_FILE_NAME);
+        let lock_file = create_private_file(&lock_path).with_path(&lock_path)?;
+        match lock_file.try_lock() {
+            Ok(()) => Ok(Self { groups_path, lock_file }),
+            Err(TryLockError::WouldBlock) => Err(Error::DirectoryInUse(path.to_owned())),
+            Err(TryLockError::Error(cause)) => Err(Error::File { path: lock_path, cause }),
+        }
+    }
+
+    pub fn release_lock(&self) -> io::Result<()> {
+        self.lock_file.unlock()
+    }
+
+    pub fn get_path(&self, group_id: GroupId, file: GroupFile) -> PathBuf {
+        self.groups_path.join(format!("{group_id}.{}", file.get_extension()))
+    }
+
+    /// Lists the groups that have a store.
+    pub fn list_group_ids(&self) -> Result<Vec<GroupId>> {
+        let mut group_ids = Vec::new();
+        for entry in fs::read_dir(&self.groups_path).with_path(&self.groups_path)? {
+            let path = entry.with_path(&self.groups_path)?.path();
+            let group_id = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+            group_ids.extend(group_id.filter(|&group_id| path == self.get_path(group_id, GroupFile::Store)));
+        }
+        Ok(group_ids)
+    }
+
+    /// Returns the total length of all groups' files.
+    pub fn measure_used_bytes(&self) -> Result<u64> {
+        let entries = fs::read_dir(&self.groups_path).with_path(&self.groups_path)?;
+        // A file that is renamed during the scan is skipped.
+        Ok(entries.filter_map(|entry| entry.ok()?.metadata().ok()).map(|metadata| metadata.len()).sum())
+    }
+}
+
+/// Reads the secret key at `path`, or generates one and stores it there if the file does not exist.
+///
+/// The file holds 64 hexadecimal digits. One that other users can access is refused.
+pub fn load_or_create_key(path: &Path) -> Result<SecretKey> {
+    if !path.try_exists().with_path(path)? {
+        write_private_file(path, format!("{}\n", hex::encode(rand::random::<[u8; 32]>())).as_bytes())?;
+    }
+    let refuse_file = |reason| Error::InvalidKeyFile { path: path.to_owned(), reason };
+    if fs::metadata(path).with_path(path)?.permissions().mode() & 0o077 != 0 {
+        return Err(refuse_file("other users can access it; set its mode to 600"));
+    }
+    let mut seed = [0; 32];
+    hex::decode_to_slice(fs::read(path).with_path(path)?.trim_ascii(), &mut seed)
+        .map_err(|_| refuse_file("expected 64 hexadecimal digits"))?;
+    Ok(SecretKey::from_seed(seed))
+}
+
+/// Atomically and durably replaces `path` with a file that holds `contents` and that only its owner can access.
+pub fn write_private_file(path: &Path, contents: &[u8]) -> Result<()> {
+    let temporary_path = path.with_added_extension("tmp");
+    let mut file = create_private_file(&temporary_path).with_path(&temporary_path)?;
+    file.write_all(contents).and_then(|()| file.sync_all()).with_path(&temporary_path)?;
+    rename_durably(&temporary_path, path)
+}
+
+/// Renames a file within its directory, and syncs the directory.
+pub(crate) fn rename_durably(from: &Path, to: &Path) -> Result<()> {
+    fs::rename(from, to).with_path(from)?;
+    File::open(to.with_file_name(".")).and_then(|directory| directory.sync_all()).with_path(to)
+}
+
+/// Creates or truncates a file that only its owner can access.
+pub(crate) fn create_private_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)
+}

@@ -1,0 +1,71 @@
+//! Errors of the embedding API, with stable codes.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use huddle_engine::ErrorClass;
+use huddle_types::GroupId;
+
+/// Result of a call to the embedding API.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum Error {
+    #[error(transparent)]
+    Engine(#[from] huddle_engine::Error),
+    #[error("data directory {0} is already in use by another node")]
+    DirectoryInUse(PathBuf),
+    #[error("key file {path} is unusable: {reason}")]
+    InvalidKeyFile { path: PathBuf, reason: &'static str },
+    #[error("cannot access {path}: {cause}")]
+    File { path: PathBuf, cause: io::Error },
+    #[error("cannot start transport {transport}: {cause}")]
+    Transport { transport: String, cause: io::Error },
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
+    #[error("this node is not in group {0}")]
+    UnknownGroup(GroupId),
+    #[error("group {group_id} is not running: {reason}")]
+    GroupUnavailable { group_id: GroupId, reason: String },
+    #[error("the groups on this device use {used_bytes} bytes, and quota_bytes is {quota_bytes}")]
+    QuotaExceeded { used_bytes: u64, quota_bytes: u64 },
+}
+
+impl Error {
+    /// Returns a machine-readable code that never changes between releases.
+    pub fn get_code(&self) -> &'static str {
+        self.get_code_and_class().0
+    }
+
+    /// Returns the error's category.
+    pub fn get_class(&self) -> ErrorClass {
+        self.get_code_and_class().1
+    }
+
+    fn get_code_and_class(&self) -> (&'static str, ErrorClass) {
+        match self {
+            Self::Engine(error) => (error.get_code(), error.get_class()),
+            Self::DirectoryInUse(_) => ("directory_in_use", ErrorClass::Conflict),
+            Self::InvalidKeyFile { .. } => ("invalid_key_file", ErrorClass::Internal),
+            Self::File { .. } => ("file_access_failed", ErrorClass::Internal),
+            Self::Transport { .. } => ("transport_failed", ErrorClass::Internal),
+            Self::Thread(_) => ("thread_failed", ErrorClass::Internal),
+            Self::UnknownGroup(_) => ("unknown_group", ErrorClass::NotFound),
+            Self::GroupUnavailable { .. } => ("group_unavailable", ErrorClass::Internal),
+            Self::QuotaExceeded { .. } => ("quota_exceeded", ErrorClass::Conflict),
+        }
+    }
+}
+
+/// Adds the path to an I/O error.
+pub(crate) trait PathContext<T> {
+    fn with_path(self, path: &Path) -> Result<T>;
+}
+
+impl<T> PathContext<T> for io::Result<T> {
+    fn with_path(self, path: &Path) -> Result<T> {
+        self.map_err(|cause| Error::File { path: path.to_owned(), cause })
+    }
+}

@@ -1,0 +1,208 @@
+//! A handle to one group's engine.
+
+use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use huddle_engine::{Engine, Notification, Phase, Request, Status, SubmissionId, SubmissionState, SubmissionView};
+use huddle_types::{GroupId, Instant, Invite, PeerId};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::directory::GroupFile;
+use crate::error::{Error, Result};
+use crate::runtime::Runtime;
+use crate::subscription::{Feed, Subscription};
+use crate::transport::Discovery;
+
+/// One group that the node is, or was, a member of.
+///
+/// [`Self::read`] and [`Self::update`] reach every method of [`Engine`]. Every call fails with
+/// [`Error::GroupUnavailable`] if the group's store could not be opened or the node is closed.
+#[derive(Clone)]
+pub struct Group(Arc<Shared>);
+
+struct Shared {
+    id: GroupId,
+    runtime: Arc<Runtime>,
+    /// The engine, or the reason why there is none.
+    engine: Mutex<Result<Engine, String>>,
+    changes: watch::Sender<()>,
+    /// Like `changes`, but leaves out other members' entries, which arrive many times per second.
+    own_changes: watch::Sender<()>,
+}
+
+impl Group {
+    /// Starts driving `engine`.
+    pub(crate) fn start(id: GroupId, runtime: Arc<Runtime>, engine: Result<Engine, String>) -> Self {
+        let (changes, own_changes) = Default::default();
+        let group = Self(Arc::new(Shared { id, runtime, engine: Mutex::new(engine), changes, own_changes }));
+        if let Err(error) = group.add_addresses(&[]) {
+            tracing::error!(%error, "failed to start a group");
+        }
+        group
+    }
+
+    /// Returns the group's id.
+    pub fn get_id(&self) -> GroupId {
+        self.0.id
+    }
+
+    /// Runs `query` on the engine with the present time. `query` must not call into the node.
+    pub fn read<T>(&self, query: impl FnOnce(&Engine, Instant) -> huddle_engine::Result<T>) -> Result<T> {
+        let state = self.0.engine.lock();
+        let engine = state.as_ref().map_err(|reason| self.create_unavailable_error(reason))?;
+        Ok(query(engine, self.0.runtime.clock.read_monotonic())?)
+    }
+
+    /// Runs `command` on the engine with the present time, then sends what it produced and notifies subscribers.
+    /// `command` must not call into the node.
+    pub fn update<T>(&self, command: impl FnOnce(&mut Engine, Instant) -> huddle_engine::Result<T>) -> Result<T> {
+        Ok(self.drive_engine(command)??)
+    }
+
+    /// Returns a summary of this node and the group.
+    pub fn get_status(&self) -> Result<Status> {
+        self.read(|engine, now| Ok(engine.get_status(now)))
+    }
+
+    /// Stores `request` durably and queues it for ordering. Repeating a call with the same `id` never pays twice.
+    pub fn submit(&self, id: SubmissionId, request: Request) -> Result<SubmissionView> {
+        self.update(|engine, now| engine.submit(now, id, request))
+    }
+
+    /// Signs a single-use invite, and adds the addresses at which the transport reaches the group.
+    pub fn create_invite(&self) -> Result<Invite> {
+        let mut invite = self.update(|engine, now| engine.create_invite(now))?;
+        invite.addresses = self.0.runtime.transport.list_invite_addresses(self.0.id);
+        Ok(invite)
+    }
+
+    /// Returns a receiver that is marked as changed by each new final entry and each change of status.
+    pub fn watch_changes(&self) -> watch::Receiver<()> {
+        self.0.changes.subscribe()
+    }
+
+    /// Like [`Self::watch_changes`], but ignores entries that do not involve this node's account.
+    pub fn watch_own_changes(&self) -> watch::Receiver<()> {
+        self.0.own_changes.subscribe()
+    }
+
+    /// Subscribes to the final entries of `feed` whose position is `cursor` or higher.
+    pub fn subscribe(&self, feed: Feed, cursor: u64) -> Subscription {
+        Subscription::new(self.clone(), feed, cursor)
+    }
+
+    /// Waits until the group's phase satisfies `is_expected`, and returns it.
+    pub async fn wait_for_phase(&self, is_expected: impl Fn(Phase) -> bool) -> Result<Phase> {
+        self.wait_until(|engine| Ok(Some(engine.get_phase()).filter(|&phase| is_expected(phase)))).await
+    }
+
+    /// Waits until the submission `id` is no longer pending, which takes indefinitely long without a quorum.
+    pub async fn wait_for_submission(&self, id: &SubmissionId) -> Result<SubmissionView> {
+        self.wait_until(|engine| {
+            Ok(Some(engine.get_submission(id)?).filter(|submission| submission.state != SubmissionState::Pending))
+        })
+        .await
+    }
+
+    pub(crate) fn handle_datagram(&self, source: PeerId, datagram: &[u8]) {
+        // A group that is not running ignores datagrams.
+        let _ = self.drive_engine(|engine, now| engine.handle_datagram(now, source, datagram));
+    }
+
+    /// Runs the engine's timers if they are due, and schedules the next one.
+    pub(crate) fn handle_timeout(&self) {
+        // A group that is not running has no timers.
+        let _ = self.drive_engine(|engine, now| {
+            if engine.poll_timeout().is_some_and(|deadline| deadline <= now) {
+                engine.set_wall_clock(now, self.0.runtime.clock.read_wall_clock());
+                engine.handle_timeout(now);
+            }
+        });
+    }
+
+    /// Gives the transport more `addresses` at which to find the group.
+    pub(crate) fn add_addresses(&self, addresses: &[SocketAddr]) -> Result<()> {
+        self.drive_engine(|engine, _| self.update_discovery(engine, addresses))
+    }
+
+    /// Drops the engine, which closes its store. Later calls fail with `reason`.
+    pub(crate) fn stop(&self, reason: &str) {
+        self.remove_engine(&mut self.0.engine.lock(), reason);
+    }
+
+    async fn wait_until<T>(&self, check: impl Fn(&Engine) -> huddle_engine::Result<Option<T>>) -> Result<T> {
+        let mut changes = self.watch_own_changes();
+        loop {
+            if let Some(value) = self.read(|engine, _| check(engine))? {
+                return Ok(value);
+            }
+            changes.changed().await.expect("the group owns the sender");
+        }
+    }
+
+    /// A panic stops this group only: its store is consistent at every instant, and the other groups are unaffected.
+    fn drive_engine<T>(&self, input: impl FnOnce(&mut Engine, Instant) -> T) -> Result<T> {
+        let mut state = self.0.engine.lock();
+        let engine = state.as_mut().map_err(|reason| self.create_unavailable_error(reason))?;
+        let outcome = catch_unwind(AssertUnwindSafe(|| {
+            let value = input(engine, self.0.runtime.clock.read_monotonic());
+            self.drain_outputs(engine);
+            value
+        }));
+        outcome.map_err(|_| {
+            let reason = "its engine panicked; restart the node";
+            self.remove_engine(&mut state, reason);
+            self.create_unavailable_error(reason)
+        })
+    }
+
+    fn drain_outputs(&self, engine: &mut Engine) {
+        let runtime = &self.0.runtime;
+        while let Some(transmit) = engine.poll_transmit(runtime.clock.read_monotonic()) {
+            runtime.send_frame(self.0.id, &transmit);
+        }
+        while let Some(notification) = engine.poll_notification() {
+            if notification == Notification::StatusChanged {
+                self.update_discovery(engine, &[]);
+            }
+            if !matches!(notification, Notification::LogAdvanced { .. }) {
+                self.0.own_changes.send_replace(());
+            }
+            self.0.changes.send_replace(());
+        }
+        if let Some(deadline) = engine.poll_timeout() {
+            runtime.timer.schedule_deadline(deadline);
+        }
+    }
+
+    /// Keeps peer discovery running exactly while the engine may send.
+    fn update_discovery(&self, engine: &Engine, addresses: &[SocketAddr]) {
+        let Shared { id: group_id, runtime, .. } = &*self.0;
+        if matches!(engine.get_phase(), Phase::Asleep | Phase::Left | Phase::Expelled) {
+            runtime.transport.stop_discovery(*group_id);
+        } else {
+            let cache_path = &runtime.directory.get_path(*group_id, GroupFile::Peers);
+            let discovery = Discovery { group_id: *group_id, group_key: engine.get_group_key(), addresses, cache_path };
+            runtime.transport.start_discovery(discovery);
+        }
+    }
+
+    fn remove_engine(&self, state: &mut Result<Engine, String>, reason: &str) {
+        *state = Err(reason.to_owned());
+        self.0.runtime.transport.stop_discovery(self.0.id);
+        self.0.changes.send_replace(());
+        self.0.own_changes.send_replace(());
+    }
+
+    fn create_unavailable_error(&self, reason: &str) -> Error {
+        Error::GroupUnavailable { group_id: self.0.id, reason: reason.to_owned() }
+    }
+}
+
+impl std::fmt::Debug for Group {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("Group").field(&self.0.id).finish()
+    }
+}

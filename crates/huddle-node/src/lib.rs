@@ -1,0 +1,27 @@
+//! Huddle's embedding API: one device's key, storage, transport and groups.
+//!
+//! Open a [`Transport`], pass it to [`Node::open`], and create or join groups. Each [`Group`] wraps one
+//! [`engine::Engine`], which the node feeds with datagrams and timer ticks from two background threads.
+//!
+//! Handles are cheap to clone and can be used from any thread. Ordinary calls block for at most a few disk syncs and
+//! never wait for the network. Calls that wait for the group are `async` and work with any executor.
+
+mod clock;
+mod directory;
+mod error;
+mod group;
+mod node;
+mod quota;
+mod runtime;
+mod subscription;
+mod timer;
+pub mod transport;
+
+pub use directory::{KEY_FILE_NAME, load_or_create_key, write_private_file};
+pub use error::{Error, Result};
+pub use group::Group;
+pub use huddle_engine as engine;
+pub use huddle_types as types;
+pub use node::{Node, NodeConfig};
+pub use subscription::{Feed, Subscription};
+pub use transport::{Transport, TransportConfig};

@@ -1,0 +1,277 @@
+//! One device: its groups and the threads that drive them.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use huddle_engine::{Config, Engine, GroupSettings, Metrics, NewGroup, Phase};
+use huddle_store::Store;
+use huddle_types::{GroupId, Instant, Invite, PublicKey};
+use parking_lot::{Mutex, RwLock};
+
+use crate::clock::Clock;
+use crate::directory::{
+    DataDirectory, GroupFile, KEY_FILE_NAME, create_private_file, load_or_create_key, rename_durably,
+};
+use crate::error::{Error, PathContext, Result};
+use crate::group::Group;
+use crate::quota::enforce_quota;
+use crate::runtime::Runtime;
+use crate::transport::Transport;
+
+/// Minimum time between periodic quota checks. They run after an engine's timer, so they cause no wake-up.
+const QUOTA_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+const CLOSED_REASON: &str = "the node is closed";
+
+/// Parameters of [`Node::open`].
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// Holds the key and every group's store. It is created if necessary. Exclude it from backups.
+    pub data_directory: PathBuf,
+    /// Limit on the size of all groups' files.
+    pub quota_bytes: u64,
+}
+
+impl NodeConfig {
+    /// Default of [`Self::quota_bytes`].
+    pub const DEFAULT_QUOTA_BYTES: u64 = 200_000_000;
+
+    /// Returns the default parameters for `data_directory`.
+    pub fn new(data_directory: impl Into<PathBuf>) -> Self {
+        Self { data_directory: data_directory.into(), quota_bytes: Self::DEFAULT_QUOTA_BYTES }
+    }
+}
+
+/// One device, with one key, in any number of groups. Dropping the last clone closes it.
+#[derive(Clone)]
+pub struct Node {
+    device: Arc<Device>,
+    workers: Arc<Workers>,
+}
+
+/// The state that the handles and the worker threads share.
+struct Device {
+    runtime: Arc<Runtime>,
+    quota_bytes: u64,
+    groups: RwLock<BTreeMap<GroupId, Group>>,
+}
+
+struct Workers {
+    device: Arc<Device>,
+    /// Empty once the node is closed. The lock also serializes additions of groups with each other and with closing.
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Node {
+    /// Locks the data directory, loads or generates the key, and restarts every stored group.
+    ///
+    /// A group whose store cannot be opened does not fail this call: its own calls return the cause.
+    pub fn open(config: NodeConfig, transport: Arc<dyn Transport>) -> Result<Self> {
+        let directory = DataDirectory::open(&config.data_directory)?;
+        let secret_key = load_or_create_key(&config.data_directory.join(KEY_FILE_NAME))?;
+        let (timer, counters) = Default::default();
+        let runtime = Arc::new(Runtime { secret_key, directory, transport, clock: Clock::new(), timer, counters });
+        let groups = runtime.directory.list_group_ids()?.into_iter().map(|id| (id, restart_group(&runtime, id)));
+        let groups = RwLock::new(groups.collect());
+        let device = Arc::new(Device { runtime, quota_bytes: config.quota_bytes, groups });
+        let workers = Arc::new(Workers { device: device.clone(), threads: Mutex::default() });
+        workers.spawn_thread("huddle-receive", Device::receive_datagrams)?;
+        workers.spawn_thread("huddle-timer", Device::run_timers)?;
+        Ok(Self { device, workers })
+    }
+
+    /// Returns the key that identifies this device's account in every group.
+    pub fn get_public_key(&self) -> PublicKey {
+        self.device.runtime.secret_key.get_public_key()
+    }
+
+    /// Founds a group with this node as its only member.
+    pub fn create_group(&self, settings: GroupSettings) -> Result<Group> {
+        let config = self.device.runtime.create_engine_config();
+        let new_group = NewGroup::new(&config, settings)?;
+        let group_id = new_group.get_group_id();
+        self.add_group(group_id, config, |config, store, now| Engine::create(config, store, new_group, now))
+    }
+
+    /// Starts joining the group of `invite` under the display name `name`, and returns without waiting for the group.
+    ///
+    /// If the node is already in that group, this returns it. If the group's store is unusable or an earlier join was
+    /// rejected, the store is renamed to `GROUP_ID.failed` and the node catches up from the other members.
+    pub fn join_group(&self, invite: &Invite, name: &str) -> Result<Group> {
+        let config = self.device.runtime.create_engine_config();
+        let start_engine = |config, store, now| Engine::join(config, store, invite, name, now);
+        let group = self.add_group(invite.genesis.compute_group_id(), config, start_engine)?;
+        group.add_addresses(&invite.addresses)?;
+        Ok(group)
+    }
+
+    /// Returns the group with `group_id`.
+    pub fn get_group(&self, group_id: GroupId) -> Result<Group> {
+        self.device.groups.read().get(&group_id).cloned().ok_or(Error::UnknownGroup(group_id))
+    }
+
+    /// Lists every stored group, by id, including those that the node has left.
+    pub fn list_groups(&self) -> Vec<Group> {
+        self.device.list_groups()
+    }
+
+    /// Gives every group notice of sleep, and waits until none counts on this voter, for a few seconds at most. The
+    /// node is then silent and the process may be suspended.
+    pub async fn enter_background(&self) {
+        let groups = self.update_groups(Engine::sleep);
+        for group in groups {
+            // A group that stops running is silent too.
+            let _ = group.wait_for_phase(|phase| phase != Phase::Suspending).await;
+        }
+    }
+
+    /// Wakes every group, which then catches up and returns to the roster.
+    pub fn enter_foreground(&self) {
+        self.update_groups(Engine::wake);
+    }
+
+    /// Adds `offset_ms` to the system's wall clock for this node's event timestamps. Safety never depends on them.
+    pub fn set_clock_offset(&self, offset_ms: i64) {
+        self.device.runtime.clock.set_offset(offset_ms);
+    }
+
+    /// Returns the device's traffic counters.
+    pub fn get_metrics(&self) -> Metrics {
+        self.device.runtime.counters.get_metrics()
+    }
+
+    /// Stops the threads, closes every store and unlocks the data directory, without notice to the groups. Pending
+    /// waits and subscriptions fail with [`Error::GroupUnavailable`].
+    pub fn close(&self) {
+        self.workers.close();
+    }
+
+    /// Applies `command` to every group, and returns those that accepted it. Groups that have ended refuse it.
+    fn update_groups(&self, command: fn(&mut Engine, Instant) -> huddle_engine::Result<()>) -> Vec<Group> {
+        self.list_groups().into_iter().filter(|group| group.update(command).is_ok()).collect()
+    }
+
+    fn add_group(
+        &self,
+        group_id: GroupId,
+        config: Config,
+        start_engine: impl FnOnce(Config, Store, Instant) -> huddle_engine::Result<Engine>,
+    ) -> Result<Group> {
+        let threads = self.workers.threads.lock();
+        if threads.is_empty() {
+            return Err(Error::GroupUnavailable { group_id, reason: CLOSED_REASON.to_owned() });
+        }
+        let failed_group = match self.get_group(group_id) {
+            Ok(group) if !has_failed(&group) => return Ok(group),
+            result => result.ok(),
+        };
+        self.device.enforce_quota()?;
+
+        let runtime = &self.device.runtime;
+        let [new_path, store_path, failed_path] = [GroupFile::NewStore, GroupFile::Store, GroupFile::FailedStore]
+            .map(|file| runtime.directory.get_path(group_id, file));
+        create_private_file(&new_path).with_path(&new_path)?;
+        let engine = open_store(&new_path)
+            .and_then(|store| start_engine(config, store, runtime.clock.read_monotonic()))
+            .inspect_err(|_| _ = std::fs::remove_file(&new_path))?;
+        if let Some(group) = failed_group {
+            group.stop("the group was joined again");
+            rename_durably(&store_path, &failed_path)?;
+        }
+        rename_durably(&new_path, &store_path)?;
+
+        // Under the write lock, so that the timer thread finds the group when its first deadline fires.
+        let mut groups = self.device.groups.write();
+        let group = Group::start(group_id, runtime.clone(), Ok(engine));
+        groups.insert(group_id, group.clone());
+        Ok(group)
+    }
+}
+
+impl std::fmt::Debug for Node {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("Node").field(&self.get_public_key()).finish()
+    }
+}
+
+impl Device {
+    fn list_groups(&self) -> Vec<Group> {
+        self.groups.read().values().cloned().collect()
+    }
+
+    fn enforce_quota(&self) -> Result<()> {
+        enforce_quota(&self.runtime.directory, self.list_groups(), self.quota_bytes)
+    }
+
+    fn receive_datagrams(&self) {
+        self.runtime.transport.receive_frames(&mut |source, datagram| {
+            self.runtime.counters.record_reception(datagram);
+            // An engine measures the airtime that other groups use from their datagrams.
+            self.groups.read().values().for_each(|group| group.handle_datagram(source, datagram));
+        });
+    }
+
+    fn run_timers(&self) {
+        let Runtime { timer, clock, .. } = &*self.runtime;
+        let mut next_quota_check = Instant::default();
+        while timer.wait_for_deadline(clock) {
+            self.groups.read().values().for_each(Group::handle_timeout);
+            if clock.read_monotonic() >= next_quota_check {
+                next_quota_check = clock.read_monotonic() + QUOTA_CHECK_INTERVAL;
+                if let Err(error) = self.enforce_quota() {
+                    tracing::warn!(%error, "failed to enforce the disk quota");
+                }
+            }
+        }
+    }
+}
+
+impl Workers {
+    fn spawn_thread(&self, name: &str, run: fn(&Device)) -> Result<()> {
+        let device = self.device.clone();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || run(&device)).map_err(Error::Thread)?;
+        self.threads.lock().push(thread);
+        Ok(())
+    }
+
+    fn close(&self) {
+        let mut threads = self.threads.lock();
+        let runtime = &self.device.runtime;
+        runtime.transport.close();
+        runtime.timer.close();
+        for thread in threads.drain(..) {
+            if thread.join().is_err() {
+                tracing::error!("a node thread panicked");
+            }
+        }
+        self.device.list_groups().iter().for_each(|group| group.stop(CLOSED_REASON));
+        if let Err(error) = runtime.directory.release_lock() {
+            tracing::warn!(%error, "failed to unlock the data directory");
+        }
+    }
+}
+
+impl Drop for Workers {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+fn open_store(path: &Path) -> huddle_engine::Result<Store> {
+    Store::open_file(path).map_err(|error| huddle_engine::Error::Storage(error.to_string()))
+}
+
+fn restart_group(runtime: &Arc<Runtime>, group_id: GroupId) -> Group {
+    let engine = open_store(&runtime.directory.get_path(group_id, GroupFile::Store))
+        .and_then(|store| Engine::open(runtime.create_engine_config(), store, runtime.clock.read_monotonic()));
+    let engine = engine.map_err(|error| format!("{error}; join the group again to recover from its other members"));
+    Group::start(group_id, runtime.clone(), engine)
+}
+
+/// Returns whether only a new store can make `group` usable. A halt that keeps evidence does not count.
+fn has_failed(group: &Group) -> bool {
+    let Ok(status) = group.get_status() else { return true };
+    status.fault.is_some_and(|fault| fault.code == "join_rejected")
+}

@@ -1,0 +1,75 @@
+//! What a node's groups share: key, directory, clocks, timer, transport and traffic counters.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use huddle_engine::{Config, Metrics};
+use huddle_types::{DirectVerifier, GroupId, SecretKey, Transmit};
+
+use crate::clock::Clock;
+use crate::directory::DataDirectory;
+use crate::timer::Timer;
+use crate::transport::Transport;
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    sent_datagrams: AtomicU64,
+    sent_bytes: AtomicU64,
+    send_errors: AtomicU64,
+    received_datagrams: AtomicU64,
+    received_bytes: AtomicU64,
+}
+
+impl Counters {
+    pub fn record_reception(&self, datagram: &[u8]) {
+        self.received_datagrams.fetch_add(1, Ordering::Relaxed);
+        self.received_bytes.fetch_add(datagram.len() as u64, Ordering::Relaxed);
+    }
+
+    pub fn get_metrics(&self) -> Metrics {
+        let counters = [
+            ("sent_datagrams", &self.sent_datagrams),
+            ("sent_bytes", &self.sent_bytes),
+            ("send_errors", &self.send_errors),
+            ("received_datagrams", &self.received_datagrams),
+            ("received_bytes", &self.received_bytes),
+        ];
+        let counters = counters.map(|(name, counter)| (name.to_owned(), counter.load(Ordering::Relaxed)));
+        Metrics { counters: counters.into(), ..Metrics::default() }
+    }
+}
+
+pub(crate) struct Runtime {
+    pub secret_key: SecretKey,
+    pub directory: DataDirectory,
+    pub transport: Arc<dyn Transport>,
+    pub clock: Clock,
+    pub timer: Timer,
+    pub counters: Counters,
+}
+
+impl Runtime {
+    /// Returns the parameters for one start of an engine, with a fresh seed.
+    pub fn create_engine_config(&self) -> Config {
+        let properties = self.transport.get_properties();
+        Config {
+            secret_key: self.secret_key.clone(),
+            medium: properties.medium,
+            max_payload_bytes: properties.max_payload_bytes,
+            seed: rand::random(),
+            unix_time_ms: self.clock.read_wall_clock(),
+            verifier: Arc::new(DirectVerifier),
+        }
+    }
+
+    /// Sends `transmit`. The protocol tolerates loss, so a failure is only counted.
+    pub fn send_frame(&self, group_id: GroupId, transmit: &Transmit) {
+        if let Err(error) = self.transport.send_frame(group_id, transmit) {
+            tracing::debug!(%error, "failed to send a datagram");
+            self.counters.send_errors.fetch_add(1, Ordering::Relaxed);
+        } else {
+            self.counters.sent_datagrams.fetch_add(1, Ordering::Relaxed);
+            self.counters.sent_bytes.fetch_add(transmit.payload.len() as u64, Ordering::Relaxed);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Resumable streams of final entries.
+
+use huddle_engine::{EntryPage, EntryView, ErrorClass, PageQuery};
+use tokio::sync::watch;
+
+use crate::error::Result;
+use crate::group::Group;
+
+/// Number of entries that a subscription reads, and buffers, at a time.
+const PAGE_LIMIT: usize = 100;
+
+/// Which entries a [`Subscription`] yields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feed {
+    /// The entries that involve this node's account.
+    History,
+    /// Every entry of the group. After a catch-up this feed waits for the backfill.
+    Log,
+}
+
+/// Final entries in log order, each exactly once.
+///
+/// It reads from the store, so a slow consumer loses nothing and uses no extra memory. To resume after a restart,
+/// subscribe with the last processed position plus 1.
+#[derive(Debug)]
+pub struct Subscription {
+    group: Group,
+    feed: Feed,
+    cursor: u64,
+    buffered_entries: std::vec::IntoIter<EntryView>,
+    changes: watch::Receiver<()>,
+}
+
+impl Subscription {
+    pub(crate) fn new(group: Group, feed: Feed, cursor: u64) -> Self {
+        let changes = match feed {
+            Feed::History => group.watch_own_changes(),
+            Feed::Log => group.watch_changes(),
+        };
+        Self { group, feed, cursor, buffered_entries: Default::default(), changes }
+    }
+
+    /// Waits for the next entry. Cancelling the future loses no entry.
+    pub async fn next_entry(&mut self) -> Result<EntryView> {
+        loop {
+            if let Some(entry) = self.buffered_entries.next() {
+                return Ok(entry);
+            }
+            self.changes.mark_unchanged();
+            match self.read_page() {
+                Ok(page) if !page.entries.is_empty() => {
+                    self.cursor = page.next_cursor;
+                    self.buffered_entries = page.entries.into_iter();
+                }
+                Err(error) if error.get_class() != ErrorClass::Retryable => return Err(error),
+                _ => self.changes.changed().await.expect("the group owns the sender"),
+            }
+        }
+    }
+
+    fn read_page(&self) -> Result<EntryPage> {
+        let query = PageQuery { cursor: self.cursor, limit: PAGE_LIMIT, is_descending: false };
+        self.group.read(|engine, _| match self.feed {
+            Feed::History => engine.read_history(query),
+            Feed::Log => engine.read_log(query),
+        })
+    }
+}

@@ -1,0 +1,82 @@
+//! Frames that the embedding application carries itself.
+
+use std::collections::VecDeque;
+use std::io;
+
+use huddle_types::{GroupId, PeerId, Transmit};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use super::{Transport, TransportProperties};
+
+/// Limit on received frames that wait for the node.
+const MAX_QUEUED_FRAMES: usize = 1024;
+/// Limit on those from one peer.
+const MAX_QUEUED_FRAMES_PER_PEER: usize = 256;
+
+/// A transport over links that the application manages, such as Bluetooth or Wi-Fi Aware.
+///
+/// The node passes outgoing frames to a callback, and the application passes incoming ones to
+/// [`Self::deliver_frame`]. The application numbers its neighbors with [`PeerId`]s of its choice.
+pub struct HostTransport {
+    properties: TransportProperties,
+    send_frame: Box<dyn Fn(&Transmit) + Send + Sync>,
+    inbox: Mutex<Inbox>,
+    inbox_changed: Condvar,
+}
+
+#[derive(Default)]
+struct Inbox {
+    frames: VecDeque<(PeerId, Vec<u8>)>,
+    is_closed: bool,
+}
+
+impl HostTransport {
+    /// Creates a transport that passes each outgoing frame to `send_frame`.
+    ///
+    /// `send_frame` runs on any thread while a group is locked, so it must not block or call into the node. It may call
+    /// [`Self::deliver_frame`] on any transport. On unicast media it sends a broadcast to every neighbor.
+    pub fn new(properties: TransportProperties, send_frame: impl Fn(&Transmit) + Send + Sync + 'static) -> Self {
+        Self { properties, send_frame: Box::new(send_frame), inbox: Mutex::default(), inbox_changed: Condvar::new() }
+    }
+
+    /// Queues a `frame` from the neighbor `source` without blocking. Returns false, and drops the frame, if it exceeds
+    /// `max_payload_bytes`, the queue is full or the node is closed.
+    pub fn deliver_frame(&self, source: PeerId, frame: Vec<u8>) -> bool {
+        let mut inbox = self.inbox.lock();
+        let is_accepted = !inbox.is_closed
+            && frame.len() <= self.properties.max_payload_bytes
+            && inbox.frames.len() < MAX_QUEUED_FRAMES
+            && inbox.frames.iter().filter(|(peer, _)| *peer == source).count() < MAX_QUEUED_FRAMES_PER_PEER;
+        if is_accepted {
+            inbox.frames.push_back((source, frame));
+            self.inbox_changed.notify_one();
+        }
+        is_accepted
+    }
+}
+
+impl Transport for HostTransport {
+    fn get_properties(&self) -> TransportProperties {
+        self.properties
+    }
+
+    fn send_frame(&self, _: GroupId, transmit: &Transmit) -> io::Result<()> {
+        (self.send_frame)(transmit);
+        Ok(())
+    }
+
+    fn receive_frames(&self, handle_frame: &mut dyn FnMut(PeerId, &[u8])) {
+        let mut inbox = self.inbox.lock();
+        while !inbox.is_closed {
+            match inbox.frames.pop_front() {
+                Some((source, frame)) => MutexGuard::unlocked(&mut inbox, || handle_frame(source, &frame)),
+                None => self.inbox_changed.wait(&mut inbox),
+            }
+        }
+    }
+
+    fn close(&self) {
+        self.inbox.lock().is_closed = true;
+        self.inbox_changed.notify_one();
+    }
+}

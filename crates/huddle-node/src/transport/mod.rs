@@ -1,0 +1,71 @@
+//! How a node's frames reach other devices.
+
+mod config;
+mod host;
+mod multicast;
+mod radio;
+mod socket;
+mod unicast;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use huddle_types::{GroupId, GroupKey, Medium, PeerId, Transmit};
+
+pub use self::config::{ParseTransportError, TransportConfig};
+pub use self::host::HostTransport;
+
+/// The payload limit of the UDP transports, which fits a 1,500-byte MTU.
+const UDP_MAX_PAYLOAD_BYTES: usize = 1400;
+
+/// All that the protocol is told about a transport.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TransportProperties {
+    /// Whether a frame has many receivers or one.
+    pub medium: Medium,
+    /// Size of the largest frame that the transport carries.
+    pub max_payload_bytes: usize,
+}
+
+/// What a transport needs to find a group's members.
+#[derive(Clone, Copy, Debug)]
+pub struct Discovery<'a> {
+    /// The group.
+    pub group_id: GroupId,
+    /// The secret that its members share.
+    pub group_key: GroupKey,
+    /// Addresses from an invite; may be empty.
+    pub addresses: &'a [SocketAddr],
+    /// A file in which the transport may keep addresses across restarts.
+    pub cache_path: &'a Path,
+}
+
+/// Carries encrypted frames between devices. It may lose, duplicate and reorder them.
+///
+/// One transport serves one node and all of its groups. Its methods must not call into that node.
+pub trait Transport: Send + Sync {
+    /// Returns the medium and payload limit, which must not change.
+    fn get_properties(&self) -> TransportProperties;
+
+    /// Sends a frame of the group `group_id` without blocking. On unicast media a broadcast is one copy per neighbor.
+    fn send_frame(&self, group_id: GroupId, transmit: &Transmit) -> io::Result<()>;
+
+    /// Passes each received frame and its source to `handle_frame`, and returns after [`Self::close`]. The node calls
+    /// this once, on a thread of its own.
+    fn receive_frames(&self, handle_frame: &mut dyn FnMut(PeerId, &[u8]));
+
+    /// Makes the present or a later call to [`Self::receive_frames`] return.
+    fn close(&self);
+
+    /// Starts finding the members of a group or, if it has started already, adds `discovery.addresses`.
+    fn start_discovery(&self, _discovery: Discovery<'_>) {}
+
+    /// Stops all traffic that [`Self::start_discovery`] causes for the group.
+    fn stop_discovery(&self, _group_id: GroupId) {}
+
+    /// Lists addresses at which a newcomer can reach the group.
+    fn list_invite_addresses(&self, _group_id: GroupId) -> Vec<SocketAddr> {
+        Vec::new()
+    }
+}

@@ -1,0 +1,67 @@
+//! One group's peers, with the encryption of discovery messages and the address cache.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use chacha20poly1305::aead::Aead;
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
+use huddle_types::{Hash, codec};
+
+use super::DISCOVERY_PREFIX;
+use super::peers::{Message, PeerTable};
+use crate::directory::write_private_file;
+use crate::transport::Discovery;
+use crate::transport::socket::Socket;
+
+const NONCE_BYTES: usize = 24;
+
+pub(super) struct Network {
+    pub peers: PeerTable,
+    cipher: XChaCha20Poly1305,
+    cache_path: PathBuf,
+}
+
+impl Network {
+    /// Starts with the cached addresses. A missing or damaged cache only means fewer addresses to try.
+    pub fn load(discovery: Discovery<'_>) -> Self {
+        let mut peers = PeerTable::new(Instant::now());
+        let cache = std::fs::read_to_string(discovery.cache_path).unwrap_or_default();
+        cache.lines().flat_map(str::parse).for_each(|address| peers.add_address(address, None));
+        let key = Hash::compute("huddle unicast discovery", &discovery.group_key);
+        Self { peers, cipher: XChaCha20Poly1305::new(&key.0.into()), cache_path: discovery.cache_path.to_owned() }
+    }
+
+    /// Processes `sealed_message` if it is encrypted with this group's key.
+    pub fn handle_discovery(&mut self, socket: &Socket, source: SocketAddr, sealed_message: &[u8]) {
+        if let Some(message) = self.open_message(sealed_message) {
+            self.peers.handle_message(Instant::now(), source, message);
+            self.send_messages(socket);
+        }
+    }
+
+    pub fn send_messages(&mut self, socket: &Socket) {
+        for (address, message) in self.peers.take_messages() {
+            let nonce: [u8; NONCE_BYTES] = rand::random();
+            let ciphertext = self.cipher.encrypt(&nonce.into(), &*codec::encode(&message));
+            let ciphertext = ciphertext.expect("a discovery message is below the cipher's length limit");
+            if let Err(error) = socket.send_datagram(address, &[&[DISCOVERY_PREFIX], &nonce[..], &ciphertext].concat())
+            {
+                tracing::debug!(%address, %error, "failed to send a discovery message");
+            }
+        }
+    }
+
+    pub fn update_cache(&mut self) {
+        let Some(addresses) = self.peers.poll_cache_update() else { return };
+        let cache: String = addresses.iter().map(|address| format!("{address}\n")).collect();
+        if let Err(error) = write_private_file(&self.cache_path, cache.as_bytes()) {
+            tracing::warn!(%error, "failed to store peer addresses");
+        }
+    }
+
+    fn open_message(&self, sealed_message: &[u8]) -> Option<Message> {
+        let (nonce, ciphertext) = sealed_message.split_first_chunk::<NONCE_BYTES>()?;
+        codec::decode(&self.cipher.decrypt(nonce.into(), ciphertext).ok()?).ok()
+    }
+}
