@@ -105,8 +105,8 @@ impl Ledger {
         match operation {
             Operation::Transfer(transfer) => self.check_transfer(account, transfer),
             Operation::Join(join) => self.check_join(&account.key, &join.admission),
-            Operation::Deposit(deposit) => is_open.and_then(|()| self.check_deposit(deposit)),
-            Operation::Resume { checkpoint } => is_open.and(self.check_resume(checkpoint)),
+            Operation::Deposit(deposit) => is_open.and_then(|()| self.check_deposit(account, deposit)),
+            Operation::Resume { checkpoint, .. } => is_open.and(self.check_resume(checkpoint)),
             Operation::Suspend | Operation::Leave => is_open,
             Operation::AppointHost(host) => is_open.and(self.check_appointment(sender, *host)),
             Operation::Request(request) => is_open.and(self.check_request(sender, request)),

@@ -59,11 +59,13 @@ impl Ledger {
         self.state.get_account_mut(transfer.payee).balance += transfer.amount as Balance;
     }
 
-    pub(crate) fn check_deposit(&self, deposit: &Deposit) -> Result<(), Rejection> {
+    pub(crate) fn check_deposit(&self, sender: &Account, deposit: &Deposit) -> Result<(), Rejection> {
         let payee = self.find_account_id(&deposit.payee).ok_or(Rejection::UnknownAccount)?;
         let payee = self.state.get_open_recipient(payee)?;
         let signed = &deposit.signed_total;
         check_amount(deposit.amount)?;
+        // Otherwise the payee could copy a deposit out of the log after the issuer saw it rejected.
+        ensure(signed.series != 0 || sender.key == self.genesis.issuer, Rejection::InvalidDeposit)?;
         ensure(
             signed.verify(&self.group, &payee.key, &self.genesis.issuer, &*self.verifier),
             Rejection::InvalidDeposit,

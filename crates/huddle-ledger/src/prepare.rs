@@ -42,8 +42,8 @@ pub enum PrepareError {
 
 impl Ledger {
     /// Returns a `Resume` that names the latest checkpoint.
-    pub fn prepare_resume(&self) -> Operation {
-        Operation::Resume { checkpoint: self.get_latest_fingerprint() }
+    pub fn prepare_resume(&self, salt: [u8; 8]) -> Operation {
+        Operation::Resume { checkpoint: self.get_latest_fingerprint(), salt }
     }
 
     /// Signs a deposit of `amount` to `payee` in series 0. `pending` holds the issuer's operations that have no result

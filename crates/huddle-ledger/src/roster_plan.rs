@@ -58,9 +58,12 @@ impl RosterPlanner {
     }
 }
 
-/// Returns the largest roster in which `live_count` voters are a quorum.
-fn get_max_roster_size(live_count: usize) -> usize {
-    (0..=MAX_VOTERS).rev().find(|&size| get_quorum(size) <= live_count).unwrap_or(0)
+/// Returns the size to which additions may bring a roster of `base_size`: the largest in which its live voters are a
+/// quorum. Only voters with an ordered event are live, or two batches of joiners who vanish would exceed a third.
+fn get_max_roster_size(live_count: usize, base_size: usize) -> usize {
+    // With 0 to 2 voters no larger roster qualifies, so they grow by one, provided that all are live.
+    let is_allowed = |size| get_quorum(size) <= live_count || (live_count == base_size && size == base_size + 1);
+    (0..=MAX_VOTERS).rev().find(|&size| is_allowed(size)).unwrap_or(0)
 }
 
 impl Ledger {
@@ -136,8 +139,15 @@ impl Ledger {
             .partition(|&&account| voters.iter().any(|voter| voter.account == account));
         let base_size = continuing.len() + replacements.len();
         let min_size = usize::from(self.genesis.min_voters).min(base_size + suspended.len());
-        let max_size = self.get_growth_limit(&continuing, base_size, base_size + additions.len()).max(min_size);
-        additions.truncate(max_size.saturating_sub(base_size));
+        let (newcomers, live): (Vec<&Voter>, Vec<_>) = (continuing.iter())
+            .filter(|voter| !self.state.planner.get_silence(voter.id).has_reached(UNRESPONSIVE))
+            .partition(|voter| self.is_newcomer(voter));
+        let capacity = get_max_roster_size(live.len(), base_size).max(min_size).saturating_sub(base_size);
+        if removed.is_empty() && additions.len() > capacity && !newcomers.is_empty() {
+            // The newcomers' first events are about to allow a larger batch, which saves a checkpoint.
+            return RosterChange::default();
+        }
+        additions.truncate(capacity);
 
         // Those heard most recently are the likeliest to return, so they are the ones that `min_voters` retains.
         suspended.sort_by_key(|&id| {
@@ -147,24 +157,6 @@ impl Ledger {
             removed.remove(id);
         }
         RosterChange { removed, added: self.assign_voter_ids(replacements.into_iter().chain(additions)) }
-    }
-
-    /// Returns the size to which additions may bring a roster that has `base_size` voters without them.
-    fn get_growth_limit(&self, continuing: &[&Voter], base_size: usize, requested_size: usize) -> usize {
-        let (newcomers, live): (Vec<&Voter>, Vec<_>) = (continuing.iter())
-            .filter(|voter| !self.state.planner.get_silence(voter.id).has_reached(UNRESPONSIVE))
-            .partition(|voter| self.is_newcomer(voter));
-        // Only voters with an ordered event count, or two batches of joiners who vanish would outnumber a third.
-        let max_size = get_max_roster_size(live.len());
-        if max_size < requested_size && !newcomers.is_empty() {
-            // Their first events are about to allow a larger batch, which saves a checkpoint.
-            base_size
-        } else if live.len() == base_size {
-            // With 0 to 2 voters, no larger roster has a quorum without the newcomer.
-            max_size.max(base_size + 1).min(MAX_VOTERS)
-        } else {
-            max_size
-        }
     }
 
     fn assign_voter_ids(&self, accounts: impl Iterator<Item = AccountId>) -> Vec<Voter> {

@@ -188,7 +188,7 @@ impl TestGroup {
 
     /// Executes a `Resume` of `account`.
     pub fn resume_account(&mut self, account: AccountId) {
-        self.submit_operation(account, self.ledger.prepare_resume()).unwrap();
+        self.submit_operation(account, self.ledger.prepare_resume([0; 8])).unwrap();
     }
 
     /// Has the founder, as the issuer, deposit `amount` to `payee`.

@@ -33,7 +33,7 @@ impl DepositTotal {
     }
 }
 
-/// One deposit. Any account may submit it.
+/// One deposit. Only the issuer's own account may submit series 0; any account may submit another series.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deposit {
     /// The key of the credited account.

@@ -18,6 +18,8 @@ pub enum Operation {
     Resume {
         /// The fingerprint of a recent checkpoint, which shows that the account has caught up.
         checkpoint: Fingerprint,
+        /// Random bytes, by which a node tells its entry from one that it signed before a disk rollback.
+        salt: [u8; 8],
     },
     /// Leaves the roster and keeps the account open.
     Suspend,

@@ -1,0 +1,67 @@
+//! Archiving and reviving dormant accounts.
+
+use std::sync::Arc;
+
+use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, issue_ticket};
+use huddle_types::{AccountId, ArchivedAccount, Item, Operation, RecordBody, Rejection};
+
+use crate::support::{ALICE, AcceptingVerifier, BOB, assert_every_snapshot_resumes, dissolve_group, serve_customers};
+
+fn find_archived(group: &TestGroup, account: AccountId) -> Box<ArchivedAccount> {
+    let history: Vec<_> = group.log.iter().filter(|record| record.get_involved_accounts().contains(&account)).collect();
+    let RecordBody::Archived(archived) = &history.last().unwrap().body else { panic!("{account:?} is not archived") };
+    assert_eq!(archived.account.record_count, history.len() as u64);
+    archived.clone()
+}
+
+#[test]
+fn stall_with_three_thousand_former_customers_has_a_small_snapshot() {
+    let mut group = TestGroup::with_verifier(create_genesis(0), Arc::new(AcceptingVerifier));
+    serve_customers(&mut group, 3000);
+    let max_size = group.snapshots.iter().map(|snapshot| snapshot.bytes.len()).max().unwrap();
+    println!("3,000 customers: largest snapshot {max_size} bytes");
+    assert!(max_size < 90_000);
+    dissolve_group(&mut group);
+    let statement = group.export_statement().verify(&AcceptingVerifier).unwrap();
+    assert_eq!((statement.list_accounts().len(), statement.list_accounts()[0].balance), (3001, 900_000));
+}
+
+#[test]
+fn archived_account_keeps_its_credentials_money_and_nonce() {
+    let mut group = TestGroup::new(create_genesis(0));
+    group.join_by_invite();
+    group.deposit_amount(ALICE, 70).unwrap();
+    serve_customers(&mut group, 170);
+    let key = derive_key(ALICE).get_public_key();
+    assert_eq!((group.ledger.find_account_id(&key), group.ledger.is_archived(ALICE)), (Some(ALICE), true));
+    assert_eq!(group.ledger.check_join(&key, &group.create_admission(FOUNDER, 999)), Err(Rejection::AccountArchived));
+    assert_eq!(group.join_with(group.create_admission(FOUNDER, 1)), Err(Rejection::InviteUsed));
+    assert!(group.ledger.is_archived(BOB));
+    assert_eq!(group.join_by_ticket(&issue_ticket(BOB.0.into(), 500)), Err(Rejection::TicketUsed));
+    assert_eq!(group.submit_operation(FOUNDER, Operation::new_transfer(ALICE, 1)), Err(Rejection::AccountArchived));
+
+    let archived = find_archived(&group, ALICE);
+    let mut inflated = archived.clone();
+    inflated.account.balance += 1;
+    let record_counts =
+        [inflated, archived.clone(), archived.clone()].map(|each| group.carry_item(Item::Revive(each)).len());
+    assert_eq!(record_counts, [0, 1, 0]);
+    assert_eq!(group.get_account(ALICE).next_nonce, 1);
+    group.submit_operation(ALICE, Operation::new_transfer(FOUNDER, 70)).unwrap();
+
+    serve_customers(&mut group, 170);
+    assert_eq!(group.carry_item(Item::Revive(archived)), [], "the superseded record would restore the spent balance");
+    group.carry_item(Item::Revive(find_archived(&group, ALICE)));
+    assert_eq!(group.get_account(ALICE).balance, 0);
+    assert_every_snapshot_resumes(&group);
+}
+
+#[test]
+fn joins_beyond_the_active_limit_wait_for_archiving() {
+    let mut group = TestGroup::with_verifier(create_genesis(0), Arc::new(AcceptingVerifier));
+    let rejection = (0..1024).find_map(|index| group.join_by_ticket(&issue_ticket(index, 1)).err());
+    assert_eq!((rejection, group.ledger.iter_accounts().count()), (Some(Rejection::GroupFull), 1024));
+    while group.run_block().snapshot.is_none() {}
+    assert!(group.ledger.iter_accounts().count() <= 112);
+    group.join_by_invite();
+}

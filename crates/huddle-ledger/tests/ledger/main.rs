@@ -1,0 +1,12 @@
+//! Tests of the ledger through its public API, with a scripted order.
+
+mod archive;
+mod certificates;
+mod membership;
+mod merkle;
+mod money;
+mod proof_files;
+mod properties;
+mod requests;
+mod support;
+mod tickets;

@@ -1,0 +1,139 @@
+//! Offline verification of every kind of proof file, also against a captured roster.
+
+use huddle_ledger::testing::{TestGroup, create_genesis, issue_ticket};
+use huddle_ledger::{AuditError, Proof, ProofError, Snapshot, Statement, VerifiedProof, verify_proof_file};
+use huddle_types::{
+    Account, AccountId, AccountStatus, CertificateConflict, Checkpoint, DirectVerifier, Hash, Operation, codec,
+};
+
+use crate::support::{
+    ALICE, BOB, CAROL, create_fork_proof, create_funded_group, dissolve_group, restore_ledger, sign_with_roster,
+};
+
+fn verify_json(json: &str) -> Result<VerifiedProof, ProofError> {
+    verify_proof_file(json.as_bytes(), None, &DirectVerifier)
+}
+
+/// Returns a certified group in which `CAROL` drew 50 from a ticket, and whose last record is 123 from `ALICE` to `BOB`.
+fn create_certified_group() -> TestGroup {
+    let mut group = create_funded_group(4);
+    group.pay_from_ticket(CAROL, &issue_ticket(0, 100), 0..50, 50).unwrap();
+    group.submit_operation(ALICE, Operation::new_transfer(BOB, 123)).unwrap();
+    group.certify_checkpoint();
+    group
+}
+
+pub fn create_proof_of_each_kind() -> Vec<Proof> {
+    let group = create_certified_group();
+    let (id, genuine) = (*group.ledger.group(), group.certificates.last().unwrap().clone());
+    let forged = sign_with_roster(&id, Checkpoint { log_root: Hash::ZERO, ..genuine.checkpoint.clone() });
+    vec![
+        Proof::Fork(create_fork_proof(&group, BOB)),
+        Proof::DoubleDraw(Box::new(crate::tickets::find_proofs(&issue_ticket(0, 100), &[0..60, 40..100]).remove(0))),
+        Proof::CertificateConflict(Box::new(CertificateConflict { group: id, certificates: [genuine, forged] })),
+        Proof::Receipt(Box::new(group.export_receipt(group.log.len() as u64 - 1))),
+        Proof::Statement(Box::new(group.export_statement())),
+    ]
+}
+
+#[test]
+fn each_kind_verifies_states_its_claim_and_fails_when_edited() {
+    let cases = [
+        ("signed two different events", "\"voter\":2", "\"voter\":1"),
+        ("drawn twice for 0.20 EUR", "\"end\":60", "\"end\":70"),
+        ("conflicting certificates in group", "\"is_closing\":false", "\"is_closing\":true"),
+        ("transfer of 1.23 EUR from account 1 to account 2, applied", "\"amount\":123", "\"amount\":124"),
+        ("NOT CLOSED", "\"balance\":1123", "\"balance\":1124"),
+    ];
+    let other_group = Some(create_genesis(9).compute_group_id());
+    for (proof, (claim, original, edited)) in create_proof_of_each_kind().iter().zip(cases) {
+        let json = proof.to_json();
+        let verified = verify_json(&json).unwrap();
+        assert!(verified.to_string().contains(claim), "{verified}");
+        assert!(verify_proof_file(json.as_bytes(), Some(verified.list_groups()[0]), &DirectVerifier).is_ok());
+        assert!(matches!(
+            verify_proof_file(json.as_bytes(), other_group, &DirectVerifier),
+            Err(ProofError::OtherGroup(_))
+        ));
+        assert!(verify_json(&json.replace(original, edited)).is_err(), "{claim}");
+    }
+}
+
+#[test]
+fn refuses_unknown_versions_and_escapes_quoted_input() {
+    assert!(matches!(verify_json(r#"{"version":2,"proof":{"new_kind":1}}"#), Err(ProofError::Version(2))));
+    let message = verify_json(r#"{"version":1,"proof":{"\u001b[2J":1}}"#).unwrap_err().to_string();
+    assert!(message.contains("[2J") && !message.contains('\u{1b}'), "{message}");
+}
+
+#[test]
+fn statement_is_closed_only_with_a_closing_certificate() {
+    let mut group = create_certified_group();
+    group.submit_operation(BOB, Operation::new_transfer(ALICE, 23)).unwrap();
+    let unclosed = group.export_statement().verify(&DirectVerifier).unwrap();
+    assert_eq!((unclosed.is_closed(), unclosed.uncertified_records().len()), (false, 1));
+    assert_eq!(unclosed.list_accounts()[1].balance, 877);
+    let json = Proof::Statement(Box::new(group.export_statement())).to_json();
+    assert!(verify_json(&json.replace("\"is_closed\":false", "\"is_closed\":true")).is_err());
+    dissolve_group(&mut group);
+    let closed = group.export_statement().verify(&DirectVerifier).unwrap();
+    assert_eq!((closed.is_closed(), closed.list_accounts()[1].balance), (true, 900));
+}
+
+/// Has the whole roster certify the last snapshot with edited accounts, and returns why both a returning node and an
+/// offline verifier refuse it.
+fn audit_forgery(edit_accounts: impl Fn(&mut [Account])) -> AuditError {
+    let group = create_certified_group();
+    let encode = |accounts: &[Account]| codec::encode(&accounts.iter().map(|each| (each.id, each)).collect::<Vec<_>>());
+    let mut accounts: Vec<_> = group.ledger.iter_accounts().cloned().collect();
+    let original = encode(&accounts);
+    edit_accounts(&mut accounts);
+    let mut snapshot = group.snapshots.last().unwrap().clone();
+    let offset = snapshot.bytes.windows(original.len()).position(|window| window == original).unwrap();
+    snapshot.bytes.splice(offset..offset + original.len(), encode(&accounts));
+    snapshot.checkpoint.snapshot_hash = Snapshot::compute_hash(&snapshot.bytes);
+
+    let chain = vec![sign_with_roster(group.ledger.group(), snapshot.checkpoint.clone())];
+    let statement = Statement::new(group.ledger.genesis().clone(), chain, &snapshot.bytes, [], Vec::new()).unwrap();
+    let Err(ProofError::Audit(error)) = statement.verify(&DirectVerifier) else { panic!("expected an audit error") };
+    assert_eq!(restore_ledger(&group, &snapshot).err(), Some(error.into()));
+    error
+}
+
+#[test]
+fn captured_roster_cannot_mint_money() {
+    assert_eq!(audit_forgery(|accounts| accounts[2].balance += 1), AuditError::Conservation);
+    let edits: [fn(&mut Account); 4] = [
+        |account| account.deposits[0].total += 1,
+        |account| account.deposits.extend_from_within(..),
+        |account| account.draws[0].ranges[0].end += 1,
+        |account| account.draws[0].ranges.extend_from_within(..),
+    ];
+    for edit_account in edits {
+        let error = audit_forgery(|accounts| {
+            edit_account(&mut accounts[3]);
+            accounts[3].balance -= accounts.iter().map(Account::get_net_transfers).sum::<i128>() as i64;
+        });
+        assert_eq!(error, AuditError::Funding(CAROL));
+    }
+    assert_eq!(audit_forgery(|accounts| accounts[2].draws = accounts[3].draws.clone()), AuditError::Duplicate(CAROL));
+}
+
+#[test]
+fn captured_roster_cannot_debit_or_expel_a_member_who_never_signed() {
+    for (victim, amount, added_spent_total, expected) in [
+        (1, 1, 0, AuditError::UnsignedDebit(ALICE)),
+        (1, 1, 1, AuditError::UnsignedDebit(ALICE)),
+        (2, 200, 200, AuditError::UnsignedDebit(BOB)),
+        (1, 1000, 0, AuditError::Balance(ALICE)),
+    ] {
+        let error = audit_forgery(|accounts| {
+            accounts[victim].balance -= amount;
+            accounts[victim].spent_total += added_spent_total;
+            accounts[3].balance += amount;
+        });
+        assert_eq!(error, expected);
+    }
+    let status = AccountStatus::Expelled(create_fork_proof(&create_certified_group(), BOB));
+    assert_eq!(audit_forgery(|accounts| accounts[0].status = status.clone()), AuditError::ForkProof(AccountId(0)));
+}

@@ -1,0 +1,87 @@
+//! Payment requests, splits and refunds.
+
+use huddle_ledger::testing::{FOUNDER, TestGroup};
+use huddle_ledger::{PrepareError, prepare_refund, split_expense};
+use huddle_types::{AccountId, MAX_AMOUNT, Memo, Operation, Position, Rejection, Transfer};
+use proptest::prelude::*;
+
+use crate::support::{ALICE, BOB, CAROL, create_funded_group, list_balances};
+
+/// Has `ALICE` split 100 with `BOB` and `CAROL`, and returns the request's position.
+fn request_split(group: &mut TestGroup) -> Result<Position, Rejection> {
+    let request = split_expense(ALICE, 100, &[(BOB, 1), (CAROL, 1), (ALICE, 1)], Memo::default()).unwrap();
+    group.submit_operation(ALICE, Operation::Request(Box::new(request))).map(|()| group.log.len() as u64 - 1)
+}
+
+#[test]
+fn each_debtor_pays_or_declines_its_own_share_once() {
+    let mut group = create_funded_group(4);
+    let position = request_split(&mut group).unwrap();
+    assert_eq!(list_balances(&group), [1000; 4]);
+    let share = group.ledger.prepare_share_payment(position, BOB).unwrap();
+    for (sender, operation, is_applied) in [
+        (BOB, Operation::Transfer(Transfer { amount: 1, ..share.clone() }), false),
+        (BOB, Operation::Transfer(Transfer { payee: FOUNDER, ..share.clone() }), false),
+        (BOB, Operation::Transfer(share.clone()), true),
+        (BOB, Operation::Transfer(share), false),
+        (FOUNDER, Operation::CancelRequest(position), false),
+        (CAROL, Operation::CancelRequest(position), true),
+    ] {
+        assert_eq!(group.submit_operation(sender, operation).err(), (!is_applied).then_some(Rejection::UnknownRequest));
+    }
+    assert_eq!(list_balances(&group), [1000, 1034, 966, 1000]);
+    assert_eq!(group.ledger.iter_open_requests().count(), 0);
+}
+
+#[test]
+fn open_requests_are_bounded_and_end_with_their_payee() {
+    let mut group = create_funded_group(4);
+    let positions: Vec<_> = (0..16).map(|_| request_split(&mut group).unwrap()).collect();
+    assert_eq!(request_split(&mut group), Err(Rejection::LimitReached));
+    group.submit_operation(ALICE, Operation::CancelRequest(positions[0])).unwrap();
+    request_split(&mut group).unwrap();
+    group.submit_operation(ALICE, Operation::Leave).unwrap();
+    assert_eq!(group.ledger.iter_open_requests().count(), 0);
+}
+
+#[test]
+fn refunds_reach_a_departed_payer_and_never_exceed_the_original() {
+    let mut group = create_funded_group(3);
+    group.submit_operation(BOB, Operation::new_transfer(ALICE, 100)).unwrap();
+    let (position, original) = (group.log.len() as u64 - 1, group.log.last().unwrap().clone());
+    group.submit_operation(BOB, Operation::Leave).unwrap();
+    let refund = |refunder, amount, earlier: &[Operation]| {
+        prepare_refund(refunder, (position, &original), amount, Memo::default(), earlier).map(Operation::Transfer)
+    };
+    assert_eq!(refund(FOUNDER, None, &[]), Err(PrepareError::NotRefundable(position)));
+    let mut refunds = vec![refund(ALICE, Some(30), &[]).unwrap()];
+    assert_eq!(refund(ALICE, Some(71), &refunds), Err(PrepareError::RefundTooLarge { remaining: 70 }));
+    refunds.push(refund(ALICE, None, &refunds).unwrap());
+    assert_eq!(refund(ALICE, None, &refunds), Err(PrepareError::RefundTooLarge { remaining: 0 }));
+    refunds.into_iter().for_each(|operation| group.submit_operation(ALICE, operation).unwrap());
+    assert_eq!(list_balances(&group), [1000; 3]);
+}
+
+#[test]
+fn refuses_unusable_splits() {
+    for participants in [&[][..], &[(ALICE, 1)], &[(BOB, 0)], &[(BOB, 1), (BOB, 1)]] {
+        assert_eq!(split_expense(ALICE, 100, participants, Memo::default()), Err(PrepareError::InvalidSplit));
+    }
+}
+
+proptest! {
+    #[test]
+    fn shares_sum_exactly_and_are_within_one_unit(
+        total in prop_oneof![1..500u64, 1..=MAX_AMOUNT],
+        weights in prop::collection::vec(prop_oneof![1..4u32, 1..=u32::MAX], 1..80),
+    ) {
+        let participants: Vec<_> = (1..).map(AccountId).zip(weights.iter().copied()).collect();
+        let shares = split_expense(FOUNDER, total, &participants, Memo::default()).unwrap().shares;
+        prop_assert_eq!(shares.iter().map(|share| share.amount).sum::<u64>(), total);
+        let weight_sum: u128 = weights.iter().copied().map(u128::from).sum();
+        for share in shares {
+            let exact = u128::from(total) * u128::from(weights[share.debtor.0 as usize - 1]);
+            prop_assert!((u128::from(share.amount) * weight_sum).abs_diff(exact) < weight_sum);
+        }
+    }
+}

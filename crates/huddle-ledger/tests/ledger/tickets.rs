@@ -1,0 +1,125 @@
+//! Draws on prepaid tickets, within a group and across groups.
+
+use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed, issue_ticket};
+use huddle_ledger::{DrawIndex, PrepareError};
+use huddle_types::{
+    Admission, BearerTicket, Currency, DirectVerifier, DoubleDrawProof, Draw, Genesis, GroupDraw, Item, Join,
+    Operation, Rejection, Transfer, TransferDetails,
+};
+
+use crate::support::{ALICE, list_balances};
+
+fn create_payment(amount: u64, draw: Draw) -> Operation {
+    Operation::Transfer(Transfer::new(FOUNDER, amount, TransferDetails { draw: Some(draw), ..Default::default() }))
+}
+
+/// Returns the proofs after one holder draws each of `ranges` in a different group.
+pub fn find_proofs(bearer: &BearerTicket, ranges: &[std::ops::Range<u64>]) -> Vec<DoubleDrawProof> {
+    let mut index = DrawIndex::default();
+    for (group_index, range) in (100..).zip(ranges) {
+        let mut stall = TestGroup::new(create_genesis(group_index));
+        stall.join_by_ticket(bearer).unwrap();
+        stall.pay_from_ticket(ALICE, bearer, range.clone(), 1).unwrap();
+        index.add_account(stall.ledger.group(), stall.get_account(ALICE));
+    }
+    index.iter_proofs().collect()
+}
+
+#[test]
+fn holder_joins_and_pays_twice_under_one_signature() {
+    let mut group = TestGroup::new(create_genesis(0));
+    let (bearer, key) = (issue_ticket(0, 1000), derive_key(ALICE).get_public_key());
+    let admission = Admission::from_ticket(group.ledger.group(), &key, &bearer);
+    let mut operations = vec![Operation::Join(Box::new(Join { name: Default::default(), admission }))];
+    for (cursor, amount) in [(200, 300), (500, 50)] {
+        operations.push(create_payment(
+            amount,
+            group.ledger.prepare_draw(&bearer, &key, cursor, amount, &operations).unwrap(),
+        ));
+    }
+    group.carry_item(group.sign_entries(ALICE, operations));
+    assert_eq!(list_balances(&group), [350, 0]);
+    let [range] = group.get_account(ALICE).get_drawn_ranges(&bearer.ticket.key) else { panic!("expected one range") };
+    assert_eq!((range.start, range.end), (200, 550));
+    let exhausted = PrepareError::TicketExhausted { remaining: 450 };
+    assert_eq!(group.ledger.prepare_draw(&bearer, &key, 0, 451, []), Err(exhausted));
+    // The holder drew 550..700 elsewhere, so the next draw must not extend the first range.
+    assert_eq!(group.ledger.prepare_draw(&bearer, &key, 700, 10, []).unwrap().range.start, 700);
+}
+
+#[test]
+fn rejects_overlap_excess_and_unfunded_payments_atomically() {
+    let mut group = TestGroup::new(Genesis { draw_limit: 500, ..create_genesis(0) });
+    let bearer = issue_ticket(0, 1000);
+    group.join_by_ticket(&bearer).unwrap();
+    for (range, amount, expected) in [
+        (100..200, 100, Ok(())),
+        (100..200, 100, Err(Rejection::DrawOverlap)),
+        (100..150, 50, Err(Rejection::DrawOverlap)),
+        (199..250, 51, Err(Rejection::DrawOverlap)),
+        (300..400, 100, Ok(())),
+        (100..301, 1, Err(Rejection::DrawOverlap)),
+        (950..1001, 1, Err(Rejection::InvalidTicket)),
+        (300..701, 1, Err(Rejection::DrawLimitExceeded)),
+        (300..700, 301, Err(Rejection::InsufficientFunds)),
+        (300..700, 300, Ok(())),
+    ] {
+        assert_eq!(group.pay_from_ticket(ALICE, &bearer, range.clone(), amount), expected, "{range:?}");
+    }
+    assert_eq!(list_balances(&group), [500, 0]);
+}
+
+#[test]
+fn ticket_serves_one_account_per_group() {
+    let mut group = TestGroup::new(create_genesis(0));
+    let bearer = issue_ticket(0, 1000);
+    group.join_by_ticket(&bearer).unwrap();
+    assert_eq!(group.join_by_ticket(&bearer), Err(Rejection::TicketUsed));
+    let other = group.join_by_invite();
+    assert_eq!(group.pay_from_ticket(other, &bearer, 0..10, 10), Err(Rejection::TicketUsed));
+    let overheard = issue_ticket(1, 1000).sign_draw(group.ledger.group(), &group.get_account(ALICE).key, 0..10);
+    assert_eq!(group.submit_operation(other, create_payment(10, overheard.clone())), Err(Rejection::InvalidTicket));
+    assert_eq!(group.submit_operation(ALICE, create_payment(10, overheard)), Ok(()));
+}
+
+#[test]
+fn refuses_tickets_of_another_issuer_currency_or_value() {
+    let mut group = TestGroup::new(create_genesis(0));
+    let issue = |currency, issuer| BearerTicket::issue(currency, 10, derive_seed("ticket", 0), &derive_key(issuer));
+    let mut inflated = issue_ticket(0, 10);
+    inflated.ticket.value = 1000;
+    for bearer in [issue(Currency::default(), ALICE), issue(Currency::new("JPY", 0).unwrap(), FOUNDER), inflated] {
+        assert_eq!(group.join_by_ticket(&bearer), Err(Rejection::InvalidTicket));
+    }
+}
+
+#[test]
+fn double_draw_proof_blocks_the_ticket_in_other_groups() {
+    let bearer = issue_ticket(0, 1000);
+    let item = Item::BlockTicket(Box::new(find_proofs(&bearer, &[0..100, 100..200, 199..300]).remove(0)));
+    let mut visited = TestGroup::new(create_genesis(0));
+    let mut unvisited = visited.clone();
+    visited.join_by_ticket(&bearer).unwrap();
+    for group in [&mut visited, &mut unvisited] {
+        assert_eq!(group.carry_item(item.clone()).len(), 1);
+        assert_eq!(group.carry_item(item.clone()), []);
+    }
+    assert_eq!(visited.pay_from_ticket(ALICE, &bearer, 300..400, 100), Err(Rejection::TicketBlocked));
+    assert_eq!(unvisited.join_by_ticket(&bearer), Err(Rejection::TicketBlocked));
+}
+
+#[test]
+fn honest_holder_cannot_be_framed() {
+    let bearer = issue_ticket(0, 1000);
+    assert_eq!(find_proofs(&bearer, &[100..200, 0..100, 200..1000]), []);
+    let (group, account_key) = (create_genesis(0).compute_group_id(), derive_key(ALICE).get_public_key());
+    let draws = [100, 200].map(|end| GroupDraw {
+        group,
+        account_key,
+        range: bearer.sign_draw(&group, &account_key, 0..end).range,
+    });
+    let mut extension = DoubleDrawProof { ticket: bearer.ticket, draws };
+    assert!(!extension.verify(&DirectVerifier));
+    extension.draws[1].group = create_genesis(1).compute_group_id();
+    assert_eq!(TestGroup::new(create_genesis(0)).carry_item(Item::BlockTicket(Box::new(extension))), []);
+}

@@ -1,0 +1,170 @@
+//! Settlements of scripted groups against totals computed in the test.
+
+use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, issue_ticket};
+use huddle_ledger::{Proof, Statement, VerifiedStatement};
+use huddle_settlement::{Payment, TicketAmounts, WithholdingReason, read_statements, settle};
+use huddle_types::{AccountId, BearerTicket, DirectVerifier, Genesis, LogRecord, Operation, TopUp};
+use proptest::prelude::*;
+
+fn verify_statement(group: &TestGroup) -> VerifiedStatement {
+    group.export_statement().verify(&DirectVerifier).unwrap()
+}
+
+fn close_group(group: &mut TestGroup) -> VerifiedStatement {
+    group.submit_operation(FOUNDER, Operation::Dissolve).unwrap();
+    group.run_until_idle();
+    verify_statement(group)
+}
+
+fn serve_customer(stall: &mut TestGroup, bearer: &BearerTicket, range: std::ops::Range<u64>) -> AccountId {
+    let customer = stall.join_by_ticket(bearer).unwrap();
+    stall.pay_from_ticket(customer, bearer, range.clone(), range.end - range.start).unwrap();
+    customer
+}
+
+fn create_kitty(transfers: &[(u32, u32, u64)]) -> TestGroup {
+    let mut kitty = TestGroup::with_voters(Genesis { credit_limit: 100_000, ..create_genesis(9) }, 6);
+    for &(payer, payee, amount) in transfers.iter().filter(|(payer, payee, _)| payer != payee) {
+        kitty.submit_operation(AccountId(payer), Operation::new_transfer(AccountId(payee), amount)).unwrap();
+    }
+    kitty
+}
+
+#[test]
+fn festival_reconciles_with_duplicates_a_cheat_and_an_unclosed_group() {
+    let [honest, cheat, late, unused] = [0, 1, 2, 3].map(|index| issue_ticket(index, 1000));
+    let [mut first, mut second, mut unclosed] = [0, 1, 2].map(|index| TestGroup::new(create_genesis(index)));
+    let refunded = serve_customer(&mut first, &honest, 0..300);
+    first.certify_checkpoint();
+    let older_copy = verify_statement(&first);
+    first.submit_operation(FOUNDER, Operation::new_transfer(refunded, 40)).unwrap();
+    serve_customer(&mut first, &cheat, 0..800);
+    serve_customer(&mut second, &cheat, 100..700);
+    second.deposit_amount(FOUNDER, 25).unwrap();
+    serve_customer(&mut unclosed, &honest, 300..450);
+    unclosed.certify_checkpoint();
+    serve_customer(&mut unclosed, &late, 0..70);
+
+    let [first, second] = [&mut first, &mut second].map(close_group);
+    let mut statements = vec![older_copy, first.clone(), second, first, verify_statement(&unclosed)];
+    let issued = [unused.ticket, honest.ticket];
+    let settlement = settle(statements.clone(), &issued);
+    statements.reverse();
+    assert_eq!(settle(statements, &issued), settlement);
+    assert!(serde_json::to_string(&settlement).is_ok());
+
+    let [issuer] = &settlement.issuers[..] else { panic!("expected one issuer") };
+    let expected = TicketAmounts { value: 4000, drawn: 1850, reserved: 70, leftover: 550 + 930 + 1000, overdraft: 400 };
+    assert_eq!((issuer.totals.owed, issuer.totals.deposited, issuer.totals.tickets), (1875, 25, expected));
+    let mut payouts: Vec<_> = issuer.payouts.iter().map(|each| (each.amount, each.unclosed_amount, each.key)).collect();
+    payouts.sort();
+    assert_eq!(payouts, [(40, 0, derive_key(refunded).get_public_key()), (1835, 150, issuer.issuer)]);
+    let proofs: Vec<_> = issuer.tickets.iter().filter_map(|ticket| ticket.proof.as_ref()).collect();
+    assert!(matches!(proofs[..], [proof] if proof.ticket == cheat.ticket && proof.verify(&DirectVerifier)));
+    let mut groups: Vec<_> = settlement
+        .groups
+        .iter()
+        .map(|each| (each.is_closed, each.double_drawn, each.accounts[0].uncertified_change))
+        .collect();
+    groups.sort();
+    assert_eq!(groups, [(false, 0, 70), (true, 600, 0), (true, 600, 0)]);
+}
+
+#[test]
+fn money_of_a_self_appointed_issuer_stays_separate() {
+    let impostor = derive_key(AccountId(7));
+    let mut fake = TestGroup::new(Genesis { issuer: impostor.get_public_key(), ..create_genesis(0) });
+    let top_up = TopUp::issue(*fake.ledger.group(), fake.get_account(FOUNDER).key, 9999, 1, &impostor);
+    fake.submit_operation(FOUNDER, Operation::Deposit(Box::new(top_up.deposit))).unwrap();
+    let colluders = close_group(&mut create_kitty(&[(1, 2, 50_000)]));
+    let settlement = settle(vec![close_group(&mut fake), colluders], &[]);
+    assert_eq!(settlement.issuers.len(), 2);
+    for issuer in settlement.issuers {
+        assert_eq!(issuer.totals.owed, if issuer.issuer == impostor.get_public_key() { 9999 } else { 0 });
+    }
+}
+
+#[test]
+fn withholds_a_group_with_two_histories_and_reserves_its_draws() {
+    let mut group = TestGroup::new(create_genesis(0));
+    let mut fork = group.clone();
+    serve_customer(&mut group, &issue_ticket(0, 100), 0..60);
+    let settlement = settle(vec![close_group(&mut group), close_group(&mut fork)], &[]);
+    assert!(
+        matches!(&settlement.withheld_groups[0].reason, WithholdingReason::Conflict(each) if each.verify(&DirectVerifier))
+    );
+    let totals = settlement.issuers[0].totals;
+    assert_eq!(
+        (settlement.groups.len(), totals.owed, totals.tickets.reserved, totals.tickets.leftover),
+        (0, 0, 60, 40)
+    );
+}
+
+#[test]
+fn copies_with_partial_archives_complete_each_other() {
+    let mut stall = TestGroup::new(create_genesis(0));
+    for index in 0..130 {
+        serve_customer(&mut stall, &issue_ticket(index, 10), 0..10);
+        stall.run_block();
+    }
+    close_group(&mut stall);
+    let [even, odd] = [0, 1].map(|parity| {
+        let (genesis, bytes) = (stall.ledger.genesis(), &stall.snapshots.last().unwrap().bytes);
+        let records: Vec<&LogRecord> = stall.log.iter().skip(parity).step_by(2).collect();
+        let chain = stall.select_chain(&genesis.get_initial_roster());
+        Statement::new(genesis.clone(), chain, bytes, records, Vec::new()).unwrap().verify(&DirectVerifier).unwrap()
+    });
+    assert_eq!(settle(vec![even.clone()], &[]).withheld_groups[0].reason, WithholdingReason::MissingAccounts(16));
+    assert_eq!(settle(vec![even, odd], &[]).issuers[0].totals.owed, 1300);
+}
+
+#[test]
+fn equal_debts_and_claims_are_paired() {
+    let mut kitty = create_kitty(&[(0, 1, 60), (2, 3, 50), (4, 3, 40)]);
+    let expected = [(0, 1, 60), (2, 3, 50), (4, 3, 40)].map(|(payer, payee, amount)| Payment {
+        payer: AccountId(payer),
+        payee: AccountId(payee),
+        amount,
+    });
+    assert_eq!(settle(vec![close_group(&mut kitty)], &[]).groups[0].payments, expected);
+}
+
+#[test]
+fn reports_each_unusable_file_and_keeps_the_rest() {
+    let mut kitty = create_kitty(&[]);
+    close_group(&mut kitty);
+    let statement = Proof::Statement(Box::new(kitty.export_statement())).to_json();
+    let receipt = Proof::Receipt(Box::new(kitty.export_receipt(0))).to_json();
+    let directory = tempfile::tempdir().unwrap();
+    let paths = ["valid", "truncated", "receipt", "missing"].map(|name| directory.path().join(name));
+    for (path, content) in paths.iter().zip([&statement, &statement[..100], &receipt]) {
+        std::fs::write(path, content).unwrap();
+    }
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let (statements, refused) = read_statements(&paths, || sender.send(()).unwrap());
+    assert_eq!((statements.len(), receiver.try_iter().count()), (1, 4));
+    assert_eq!(refused.into_iter().map(|file| file.path).collect::<Vec<_>>(), paths[1..]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn payouts_and_payments_clear_every_balance(
+        transfers in prop::collection::vec((0..6u32, 0..6u32, 1..20u64), 0..20),
+        deposits in prop::collection::vec((0..6u32, 1..20u64), 0..4),
+    ) {
+        let mut kitty = create_kitty(&transfers);
+        deposits.iter().for_each(|&(payee, amount)| kitty.deposit_amount(AccountId(payee), amount).unwrap());
+        let settlement = settle(vec![close_group(&mut kitty)], &[]);
+        let group = &settlement.groups[0];
+        prop_assert_eq!(settlement.issuers[0].totals.owed, deposits.iter().map(|&(_, amount)| i128::from(amount)).sum::<i128>());
+        let mut remaining: Vec<i64> = group.accounts.iter().map(|each| each.balance - each.owed_by_issuer as i64).collect();
+        for payment in &group.payments {
+            remaining[payment.payer.0 as usize] += payment.amount as i64;
+            remaining[payment.payee.0 as usize] -= payment.amount as i64;
+        }
+        prop_assert_eq!(remaining, [0; 6]);
+        prop_assert!(group.payments.len() < 6);
+    }
+}
