@@ -350,3 +350,6 @@ impl Link {
 fn check_length(bytes: &[u8], limit: usize) -> Result<(), LinkError> {
     if bytes.len() <= limit { Ok(()) } else { Err(LinkError::TooLarge { length: bytes.len(), limit }) }
 }
+
+#[cfg(test)]
+mod tests;

@@ -20,6 +20,8 @@ use crate::token_bucket::{RateLimit, TokenBucket};
 const MAX_HOP_COUNT: u8 = 10;
 /// The mean number of a sender's neighbors that relay a flooded message.
 const FLOOD_RELAY_COUNT: f64 = 5.0;
+/// The most that a broadcast relay's range adds to that of the previous hop, as a fraction of its neighbors.
+const NEW_RECEIVER_FRACTION: f64 = 0.4;
 /// Two copies per hop make a path of several hops about as reliable as one datagram.
 const PATH_COPY_COUNT: usize = 2;
 /// The probability of flooding a message that has a path, so that retries get past a relay that drops them.
@@ -28,9 +30,10 @@ const ROUTE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_ROUTE_COUNT: usize = 512;
 const MAX_SEEN_COUNT: usize = 4096;
 const MESSAGES_PER_PEER: RateLimit = RateLimit { tokens_per_s: 100.0, burst_tokens: 400.0 };
-/// The fraction of the channel that the relays of the whole group may use.
-const RELAY_AIRTIME_SHARE: f64 = 0.15;
-const RELAY_BURST_BYTES: f64 = 4096.0;
+/// The fraction of the channel that the whole group may use to relay floods, and again to relay along paths.
+const RELAY_AIRTIME_SHARE: f64 = 0.1;
+/// For floods and for paths. The replies to one request converge on a few paths, so these need the larger burst.
+const RELAY_BURST_BYTES: [f64; 2] = [4096.0, 32_768.0];
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct MessageHeader {
@@ -74,7 +77,7 @@ struct Route {
 #[derive(Default)]
 struct PeerLimits {
     messages: TokenBucket,
-    relayed_bytes: TokenBucket,
+    relayed_bytes: [TokenBucket; 2],
 }
 
 pub(crate) struct Router {
@@ -85,7 +88,7 @@ pub(crate) struct Router {
     seen: BTreeSet<u64>,
     seen_order: VecDeque<u64>,
     limits: PeerTable<PeerLimits>,
-    relayed_bytes: TokenBucket,
+    relayed_bytes: [TokenBucket; 2],
 }
 
 impl Router {
@@ -98,7 +101,7 @@ impl Router {
             seen: BTreeSet::new(),
             seen_order: VecDeque::new(),
             limits: PeerTable::default(),
-            relayed_bytes: TokenBucket::default(),
+            relayed_bytes: Default::default(),
         }
     }
 
@@ -151,7 +154,8 @@ impl Router {
             let frame_count = forwarding.copy_count * topology.count_copies(forwarding.destination);
             let cost_bytes = frame_count as f64 * (payload.len() as f64 + estimate.frame_overhead_bytes);
             let bytes_per_s = RELAY_AIRTIME_SHARE * estimate.bytes_per_s / topology.count_channel_users() as f64;
-            self.try_charge_relay(now, peer, cost_bytes, bytes_per_s)
+            let has_path = forwarding.destination != Destination::Broadcast;
+            self.try_charge_relay(now, peer, has_path, cost_bytes, bytes_per_s)
         });
         Ok(Disposition { is_delivered, forwarding })
     }
@@ -174,7 +178,9 @@ impl Router {
         // After a restart of the whole group few neighbors are known yet, and all of them would relay.
         let assumed_count = if topology.medium == Medium::Broadcast { topology.voter_count / 3 } else { 0 };
         let neighbor_count = topology.neighbor_count.max(assumed_count).max(1);
-        let is_relay = self.rng.random_bool((FLOOD_RELAY_COUNT / neighbor_count as f64).min(1.0));
+        let is_overlapping = topology.medium == Medium::Broadcast && relay.hop_count > 1;
+        let candidate_count = neighbor_count as f64 * if is_overlapping { NEW_RECEIVER_FRACTION } else { 1.0 };
+        let is_relay = self.rng.random_bool((FLOOD_RELAY_COUNT / candidate_count).min(1.0));
         is_relay.then(|| self.build_hop(header, None, relay.hop_count + 1))
     }
 
@@ -190,10 +196,18 @@ impl Router {
     }
 
     /// Charges a relayed message to this node's budget, of which one peer may use half.
-    fn try_charge_relay(&mut self, now: Instant, peer: PeerId, cost_bytes: f64, bytes_per_s: f64) -> bool {
-        let limit = RateLimit { tokens_per_s: bytes_per_s, burst_tokens: RELAY_BURST_BYTES + bytes_per_s };
-        self.limits.get_or_insert(now, peer).relayed_bytes.try_consume(now, limit, 2.0 * cost_bytes)
-            && self.relayed_bytes.try_consume(now, limit, cost_bytes)
+    fn try_charge_relay(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        has_path: bool,
+        cost_bytes: f64,
+        bytes_per_s: f64,
+    ) -> bool {
+        let index = usize::from(has_path);
+        let limit = RateLimit { tokens_per_s: bytes_per_s, burst_tokens: RELAY_BURST_BYTES[index] + bytes_per_s };
+        self.limits.get_or_insert(now, peer).relayed_bytes[index].try_consume(now, limit, 2.0 * cost_bytes)
+            && self.relayed_bytes[index].try_consume(now, limit, cost_bytes)
     }
 
     fn find_route(&self, now: Instant, recipient: Recipient) -> Option<Route> {

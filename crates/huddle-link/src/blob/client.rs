@@ -29,7 +29,8 @@ struct Timing {
 }
 
 impl Timing {
-    fn new(priority: Priority, symbol_airtime: Duration) -> Self {
+    fn new(priority: Priority, symbol_bytes: usize, channel: &ChannelEstimator) -> Self {
+        let symbol_airtime = channel.get_airtime(symbol_bytes);
         match priority {
             Priority::Urgent => Self {
                 retry_interval: Duration::from_millis(150) + 4 * symbol_airtime,
@@ -38,10 +39,10 @@ impl Timing {
                 margin_sigmas: 1.5,
             },
             Priority::Spare => Self {
-                retry_interval: Duration::from_secs(2) + 200 * symbol_airtime,
+                retry_interval: Duration::from_millis(400) + 3 * channel.get_symbol_interval(priority, symbol_bytes),
                 stall_timeout: Duration::from_secs(20) + 2400 * symbol_airtime,
                 time_per_symbol: Duration::from_secs(1) + 2400 * symbol_airtime,
-                margin_sigmas: 0.0,
+                margin_sigmas: 0.5,
             },
         }
     }
@@ -130,7 +131,7 @@ impl BlobClient {
         }
         let failed = self.failed_fetches.iter_mut().find_map(|slot| slot.take_if(|failed| failed.id == id));
         let symbols = active_symbols.or(failed.map(|failed| failed.symbols)).unwrap_or_default();
-        let timing = Timing::new(priority, channel.get_airtime(id.symbol_bytes.into()));
+        let timing = Timing::new(priority, id.symbol_bytes.into(), channel);
         let deadline = now + timing.stall_timeout;
         let fetch = Fetch { id, source, priority, timing, symbols, is_source_only: false, request_time: now, deadline };
         self.fetches.insert(tag, fetch);

@@ -98,3 +98,21 @@ fn fit_byte_time(observations: &[Observation], overhead_bytes: f64) -> Option<(A
     let byte_time_s = mean.max(weight.sqrt().recip());
     Some((AirtimeModel { byte_time_s, overhead_bytes }, cost))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn majority_of_stretched_trains_does_not_move_the_fit() {
+        let probe = Traffic::from_datagram(150);
+        let mut window = SampleWindow::default();
+        for peer in 0..30 {
+            let interval_s = if peer < 3 { 0.002 } else { 0.004 };
+            let cross_traffic = Traffic::default();
+            let sample = TrainSample { interval_s, interval_error_s: 1e-4, probe, cross_traffic, delivery_ratio: 1.0 };
+            window.insert_sample(Instant(0), PeerId(peer), sample);
+        }
+        assert!((window.fit_model(1.0).unwrap().compute_airtime_s(probe) - 0.002).abs() < 1e-6);
+    }
+}

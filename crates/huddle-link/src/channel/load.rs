@@ -21,9 +21,11 @@ const MIN_URGENT_SHARE: f64 = 0.25;
 const MAX_CONTROL_FRACTION: f64 = 0.1;
 /// The least fraction of the target that a group claims, however many other senders it hears.
 const MIN_FAIR_FRACTION: f64 = 0.03;
-const TIME_CONSTANT_S: f64 = 2.0;
+const TIME_CONSTANT_S: f64 = 1.0;
+/// Airtime that other groups release is taken slowly, because all remaining groups take it at once.
+const RELEASE_TIME_CONSTANT_S: f64 = 8.0;
 /// Control traffic comes in bursts, whose cost gossip repays slowly.
-const CONTROL_TIME_CONSTANT_S: f64 = 20.0;
+const CONTROL_TIME_CONSTANT_S: f64 = 30.0;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum TrafficClass {
@@ -49,6 +51,7 @@ pub(super) struct LoadMeter {
     meters: [RateMeter; 4],
     foreign_senders: PeerTable<RateMeter>,
     control_utilization: f64,
+    foreign_utilization: f64,
 }
 
 impl LoadMeter {
@@ -66,8 +69,19 @@ impl LoadMeter {
             meter.update_rate(elapsed_s, TIME_CONSTANT_S);
         }
         let utilization = self.compute_utilization(TrafficClass::Control, model).min(MIN_URGENT_SHARE);
-        let weight = elapsed_s / (CONTROL_TIME_CONSTANT_S + elapsed_s);
+        let weight = 1.0 - (-elapsed_s / CONTROL_TIME_CONSTANT_S).exp();
         self.control_utilization += weight * (utilization - self.control_utilization);
+        let foreign = self.compute_utilization(TrafficClass::Foreign, model).min(1.0);
+        self.foreign_utilization =
+            foreign + (self.foreign_utilization - foreign).max(0.0) * (-elapsed_s / RELEASE_TIME_CONSTANT_S).exp();
+    }
+
+    pub fn reset_control_utilization(&mut self) {
+        self.control_utilization = 0.0;
+    }
+
+    pub fn get_rate(&self, class: TrafficClass) -> Traffic {
+        self.meters[class as usize].get_rate()
     }
 
     pub fn get_total_rate(&self) -> Traffic {
@@ -82,7 +96,7 @@ impl LoadMeter {
         let own_count = topology.voter_count.max(1) as f64;
         let hidden_factor = if topology.medium == Medium::Broadcast { topology.get_hidden_factor() } else { 1.0 };
         let fair_fraction = own_count / (own_count + self.count_foreign_senders(model) * hidden_factor);
-        let group_share = (target - foreign).max(target * fair_fraction.max(MIN_FAIR_FRACTION));
+        let group_share = (target - self.foreign_utilization).max(target * fair_fraction.max(MIN_FAIR_FRACTION));
         let regular = foreign + self.compute_utilization(TrafficClass::Gossip, model);
         let control = self.compute_utilization(TrafficClass::Control, model);
         Shares {
@@ -93,7 +107,7 @@ impl LoadMeter {
     }
 
     fn compute_utilization(&self, class: TrafficClass, model: AirtimeModel) -> f64 {
-        model.compute_airtime_s(self.meters[class as usize].get_rate())
+        model.compute_airtime_s(self.get_rate(class))
     }
 
     /// Returns the effective number of foreign senders (the inverse Simpson index), to which idle ones add little.

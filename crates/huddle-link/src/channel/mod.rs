@@ -31,14 +31,19 @@ use crate::peer_table::PeerTable;
 use crate::seal::SEAL_OVERHEAD_BYTES;
 
 /// The mean number of gossip frames per train, indexed by the number of samples held.
-const FRAMES_PER_TRAIN: [u32; 7] = [40, 100, 200, 500, 1200, 3000, 10_000];
+const FRAMES_PER_TRAIN: [u32; 7] = [50, 100, 250, 600, 1500, 4000, 10_000];
+/// Trains are this many times rarer while another one may be in progress, because overlapping trains bias the fit.
+const OVERLAP_BACKOFF: u32 = 6;
+/// Below this many samples probes dominate the control traffic, and gossip does not repay their airtime.
+const STARTUP_SAMPLE_COUNT: usize = 4;
 const TRAIN_AIRTIME_S: f64 = 0.06;
 /// One in this many trains has large probes, which separate the overhead of a frame from the cost of its bytes.
 const LARGE_TRAIN_PERIOD: u32 = 4;
-const LARGE_PROBE_FACTOR: f64 = 6.0;
-/// Gossip frames per report while the model is new or queues are long, and otherwise.
-const FRAMES_PER_REPORT: (u32, u32) = (4, 32);
-const SETTLED_SAMPLE_COUNT: usize = 5;
+const LARGE_PROBE_AIRTIME_S: f64 = 0.007;
+/// Gossip frames per report, indexed likewise. The first entry also applies while queues are long.
+const FRAMES_PER_REPORT: [u32; 7] = [1, 2, 4, 4, 8, 16, 32];
+/// The fraction of its share that gossip uses while standing queues drain.
+const DRAIN_FRACTION: f64 = 0.4;
 const INITIAL_DELIVERY_RATIO: f64 = 0.8;
 const MIN_DELIVERY_RATIO: f64 = 0.25;
 /// A train that loses much more than other traffic may have skipped indices in order to look fast.
@@ -68,6 +73,7 @@ struct Neighbor {
 pub(crate) struct ChannelEstimator {
     medium: Medium,
     voter_count: usize,
+    max_voter_count: usize,
     rng: Xoshiro256PlusPlus,
     neighbors: PeerTable<Neighbor>,
     samples: SampleWindow,
@@ -81,6 +87,8 @@ pub(crate) struct ChannelEstimator {
     is_latest_report_delayed: bool,
     /// When most neighbors last had a standing queue, and the model that the throughput then implied.
     saturation: Option<(Instant, AirtimeModel)>,
+    /// Set from a saturation until a report arrives on time.
+    is_draining: bool,
     local_model: Option<AirtimeModel>,
     pooled_model: AirtimeModel,
     pooled_sample_count: usize,
@@ -94,6 +102,7 @@ impl ChannelEstimator {
         Self {
             medium,
             voter_count: 0,
+            max_voter_count: 0,
             broadcast_count: rng.random(),
             rng,
             neighbors: PeerTable::default(),
@@ -105,6 +114,7 @@ impl ChannelEstimator {
             frames_since_report: 0,
             is_latest_report_delayed: false,
             saturation: None,
+            is_draining: false,
             local_model: None,
             pooled_model: AirtimeModel::INITIAL,
             pooled_sample_count: 0,
@@ -114,6 +124,11 @@ impl ChannelEstimator {
 
     pub fn set_voter_count(&mut self, voter_count: usize) {
         self.voter_count = voter_count;
+        // The snapshots of a group that is still forming do not predict its later control traffic.
+        if voter_count > self.max_voter_count {
+            self.max_voter_count = voter_count;
+            self.load.reset_control_utilization();
+        }
     }
 
     /// Accounts for a received datagram. Call it before [`Self::handle_probe`] and [`Self::handle_report`].
@@ -134,6 +149,11 @@ impl ChannelEstimator {
     pub fn record_sent(&mut self, destination: Destination, class: TrafficClass, datagram_bytes: usize) {
         let copy_count = self.get_topology().count_copies(destination);
         self.load.record_traffic(class, Traffic::from_datagram(datagram_bytes) * copy_count as f64);
+        if self.medium == Medium::Broadcast {
+            // Own datagrams are cross traffic too. The weight cancels the later correction for loss and range.
+            self.heard += Traffic::from_datagram(datagram_bytes)
+                * (self.delivery_ratio / self.get_topology().get_hidden_factor());
+        }
         if class == TrafficClass::Gossip {
             self.mean_gossip_bytes += GOSSIP_BYTES_GAIN * (datagram_bytes as f64 - self.mean_gossip_bytes);
         }
@@ -155,15 +175,15 @@ impl ChannelEstimator {
 
     pub fn handle_report(&mut self, now: Instant, peer: PeerId, report: Report) {
         self.is_latest_report_delayed = self.neighbors.get_or_insert(now, peer).reports.handle_report(now, report);
+        self.is_draining &= self.is_latest_report_delayed;
     }
 
     /// Returns the report to attach to a gossip frame for `destination`, if one is due.
     pub fn poll_report(&mut self, now: Instant, destination: Destination) -> Option<Report> {
         self.frames_since_report += 1;
-        let is_settled = self.pooled_sample_count >= SETTLED_SAMPLE_COUNT && !self.is_latest_report_delayed;
-        let mean_interval = if is_settled { FRAMES_PER_REPORT.1 } else { FRAMES_PER_REPORT.0 };
+        let interval = FRAMES_PER_REPORT[if self.is_latest_report_delayed { 0 } else { self.pooled_sample_count }];
         // The random interval keeps reports from locking onto one destination of a round-robin.
-        if self.frames_since_report + 1 < mean_interval || self.rng.random() {
+        if self.frames_since_report < interval + self.rng.random_range(0..=interval / 4) {
             return None;
         }
         let unicast_count = match destination {
@@ -177,13 +197,20 @@ impl ChannelEstimator {
 
     /// Returns the train to send after a gossip frame, if one is due. So probing costs nothing while the group is idle.
     pub fn poll_train(&mut self, destination: Destination, max_datagram_bytes: usize) -> Option<TrainPlan> {
-        let frames_per_train = FRAMES_PER_TRAIN[self.pooled_sample_count.min(FRAMES_PER_TRAIN.len() - 1)];
+        let frames_per_train = FRAMES_PER_TRAIN[self.pooled_sample_count];
+        let may_overlap =
+            self.medium == Medium::SharedUnicast || self.neighbors.values().any(|peer| peer.train.is_some());
+        let frames_per_train = frames_per_train.max(u32::from(may_overlap) * OVERLAP_BACKOFF * FRAMES_PER_TRAIN[0]);
         let is_copied = destination == Destination::Broadcast && self.medium != Medium::Broadcast;
         if is_copied || self.neighbors.len() == 0 || !self.rng.random_ratio(1, frames_per_train) {
             return None;
         }
-        let size_factor = if self.rng.random_ratio(1, LARGE_TRAIN_PERIOD) { LARGE_PROBE_FACTOR } else { 1.0 };
-        let datagram_bytes = ((self.mean_gossip_bytes * size_factor) as usize).min(max_datagram_bytes);
+        let mut datagram_bytes = self.mean_gossip_bytes as usize;
+        if self.rng.random_ratio(1, LARGE_TRAIN_PERIOD) {
+            let AirtimeModel { byte_time_s, overhead_bytes } = self.pooled_model;
+            datagram_bytes = datagram_bytes.max((LARGE_PROBE_AIRTIME_S / byte_time_s - overhead_bytes) as usize);
+        }
+        let datagram_bytes = datagram_bytes.min(max_datagram_bytes);
         let probe_count = TRAIN_AIRTIME_S / self.pooled_model.compute_airtime_s(Traffic::from_datagram(datagram_bytes));
         let probe_count = (probe_count as u8).clamp(MIN_PROBE_COUNT, MAX_PROBE_COUNT);
         Some(TrainPlan { train_id: self.rng.random(), probe_count, datagram_bytes })
@@ -199,12 +226,19 @@ impl ChannelEstimator {
         }
         self.samples.remove_expired(now);
         self.detect_saturation(now);
-        if self.collect_samples(now) {
-            self.fit_local_model(now);
+        let expired_saturation = self.saturation.take_if(|(time, _)| now - *time >= SATURATION_TIMEOUT);
+        if self.collect_samples(now) || expired_saturation.is_some() {
+            self.fit_local_model();
         }
         self.neighbors.remove_expired(now);
         self.pool_models();
+        if self.pooled_sample_count < STARTUP_SAMPLE_COUNT {
+            self.load.reset_control_utilization();
+        }
         self.shares = self.load.compute_shares(self.pooled_model, self.get_topology());
+        if self.is_draining {
+            self.shares.gossip *= DRAIN_FRACTION;
+        }
     }
 
     pub fn get_estimate(&self) -> ChannelEstimate {
@@ -240,7 +274,7 @@ impl ChannelEstimator {
 
     /// Turns finished trains into samples, and returns whether there was one.
     fn collect_samples(&mut self, now: Instant) -> bool {
-        let rate_in_range = self.load.get_total_rate() * self.get_topology().get_hidden_factor().recip();
+        let rate_in_range = self.load.get_rate(TrafficClass::Gossip) * self.get_topology().get_hidden_factor().recip();
         let mut has_new_sample = false;
         for (peer, neighbor) in self.neighbors.iter_mut() {
             let train = neighbor.train.take_if(|train| train.is_finished(now));
@@ -257,12 +291,11 @@ impl ChannelEstimator {
         has_new_sample
     }
 
-    fn fit_local_model(&mut self, now: Instant) {
+    fn fit_local_model(&mut self) {
         let Some(model) = self.samples.fit_model(self.get_topology().get_hidden_factor()) else { return };
         let frame = self.get_mean_frame();
-        let saturation = self.saturation.filter(|(time, limit)| {
-            now - *time < SATURATION_TIMEOUT
-                && model.compute_airtime_s(frame) < SATURATION_TOLERANCE * limit.compute_airtime_s(frame)
+        let saturation = self.saturation.filter(|(_, limit)| {
+            model.compute_airtime_s(frame) < SATURATION_TOLERANCE * limit.compute_airtime_s(frame)
         });
         self.local_model = Some(saturation.map_or(model, |(_, limit)| limit));
     }
@@ -275,6 +308,7 @@ impl ChannelEstimator {
         }
         let model = AirtimeModel::from_airtime(self.load.get_total_rate(), 1.0, self.pooled_model.overhead_bytes);
         self.saturation = Some((now, model));
+        self.is_draining = true;
         self.local_model = Some(model);
         self.samples.clear();
         for (_, neighbor) in self.neighbors.iter_mut() {
@@ -293,8 +327,13 @@ impl ChannelEstimator {
         }
         let reports =
             self.neighbors.values().map(|neighbor| &neighbor.reports).filter(|reports| reports.model.is_some());
-        let reported_count = compute_median(reports.map(|reports| reports.sample_count.into())).unwrap_or(0.0);
-        self.pooled_sample_count = self.samples.len().max(reported_count as usize);
+        // On a broadcast medium all neighbors measure the same trains. Otherwise each train has one receiver.
+        let reported_count = if self.medium == Medium::Broadcast {
+            compute_median(reports.map(|reports| reports.sample_count.into())).unwrap_or(0.0) as usize
+        } else {
+            reports.count() / 2
+        };
+        self.pooled_sample_count = self.samples.len().max(reported_count).min(FRAMES_PER_TRAIN.len() - 1);
     }
 }
 

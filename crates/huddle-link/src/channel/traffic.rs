@@ -78,7 +78,7 @@ impl RateMeter {
 
     /// Folds in the traffic of the last `elapsed_s`, which must be positive.
     pub fn update_rate(&mut self, elapsed_s: f64, time_constant_s: f64) {
-        let decay = time_constant_s / (time_constant_s + elapsed_s);
+        let decay = (-elapsed_s / time_constant_s).exp();
         self.rate = self.rate * decay + std::mem::take(&mut self.pending) * ((1.0 - decay) / elapsed_s);
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::traffic::Traffic;
 
-pub(super) const MIN_PROBE_COUNT: u8 = 10;
+pub(super) const MIN_PROBE_COUNT: u8 = 16;
 /// Fits a sender's queue and a receiver's socket buffer.
 pub(super) const MAX_PROBE_COUNT: u8 = 80;
 const MIN_ARRIVAL_COUNT: usize = 4;

@@ -1,0 +1,89 @@
+use huddle_link::{LinkEvent, Recipient};
+use huddle_radio::RadioConfig;
+use huddle_types::{Instant, Medium, PeerId};
+
+use crate::network::{Network, create_link, generate_bytes, get_sender};
+
+/// Returns an idle network whose members know their neighbors.
+fn create_network(config: RadioConfig, member_count: usize) -> Network {
+    let mut network = Network::new(config, &[member_count], 1);
+    network.start_gossip(0);
+    network.run_for(10.0);
+    network.stop_gossip();
+    network.run_for(2.0);
+    network
+}
+
+fn send_message(network: &mut Network, origin: usize, recipient: Recipient, payload: &[u8]) {
+    network.call_link(origin, |link, now| link.send_message(now, recipient, payload)).unwrap();
+}
+
+/// Sends a request from member 0 to all, each of which replies once. Returns the numbers of requests and replies that
+/// were delivered, and of datagrams that the request took.
+fn exchange_messages(network: &mut Network, length: usize) -> (usize, usize, u64) {
+    let payload = generate_bytes(length);
+    let start_count = network.get_statistics().total.frame_count;
+    send_message(network, 0, Recipient::All, &payload);
+    network.run_for(2.0);
+    let frame_count = network.get_statistics().total.frame_count - start_count;
+    let mut request_count = 0;
+    for index in 1..network.nodes.len() {
+        let events = std::mem::take(&mut network.nodes[index].events);
+        assert!(events.len() <= 1, "member {index} received a duplicate");
+        if let Some((_, LinkEvent::Message { sender, payload: received })) = events.first() {
+            assert_eq!((sender.member, received), (get_sender(0).member, &payload));
+            send_message(network, index, Recipient::Member(sender.member), &[1; 70]);
+            request_count += 1;
+        }
+    }
+    network.run_for(3.0);
+    assert!(network.nodes[1..].iter().all(|node| node.events.is_empty()));
+    (request_count, std::mem::take(&mut network.nodes[0].events).len(), frame_count)
+}
+
+#[test]
+fn message_to_all_on_one_hop_is_one_datagram() {
+    let mut network = create_network(RadioConfig { loss: 0.0, ..RadioConfig::default() }, 80);
+    assert_eq!(exchange_messages(&mut network, 40), (79, 79, 1));
+}
+
+#[test]
+fn restarted_group_relays_a_message_a_few_times() {
+    let mut network = Network::new(RadioConfig::default(), &[80], 1);
+    let (request_count, _, frame_count) = exchange_messages(&mut network, 40);
+    assert_eq!(request_count, 79);
+    assert!(frame_count <= 30, "{frame_count} datagrams");
+}
+
+#[test]
+fn request_and_replies_cross_three_hops() {
+    let mut network = create_network(RadioConfig { hop_count: 3, ..RadioConfig::default() }, 40);
+    let counts @ (request_count, reply_count, frame_count) = exchange_messages(&mut network, 40);
+    assert!(request_count >= 35 && reply_count >= 27 && frame_count <= 25, "{counts:?}");
+}
+
+#[test]
+fn request_and_replies_cross_a_mesh_with_small_frames() {
+    let config =
+        RadioConfig { medium: Medium::Unicast, max_links: 6, max_payload_bytes: 180, ..RadioConfig::default() };
+    let counts @ (request_count, reply_count, _) = exchange_messages(&mut create_network(config, 80), 300);
+    assert!(request_count >= 75 && reply_count >= 54, "{counts:?}");
+}
+
+#[test]
+fn replayed_message_is_delivered_once_and_a_flood_is_limited_per_peer() {
+    let config = RadioConfig::default();
+    let (mut sender, mut receiver) = (create_link(0, 0, &config, 1), create_link(1, 0, &config, 1));
+    let mut deliver_messages = |peer, message_count, copy_count| {
+        for _ in 0..message_count {
+            sender.send_message(Instant(0), Recipient::Neighbors, b"retry").unwrap();
+            let datagram = sender.poll_transmit().unwrap().payload;
+            (0..copy_count).for_each(|_| receiver.handle_datagram(Instant(0), PeerId(peer), &datagram));
+        }
+        std::iter::from_fn(|| receiver.poll_event()).count()
+    };
+    assert_eq!(deliver_messages(0, 2, 5), 2);
+    assert_eq!(deliver_messages(7, 1000, 1), 400);
+    assert_eq!(deliver_messages(0, 1, 1), 1);
+    assert_eq!(receiver.get_statistics().drops.rate_limited, 600);
+}
