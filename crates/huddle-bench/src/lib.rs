@@ -1,0 +1,4 @@
+//! Runs scenarios against whole groups, and judges Huddle's promises from what clients saw.
+
+pub mod backend;
+pub mod scenario;
