@@ -1,0 +1,20 @@
+//! The client side of a Huddle node's local HTTP API.
+//!
+//! [`Client::connect`] finds the node that runs on a data directory, and [`NodeProcess::spawn`] starts one. Most
+//! request and response bodies are the view types of `huddle-engine`.
+
+mod client;
+mod endpoint;
+mod error;
+mod group_client;
+mod message;
+mod process;
+mod stream;
+
+pub use client::Client;
+pub use endpoint::{Endpoint, PublishedEndpoint};
+pub use error::{Error, Result};
+pub use group_client::GroupClient;
+pub use message::*;
+pub use process::{NodeLaunch, NodeProcess};
+pub use stream::UpdateStream;

@@ -1,0 +1,115 @@
+//! The global options, and the node, group, members and amounts that arguments name.
+
+use std::path::PathBuf;
+
+use anyhow::{Context as _, Result};
+use huddle_api::{Client, GroupClient, GroupList};
+use huddle_engine::{MemberView, Phase, Status};
+use huddle_types::{Currency, PublicKey};
+
+use super::format::format_account;
+use super::output::{Output, build_error};
+
+const MIN_GROUP_PREFIX_LENGTH: usize = 4;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Global options")]
+pub struct Context {
+    /// The node's data directory [default: huddle in the user's local data directory]
+    #[arg(long = "data-dir", env = "HUDDLE_DATA_DIR", global = true, value_name = "DIRECTORY")]
+    data_directory: Option<PathBuf>,
+    /// The group's name, or at least 4 digits of its id [default: the only active group]
+    #[arg(long, env = "HUDDLE_GROUP", global = true)]
+    pub group: Option<String>,
+    #[command(flatten)]
+    pub output: Output,
+}
+
+/// The group that a command works on.
+pub struct GroupContext {
+    pub client: GroupClient,
+    /// The status when the command started.
+    pub status: Status,
+    pub currency: Currency,
+    pub output: Output,
+}
+
+impl Context {
+    pub fn get_data_directory(&self) -> Result<PathBuf> {
+        let directory = self.data_directory.clone().or_else(|| Some(dirs::data_local_dir()?.join("huddle")));
+        directory.context("this user has no home directory; pass --data-dir")
+    }
+
+    pub fn connect_node(&self) -> Result<Client> {
+        Ok(Client::connect(&self.get_data_directory()?)?)
+    }
+
+    pub async fn connect_group(&self) -> Result<GroupContext> {
+        let client = self.connect_node()?;
+        let status = select_group(client.list_groups().await?, self.group.as_deref())?;
+        GroupContext::new(self, &client, status)
+    }
+}
+
+fn select_group(GroupList { mut groups, unavailable }: GroupList, selector: Option<&str>) -> Result<Status> {
+    let is_active = |status: &Status| !matches!(status.phase, Phase::Left | Phase::Expelled | Phase::Dissolved);
+    match selector {
+        Some(selector) => groups.retain(|status| {
+            status.settings.name.to_lowercase() == selector.to_lowercase()
+                || (selector.len() >= MIN_GROUP_PREFIX_LENGTH && status.group_id.to_string().starts_with(selector))
+        }),
+        None if groups.iter().any(is_active) => groups.retain(is_active),
+        None => {}
+    }
+    if groups.len() > 1 {
+        let choices: Vec<_> =
+            groups.iter().map(|status| format!("{:.8} ({})", status.group_id, status.settings.name)).collect();
+        return Err(build_error("ambiguous_group", format!("pass --group with one of {}", choices.join(", "))));
+    }
+    groups.pop().ok_or_else(|| match (unavailable.first(), selector) {
+        (Some(group), _) => build_error("group_unavailable", &group.message),
+        (None, Some(selector)) => {
+            build_error("unknown_group", format!("no group matches {selector:?}; see `huddle groups`"))
+        }
+        (None, None) => build_error("unknown_group", "this node is in no group; run `huddle create` or `huddle join`"),
+    })
+}
+
+impl GroupContext {
+    pub fn new(context: &Context, client: &Client, status: Status) -> Result<Self> {
+        let currency = Currency::new(&status.settings.currency, status.settings.decimal_places)?;
+        Ok(Self { client: client.select_group(status.group_id), status, currency, output: context.output })
+    }
+
+    /// Converts typed major units to minor units.
+    pub fn parse_amount(&self, text: &str) -> Result<u64> {
+        self.currency.parse_amount(text).map_err(|error| build_error("invalid_amount", error))
+    }
+
+    /// Returns the key of the member that `selector` names: a key, `@` and an account id, or a unique name.
+    pub async fn resolve_member(&self, selector: &str) -> Result<PublicKey> {
+        match selector.parse() {
+            Ok(key) => Ok(key),
+            Err(_) => find_member(&self.client.list_members().await?, selector),
+        }
+    }
+}
+
+fn find_member(members: &[MemberView], selector: &str) -> Result<PublicKey> {
+    // Members choose their own names, so a name must never shadow an account id.
+    let account_id = selector.strip_prefix('@').and_then(|digits| digits.parse::<u32>().ok());
+    let name = selector.trim().to_lowercase();
+    let is_match = |member: &&MemberView| {
+        account_id.map_or_else(|| member.name.trim().to_lowercase() == name, |id| member.id == id)
+    };
+    match members.iter().filter(is_match).collect::<Vec<_>>().as_slice() {
+        _ if name.is_empty() => Err(build_error("invalid_argument", "expected a member's name, @id or key")),
+        [] => Err(build_error("unknown_account", format!("no member matches {selector:?}; see `huddle members`"))),
+        [member] => Ok(member.key),
+        matches => {
+            let choices: Vec<_> = matches.iter().map(|member| format_account(&member.name, member.id)).collect();
+            let message = format!("{selector:?} matches {}; pass the @id or the key", choices.join(" and "));
+            Err(build_error("ambiguous_account", message))
+        }
+    }
+}

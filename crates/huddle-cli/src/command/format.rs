@@ -1,0 +1,54 @@
+//! Text for terminals. The ledger admits no control characters in names and memos, so they are printed as they are.
+
+use comfy_table::{Row, Table, presets};
+use huddle_engine::{AccountLabel, Phase, Status};
+use huddle_types::Currency;
+use serde::Serialize;
+
+/// Names need not be unique, so the account id is always shown.
+pub fn format_account(name: &str, id: u32) -> String {
+    format!("{name} @{id}").trim_start().to_owned()
+}
+
+pub fn format_label(label: &AccountLabel) -> String {
+    format_account(&label.name, label.id)
+}
+
+pub fn format_money(currency: &Currency, minor_units: impl Into<i128>) -> String {
+    format!("{} {}", currency.format_amount(minor_units), currency.code())
+}
+
+/// Formats a unit enum variant or a `snake_case` code as words.
+pub fn format_code(code: &impl Serialize) -> String {
+    serde_plain::to_string(code).unwrap_or_default().replace('_', " ")
+}
+
+/// Aligns `rows` in columns, below `header` unless that is empty.
+pub fn format_table(header: &[&str], rows: impl IntoIterator<Item: Into<Row>>) -> String {
+    let mut table = Table::new();
+    if !header.is_empty() {
+        table.set_header(header);
+    }
+    table.load_style(presets::NOTHING).add_rows(rows);
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 2));
+    }
+    table.trim_fmt()
+}
+
+/// Says why nothing becomes final at this node, if the status shows a cause.
+pub fn describe_wait_reason(status: &Status) -> Option<String> {
+    Some(match (status.phase, status.needed_voter_count) {
+        (Phase::Halted, _) => format!("The node has halted this group: {}", status.fault.as_ref()?.message),
+        (Phase::Left | Phase::Expelled | Phase::Dissolved, _) => return None,
+        (Phase::Asleep, _) => "This node is asleep until `huddle wake`.".into(),
+        (Phase::Joining, _) => "The group has not admitted this node yet; its members must be in range.".into(),
+        (Phase::CatchingUp, 0) => "This node is catching up with the group.".into(),
+        (_, 0) => return None,
+        (_, needed_count) => {
+            let noun = if needed_count == 1 { "member" } else { "members" };
+            let missing: Vec<_> = status.missing_voters.iter().map(format_label).collect();
+            format!("No quorum: {needed_count} more {noun} needed. Missing: {}.", missing.join(", "))
+        }
+    })
+}

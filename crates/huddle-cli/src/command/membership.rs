@@ -1,0 +1,160 @@
+//! Commands that create a group or change who takes part in it.
+
+use std::io::{self, IsTerminal, Read};
+
+use anyhow::Result;
+use huddle_api::JoinRequest;
+use huddle_engine::{GroupSettings, Phase, Request, Status};
+use huddle_types::{Currency, PublicKey};
+use qrcode::render::unicode::Dense1x2;
+use qrcode::{EcLevel, QrCode};
+
+use super::context::{Context, GroupContext};
+use super::output::build_error;
+use super::submission::{SubmitOptions, WaitOptions};
+
+const MAX_INVITE_BYTES: u64 = 16 * 1024;
+
+/// Found a group
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  huddle create \"Camp kitty\" --name Ann\n  \
+                        huddle create \"Ride home\" --name Ann --currency GBP --credit-limit 40")]
+pub struct CreateCommand {
+    /// The group's display name
+    group_name: String,
+    /// Your display name in the group
+    #[arg(long, default_value = "", hide_default_value = true)]
+    name: String,
+    /// The currency's code
+    #[arg(long, default_value_t = GroupSettings::default().currency, value_name = "CODE")]
+    currency: String,
+    /// The currency's number of decimal digits
+    #[arg(long, default_value_t = GroupSettings::default().decimal_places, value_name = "COUNT")]
+    decimal_places: u8,
+    /// How far below zero a balance may go, in major units
+    #[arg(long, default_value = "0", value_name = "AMOUNT")]
+    credit_limit: String,
+    /// The public key that signs deposits and tickets [default: this node's]
+    #[arg(long, value_name = "KEY")]
+    issuer: Option<PublicKey>,
+    /// The most that one prepaid ticket may spend in this group, in major units
+    #[arg(long, value_name = "AMOUNT")]
+    draw_limit: Option<String>,
+    /// Suspension never takes the roster below this size
+    #[arg(long, default_value_t = GroupSettings::default().min_voters, value_name = "COUNT")]
+    min_voters: u8,
+}
+
+impl CreateCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let currency = Currency::new(&self.currency, self.decimal_places)
+            .map_err(|error| build_error("invalid_argument", error))?;
+        let parse_amount =
+            |text: &str| currency.parse_amount(text).map_err(|error| build_error("invalid_amount", error));
+        let settings = GroupSettings {
+            name: self.group_name,
+            founder_name: self.name,
+            currency: self.currency,
+            decimal_places: self.decimal_places,
+            issuer: self.issuer,
+            credit_limit: parse_amount(&self.credit_limit)?,
+            draw_limit: self.draw_limit.as_deref().map_or(Ok(GroupSettings::default().draw_limit), parse_amount)?,
+            min_voters: self.min_voters,
+        };
+        let status = context.connect_node()?.create_group(&settings).await?;
+        let text =
+            format!("Created \"{}\" with id {}. Add members with `huddle invite`.", settings.name, status.group_id);
+        context.output.print_value(&status, text)
+    }
+}
+
+/// Print a single-use invite, which holds the group's encryption key
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  huddle invite --qr\n  huddle invite | huddle join - --name Ben --data-dir ./ben")]
+pub struct InviteCommand {
+    /// Also draw the invite as a QR code
+    #[arg(long)]
+    qr: bool,
+}
+
+impl InviteCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let view = context.connect_group().await?.client.create_invite().await?;
+        let image = if self.qr { render_qr_code(&view.invite)? } else { String::new() };
+        context.output.print_value(&view, image + &view.invite)
+    }
+}
+
+/// Draws `text` as lines of block characters, black on white in any terminal theme.
+pub fn render_qr_code(text: &str) -> Result<String> {
+    let image = QrCode::with_error_correction_level(text, EcLevel::L)?.render::<Dense1x2>().build();
+    let (colors, reset) = if io::stdout().is_terminal() { ("\x1b[30;107m", "\x1b[0m") } else { ("", "") };
+    Ok(image.lines().map(|line| format!("{colors}{line}{reset}\n")).collect())
+}
+
+/// Join a group with an invite
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  huddle join huddle-invite:... --name Ben\n  huddle join - --name Ben < invite.txt"
+)]
+pub struct JoinCommand {
+    /// The invite, or - to read it from standard input, where other local users cannot see it
+    invite: String,
+    /// Your display name in the group
+    #[arg(long, default_value = "", hide_default_value = true)]
+    name: String,
+    #[command(flatten)]
+    wait: WaitOptions,
+}
+
+impl JoinCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = context.connect_node()?;
+        let invite =
+            if self.invite == "-" { io::read_to_string(io::stdin().take(MAX_INVITE_BYTES))? } else { self.invite };
+        let status = client.join_group(&JoinRequest { invite, name: self.name }).await?;
+        let text = format!("Joined \"{}\".", status.settings.name);
+        let group = GroupContext::new(context, &client, status)?;
+        self.wait.report_status(&group, is_participating, &text).await
+    }
+}
+
+/// Let another member issue invites
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  huddle appoint-host Ben")]
+pub struct AppointHostCommand {
+    /// The member's name, @id or key
+    member: String,
+    #[command(flatten)]
+    submit: SubmitOptions,
+}
+
+impl AppointHostCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let group = context.connect_group().await?;
+        let request = Request::AppointHost { account: group.resolve_member(&self.member).await? };
+        self.submit.submit_request(&group, &request, &format!("appointment of {} as a host", self.member)).await
+    }
+}
+
+fn is_participating(status: &Status) -> bool {
+    matches!(status.phase, Phase::Resuming | Phase::Voting)
+}
+
+pub async fn start_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
+    let group = context.connect_group().await?;
+    group.client.sleep().await?;
+    wait.report_status(&group, |status| status.phase == Phase::Asleep, "Asleep until `huddle wake`.").await
+}
+
+pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
+    let group = context.connect_group().await?;
+    group.client.wake().await?;
+    wait.report_status(&group, is_participating, "Awake and caught up.").await
+}
+
+pub async fn leave_group(context: &Context, wait: WaitOptions) -> Result<()> {
+    let group = context.connect_group().await?;
+    let text = format!("Left \"{}\".", group.client.leave().await?.settings.name);
+    wait.report_status(&group, |status| matches!(status.phase, Phase::Left | Phase::Dissolved), &text).await
+}

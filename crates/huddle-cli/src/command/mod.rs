@@ -1,0 +1,157 @@
+//! The command line. Each subcommand is a struct of its arguments with a `run` method.
+
+mod context;
+mod format;
+mod history;
+mod membership;
+mod output;
+mod payment;
+mod query;
+mod service;
+mod submission;
+mod verify;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+use self::context::Context;
+pub use self::service::RadioOptions;
+use crate::demo::DemoCommand;
+
+const EXAMPLES: &str = "\
+Examples:
+  huddle demo                                  Watch a group on an emulated radio
+  huddle node                                  Run this device's node, which the commands below call
+  huddle create \"Camp kitty\" --name Ann        Found a group
+  huddle invite                                Print an invite for another device
+  huddle join huddle-invite:... --name Ben     Join, on that device
+  huddle deposit 50                            Credit money, as the founder
+  huddle pay Ben 12.50 --memo Tacos            Pay, and wait until the payment is final
+
+Exit status: 0 success, 1 error, 2 invalid usage, 3 rejected by the group, 4 still pending at the timeout.";
+
+/// A shared ledger for groups of nearby phones, with no server
+#[derive(Parser)]
+#[command(name = "huddle", version, after_help = EXAMPLES)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    context: Context,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Demo(DemoCommand),
+    Node(service::NodeCommand),
+    Radio(service::RadioCommand),
+    /// Print the link to this node's wallet page
+    #[command(after_help = "Example:\n  huddle wallet --data-dir ./ann")]
+    Wallet,
+    Create(membership::CreateCommand),
+    Invite(membership::InviteCommand),
+    Join(membership::JoinCommand),
+    AppointHost(membership::AppointHostCommand),
+    Deposit(payment::DepositCommand),
+    Pay(payment::PayCommand),
+    Wait(submission::WaitCommand),
+    /// Show the final and the spendable balance
+    #[command(after_help = "Example:\n  huddle balance --json")]
+    Balance,
+    History(history::HistoryCommand),
+    /// List the submissions that are not final yet
+    #[command(after_help = "Example:\n  huddle pending --json")]
+    Pending,
+    /// Show what the node is doing and whether the group has a quorum
+    #[command(after_help = "Example:\n  huddle status --group \"Camp kitty\"")]
+    Status,
+    /// List the group's accounts
+    #[command(after_help = "Example:\n  huddle members --json")]
+    Members,
+    /// List this node's groups
+    #[command(after_help = "Example:\n  huddle groups --json")]
+    Groups,
+    /// Stop voting until `huddle wake`; the account keeps its money
+    #[command(after_help = "Example:\n  huddle sleep")]
+    Sleep(submission::WaitOptions),
+    /// Catch up and return to the roster
+    #[command(after_help = "Example:\n  huddle wake --timeout 60")]
+    Wake(submission::WaitOptions),
+    /// Close this node's account in the group
+    #[command(after_help = "Example:\n  huddle leave --group \"Camp kitty\"")]
+    Leave(submission::WaitOptions),
+    Proofs(verify::ProofsCommand),
+    Verify(verify::VerifyCommand),
+    /// Print the OpenAPI document of the HTTP API
+    #[command(after_help = "Example:\n  huddle openapi > openapi.json")]
+    Openapi,
+    /// Print a shell completion script
+    #[command(after_help = "Example:\n  source <(huddle completions bash)")]
+    Completions {
+        /// The shell to complete for
+        shell: clap_complete::Shell,
+    },
+}
+
+/// Parses the process's arguments, runs the command, and reports any error.
+pub async fn run_command_line() -> ExitCode {
+    let CommandLine { command, context } = CommandLine::parse();
+    match run_command(command, &context).await {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => context.output.report_error(&error),
+    }
+}
+
+async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> {
+    match command {
+        Command::Demo(command) => {
+            let report = command.run().await?;
+            context.output.print_value(&report, &report)
+        }
+        Command::Node(command) => command.run(context).await,
+        Command::Radio(command) => command.run(context).await,
+        Command::Wallet => query::show_wallet_url(context),
+        Command::Create(command) => command.run(context).await,
+        Command::Invite(command) => command.run(context).await,
+        Command::Join(command) => command.run(context).await,
+        Command::AppointHost(command) => command.run(context).await,
+        Command::Deposit(command) => command.run(context).await,
+        Command::Pay(command) => command.run(context).await,
+        Command::Wait(command) => command.run(context).await,
+        Command::Balance => query::show_balance(context).await,
+        Command::History(command) => command.run(context).await,
+        Command::Pending => submission::list_pending_submissions(context).await,
+        Command::Status => query::show_status(context).await,
+        Command::Members => query::list_members(context).await,
+        Command::Groups => query::list_groups(context).await,
+        Command::Sleep(wait) => membership::start_sleep(context, wait).await,
+        Command::Wake(wait) => membership::end_sleep(context, wait).await,
+        Command::Leave(wait) => membership::leave_group(context, wait).await,
+        Command::Proofs(command) => command.run(context).await,
+        Command::Verify(command) => command.run(context),
+        Command::Openapi => output::print_line(crate::server::build_openapi_document().to_pretty_json()?),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut CommandLine::command(), "huddle", &mut script);
+            output::print_line(String::from_utf8(script)?)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_examples(command: &clap::Command) {
+        let examples = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+        assert!(command.has_subcommands() || examples.contains("huddle "), "{} has no example", command.get_name());
+        command.get_subcommands().for_each(assert_examples);
+    }
+
+    #[test]
+    fn every_command_is_well_formed_and_has_an_example() {
+        CommandLine::command().debug_assert();
+        assert_examples(&CommandLine::command());
+    }
+}

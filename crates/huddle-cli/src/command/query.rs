@@ -1,0 +1,65 @@
+//! Commands that only read.
+
+use anyhow::Result;
+use serde_json::json;
+
+use super::context::Context;
+use super::format::{describe_wait_reason, format_code, format_money, format_table};
+
+pub fn show_wallet_url(context: &Context) -> Result<()> {
+    let url = context.connect_node()?.endpoint().get_page_url();
+    context.output.print_value(&json!({ "url": url }), &url)
+}
+
+pub async fn show_balance(context: &Context) -> Result<()> {
+    let group = context.connect_group().await?;
+    let balance = group.client.get_balance().await?;
+    let rows = [
+        ["Final".into(), format_money(&group.currency, balance.final_balance)],
+        ["Pending outgoing".into(), format_money(&group.currency, balance.pending_outgoing)],
+        ["Spendable".into(), format_money(&group.currency, balance.spendable)],
+    ];
+    let note = if balance.is_current { "" } else { "\nThis node is not current, so later final entries may exist." };
+    context.output.print_value(&balance, format_table(&[], rows) + note)
+}
+
+pub async fn show_status(context: &Context) -> Result<()> {
+    let status = context.connect_group().await?.status;
+    let roster = format!(
+        "{} in epoch {}; the quorum is {}, and {} may be dishonest",
+        status.voter_count, status.epoch, status.quorum, status.tolerated_fault_count
+    );
+    let rows = [
+        ("Group", status.settings.name.clone()),
+        ("Group id", status.group_id.to_string()),
+        ("Own key", status.key.to_string()),
+        ("Phase", format_code(&status.phase)),
+        ("Voters", roster),
+        ("Final entries", format!("{} ({} not fetched yet)", status.log_head.length, status.missing_entry_count)),
+        ("Log root", status.log_head.root.to_string()),
+        ("Pending", status.pending_count.to_string()),
+    ];
+    let mut lines = vec![format_table(&[], rows.map(|(label, value)| [label.to_owned(), value]))];
+    lines.extend(describe_wait_reason(&status));
+    context.output.print_value(&status, lines.join("\n"))
+}
+
+pub async fn list_members(context: &Context) -> Result<()> {
+    let group = context.connect_group().await?;
+    let members = group.client.list_members().await?;
+    let rows = members.iter().map(|member| {
+        let state = format_code(&member.state) + if member.is_host { ", host" } else { "" };
+        let balance = format_money(&group.currency, member.balance);
+        [format!("@{}", member.id), member.name.clone(), state, balance, member.key.to_string()]
+    });
+    context.output.print_value(&members, format_table(&["ID", "NAME", "STATE", "BALANCE", "KEY"], rows))
+}
+
+pub async fn list_groups(context: &Context) -> Result<()> {
+    let list = context.connect_node()?.list_groups().await?;
+    let running =
+        list.groups.iter().map(|status| (status.group_id, status.settings.name.as_str(), format_code(&status.phase)));
+    let unavailable = list.unavailable.iter().map(|group| (group.group_id, "", group.message.clone()));
+    let rows = running.chain(unavailable).map(|(id, name, phase)| [format!("{id:.8}"), name.to_owned(), phase]);
+    context.output.print_value(&list, format_table(&["ID", "NAME", "PHASE"], rows))
+}

@@ -1,0 +1,157 @@
+//! Submits a request, waits for its outcome and reports it.
+
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use huddle_engine::{Request, Status, SubmissionId, SubmissionState, SubmissionView};
+use huddle_types::{PublicKey, Rejection};
+
+use super::context::{Context, GroupContext};
+use super::format::{describe_wait_reason, format_account, format_code, format_money, format_table};
+use super::output::Unsuccessful;
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct WaitOptions {
+    /// How long to wait for the group; the operation continues after the timeout
+    #[arg(long = "timeout", default_value_t = 30, value_name = "SECONDS")]
+    timeout_s: u32,
+    /// Exit with status 0 as soon as the node has accepted the operation
+    #[arg(long, conflicts_with = "timeout_s")]
+    no_wait: bool,
+}
+
+impl WaitOptions {
+    /// Returns the output of `future`, or `None` at the timeout.
+    async fn run_with_timeout<T>(self, future: impl Future<Output = huddle_api::Result<T>>) -> Result<Option<T>> {
+        if self.no_wait {
+            return Ok(None);
+        }
+        Ok(tokio::time::timeout(Duration::from_secs(self.timeout_s.into()), future).await.ok().transpose()?)
+    }
+
+    /// Prints `value`, which is still pending, with the cause that `status` shows.
+    fn report_pending(
+        self,
+        group: &GroupContext,
+        value: &impl serde::Serialize,
+        status: &Status,
+        text: String,
+    ) -> Result<()> {
+        let lines: Vec<_> = [Some(text), describe_wait_reason(status)].into_iter().flatten().collect();
+        group.output.print_value(value, lines.join("\n"))?;
+        if self.no_wait { Ok(()) } else { Err(Unsuccessful::Pending.into()) }
+    }
+
+    /// Waits for a status that satisfies `is_complete`, and prints it or `success_text`.
+    pub async fn report_status(
+        self,
+        group: &GroupContext,
+        is_complete: fn(&Status) -> bool,
+        success_text: &str,
+    ) -> Result<()> {
+        if let Some(status) = self.run_with_timeout(group.client.wait_for_status(is_complete)).await? {
+            return group.output.print_value(&status, success_text);
+        }
+        let status = group.client.get_status().await?;
+        let text = format!("Pending: the phase is \"{}\". Follow it with `huddle status`.", format_code(&status.phase));
+        self.report_pending(group, &status, &status, text)
+    }
+
+    /// Waits for the outcome of `submission`, and prints it or `description` with the outcome.
+    pub async fn report_outcome(
+        self,
+        group: &GroupContext,
+        submission: SubmissionView,
+        description: &str,
+    ) -> Result<()> {
+        let id = submission.id.clone();
+        let outcome = self.run_with_timeout(group.client.wait_for_outcome(&id)).await;
+        let submission = outcome.with_context(|| describe_unknown_outcome(&id))?.unwrap_or(submission);
+        match submission.state {
+            SubmissionState::Applied => {
+                let position = submission.position.unwrap_or_default();
+                group.output.print_value(&submission, format!("Final: {description} (position {position})."))
+            }
+            SubmissionState::Pending => {
+                let status = group.client.get_status().await.with_context(|| describe_unknown_outcome(&id))?;
+                let text = format!("Pending, not final: {description}. It may still complete; see `huddle wait {id}`.");
+                self.report_pending(group, &submission, &status, text)
+            }
+            SubmissionState::Rejected | SubmissionState::Failed => {
+                let code = submission.reason.as_deref().unwrap_or_default();
+                let reason = serde_plain::from_str::<Rejection>(code)
+                    .map_or_else(|_| format_code(&code), |reason| reason.to_string());
+                group.output.print_value(&submission, format!("Rejected: {description}. Reason: {reason}"))?;
+                Err(Unsuccessful::Rejected.into())
+            }
+        }
+    }
+}
+
+fn describe_unknown_outcome(id: &SubmissionId) -> String {
+    format!("submission {id} may still complete, so retry only with `--id {id}`")
+}
+
+#[derive(clap::Args)]
+pub struct SubmitOptions {
+    /// Idempotency key: repeating the command with the same id has no further effect [default: random]
+    #[arg(long)]
+    id: Option<SubmissionId>,
+    #[command(flatten)]
+    wait: WaitOptions,
+}
+
+impl SubmitOptions {
+    /// Submits `request` and reports its outcome. `description` is a noun phrase, such as `5.00 EUR to Ben`.
+    pub async fn submit_request(self, group: &GroupContext, request: &Request, description: &str) -> Result<()> {
+        let id = self.id.map_or_else(|| hex::encode(rand::random::<[u8; 8]>()).parse(), Ok)?;
+        let submission = match group.client.submit(&id, request).await {
+            Err(error @ huddle_api::Error::Refused(_)) => return Err(error.into()),
+            result => result.with_context(|| describe_unknown_outcome(&id))?,
+        };
+        self.wait.report_outcome(group, submission, description).await
+    }
+}
+
+/// Wait for the outcome of an earlier submission
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  huddle pay Ben 5 --id order-17 --no-wait\n  huddle wait order-17")]
+pub struct WaitCommand {
+    /// The submission's id
+    id: SubmissionId,
+    #[command(flatten)]
+    wait: WaitOptions,
+}
+
+impl WaitCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let group = context.connect_group().await?;
+        let submission = group.client.get_submission(&self.id, Default::default()).await?;
+        self.wait.report_outcome(&group, submission, &format!("submission {}", self.id)).await
+    }
+}
+
+pub async fn list_pending_submissions(context: &Context) -> Result<()> {
+    let group = context.connect_group().await?;
+    let submissions = group.client.list_pending_submissions().await?;
+    if submissions.is_empty() {
+        return context.output.print_value(&submissions, "Nothing is pending.");
+    }
+    let members = group.client.list_members().await?;
+    let describe_credit = |key: &PublicKey, amount: u64| {
+        let member = members.iter().find(|member| member.key == *key);
+        let account = member.map_or_else(|| key.to_string(), |member| format_account(&member.name, member.id));
+        format!("{} to {account}", format_money(&group.currency, amount))
+    };
+    let rows = submissions.iter().map(|submission| {
+        let description = match &submission.request {
+            Request::Transfer { payee, amount, .. } => format!("transfer of {}", describe_credit(payee, *amount)),
+            Request::Deposit { account, amount } => format!("deposit of {}", describe_credit(account, *amount)),
+            request => serde_json::json!(request).to_string(),
+        };
+        [submission.id.to_string(), description]
+    });
+    let mut lines = vec![format_table(&["ID", "REQUEST"], rows)];
+    lines.extend(describe_wait_reason(&group.status));
+    context.output.print_value(&submissions, lines.join("\n"))
+}

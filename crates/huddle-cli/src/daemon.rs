@@ -1,0 +1,85 @@
+//! Runs a node's HTTP API until the process is asked to stop.
+
+use std::io::{self, IsTerminal};
+use std::os::fd::AsFd;
+use std::path::Path;
+
+use anyhow::Context;
+use huddle_api::Endpoint;
+use huddle_node::Node;
+use tokio::net::unix::pipe;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::server::{self, LoopbackServer};
+use crate::signal::StopSignals;
+
+/// Options of the HTTP server and the log.
+#[derive(Clone, Debug, clap::Args)]
+pub struct DaemonOptions {
+    /// Port of the HTTP API on 127.0.0.1; 0 picks a free one
+    #[arg(long, default_value_t = 0)]
+    port: u16,
+    /// Log filter, such as `debug` or `warn,huddle_engine=debug`
+    #[arg(long, env = "HUDDLE_LOG", default_value = "info", value_name = "FILTER")]
+    log: Targets,
+    /// Format of the log on standard error
+    #[arg(long, env = "HUDDLE_LOG_FORMAT", default_value = "text", value_name = "FORMAT")]
+    log_format: LogFormat,
+    /// Print `ready` once the API is up, and exit when the pipe on standard input closes
+    #[arg(long)]
+    supervised: bool,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl DaemonOptions {
+    /// Sends this process's log to standard error. Call it once, before opening the node.
+    pub fn install_logger(&self) {
+        let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+        let layer = match self.log_format {
+            LogFormat::Text => layer.with_ansi(io::stderr().is_terminal()).boxed(),
+            LogFormat::Json => layer.json().flatten_event(true).boxed(),
+        };
+        tracing_subscriber::registry().with(layer).with(self.log.clone()).init();
+    }
+}
+
+/// Serves the API of `node`, which is open on `data_directory`, and closes the node when the process is asked to stop.
+///
+/// On SIGINT or SIGTERM the node first gives its groups notice of sleep; a second signal skips that.
+pub async fn serve_node(node: Node, data_directory: &Path, options: &DaemonOptions) -> anyhow::Result<()> {
+    let mut signals = StopSignals::install()?;
+    let server = LoopbackServer::start(options.port, server::build_node_site(node.clone())).await?;
+    let _published = server.endpoint().publish(data_directory).context("cannot write the API token file")?;
+    tracing::info!(url = server.endpoint().url, key = %node.get_public_key(), "serving the API");
+    print_banner(server.endpoint(), options);
+    let result = signals.run_until_signal(wait_for_supervisor_exit(options)).await;
+    if result.is_none() {
+        tracing::info!("giving notice of sleep before stopping");
+        signals.run_until_signal(node.enter_background()).await;
+    }
+    node.close();
+    result.unwrap_or(Ok(())).context("--supervised requires a pipe on standard input")
+}
+
+fn print_banner(endpoint: &Endpoint, options: &DaemonOptions) {
+    if options.supervised {
+        println!("ready");
+    } else if io::stdout().is_terminal() {
+        // The link holds the token, so it must not reach a log file.
+        println!("Wallet: {}", endpoint.get_page_url());
+    }
+}
+
+async fn wait_for_supervisor_exit(options: &DaemonOptions) -> io::Result<()> {
+    if !options.supervised {
+        return std::future::pending().await;
+    }
+    let mut input = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
+    tokio::io::copy(&mut input, &mut tokio::io::sink()).await.map(drop)
+}

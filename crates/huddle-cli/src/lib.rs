@@ -1,0 +1,11 @@
+//! The `huddle` binary: node daemon, HTTP API, wallet page, commands and demo.
+//!
+//! Another program can serve the same API for its own [`huddle_node::Node`] with [`daemon::serve_node`].
+
+mod command;
+pub mod daemon;
+mod demo;
+mod server;
+mod signal;
+
+pub use command::run_command_line;

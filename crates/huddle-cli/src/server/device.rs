@@ -1,0 +1,69 @@
+//! Routes that concern the whole node.
+
+use axum::extract::State;
+use huddle_api::{ClockOffset, GroupList, JoinRequest, NodeInfo, UnavailableGroup};
+use huddle_engine::{GroupSettings, Status};
+use huddle_node::Node;
+use huddle_types::Invite;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::error::ApiResult;
+use super::extract::Json;
+
+pub fn build_routes() -> OpenApiRouter<Node> {
+    OpenApiRouter::new()
+        .routes(routes!(get_node_info))
+        .routes(routes!(set_clock_offset))
+        .routes(routes!(list_groups, create_group))
+        .routes(routes!(join_group))
+}
+
+/// Get the node's key and version
+#[utoipa::path(get, path = "/v1/node", tag = "node", responses((status = OK, body = NodeInfo)))]
+async fn get_node_info(State(node): State<Node>) -> Json<NodeInfo> {
+    Json(NodeInfo { key: node.get_public_key(), version: env!("CARGO_PKG_VERSION").into() })
+}
+
+/// Shift the wall clock that the node writes into its events
+#[utoipa::path(put, path = "/v1/node/clock-offset", tag = "node", request_body = ClockOffset,
+    responses((status = OK, body = ClockOffset)))]
+async fn set_clock_offset(State(node): State<Node>, Json(offset): Json<ClockOffset>) -> Json<ClockOffset> {
+    node.set_clock_offset(offset.offset_ms);
+    Json(offset)
+}
+
+/// List the node's groups
+#[utoipa::path(get, path = "/v1/groups", tag = "node", responses((status = OK, body = GroupList)))]
+async fn list_groups(State(node): State<Node>) -> Json<GroupList> {
+    let mut list = GroupList::default();
+    for group in node.list_groups() {
+        match group.get_status() {
+            Ok(status) => list.groups.push(status),
+            Err(error) => {
+                list.unavailable.push(UnavailableGroup { group_id: group.get_id(), message: error.to_string() })
+            }
+        }
+    }
+    Json(list)
+}
+
+/// Found a group
+#[utoipa::path(post, path = "/v1/groups", tag = "node", request_body = GroupSettings,
+    responses((status = OK, body = Status)))]
+async fn create_group(State(node): State<Node>, Json(settings): Json<GroupSettings>) -> ApiResult<Json<Status>> {
+    Ok(Json(node.create_group(settings)?.get_status()?))
+}
+
+/// Start joining a group
+///
+/// Returns at once. The phase leaves `joining` when the join is final, and becomes `halted` if it is rejected.
+#[utoipa::path(post, path = "/v1/join", tag = "node", request_body = JoinRequest,
+    responses((status = OK, body = Status)))]
+async fn join_group(State(node): State<Node>, Json(request): Json<JoinRequest>) -> ApiResult<Json<Status>> {
+    Ok(Json(node.join_group(&parse_invite(&request.invite)?, &request.name)?.get_status()?))
+}
+
+pub fn parse_invite(text: &str) -> huddle_node::Result<Invite> {
+    text.parse::<Invite>().map_err(|error| huddle_engine::Error::InvalidInvite(error.to_string()).into())
+}

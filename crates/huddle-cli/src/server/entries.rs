@@ -1,0 +1,109 @@
+//! Routes that read final entries, by page or as a stream.
+
+use axum::body::Body;
+use axum::http::header;
+use axum::response::IntoResponse;
+use futures_util::{Stream, StreamExt, stream};
+use huddle_api::{EntryQuery, HeadQuery, Order, Scope, StreamQuery, Update};
+use huddle_engine::{EntryPage, LogHead, PageQuery, Status};
+use huddle_node::{Feed, Group, Node, Subscription};
+use tokio::sync::watch;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::error::{ApiError, ApiResult};
+use super::extract::{GroupPath, Json, Query, SelectedGroup};
+
+const DEFAULT_PAGE_LIMIT: usize = 100;
+
+pub fn build_routes() -> OpenApiRouter<Node> {
+    OpenApiRouter::new().routes(routes!(read_entries)).routes(routes!(stream_updates)).routes(routes!(get_log_head))
+}
+
+/// Read a page of final entries
+#[utoipa::path(get, path = "/v1/groups/{group_id}/entries", tag = "log", params(GroupPath, EntryQuery),
+    responses((status = OK, body = EntryPage)))]
+async fn read_entries(
+    SelectedGroup(group): SelectedGroup,
+    Query(query): Query<EntryQuery>,
+) -> ApiResult<Json<EntryPage>> {
+    let is_descending = query.order == Order::Descending;
+    let cursor = query.cursor.unwrap_or(if is_descending { u64::MAX } else { 0 });
+    let page_query = PageQuery { cursor, limit: query.limit.unwrap_or(DEFAULT_PAGE_LIMIT), is_descending };
+    Ok(Json(group.read(|engine, _| match query.scope {
+        Scope::Own => engine.read_history(page_query),
+        Scope::All => engine.read_log(page_query),
+    })?))
+}
+
+/// Get the Merkle root of the log or of a prefix
+#[utoipa::path(get, path = "/v1/groups/{group_id}/head", tag = "log", params(GroupPath, HeadQuery),
+    responses((status = OK, body = LogHead)))]
+async fn get_log_head(SelectedGroup(group): SelectedGroup, Query(query): Query<HeadQuery>) -> ApiResult<Json<LogHead>> {
+    Ok(Json(group.read(|engine, _| match query.length {
+        Some(length) => engine.get_log_head_at(length),
+        None => Ok(engine.get_log_head()),
+    })?))
+}
+
+/// Stream final entries and status changes
+///
+/// The response is one JSON object per line and does not end. Entries arrive in log order, each once.
+#[utoipa::path(get, path = "/v1/groups/{group_id}/stream", tag = "log", params(GroupPath, StreamQuery),
+    responses((status = OK, body = Update, content_type = "application/x-ndjson")))]
+async fn stream_updates(SelectedGroup(group): SelectedGroup, Query(query): Query<StreamQuery>) -> impl IntoResponse {
+    let lines = UpdateSource::new(group, query)
+        .into_stream()
+        .map(|update| serde_json::to_string(&update).map(|line| line + "\n"));
+    ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines))
+}
+
+/// Merges a subscription with changes of status. It reads only when polled, so a slow client costs no memory.
+struct UpdateSource {
+    group: Group,
+    subscription: Subscription,
+    changes: watch::Receiver<()>,
+    last_status: Option<Status>,
+}
+
+impl UpdateSource {
+    fn new(group: Group, query: StreamQuery) -> Self {
+        let feed = match query.scope {
+            Scope::Own => Feed::History,
+            Scope::All => Feed::Log,
+        };
+        let mut changes = group.watch_own_changes();
+        changes.mark_changed();
+        Self { subscription: group.subscribe(feed, query.cursor), group, changes, last_status: None }
+    }
+
+    fn into_stream(self) -> impl Stream<Item = Update> {
+        stream::unfold(Some(self), async |source| {
+            let mut source = source?;
+            Some(match source.read_update().await {
+                Ok(update) => (update, Some(source)),
+                Err(error) => (Update::Error(ApiError::from(error).detail), None),
+            })
+        })
+    }
+
+    async fn read_update(&mut self) -> huddle_node::Result<Update> {
+        loop {
+            tokio::select! {
+                biased;
+                Ok(()) = self.changes.changed() => {}
+                entry = self.subscription.next_entry() => return Ok(Update::Entry(Box::new(entry?))),
+            }
+            let status = self.group.get_status()?;
+            if self.last_status.as_ref().is_none_or(|last_status| is_reportable_change(last_status, &status)) {
+                self.last_status = Some(status.clone());
+                return Ok(Update::Status(Box::new(status)));
+            }
+        }
+    }
+}
+
+fn is_reportable_change(old: &Status, new: &Status) -> bool {
+    let summarize = |status: &Status| (status.phase, status.is_current, status.epoch, status.needed_voter_count);
+    summarize(old) != summarize(new)
+}

@@ -1,0 +1,121 @@
+//! Routes for one group's state and membership.
+
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use huddle_api::InviteView;
+use huddle_engine::{Balance, Engine, EventView, ForkProofView, MemberView, Status};
+use huddle_ledger::Proof;
+use huddle_node::Node;
+use huddle_types::PublicKey;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::error::{ApiError, ApiResult};
+use super::extract::{GroupPath, Json, Path, SelectedGroup};
+
+const RECENT_EVENT_COUNT: usize = 400;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct AccusedPath {
+    /// The accused key, in hexadecimal.
+    #[param(value_type = String)]
+    accused: PublicKey,
+}
+
+pub fn build_routes() -> OpenApiRouter<Node> {
+    OpenApiRouter::new()
+        .routes(routes!(get_status))
+        .routes(routes!(get_balance))
+        .routes(routes!(list_members))
+        .routes(routes!(list_fork_proofs))
+        .routes(routes!(export_fork_proof))
+        .routes(routes!(list_recent_events))
+        .routes(routes!(create_invite))
+        .routes(routes!(start_sleep))
+        .routes(routes!(end_sleep))
+        .routes(routes!(leave_group))
+}
+
+/// Get the node's phase and the state of the quorum
+#[utoipa::path(get, path = "/v1/groups/{group_id}", tag = "group", params(GroupPath),
+    responses((status = OK, body = Status)))]
+async fn get_status(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Status>> {
+    Ok(Json(group.get_status()?))
+}
+
+/// Get the account's final and spendable balance
+#[utoipa::path(get, path = "/v1/groups/{group_id}/balance", tag = "group", params(GroupPath),
+    responses((status = OK, body = Balance)))]
+async fn get_balance(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Balance>> {
+    Ok(Json(group.read(|engine, _| Ok(engine.get_balance()))?))
+}
+
+/// List the accounts that are not archived
+#[utoipa::path(get, path = "/v1/groups/{group_id}/members", tag = "group", params(GroupPath),
+    responses((status = OK, body = Vec<MemberView>)))]
+async fn list_members(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec<MemberView>>> {
+    Ok(Json(group.read(|engine, _| Ok(engine.list_members()))?))
+}
+
+/// List one proof for each key that signed conflicting events
+#[utoipa::path(get, path = "/v1/groups/{group_id}/fork-proofs", tag = "group", params(GroupPath),
+    responses((status = OK, body = Vec<ForkProofView>)))]
+async fn list_fork_proofs(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec<ForkProofView>>> {
+    Ok(Json(group.read(|engine, _| Ok(engine.list_fork_proofs()))?))
+}
+
+/// Get a fork proof as a file for `huddle verify`
+#[utoipa::path(get, path = "/v1/groups/{group_id}/fork-proofs/{accused}", tag = "group",
+    params(GroupPath, AccusedPath), responses((status = OK, body = Object)))]
+async fn export_fork_proof(group: SelectedGroup, Path(path): Path<AccusedPath>) -> ApiResult<impl IntoResponse> {
+    let Json(views) = list_fork_proofs(group).await?;
+    let view = views.into_iter().find(|view| view.accused == path.accused);
+    let view =
+        view.ok_or_else(|| ApiError::new(StatusCode::NOT_FOUND, "unknown_proof", "no proof accuses this key"))?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], Proof::Fork(view.proof.into()).to_json()))
+}
+
+/// List up to 400 of the newest events of the gossip DAG, oldest first
+#[utoipa::path(get, path = "/v1/groups/{group_id}/events", tag = "diagnostics", params(GroupPath),
+    responses((status = OK, body = Vec<EventView>)))]
+async fn list_recent_events(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec<EventView>>> {
+    Ok(Json(group.read(|engine, _| Ok(engine.list_recent_events(RECENT_EVENT_COUNT)))?))
+}
+
+/// Sign a single-use invite, as a host
+#[utoipa::path(post, path = "/v1/groups/{group_id}/invites", tag = "group", params(GroupPath),
+    responses((status = OK, body = InviteView)))]
+async fn create_invite(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<InviteView>> {
+    Ok(Json(InviteView { invite: group.create_invite()?.to_string() }))
+}
+
+/// Give notice of sleep
+///
+/// Returns at once. The phase becomes `asleep` within a few seconds.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/sleep", tag = "group", params(GroupPath),
+    responses((status = OK, body = Status)))]
+async fn start_sleep(group: SelectedGroup) -> ApiResult<Json<Status>> {
+    group.0.update(Engine::sleep)?;
+    get_status(group).await
+}
+
+/// End a sleep
+#[utoipa::path(post, path = "/v1/groups/{group_id}/wake", tag = "group", params(GroupPath),
+    responses((status = OK, body = Status)))]
+async fn end_sleep(group: SelectedGroup) -> ApiResult<Json<Status>> {
+    group.0.update(Engine::wake)?;
+    get_status(group).await
+}
+
+/// Close the account after its pending submissions
+///
+/// Returns at once. The phase becomes `left` when the group has ordered the departure.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/leave", tag = "group", params(GroupPath),
+    responses((status = OK, body = Status)))]
+async fn leave_group(group: SelectedGroup) -> ApiResult<Json<Status>> {
+    group.0.update(Engine::leave)?;
+    get_status(group).await
+}

@@ -1,0 +1,81 @@
+//! Routes that submit requests and report their outcome.
+
+use std::time::Duration;
+
+use huddle_api::WaitQuery;
+use huddle_engine::{Request, SubmissionId, SubmissionView};
+use huddle_node::{Group, Node};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::error::{ApiError, ApiResult};
+use super::extract::{GroupPath, Json, Path, Query, SelectedGroup};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct SubmissionPath {
+    /// Chosen by the client: 1 to 64 ASCII letters, digits, `-`, `_` or `:`.
+    #[param(value_type = String)]
+    id: SubmissionId,
+}
+
+pub fn build_routes() -> OpenApiRouter<Node> {
+    OpenApiRouter::new().routes(routes!(submit_request, get_submission)).routes(routes!(list_pending_submissions))
+}
+
+/// Submit a transfer or another request
+///
+/// The request is on disk when this returns. Repeating it with the same id has no further effect.
+#[utoipa::path(put, path = "/v1/groups/{group_id}/submissions/{id}", tag = "submissions",
+    params(GroupPath, SubmissionPath, WaitQuery), request_body = Request,
+    responses((status = OK, body = SubmissionView)))]
+async fn submit_request(
+    SelectedGroup(group): SelectedGroup,
+    Path(path): Path<SubmissionPath>,
+    Query(wait): Query<WaitQuery>,
+    Json(request): Json<Request>,
+) -> ApiResult<Json<SubmissionView>> {
+    let timeout = parse_timeout(wait)?;
+    wait_for_outcome(&group, group.submit(path.id, request)?, timeout).await
+}
+
+/// Get a submission's state
+#[utoipa::path(get, path = "/v1/groups/{group_id}/submissions/{id}", tag = "submissions",
+    params(GroupPath, SubmissionPath, WaitQuery), responses((status = OK, body = SubmissionView)))]
+async fn get_submission(
+    SelectedGroup(group): SelectedGroup,
+    Path(path): Path<SubmissionPath>,
+    Query(wait): Query<WaitQuery>,
+) -> ApiResult<Json<SubmissionView>> {
+    wait_for_outcome(&group, group.read(|engine, _| engine.get_submission(&path.id))?, parse_timeout(wait)?).await
+}
+
+/// List the pending submissions, oldest first
+#[utoipa::path(get, path = "/v1/groups/{group_id}/submissions", tag = "submissions", params(GroupPath),
+    responses((status = OK, body = Vec<SubmissionView>)))]
+async fn list_pending_submissions(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec<SubmissionView>>> {
+    Ok(Json(group.read(|engine, _| Ok(engine.list_pending_submissions()))?))
+}
+
+fn parse_timeout(WaitQuery { wait_ms }: WaitQuery) -> ApiResult<Duration> {
+    if wait_ms > WaitQuery::MAX_WAIT_MS {
+        let message = format!("wait_ms is {wait_ms}; the limit is {}", WaitQuery::MAX_WAIT_MS);
+        return Err(ApiError::from_invalid_argument(message));
+    }
+    Ok(Duration::from_millis(wait_ms))
+}
+
+async fn wait_for_outcome(
+    group: &Group,
+    submission: SubmissionView,
+    timeout: Duration,
+) -> ApiResult<Json<SubmissionView>> {
+    if !timeout.is_zero()
+        && let Ok(outcome) = tokio::time::timeout(timeout, group.wait_for_submission(&submission.id)).await
+    {
+        return Ok(Json(outcome?));
+    }
+    Ok(Json(submission))
+}

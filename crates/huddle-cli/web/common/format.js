@@ -1,0 +1,48 @@
+// Text that both pages show.
+
+/**
+ * Formats minor units as major units, without rounding.
+ * @param {number} amount
+ * @param {{decimal_places?: number, currency?: string}} settings
+ * @returns {string}
+ */
+export function formatMoney(amount, settings) {
+  const decimalPlaces = settings.decimal_places ?? 0;
+  const digits = String(Math.abs(amount)).padStart(decimalPlaces + 1, "0");
+  const number = decimalPlaces === 0 ? digits : `${digits.slice(0, -decimalPlaces)}.${digits.slice(-decimalPlaces)}`;
+  return `${amount < 0 ? "−" : ""}${number} ${settings.currency ?? ""}`.trim();
+}
+
+/**
+ * Formats a snake_case code as words.
+ * @param {string} code
+ * @returns {string}
+ */
+export function formatCode(code) {
+  return capitalizeText(code.replaceAll("_", " "));
+}
+
+/**
+ * @param {string} text
+ * @returns {string}
+ */
+export function capitalizeText(text) {
+  return text.charAt(0).toUpperCase() + text.slice(1);
+}
+
+/**
+ * @param {number} count
+ * @param {string} singular A noun phrase with a regular plural.
+ * @returns {string}
+ */
+export function formatCount(count, singular) {
+  return `${count} ${singular}${count === 1 ? "" : "s"}`;
+}
+
+/**
+ * @param {unknown} error
+ * @returns {string}
+ */
+export function formatError(error) {
+  return capitalizeText(error instanceof Error ? error.message : String(error));
+}

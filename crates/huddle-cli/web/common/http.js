@@ -1,0 +1,65 @@
+// Authorized requests to the server that served the page.
+
+/** @import { components } from "../generated/api.js" */
+/** @typedef {components["schemas"]} Schemas The API's types, generated from its OpenAPI document. */
+
+const TOKEN_KEY = "huddle-token";
+
+/**
+ * Moves the token from the link's fragment to this tab's storage, which keeps it out of the address bar.
+ * @returns {void}
+ */
+function storeToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token === null) return;
+  sessionStorage.setItem(TOKEN_KEY, token);
+  history.replaceState(null, "", location.pathname);
+}
+
+storeToken();
+addEventListener("hashchange", storeToken);
+
+/** A refusal by the server. */
+export class ApiError extends Error {
+  /** @param {Schemas["ErrorDetail"]} detail */
+  constructor(detail) {
+    super(detail.message);
+    this.code = detail.code;
+  }
+}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} options
+ * @returns {Promise<Response>}
+ */
+export async function sendRequest(path, options = {}) {
+  const headers = new Headers(options.headers);
+  headers.set("Authorization", `Bearer ${sessionStorage.getItem(TOKEN_KEY) ?? ""}`);
+  const response = await fetch(path, { ...options, headers }).catch((cause) => {
+    throw new Error("The node is not reachable.", { cause });
+  });
+  if (!response.ok) throw new ApiError((await response.json()).error);
+  return response;
+}
+
+/**
+ * @template T
+ * @param {"GET" | "POST" | "PUT"} method
+ * @param {string} path
+ * @param {unknown} [body]
+ * @returns {Promise<T>}
+ */
+export async function fetchJson(method, path, body) {
+  const headers = { "Content-Type": "application/json" };
+  const signal = AbortSignal.timeout(10_000);
+  return (await sendRequest(path, { method, headers, signal, body: JSON.stringify(body) })).json();
+}
+
+/**
+ * @param {number} delayMs
+ * @returns {Promise<void>}
+ */
+export function waitForDelay(delayMs) {
+  return new Promise((resolve) => setTimeout(resolve, delayMs));
+}

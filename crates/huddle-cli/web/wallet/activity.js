@@ -1,0 +1,155 @@
+// The list of this account's pending submissions and final entries.
+
+import { createButton, createElement } from "../common/dom.js";
+import { formatCode } from "../common/format.js";
+import { createBadge, createDescriptionList, createRow } from "./components.js";
+import { openDialog } from "./dialog.js";
+import { describeCondition } from "./notices.js";
+
+/** @import { Schemas } from "../common/http.js" */
+/** @import { Group } from "./group.js" */
+/** @typedef {{title: string, amount?: string, memo?: string}} Summary */
+
+/** @type {Record<Schemas["SubmissionState"], Parameters<typeof createBadge>[0]>} */
+const STATE_BADGES = {
+  pending: { text: "Pending", tone: "pending", icon: "clock" },
+  applied: { text: "Final", tone: "final" },
+  rejected: { text: "Rejected", tone: "rejected", icon: "cross" },
+  failed: { text: "Not executed", tone: "rejected", icon: "cross" },
+};
+
+/** @type {Partial<Record<Schemas["EntryKind"], string>>} */
+const ENTRY_TITLES = {
+  join: "Joined the group",
+  resume: "Started voting",
+  suspend: "Stopped voting",
+  leave: "Left the group",
+  expel: "Expelled",
+  appoint_host: "Host appointment",
+  dissolve: "Dissolution",
+};
+
+/**
+ * @param {Group} group
+ * @returns {(Element | false)[]}
+ */
+export function createActivityRows(group) {
+  const rows = [
+    ...[...group.submissions.values()].reverse().map((submission) => createSubmissionRow(group, submission)),
+    ...group.entries.map((entry) => createEntryRow(group, entry)),
+  ];
+  const note = group.hasOlderEntries
+    ? createButton("Show older", () => group.loadOlderEntries(), "compact")
+    : rows.length === 0 && "No activity yet.";
+  return [...rows, note !== false && createElement("li", { class: "note" }, note)];
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["SubmissionView"]} submission
+ * @returns {Element}
+ */
+function createSubmissionRow(group, { id, request, state, reason }) {
+  const { title, amount, memo } = summarizeRequest(group, request);
+  const cause = describeCondition(group)?.title ?? "Waiting for the group";
+  return createRow({
+    key: id,
+    title,
+    details: [memo, state === "pending" && `${cause}. Not final, but it may still complete.`, reason && formatCode(reason)],
+    aside: [createAmount(amount, state), createBadge(STATE_BADGES[state])],
+  });
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["EntryView"]} entry
+ * @returns {Element}
+ */
+function createEntryRow(group, entry) {
+  const { title, amount, memo } = summarizeEntry(group, entry);
+  return createRow({
+    key: entry.position,
+    title,
+    details: [memo, entry.reason && formatCode(entry.reason)],
+    aside: [createAmount(amount, entry.result), createEntryBadge(entry)],
+    click: () => openEntryDialog(group, entry),
+  });
+}
+
+/**
+ * Only an applied final transfer gets a tick, so that a tick always means that money has moved between members.
+ * @param {Schemas["EntryView"]} entry
+ * @returns {Element}
+ */
+function createEntryBadge({ kind, result }) {
+  const badge = STATE_BADGES[result];
+  return createBadge(kind === "transfer" && result === "applied" ? { ...badge, icon: "tick" } : badge);
+}
+
+/**
+ * @param {string | undefined} amount
+ * @param {Schemas["SubmissionState"]} state
+ * @returns {Element}
+ */
+function createAmount(amount, state) {
+  return createElement(state === "rejected" || state === "failed" ? "s" : "span", {}, amount);
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["Request"]} request
+ * @returns {Summary}
+ */
+function summarizeRequest(group, request) {
+  if (typeof request === "string") return { title: formatCode(request) };
+  if ("transfer" in request) {
+    const { payee, amount, reference } = request.transfer;
+    return { title: `To ${group.formatKey(payee)}`, amount: group.formatMoney(-amount), memo: quoteMemo(reference) };
+  }
+  if ("deposit" in request) {
+    const { account, amount } = request.deposit;
+    return { title: `Deposit for ${group.formatKey(account)}`, amount: group.formatMoney(amount) };
+  }
+  return { title: formatCode(Object.keys(request).join()) };
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["EntryView"]} entry
+ * @returns {Summary}
+ */
+function summarizeEntry(group, { kind, account, counterparty, amount, reference }) {
+  const money = typeof amount === "number" ? group.formatMoney(amount) : "";
+  const memo = quoteMemo(reference);
+  if (kind === "deposit") return { title: `Deposit for ${group.formatAccount(account)}`, amount: money };
+  if (kind !== "transfer") return { title: ENTRY_TITLES[kind] ?? formatCode(kind), amount: money, memo };
+  return account?.key === group.status.key
+    ? { title: `To ${group.formatAccount(counterparty)}`, amount: `−${money}`, memo }
+    : { title: `From ${group.formatAccount(account)}`, amount: `+${money}`, memo };
+}
+
+/**
+ * The quotation marks keep a member's text from passing as the wallet's.
+ * @param {string | undefined} memo
+ * @returns {string | undefined}
+ */
+export function quoteMemo(memo) {
+  return memo && `“${memo}”`;
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["EntryView"]} entry
+ * @returns {void}
+ */
+function openEntryDialog(group, entry) {
+  const { title, amount, memo } = summarizeEntry(group, entry);
+  const values = {
+    State: createEntryBadge(entry),
+    Reason: entry.reason && formatCode(entry.reason),
+    Amount: amount && createAmount(amount, entry.result),
+    Memo: memo,
+    "Log position": String(entry.position),
+  };
+  openDialog(title, createDescriptionList(values));
+}

@@ -1,0 +1,87 @@
+// Forms that move money.
+
+import { createElement } from "../common/dom.js";
+import { fetchJson } from "../common/http.js";
+import { createField, openForm } from "./dialog.js";
+
+/** @import { Child } from "../common/dom.js" */
+/** @import { Schemas } from "../common/http.js" */
+/** @import { Group } from "./group.js" */
+
+/**
+ * Converts typed major units to minor units with the node's parser, which refuses ambiguous text.
+ * @param {string} text
+ * @param {Schemas["GroupSettings"]} settings
+ * @returns {Promise<number>}
+ */
+export async function parseAmount(text, settings) {
+  const query = { text, currency: settings.currency ?? "", decimal_places: String(settings.decimal_places) };
+  /** @type {Schemas["ParsedAmount"]} */
+  const { amount } = await fetchJson("GET", `/v1/amount?${new URLSearchParams(query)}`);
+  return amount;
+}
+
+/**
+ * @param {Group} group
+ * @param {string} [hint]
+ * @param {string} value
+ * @returns {{field: HTMLElement, readAmount: () => Promise<number>}}
+ */
+export function createAmountField(group, hint, value = "") {
+  const { settings } = group.status;
+  const input = createElement("input", { inputmode: "decimal", required: true, value });
+  return { field: createField(`Amount in ${settings.currency}`, input, hint), readAmount: () => parseAmount(input.value, settings) };
+}
+
+/**
+ * @param {Group} group
+ * @param {{includeSelf: boolean}} options
+ * @returns {HTMLSelectElement} Its value is the chosen member's key.
+ */
+export function createMemberSelect(group, { includeSelf }) {
+  const members = group.listOpenMembers().filter((member) => includeSelf || member.key !== group.status.key);
+  members.sort((left, right) => left.name.localeCompare(right.name));
+  return createElement(
+    "select",
+    { required: true },
+    createElement("option", { value: "" }, members.length > 0 ? "Choose a member" : "Invite someone first"),
+    ...members.map((member) => createElement("option", { value: member.key }, group.formatAccount(member))),
+  );
+}
+
+/**
+ * Opens a form that submits one request. Every attempt uses the same id, so a retry never pays twice.
+ * @param {Group} group
+ * @param {{title: string, fields: Child[], submitLabel: string}} form
+ * @param {() => Promise<Schemas["Request"]> | Schemas["Request"]} buildRequest
+ * @returns {void}
+ */
+export function openSubmissionForm(group, form, buildRequest) {
+  const id = crypto.randomUUID();
+  openForm({ ...form, submit: async () => group.submitRequest(id, await buildRequest()) });
+}
+
+/**
+ * @param {Group} group
+ * @returns {void}
+ */
+export function openPayForm(group) {
+  const payee = createMemberSelect(group, { includeSelf: false });
+  const { field, readAmount } = createAmountField(group, `${group.formatMoney(group.balance.spendable)} spendable`);
+  const memo = createElement("input");
+  const fields = [createField("Pay to", payee), field, createField("Memo", memo, "Optional. Every member can read it.")];
+  openSubmissionForm(group, { title: "Pay", fields, submitLabel: "Send the payment" }, async () => ({
+    transfer: { payee: payee.value, amount: await readAmount(), reference: memo.value },
+  }));
+}
+
+/**
+ * @param {Group} group
+ * @returns {void}
+ */
+export function openDepositForm(group) {
+  const account = createMemberSelect(group, { includeSelf: true });
+  const { field, readAmount } = createAmountField(group, "New money, such as cash that this member put in the kitty.");
+  const form = { title: "Deposit", fields: [createField("Credit to", account), field], submitLabel: "Record the deposit" };
+  openSubmissionForm(group, form, async () => ({ deposit: { account: account.value, amount: await readAmount() } }));
+}
