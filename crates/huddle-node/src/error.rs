@@ -36,25 +36,26 @@ pub enum Error {
 impl Error {
     /// Returns a machine-readable code that never changes between releases.
     pub fn get_code(&self) -> &'static str {
-        self.get_code_and_class().0
+        match self {
+            Self::Engine(error) => error.get_code(),
+            Self::DirectoryInUse(_) => "directory_in_use",
+            Self::InvalidKeyFile { .. } => "invalid_key_file",
+            Self::File { .. } => "file_access_failed",
+            Self::Transport { .. } => "transport_failed",
+            Self::Thread(_) => "thread_failed",
+            Self::UnknownGroup(_) => "unknown_group",
+            Self::GroupUnavailable { .. } => "group_unavailable",
+            Self::QuotaExceeded { .. } => "quota_exceeded",
+        }
     }
 
     /// Returns the error's category.
     pub fn get_class(&self) -> ErrorClass {
-        self.get_code_and_class().1
-    }
-
-    fn get_code_and_class(&self) -> (&'static str, ErrorClass) {
         match self {
-            Self::Engine(error) => (error.get_code(), error.get_class()),
-            Self::DirectoryInUse(_) => ("directory_in_use", ErrorClass::Conflict),
-            Self::InvalidKeyFile { .. } => ("invalid_key_file", ErrorClass::Internal),
-            Self::File { .. } => ("file_access_failed", ErrorClass::Internal),
-            Self::Transport { .. } => ("transport_failed", ErrorClass::Internal),
-            Self::Thread(_) => ("thread_failed", ErrorClass::Internal),
-            Self::UnknownGroup(_) => ("unknown_group", ErrorClass::NotFound),
-            Self::GroupUnavailable { .. } => ("group_unavailable", ErrorClass::Internal),
-            Self::QuotaExceeded { .. } => ("quota_exceeded", ErrorClass::Conflict),
+            Self::Engine(error) => error.get_class(),
+            Self::UnknownGroup(_) => ErrorClass::NotFound,
+            Self::DirectoryInUse(_) | Self::QuotaExceeded { .. } => ErrorClass::Conflict,
+            _ => ErrorClass::Internal,
         }
     }
 }

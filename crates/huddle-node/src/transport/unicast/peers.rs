@@ -48,6 +48,8 @@ pub(super) struct PeerTable {
     instance: u64,
     peers: BTreeMap<SocketAddr, Peer>,
     next_dormant_probe: Instant,
+    /// A random link is asked for its peers whenever this is a power of two, which introduces simultaneous joiners.
+    ticks_since_new_link: u64,
     outbox: Vec<(SocketAddr, Message)>,
     has_new_addresses: bool,
 }
@@ -58,6 +60,7 @@ impl PeerTable {
             instance: rand::random(),
             peers: BTreeMap::new(),
             next_dormant_probe: now,
+            ticks_since_new_link: 0,
             outbox: Vec::new(),
             has_new_addresses: false,
         }
@@ -93,6 +96,9 @@ impl PeerTable {
             Message::Reply { cookie, peers } => {
                 let Some(peer) = self.peers.get_mut(&source).filter(|peer| peer.cookie == cookie) else { return };
                 self.has_new_addresses |= peer.referrer.is_some();
+                if !peer.is_linked {
+                    self.ticks_since_new_link = 0;
+                }
                 let cookie = rand::random();
                 *peer = Peer { cookie, is_linked: true, referrer: None, heard_at: Some(now), remaining_probes: None };
                 for address in peers.into_iter().take(MAX_LISTED_PEERS) {
@@ -127,10 +133,11 @@ impl PeerTable {
         self.peers.retain(|_, peer| peer.referrer.is_none() || peer.remaining_probes.is_some());
         if now >= self.next_dormant_probe {
             self.next_dormant_probe = now + DORMANT_PROBE_INTERVAL;
-            let dormant = self.peers.iter().filter(|(_, peer)| peer.is_dormant());
-            if let Some((&address, peer)) = dormant.choose(&mut rand::rng()) {
-                self.outbox.push((address, Message::Probe { instance: self.instance, cookie: peer.cookie }));
-            }
+            self.probe_random_peer(Peer::is_dormant);
+        }
+        self.ticks_since_new_link += 1;
+        if self.ticks_since_new_link.is_power_of_two() {
+            self.probe_random_peer(|peer| peer.is_linked);
         }
     }
 
@@ -146,6 +153,13 @@ impl PeerTable {
 
     pub fn list_links(&self) -> impl Iterator<Item = SocketAddr> {
         self.peers.iter().filter(|(_, peer)| peer.is_linked).map(|(&address, _)| address)
+    }
+
+    fn probe_random_peer(&mut self, is_eligible: fn(&Peer) -> bool) {
+        let eligible = self.peers.iter().filter(|(_, peer)| is_eligible(peer));
+        if let Some((&address, peer)) = eligible.choose(&mut rand::rng()) {
+            self.outbox.push((address, Message::Probe { instance: self.instance, cookie: peer.cookie }));
+        }
     }
 
     /// Returns whether the table takes the new `address`, and evicts the longest-dormant one if it is full.
@@ -168,3 +182,6 @@ impl Peer {
         !self.is_linked && self.remaining_probes.is_none()
     }
 }
+
+#[cfg(test)]
+mod tests;
