@@ -42,6 +42,7 @@ struct CommandLine {
 }
 
 #[derive(Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "a process holds one value")]
 enum Command {
     Demo(DemoCommand),
     Node(service::NodeCommand),
