@@ -1,4 +1,4 @@
-//! An append-only Merkle tree with the shape of RFC 6962.
+//! An append-only Merkle tree, which splits `n` leaves after the largest power of two below `n`.
 //!
 //! The node at `(level, index)` covers the leaves `index << level .. (index + 1) << level`. A tree of `length` leaves
 //! has one *peak* per set bit of `length`, and its root folds the peaks from right to left.
