@@ -5,11 +5,16 @@
 //!
 //! Handles are cheap to clone and can be used from any thread. Ordinary calls block for at most a few disk syncs and
 //! never wait for the network. Calls that wait for the group are `async` and work with any executor.
+//!
+//! ```
+#![doc = include_str!("../examples/pay.rs")]
+//! ```
 
 mod clock;
 mod directory;
 mod error;
 mod group;
+mod interceptor;
 mod node;
 mod quota;
 mod runtime;
@@ -22,6 +27,7 @@ pub use error::{Error, Result};
 pub use group::Group;
 pub use huddle_engine as engine;
 pub use huddle_types as types;
+pub use interceptor::Interceptor;
 pub use node::{Node, NodeConfig};
 pub use subscription::{Feed, Subscription};
 pub use transport::{Transport, TransportConfig};
