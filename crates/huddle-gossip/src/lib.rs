@@ -4,6 +4,7 @@
 //! combination of recent events, which fills a different gap at each receiver. Requests and summaries back the coding
 //! up, so that delivery depends neither on it nor on honest repair data. [`Gossip`] is the entry point.
 
+mod budget;
 mod coding;
 mod gossip;
 mod pacer;

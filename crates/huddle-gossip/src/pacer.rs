@@ -22,12 +22,13 @@ const MAX_PERIOD: Duration = Duration::from_secs(10);
 const TURNS_PER_FEEDBACK: u64 = 8;
 const INITIAL_FRAME_BYTES: f64 = 140.0;
 const INITIAL_LOSS: f64 = 0.2;
-/// Repair symbols received per lost event. The surplus sets how soon a receiver's backlog clears.
-const REPAIR_SURPLUS: f64 = 1.9;
+/// Scales the repair symbols beyond those that mean loss needs. Like a queue's backlog, the best surplus grows with the
+/// square root of that need (`journal/coded-repair.md`).
+const REPAIR_SURPLUS: f64 = 1.25;
 const MIN_REPAIR_RATIO: f64 = 0.02;
 const MAX_REPAIR_RATIO: f64 = 6.0;
 /// A repair symbol covers about this many events unless a receiver reports a longer lag.
-const WINDOW_EVENTS: u32 = 32;
+const WINDOW_EVENTS: f64 = 32.0;
 
 pub(crate) struct Pacer {
     pub channel: ChannelEstimate,
@@ -92,6 +93,11 @@ impl Pacer {
         self.period / self.voter_count
     }
 
+    /// Returns by how much `byte_count` more bytes in a frame lengthen [`ChannelEstimate::get_frame_interval`].
+    pub fn get_byte_cost(&self, byte_count: f64) -> Duration {
+        self.channel.get_frame_interval(byte_count) - self.channel.get_frame_interval(0.0)
+    }
+
     pub fn set_voters(&mut self, voters: &[VoterId]) {
         let voter_count = voters.len().max(1) as u32;
         self.feedback.retain(|voter, _| voters.contains(voter));
@@ -120,16 +126,26 @@ impl Pacer {
         self.turn_bytes += byte_count as f64 + self.channel.frame_overhead_bytes;
     }
 
-    /// Records an own event. Returns the feedback to send with it, if that is due.
-    pub fn record_own_event(&mut self, now: Instant, id: EventId) -> Option<Feedback> {
+    pub fn record_own_event(&mut self, now: Instant, id: EventId) {
+        self.uncited.retain(|&(_, sent_at)| now - sent_at < MAX_ROUND_TRIP);
+        self.uncited.push_back((id, now));
+    }
+
+    /// Returns the oldest own event that some voter should have cited by now, and which all of them probably missed.
+    pub fn find_overdue_event(&self, now: Instant) -> Option<EventId> {
+        let timeout = self.round_trip.mul_f64(1.5) + 4 * self.get_event_interval();
+        self.uncited.front().filter(|&&(_, sent_at)| now - sent_at > timeout).map(|&(id, _)| id)
+    }
+
+    /// Takes a turn. Returns the feedback to send in it, if that is due.
+    pub fn start_turn(&mut self, now: Instant) -> Option<Feedback> {
         if self.turn_bytes > 0.0 {
             // The cap keeps the frames of an idle hour, or one burst of retransmissions, from setting the period.
             self.mean_turn_bytes += (self.turn_bytes.min(4.0 * self.mean_turn_bytes) - self.mean_turn_bytes) / 16.0;
         }
         self.turn_bytes = 0.0;
-        self.uncited.retain(|&(_, sent_at)| now - sent_at < MAX_ROUND_TRIP);
-        self.uncited.push_back((id, now));
         self.update_rates();
+        self.skip_past_turns(now);
         self.turn_count += 1;
         (self.turn_count % TURNS_PER_FEEDBACK == 2).then(|| self.get_own_feedback())
     }
@@ -177,13 +193,22 @@ impl Pacer {
 
         let losses = sort_and_clamp(reports().map(|feedback| f64::from(feedback.loss_percent.min(90)) / 100.0));
         let loss = losses[losses.len() * 3 / 4];
-        self.repair_ratio = (REPAIR_SURPLUS * loss / (1.0 - loss)).clamp(MIN_REPAIR_RATIO, MAX_REPAIR_RATIO);
+        let needed_ratio = loss / (1.0 - loss);
+        // Repair data lengthens the period, and its lack costs a round trip.
+        let surplus =
+            REPAIR_SURPLUS * needed_ratio.sqrt() * self.round_trip.div_duration_f64(self.period).max(0.5).cbrt();
+        self.repair_ratio = (needed_ratio + surplus).clamp(MIN_REPAIR_RATIO, MAX_REPAIR_RATIO);
     }
 
     /// Adds this voter's share of the repair data for one more event.
     pub fn add_repair_credit(&mut self) {
-        let credit = self.repair_credit + self.repair_ratio / f64::from(self.voter_count);
-        self.repair_credit = credit.min(1.0 + 2.0 * self.repair_ratio);
+        self.add_symbols(self.repair_ratio);
+    }
+
+    /// Adds this voter's share of `group_symbol_count` symbols.
+    pub fn add_symbols(&mut self, group_symbol_count: f64) {
+        let credit = self.repair_credit + group_symbol_count / f64::from(self.voter_count);
+        self.repair_credit = credit.min(2.0 + 2.0 * self.repair_ratio);
     }
 
     pub fn has_repair_credit(&self) -> bool {
@@ -191,9 +216,6 @@ impl Pacer {
     }
 
     pub fn record_lag(&mut self, now: Instant, lag: Duration) {
-        if lag.is_zero() {
-            return;
-        }
         let report = (now + 2 * self.period, now.saturating_sub(lag + self.round_trip));
         while self.lag_reports.pop_back_if(|&mut (_, start)| start >= report.1).is_some() {}
         while self.lag_reports.pop_front_if(|&mut (until, _)| until < now).is_some() {}
@@ -202,7 +224,7 @@ impl Pacer {
 
     /// Returns how long an event stays covered when no receiver reports a lag.
     pub fn get_base_window(&self) -> Duration {
-        self.get_event_interval() * WINDOW_EVENTS
+        self.get_event_interval().mul_f64(WINDOW_EVENTS)
     }
 
     /// Spends the repair credit.
@@ -217,7 +239,7 @@ impl Pacer {
         Some(RepairPlan {
             start: now.saturating_sub(window),
             max_run_length: window.div_duration_f64(self.period).ceil() as u32,
-            max_receiver_lead: (window + self.round_trip).div_duration_f64(self.period) as u32,
+            max_receiver_lead: (window + self.round_trip.mul_f64(1.5)).div_duration_f64(self.period) as u32,
             symbol_count,
             salt,
         })

@@ -21,6 +21,8 @@ pub struct GossipStatistics {
     pub retransmitted_events: u64,
     /// Events that coded repair recovered.
     pub decoded_events: u64,
+    /// Repair sections ignored because this node is too far from their sender to tell which events they cover.
+    pub unreadable_repairs: u64,
     /// Times that coded repair gave a wrong result and was restarted.
     pub decoder_resets: u64,
     /// Frames dropped because they do not parse, or name an epoch that this node does not know.

@@ -71,6 +71,10 @@ impl Coder {
         byte_count <= self.window.get_max_event_bytes()
     }
 
+    pub fn get_mean_event_bytes(&self) -> f64 {
+        self.window.mean_event_bytes
+    }
+
     pub fn iter_pivots(&self) -> impl Iterator<Item = EventId> {
         self.decoder.iter_pivots()
     }
@@ -94,7 +98,9 @@ impl Coder {
     pub fn build_repair(&self, now: Instant, table: &Table, plan: &RepairPlan, max_bytes: usize) -> Option<Repair> {
         let max_run_length = plan.max_run_length.clamp(1, CoverageRun::MAX_LENGTH);
         let runs = self.window.select_runs(now, plan.start, table.get_voters(), max_run_length);
-        let sequence_bits = (plan.max_receiver_lead.max(1).ilog2() + 2).min(u8::BITS);
+        let get_lead = |run: &CoverageRun| Some(table.get_chain(run.voter)?.latest.saturating_sub(run.last_sequence));
+        let own_lead = runs.iter().filter_map(get_lead).max().unwrap_or(0);
+        let sequence_bits = (plan.max_receiver_lead.max(own_lead + 1).ilog2() + 2).min(u8::BITS);
         let coverage = Coverage::new(table.epoch.into(), sequence_bits, runs);
         let ids: Vec<EventId> = coverage.iter_ids().collect();
         let symbol_bytes = ids.iter().filter_map(|&id| self.window.get(id)).map(|bytes| bytes.len()).max()?;
@@ -126,10 +132,15 @@ impl Coder {
         })
     }
 
-    /// Feeds `repair` to the decoder if `peer` is trusted, and tells `pool` which events it reveals as missing.
-    pub fn handle_repair(&mut self, now: Instant, peer: PeerId, repair: Repair, pool: &mut Pool) {
-        let get_latest = |voter| pool.table.get_chain(voter).map_or(0, |chain| chain.latest);
-        let Some(coverage) = repair.coverage.expand(get_latest) else { return };
+    /// Feeds `repair` to the decoder if `peer` is trusted, and tells `pool` which events it reveals as missing. Returns
+    /// whether its coverage was readable.
+    pub fn handle_repair(&mut self, now: Instant, peer: PeerId, repair: Repair, pool: &mut Pool) -> bool {
+        // An event that has only just arrived here had not reached the sender yet.
+        let get_reference = |voter| {
+            let chain = pool.table.get_chain(voter);
+            chain.map_or(0, |chain| chain.latest.saturating_sub((now - chain.direct_at < pool.period / 2).into()))
+        };
+        let Some(coverage) = repair.coverage.expand(get_reference) else { return false };
         let repair =
             ReceivedRepair { peer, ids: coverage.iter_ids().collect(), salt: repair.salt, symbols: repair.symbols };
         let is_trusted = pool.peers.is_trusted(peer);
@@ -148,6 +159,7 @@ impl Coder {
         }
         self.audit_backlog.push_back(repair);
         self.audit_repairs(now, pool);
+        true
     }
 
     /// Checks the oldest repair data whose events have all verified: that of suspects, and after a failure all of it.

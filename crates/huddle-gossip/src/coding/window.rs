@@ -21,7 +21,7 @@ pub(super) struct Window {
     encodings: FxHashMap<EventId, Arc<[u8]>>,
     arrivals: VecDeque<(Instant, EventId)>,
     excluded_until: FxHashMap<VoterId, Instant>,
-    mean_event_bytes: f64,
+    pub mean_event_bytes: f64,
 }
 
 impl Window {

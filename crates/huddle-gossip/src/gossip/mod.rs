@@ -14,6 +14,7 @@ use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
 use crate::GossipStatistics;
+use crate::budget::RecoveryBudget;
 use crate::coding::Coder;
 use crate::pacer::Pacer;
 use crate::pool::Pool;
@@ -55,6 +56,7 @@ pub struct Gossip {
     coder: Coder,
     pacer: Pacer,
     responder: Responder,
+    budget: RecoveryBudget,
     history: FrameHistory,
     events: VecDeque<Arc<Event>>,
     fork_proofs: VecDeque<ForkProof>,
@@ -63,6 +65,8 @@ pub struct Gossip {
     turn_frame: Option<Frame>,
     /// Extra copies of that event, if repair data will not cover it.
     repeats: Vec<Frame>,
+    /// The last own event that was sent again because nobody cited it.
+    repeated_event: Option<EventId>,
     is_active: bool,
     is_waiting: bool,
     /// Whether the next turn is now, because this node wakes a quiet group.
@@ -91,12 +95,14 @@ impl Gossip {
             coder: Coder::default(),
             pacer: Pacer::new(now, channel, rng.random()),
             responder: Responder::default(),
+            budget: RecoveryBudget::default(),
             history: FrameHistory::default(),
             events: VecDeque::new(),
             fork_proofs: VecDeque::new(),
             exposed_voters: BTreeSet::new(),
             turn_frame: None,
             repeats: Vec::new(),
+            repeated_event: None,
             is_active: false,
             is_waiting: false,
             is_waking: false,
@@ -178,9 +184,12 @@ impl Gossip {
         }
     }
 
-    /// Seeks an event that ordering lacks. The search times out, so repeat the call while the event is needed.
+    /// Delivers an event again, or seeks it. The search times out, so repeat the call while the event is needed.
     pub fn request_event(&mut self, now: Instant, event: EventRef) {
-        self.pool.request_event(now, ParentHint { id: event.id, hash_prefix: event.hash.0.to_vec() });
+        match self.pool.table.find_record(&event).and_then(|record| record.event.clone()) {
+            Some(held) => self.events.push_back(held),
+            None => self.pool.request_event(now, ParentHint { id: event.id, hash_prefix: event.hash.0.to_vec() }),
+        }
     }
 
     /// Returns the next verified event. Its parents came first, unless it arrived with whole hashes.

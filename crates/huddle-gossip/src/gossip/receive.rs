@@ -15,6 +15,7 @@ const HISTORY_DURATION: Duration = Duration::from_secs(8);
 const MAX_HISTORY_BYTES: usize = 512 * 1024;
 /// How many of the members that find a fork send both sides unasked, on average.
 const FORK_ANNOUNCER_COUNT: f64 = 6.0;
+const SYMBOLS_PER_LAG_REPORT: f64 = 1.0;
 
 struct HeardFrame {
     heard_at: Instant,
@@ -48,6 +49,10 @@ impl FrameHistory {
         }
     }
 
+    pub fn get_last_heard(&self) -> Instant {
+        self.frames.back().map_or(Instant::default(), |frame| frame.heard_at)
+    }
+
     pub fn mark_all_unread(&mut self) {
         self.frames.iter_mut().for_each(|frame| frame.is_read = false);
     }
@@ -59,7 +64,11 @@ impl Gossip {
         if !self.is_turn_scheduled() {
             self.pacer.skip_past_turns(now);
         }
-        let result = Frame::parse(bytes, self.get_epochs()).and_then(|frame| self.process_frame(now, peer, frame));
+        let result = Frame::parse(bytes, self.get_epochs()).and_then(|frame| {
+            self.process_lag(now, frame.lag);
+            self.budget.charge_group(now, self.get_recovery_cost(&frame));
+            self.process_frame(now, peer, frame)
+        });
         let is_read = result != Err(WireError::UnknownEpoch);
         if !is_read {
             self.pool.far_ahead_at = Some(now);
@@ -75,7 +84,6 @@ impl Gossip {
         let mut history = std::mem::take(&mut self.history);
         for heard in history.frames.iter_mut().filter(|heard| !heard.is_read) {
             if let Ok(mut frame) = Frame::parse(&heard.bytes, self.get_epochs()) {
-                frame.lag = Duration::ZERO;
                 frame.sections.retain(|section| !matches!(section, Section::Request(_)));
                 heard.is_read = self.process_frame(now, heard.peer, frame) != Err(WireError::UnknownEpoch);
             }
@@ -86,10 +94,9 @@ impl Gossip {
     fn process_frame(&mut self, now: Instant, peer: PeerId, frame: Frame) -> Result<(), WireError> {
         self.pool.peers.record_frame(now, peer);
         self.pool.period = self.pacer.get_period();
-        self.pacer.record_lag(now, frame.lag);
         if let Some(bytes) = frame.event {
             let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?;
-            if self.pool.table.record_direct_event(id) {
+            if self.pool.table.record_direct_event(now, id) {
                 self.pacer.record_direct_event();
             }
             self.last_event_at = Some(now);
@@ -97,11 +104,27 @@ impl Gossip {
             self.drain_outputs(now);
         }
         if let Some(repair) = frame.repair {
-            self.coder.handle_repair(now, peer, repair, &mut self.pool);
+            let is_readable = self.coder.handle_repair(now, peer, repair, &mut self.pool);
+            self.statistics.unreadable_repairs += u64::from(!is_readable);
         }
         let result = frame.sections.into_iter().try_for_each(|section| self.process_section(now, peer, section));
         self.drain_outputs(now);
         result
+    }
+
+    /// Widens the coding window to `lag`, and has the group send one more symbol if the recovery budget allows.
+    fn process_lag(&mut self, now: Instant, lag: Duration) {
+        if lag.is_zero() || self.own_voter.is_none() {
+            return;
+        }
+        self.pacer.record_lag(now, lag);
+        if self.budget.get_group_available_time() <= now {
+            self.pacer.add_symbols(SYMBOLS_PER_LAG_REPORT);
+            self.budget.charge_group(
+                now,
+                self.pacer.get_byte_cost(SYMBOLS_PER_LAG_REPORT * self.coder.get_mean_event_bytes()),
+            );
+        }
     }
 
     fn process_section(&mut self, now: Instant, peer: PeerId, section: Section) -> Result<(), WireError> {

@@ -30,8 +30,14 @@ impl Gossip {
     /// Sends an own event, which must be on disk, and ends the turn.
     pub fn publish_event(&mut self, now: Instant, event: Arc<Event>) {
         let compact = self.encode_event(&event);
-        let feedback = self.pacer.record_own_event(now, event.id());
-        let mut frame = Frame { sections: Vec::from_iter(feedback.map(Section::Feedback)), ..Frame::default() };
+        let mut frame = Frame::default();
+        if let Some(id) = self.pacer.find_overdue_event(now).filter(|&id| self.repeated_event < Some(id)) {
+            let encoding = self.pool.table.get_records(id).first().and_then(|record| record.compact.as_deref());
+            frame.sections.extend(encoding.map(|bytes| Section::CompactEvent(bytes.to_vec())));
+            self.statistics.retransmitted_events += 1;
+            self.repeated_event = Some(id);
+        }
+        self.pacer.record_own_event(now, event.id());
         let uncoded = match &compact {
             Some(bytes) => (!self.coder.is_codable(bytes.len())).then(|| Section::CompactEvent(bytes.clone())),
             None => {
@@ -66,18 +72,19 @@ impl Gossip {
         let turn = self.is_turn_scheduled().then(|| self.pacer.get_next_turn());
         let summary = self.serving_voter.map(|_| self.next_summary_at);
         let request = self.get_request_time().map(|due| due.max(self.request_allowed_at));
-        [turn, summary, request, self.get_probe_time()].into_iter().flatten().min()
+        [turn, summary, request, self.get_response_time(), self.get_probe_time()].into_iter().flatten().min()
     }
 
     /// Returns the next frame to send.
     pub fn poll_frame(&mut self, now: Instant) -> Option<(Destination, Vec<u8>)> {
         let mut frame = self.turn_frame.take().unwrap_or_default();
         let is_turn = !frame.is_empty() || self.is_turn_scheduled() && now >= self.pacer.get_next_turn();
+        let mut feedback = None;
         if is_turn {
-            self.pacer.skip_past_turns(now);
+            feedback = self.pacer.start_turn(now);
         } else if let Some(repeat) = self.repeats.pop() {
             frame = repeat;
-        } else if !self.responder.is_empty() {
+        } else if self.get_response_time().is_some_and(|due| due <= now) {
             frame.sections = self.responder.take_sections(self.config.max_frame_bytes.saturating_sub(HEADER_BYTES));
             self.statistics.retransmitted_events += frame.sections.len() as u64;
         }
@@ -91,8 +98,13 @@ impl Gossip {
         if frame.is_empty() {
             return None;
         }
+        frame.sections.extend(feedback.map(Section::Feedback));
         if self.behind_since.is_none() {
             frame.lag = measure_lag(now, &self.pool, &self.coder, &self.pacer);
+        }
+        let cost = self.get_recovery_cost(&frame);
+        if !cost.is_zero() {
+            self.budget.charge_own(now, cost, self.pool.table.get_voters().len(), self.rng.random());
         }
         let bytes = frame.encode(self.get_epochs());
         self.pacer.record_sent_frame(bytes.len());
@@ -101,8 +113,24 @@ impl Gossip {
         Some((Destination::Broadcast, bytes))
     }
 
+    /// Returns what `frame` takes from the recovery budget. A turn's frame pays its own overhead.
+    pub(super) fn get_recovery_cost(&self, frame: &Frame) -> Duration {
+        match frame.count_recovery_bytes() as f64 {
+            0.0 => Duration::ZERO,
+            byte_count if frame.event.is_some() => self.pacer.get_byte_cost(byte_count),
+            byte_count => self.pacer.channel.get_frame_interval(byte_count),
+        }
+    }
+
+    fn get_response_time(&self) -> Option<Instant> {
+        (!self.responder.is_empty()).then(|| self.budget.get_available_time())
+    }
+
     fn get_request_time(&self) -> Option<Instant> {
-        let due = get_next_request_time(&self.pool, &self.pacer)?;
+        let due = get_next_request_time(&self.pool, &self.pacer)?.max(self.budget.get_available_time());
+        // A node that hears nothing while the group is busy is in a fade, and would not hear the answer either.
+        let is_deaf = self.is_active && self.history.get_last_heard() < due;
+        let due = if is_deaf { due + 2 * self.pacer.get_round_trip() } else { due };
         Some(self.behind_since.map_or(due, |since| due.max(since + CATCH_UP_TIMEOUT)))
     }
 

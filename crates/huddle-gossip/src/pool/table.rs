@@ -54,6 +54,8 @@ pub(crate) struct Chain {
     pub latest: Sequence,
     /// The last sequence heard from the voter itself.
     direct: Sequence,
+    /// When that was.
+    pub direct_at: Instant,
     /// When an event of this voter last verified.
     pub verified_at: Option<Instant>,
 }
@@ -94,10 +96,11 @@ impl Table {
     }
 
     /// Records that `id` was heard from its creator. Returns whether that is new, and so counts as not lost.
-    pub fn record_direct_event(&mut self, id: EventId) -> bool {
+    pub fn record_direct_event(&mut self, now: Instant, id: EventId) -> bool {
         let is_plausible = |chain: &&mut Chain| id.sequence > chain.ordered && id.sequence.abs_diff(chain.latest) < 64;
-        let chain = self.chains.get_mut(&id.voter).filter(is_plausible);
-        chain.is_some_and(|chain| std::mem::replace(&mut chain.direct, id.sequence) != id.sequence)
+        let Some(chain) = self.chains.get_mut(&id.voter).filter(is_plausible) else { return false };
+        chain.direct_at = now;
+        std::mem::replace(&mut chain.direct, id.sequence) != id.sequence
     }
 
     pub fn add_roster(&mut self, roster: &Roster) {

@@ -5,7 +5,7 @@ use huddle_types::{EventId, Sequence, VoterId, codec};
 use super::{EpochTable, EpochTag, Reader, WireError, Writer, expand_sequence};
 
 const WIDTH_BITS: u32 = 3;
-const CHECKSUM_BITS: u32 = 10;
+const CHECKSUM_BITS: u32 = 14;
 
 /// Consecutive events of one voter.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize)]

@@ -107,6 +107,12 @@ impl Frame {
         self.sections.is_empty() && self.event.is_none() && self.repair.is_none()
     }
 
+    /// Returns the bytes that the frame spends on requests, summaries and retransmissions.
+    pub fn count_recovery_bytes(&self) -> usize {
+        let sections = self.sections.iter().filter(|section| !matches!(section, Section::Feedback(_)));
+        sections.map(codec::get_encoded_size).sum()
+    }
+
     /// Returns the frame's bytes.
     pub fn encode(&self, epochs: &EpochTable) -> Vec<u8> {
         let mut bytes = vec![self.lag.min(Self::MAX_LAG).div_duration_f64(LAG_UNIT).sqrt().ceil() as u8];
