@@ -11,15 +11,13 @@ use crate::api::*;
 use crate::blob::{BlobClient, BlobServer};
 use crate::channel::{ChannelEstimator, ProbeHeader, TrafficClass};
 use crate::fragment::{self, Reassembler};
-use crate::packet::{Header, Rejection, decode_packet, encode_packet};
+use crate::packet::{Header, REPORT_HEADER_BYTES, Rejection, decode_packet, encode_packet};
 use crate::peer_table::PeerTable;
 use crate::router::{Forwarding, MessageHeader, Router};
 use crate::seal::{Cipher, Content, OpenError, SEAL_OVERHEAD_BYTES};
 
 /// The least interval between updates of the estimate and removals of expired state. Traffic drives them, not a timer.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
-/// The encoded size of [`Header::Gossip`] with a report.
-const REPORT_HEADER_BYTES: usize = 10;
 
 /// One group's link layer.
 ///
@@ -319,7 +317,7 @@ impl Link {
         for index in 0..plan.probe_count {
             let mut packet = encode_packet(Header::Probe(ProbeHeader { train_id: plan.train_id, index }), &[]);
             packet.resize(plan.datagram_bytes.saturating_sub(SEAL_OVERHEAD_BYTES).max(packet.len()), 0);
-            self.send_plaintext(destination, TrafficClass::Control, Content::Packet, &packet);
+            self.send_plaintext(destination, TrafficClass::Spare, Content::Packet, &packet);
         }
     }
 

@@ -12,6 +12,9 @@ use crate::router::MessageHeader;
 /// An upper bound on the encoded size of a [`Header`].
 pub(crate) const MAX_HEADER_BYTES: usize = 32;
 
+/// The encoded size of [`Header::Gossip`] with a report.
+pub(crate) const REPORT_HEADER_BYTES: usize = 10;
+
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Header {
     /// The body is a gossip frame.
@@ -32,7 +35,7 @@ impl Header {
     pub fn get_class(&self) -> TrafficClass {
         match self {
             Self::Gossip(_) | Self::Fragment(FragmentHeader { is_gossip: true, .. }) => TrafficClass::Gossip,
-            Self::Symbol(SymbolHeader { priority: Priority::Spare, .. }) => TrafficClass::Spare,
+            Self::Probe(_) | Self::Symbol(SymbolHeader { priority: Priority::Spare, .. }) => TrafficClass::Spare,
             _ => TrafficClass::Control,
         }
     }

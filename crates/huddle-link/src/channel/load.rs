@@ -22,6 +22,8 @@ const MAX_CONTROL_FRACTION: f64 = 0.1;
 /// The least fraction of the target that a group claims, however many other senders it hears.
 const MIN_FAIR_FRACTION: f64 = 0.03;
 const TIME_CONSTANT_S: f64 = 1.0;
+/// Long enough that one sender's burst does not lower the effective number of senders.
+const SENDER_TIME_CONSTANT_S: f64 = 8.0;
 /// Airtime that other groups release is taken slowly, because all remaining groups take it at once.
 const RELEASE_TIME_CONSTANT_S: f64 = 8.0;
 /// Control traffic comes in bursts, whose cost gossip repays slowly.
@@ -30,8 +32,9 @@ const CONTROL_TIME_CONSTANT_S: f64 = 30.0;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum TrafficClass {
     Gossip,
-    /// Messages, probes and urgent blobs.
+    /// Messages and urgent blobs.
     Control,
+    /// Spare-priority blobs, and probes, whose cost is budgeted in advance.
     Spare,
     /// Datagrams that the group key does not open.
     Foreign,
@@ -65,7 +68,10 @@ impl LoadMeter {
 
     pub fn update_rates(&mut self, now: Instant, elapsed_s: f64, model: AirtimeModel) {
         self.foreign_senders.remove_expired(now);
-        for meter in self.meters.iter_mut().chain(self.foreign_senders.iter_mut().map(|(_, meter)| meter)) {
+        for (_, meter) in self.foreign_senders.iter_mut() {
+            meter.update_rate(elapsed_s, SENDER_TIME_CONSTANT_S);
+        }
+        for meter in &mut self.meters {
             meter.update_rate(elapsed_s, TIME_CONSTANT_S);
         }
         let utilization = self.compute_utilization(TrafficClass::Control, model).min(MIN_URGENT_SHARE);

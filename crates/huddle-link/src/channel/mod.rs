@@ -27,6 +27,7 @@ pub(crate) use train::ProbeHeader;
 use train::{MAX_PROBE_COUNT, MIN_PROBE_COUNT, TrainReceiver};
 
 use crate::api::Priority;
+use crate::packet::REPORT_HEADER_BYTES;
 use crate::peer_table::PeerTable;
 use crate::seal::SEAL_OVERHEAD_BYTES;
 
@@ -34,8 +35,6 @@ use crate::seal::SEAL_OVERHEAD_BYTES;
 const FRAMES_PER_TRAIN: [u32; 7] = [50, 100, 250, 600, 1500, 4000, 10_000];
 /// Trains are this many times rarer while another one may be in progress, because overlapping trains bias the fit.
 const OVERLAP_BACKOFF: u32 = 6;
-/// Below this many samples probes dominate the control traffic, and gossip does not repay their airtime.
-const STARTUP_SAMPLE_COUNT: usize = 4;
 const TRAIN_AIRTIME_S: f64 = 0.06;
 /// One in this many trains has large probes, which separate the overhead of a frame from the cost of its bytes.
 const LARGE_TRAIN_PERIOD: u32 = 4;
@@ -211,8 +210,7 @@ impl ChannelEstimator {
             datagram_bytes = datagram_bytes.max((LARGE_PROBE_AIRTIME_S / byte_time_s - overhead_bytes) as usize);
         }
         let datagram_bytes = datagram_bytes.min(max_datagram_bytes);
-        let probe_count = TRAIN_AIRTIME_S / self.pooled_model.compute_airtime_s(Traffic::from_datagram(datagram_bytes));
-        let probe_count = (probe_count as u8).clamp(MIN_PROBE_COUNT, MAX_PROBE_COUNT);
+        let probe_count = self.compute_probe_count(Traffic::from_datagram(datagram_bytes));
         Some(TrainPlan { train_id: self.rng.random(), probe_count, datagram_bytes })
     }
 
@@ -232,10 +230,9 @@ impl ChannelEstimator {
         }
         self.neighbors.remove_expired(now);
         self.pool_models();
-        if self.pooled_sample_count < STARTUP_SAMPLE_COUNT {
-            self.load.reset_control_utilization();
-        }
+
         self.shares = self.load.compute_shares(self.pooled_model, self.get_topology());
+        self.shares.gossip /= 1.0 + self.compute_relative_cost();
         if self.is_draining {
             self.shares.gossip *= DRAIN_FRACTION;
         }
@@ -266,6 +263,18 @@ impl ChannelEstimator {
     pub fn get_symbol_interval(&self, priority: Priority, symbol_bytes: usize) -> Duration {
         let share = if priority == Priority::Urgent { self.shares.urgent } else { self.shares.spare };
         self.get_airtime(symbol_bytes).div_f64(share)
+    }
+
+    fn compute_probe_count(&self, probe: Traffic) -> u8 {
+        ((TRAIN_AIRTIME_S / self.pooled_model.compute_airtime_s(probe)) as u8).clamp(MIN_PROBE_COUNT, MAX_PROBE_COUNT)
+    }
+
+    /// Returns the expected airtime of probes and reports, as a fraction of gossip's.
+    fn compute_relative_cost(&self) -> f64 {
+        let probe_count = f64::from(self.compute_probe_count(self.get_mean_frame()));
+        let report_cost = REPORT_HEADER_BYTES as f64 / (self.mean_gossip_bytes + self.pooled_model.overhead_bytes);
+        probe_count / f64::from(FRAMES_PER_TRAIN[self.pooled_sample_count])
+            + report_cost / f64::from(FRAMES_PER_REPORT[self.pooled_sample_count])
     }
 
     fn get_mean_frame(&self) -> Traffic {

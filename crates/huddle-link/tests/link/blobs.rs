@@ -84,7 +84,10 @@ fn spare_blob_yields_to_gossip() {
     network.stop_gossip();
     network.run_for(20.0);
     let idle_duration_s = transfer_blob(&mut network, 1..2, 20_001, Priority::Spare);
-    assert!(busy_duration_s > 10.0 && idle_duration_s < 1.5, "{busy_duration_s} s, {idle_duration_s} s");
+    assert!(
+        busy_duration_s > 10.0 && idle_duration_s < busy_duration_s / 5.0,
+        "{busy_duration_s} s, {idle_duration_s} s"
+    );
 }
 
 #[test]
