@@ -89,7 +89,7 @@ impl DataDirectory {
 /// The file holds 64 hexadecimal digits. One that other users can access is refused.
 pub fn load_or_create_key(path: &Path) -> Result<SecretKey> {
     if !path.try_exists().with_path(path)? {
-        write_private_file(path, format!("{}\n", hex::encode(rand::random::<[u8; 32]>())).as_bytes())?;
+        store_key(path, &SecretKey::from_seed(rand::random()))?;
     }
     let refuse_file = |reason| Error::InvalidKeyFile { path: path.to_owned(), reason };
     if fs::metadata(path).with_path(path)?.permissions().mode() & 0o077 != 0 {
@@ -99,6 +99,11 @@ pub fn load_or_create_key(path: &Path) -> Result<SecretKey> {
     hex::decode_to_slice(fs::read(path).with_path(path)?.trim_ascii(), &mut seed)
         .map_err(|_| refuse_file("expected 64 hexadecimal digits"))?;
     Ok(SecretKey::from_seed(seed))
+}
+
+/// Writes `secret_key` to `path` in the form that [`load_or_create_key`] reads, replacing any file there.
+pub fn store_key(path: &Path, secret_key: &SecretKey) -> Result<()> {
+    write_private_file(path, format!("{}\n", hex::encode(secret_key.to_seed())).as_bytes())
 }
 
 /// Atomically and durably replaces `path` with a file that holds `contents` and that only its owner can access.

@@ -1,0 +1,69 @@
+//! Client calls over a node's HTTP API.
+
+use anyhow::{Result, bail};
+use huddle_api::{EntryQuery, GroupClient, Order, Scope, StreamQuery, Update};
+use huddle_engine::PageQuery;
+
+use crate::backend::{Command, Outcome};
+
+/// Executes the client call `command`. `client` is `None` while the node is stopped.
+pub(super) async fn execute_call(client: Option<GroupClient>, command: Command) -> Result<Option<Outcome>> {
+    let result = match client {
+        Some(client) => send_request(&client, &command).await,
+        None => Err(huddle_api::Error::StreamClosed.into()),
+    };
+    result.or_else(|error| {
+        let (code, is_retryable) = match error.downcast()? {
+            huddle_api::Error::Refused(detail) => (detail.code, detail.retryable),
+            _ => ("unreachable".to_owned(), true),
+        };
+        Ok(Some(Outcome::Failed { command: Box::new(command), code, is_retryable }))
+    })
+}
+
+async fn send_request(client: &GroupClient, command: &Command) -> Result<Option<Outcome>> {
+    Ok(match command {
+        // The stream reports the resulting status, in order with the other changes.
+        Command::Sleep => client.sleep().await.map(|_| None)?,
+        Command::Wake => client.wake().await.map(|_| None)?,
+        Command::Leave => client.leave().await.map(|_| None)?,
+        Command::Submit(id, request) => Some(Outcome::Accepted(client.submit(id, request).await?.id)),
+        Command::CreateInvite => Some(Outcome::Invite(Box::new(client.create_invite().await?.invite.parse()?))),
+        Command::ReadStatus => Some(Outcome::Status(Box::new(client.get_status().await?))),
+        Command::ReadPrefix(length) => Some(Outcome::Prefix(client.get_log_head(Some(*length)).await?)),
+        Command::ReadLog(position) => {
+            let (cursor, limit) = (Some(*position), Some(PageQuery::MAX_LIMIT));
+            let query = EntryQuery { scope: Scope::All, order: Order::Ascending, cursor, limit };
+            Some(Outcome::Log(client.read_entries(query).await?))
+        }
+        Command::ReadForkProofs => {
+            Some(Outcome::ForkProofs(client.list_fork_proofs().await?.into_iter().map(|view| view.proof).collect()))
+        }
+        Command::ReadMetrics => Some(Outcome::Metrics(client.get_metrics().await?)),
+        _ => bail!("{command:?} is not a client call"),
+    })
+}
+
+/// Reports the node's status changes and its final entries from `cursor` on. When the stream fails, which it does when
+/// the node stops, returns the cursor that resumes it and the error.
+pub(super) async fn forward_updates(
+    client: GroupClient,
+    mut cursor: u64,
+    record_outcome: impl Fn(Outcome),
+) -> (u64, huddle_api::Error) {
+    let mut stream = match client.stream_updates(StreamQuery { scope: Scope::Own, cursor }).await {
+        Ok(stream) => stream,
+        Err(error) => return (cursor, error),
+    };
+    loop {
+        match stream.read_update().await {
+            Ok(Update::Entry(entry)) => {
+                cursor = entry.position + 1;
+                record_outcome(Outcome::Entry(entry));
+            }
+            Ok(Update::Status(status)) => record_outcome(Outcome::Status(status)),
+            Ok(Update::Error(detail)) => return (cursor, detail.into()),
+            Err(error) => return (cursor, error),
+        }
+    }
+}

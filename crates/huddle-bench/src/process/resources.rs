@@ -1,0 +1,127 @@
+//! Resource usage of node processes, as Linux reports it in `/proc`. Other systems get disk usage only.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use huddle_radio::EmulatorStatistics;
+use procfs_core::FromRead;
+use procfs_core::process::{Io, Stat, Status};
+use rustix::process::Pid;
+use serde_json::json;
+
+use crate::backend::ResourceUsage;
+
+/// An emulator whose 99th percentile of lateness exceeds this was short of CPU time.
+const MAX_EXPECTED_LATENESS: Duration = Duration::from_millis(10);
+
+/// Cumulative counters of one process, or sums of their increases.
+#[derive(Clone, Copy, Default)]
+struct Counters {
+    user_cpu_s: f64,
+    system_cpu_s: f64,
+    written_bytes: f64,
+    wakeup_count: f64,
+}
+
+/// One node's usage over all its processes.
+#[derive(Default)]
+pub(super) struct NodeUsage {
+    is_honest: bool,
+    rss_bytes_max: Option<u64>,
+    disk_bytes_max: u64,
+    /// The running time that `counters` covers.
+    measured_s: f64,
+    counters: Counters,
+}
+
+pub(super) struct UsageMeter {
+    pub usage: NodeUsage,
+    interval_start: Instant,
+    /// The running process's counters at `interval_start`.
+    baseline: Counters,
+}
+
+impl UsageMeter {
+    pub fn new(is_honest: bool) -> Self {
+        let usage = NodeUsage { is_honest, ..NodeUsage::default() };
+        Self { usage, interval_start: Instant::now(), baseline: Counters::default() }
+    }
+
+    pub fn record_start(&mut self) {
+        (self.interval_start, self.baseline) = (Instant::now(), Counters::default());
+    }
+
+    /// Discards the counters so far, and keeps the maxima.
+    pub fn reset_counters(&mut self, pid: Option<Pid>) {
+        (self.usage.measured_s, self.usage.counters) = Default::default();
+        self.interval_start = Instant::now();
+        self.baseline = pid.and_then(read_process).unwrap_or_default().0;
+    }
+
+    /// Adds the usage of the process `pid`, which is about to be killed.
+    pub fn record_stop(&mut self, pid: Pid) {
+        let Some((counters, rss_bytes_max)) = read_process(pid) else { return };
+        let usage = &mut self.usage;
+        usage.rss_bytes_max = usage.rss_bytes_max.max(Some(rss_bytes_max));
+        usage.measured_s += self.interval_start.elapsed().as_secs_f64();
+        usage.counters.user_cpu_s += counters.user_cpu_s - self.baseline.user_cpu_s;
+        usage.counters.system_cpu_s += counters.system_cpu_s - self.baseline.system_cpu_s;
+        usage.counters.written_bytes += counters.written_bytes - self.baseline.written_bytes;
+        usage.counters.wakeup_count += counters.wakeup_count - self.baseline.wakeup_count;
+    }
+
+    pub fn record_disk_usage(&mut self, disk_bytes: u64) {
+        self.usage.disk_bytes_max = self.usage.disk_bytes_max.max(disk_bytes);
+    }
+}
+
+/// Returns the counters and the peak resident set size in bytes of a process that has not exited.
+fn read_process(pid: Pid) -> Option<(Counters, u64)> {
+    let stat = Stat::from_file(format!("/proc/{pid}/stat")).ok()?;
+    let ticks_per_s = rustix::param::clock_ticks_per_second() as f64;
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+    let wakeups =
+        threads.filter_map(|task| Status::from_file(task.path().join("status")).ok()?.voluntary_ctxt_switches);
+    let counters = Counters {
+        user_cpu_s: stat.utime as f64 / ticks_per_s,
+        system_cpu_s: stat.stime as f64 / ticks_per_s,
+        written_bytes: Io::from_file(format!("/proc/{pid}/io")).map_or(f64::NAN, |io| io.write_bytes as f64),
+        wakeup_count: wakeups.sum::<u64>() as f64,
+    };
+    Some((counters, Status::from_file(format!("/proc/{pid}/status")).ok()?.vmhwm? * 1024))
+}
+
+/// Combines the honest nodes' usage with the emulator's own figures.
+pub(super) fn summarize_usage(nodes: &[NodeUsage], emulator: &EmulatorStatistics) -> ResourceUsage {
+    let honest_nodes = nodes.iter().filter(|node| node.is_honest);
+    let measured_s: f64 = honest_nodes.clone().map(|node| node.measured_s).sum();
+    let compute_rate = |select: fn(Counters) -> f64| {
+        (measured_s > 0.0).then(|| honest_nodes.clone().map(|node| select(node.counters)).sum::<f64>() / measured_s)
+    };
+    let convert_to_ms = |duration: Duration| duration.as_micros() as f64 / 1000.0;
+    let lateness_ms = json!({
+        "count": emulator.relayed_count,
+        "p50": convert_to_ms(emulator.lateness_p50),
+        "p99": convert_to_ms(emulator.lateness_p99),
+        "max": convert_to_ms(emulator.lateness_max),
+    });
+    let figures = [
+        ("system_cpu_cores_mean", json!(compute_rate(|counters| counters.system_cpu_s))),
+        ("written_bytes_per_s", json!(compute_rate(|counters| counters.written_bytes))),
+        ("wakeups_per_s", json!(compute_rate(|counters| counters.wakeup_count))),
+        ("emulator_lateness_ms", lateness_ms),
+    ];
+    let overload_note = (emulator.lateness_p99 > MAX_EXPECTED_LATENESS).then(|| {
+        format!(
+            "the emulator ran {:?} late at p99, so this machine added latency to the radio's",
+            emulator.lateness_p99
+        )
+    });
+    ResourceUsage {
+        rss_bytes_max: honest_nodes.clone().filter_map(|node| node.rss_bytes_max).max(),
+        disk_bytes_max: honest_nodes.clone().map(|node| node.disk_bytes_max).max().unwrap_or(0),
+        cpu_cores_mean: compute_rate(|counters| counters.user_cpu_s + counters.system_cpu_s),
+        backend: figures.into_iter().map(|(key, value)| (key.to_owned(), value)).collect(),
+        notes: overload_note.into_iter().collect(),
+    }
+}

@@ -1,0 +1,230 @@
+//! The task that owns one node's process and executes its commands in order.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use huddle_api::{GroupClient, JoinRequest, NodeLaunch, NodeProcess};
+use huddle_node::{KEY_FILE_NAME, store_key};
+use huddle_types::{GroupId, Instant};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use tokio::sync::mpsc;
+use tokio::task::{JoinSet, block_in_place};
+
+use super::resources::{NodeUsage, UsageMeter};
+use super::{Harness, calls, disk};
+use crate::backend::{Command, NodeSpec, Outcome};
+
+/// Time between samples of the size of a node's data directory.
+const DISK_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(super) enum Job {
+    Execute(Instant, Command),
+    StartMeasurement,
+}
+
+pub(super) struct Worker {
+    harness: Arc<Harness>,
+    launch: NodeLaunch,
+    spec: NodeSpec,
+    process: Option<NodeProcess>,
+    group_id: Option<GroupId>,
+    /// The position from which the next stream resumes.
+    cursor: u64,
+    /// Holds the task that reads the running process's stream.
+    stream: JoinSet<(u64, huddle_api::Error)>,
+    calls: JoinSet<Result<()>>,
+    clock_offset_ms: i64,
+    is_attacking: bool,
+    is_paused: bool,
+    meter: UsageMeter,
+}
+
+impl Worker {
+    pub fn new(harness: Arc<Harness>, launch: NodeLaunch, spec: NodeSpec) -> Self {
+        Self {
+            meter: UsageMeter::new(spec.behavior.is_none()),
+            harness,
+            launch,
+            spec,
+            process: None,
+            group_id: None,
+            cursor: 0,
+            stream: JoinSet::new(),
+            calls: JoinSet::new(),
+            clock_offset_ms: 0,
+            is_attacking: false,
+            is_paused: false,
+        }
+    }
+
+    /// Executes `jobs` until the queue closes, then kills the node and returns its resource usage.
+    pub async fn run_jobs(mut self, mut jobs: mpsc::UnboundedReceiver<Job>) -> Result<NodeUsage> {
+        let mut disk_samples = tokio::time::interval(DISK_SAMPLE_INTERVAL);
+        loop {
+            tokio::select! {
+                job = jobs.recv() => match job {
+                    Some(Job::Execute(time, command)) => {
+                        let delay = time - self.harness.read_clock();
+                        if !delay.is_zero() {
+                            tokio::time::sleep(delay).await;
+                        }
+                        self.execute_command(command).await.with_context(|| format!("node {}", self.spec.id))?;
+                    }
+                    Some(Job::StartMeasurement) => self.meter.reset_counters(self.get_pid()),
+                    None => break,
+                },
+                Some(result) = self.calls.join_next() => result??,
+                Some(result) = self.stream.join_next() => {
+                    let (cursor, error) = result?;
+                    self.cursor = cursor;
+                    self.report_crash(error.into()).await?;
+                }
+                _ = disk_samples.tick() => self.sample_disk_usage(),
+            }
+        }
+        self.kill_process().await?;
+        Ok(self.meter.usage)
+    }
+
+    async fn execute_command(&mut self, command: Command) -> Result<()> {
+        let data_directory = &self.launch.data_directory;
+        match command {
+            Command::Create(_) | Command::Join(_) | Command::Restart => self.start_node(command).await?,
+            Command::Kill { .. } => self.kill_process().await?,
+            Command::Remove => {
+                self.kill_process().await?;
+                self.harness.emulator.remove_station(self.spec.id.to_peer_id());
+            }
+            Command::Pause => self.set_paused(true)?,
+            Command::Resume => self.set_paused(false)?,
+            Command::CopyDisk => block_in_place(|| self.copy_disk())?,
+            Command::RestoreDisk => block_in_place(|| disk::copy_directory(&self.get_copy_path(), data_directory))?,
+            Command::SetClockOffset(offset_ms) => {
+                self.clock_offset_ms = offset_ms;
+                self.send_clock_offset();
+            }
+            Command::SetRadioFault(fault) => self.harness.emulator.set_fault(self.spec.id.to_peer_id(), fault),
+            Command::StartAttack => {
+                self.is_attacking = true;
+                self.signal_attack()?;
+            }
+            call => {
+                let (client, record_outcome) = (self.get_client(), self.create_recorder());
+                self.calls.spawn(async move {
+                    calls::execute_call(client, call).await.map(|outcome| outcome.into_iter().for_each(record_outcome))
+                });
+            }
+        }
+        Ok(())
+    }
+
+    async fn start_node(&mut self, command: Command) -> Result<()> {
+        self.kill_process().await?;
+        if !matches!(command, Command::Restart) {
+            block_in_place(|| {
+                disk::recreate_directory(&self.launch.data_directory)?;
+                anyhow::Ok(store_key(&self.launch.data_directory.join(KEY_FILE_NAME), &self.spec.secret_key)?)
+            })?;
+        }
+        match self.spawn_process(command).await {
+            Ok(()) => Ok(()),
+            Err(error) => self.report_crash(error).await,
+        }
+    }
+
+    async fn spawn_process(&mut self, command: Command) -> Result<()> {
+        self.meter.record_start();
+        let client = self.process.insert(NodeProcess::spawn(&self.launch).await?).client();
+        match command {
+            Command::Create(settings) => self.group_id = Some(client.create_group(&settings).await?.group_id),
+            Command::Join(invite) => {
+                let request = JoinRequest { invite: invite.to_string(), name: self.spec.id.to_string() };
+                self.group_id = Some(client.join_group(&request).await?.group_id);
+            }
+            _ => {}
+        }
+        let group_client = self.get_client().context("the node was restarted before it had a group")?;
+        self.stream.spawn(calls::forward_updates(group_client, self.cursor, self.create_recorder()));
+        self.send_clock_offset();
+        self.signal_attack()
+    }
+
+    async fn kill_process(&mut self) -> Result<()> {
+        if let Some(pid) = self.get_pid() {
+            self.meter.record_stop(pid);
+        }
+        if let Some(mut process) = self.process.take() {
+            process.kill().await?;
+            self.sample_disk_usage();
+        }
+        if let Some(result) = self.stream.join_next().await {
+            self.cursor = result?.0;
+        }
+        self.is_paused = false;
+        Ok(())
+    }
+
+    async fn report_crash(&mut self, error: anyhow::Error) -> Result<()> {
+        self.kill_process().await?;
+        let reason = format!("{error:#}; its log is {}", self.launch.log_path.display());
+        self.harness.record_outcome(self.spec.id, Outcome::Crashed(reason));
+        Ok(())
+    }
+
+    fn set_paused(&mut self, is_paused: bool) -> Result<()> {
+        let Some(process) = &self.process else { return Ok(()) };
+        self.is_paused = is_paused;
+        Ok(if is_paused { process.pause() } else { process.resume() }?)
+    }
+
+    /// Copies the data directory while every thread of the node is stopped, so the copy is what a crash would leave.
+    fn copy_disk(&mut self) -> Result<()> {
+        let was_paused = self.is_paused;
+        self.set_paused(true)?;
+        if let Some(pid) = self.get_pid() {
+            waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)?;
+        }
+        disk::copy_directory(&self.launch.data_directory, &self.get_copy_path())?;
+        self.set_paused(was_paused)
+    }
+
+    fn send_clock_offset(&mut self) {
+        let Some(client) = self.process.as_ref().map(|process| process.client().clone()) else { return };
+        let offset_ms = self.clock_offset_ms;
+        self.calls.spawn(async move {
+            match client.set_clock_offset(offset_ms).await {
+                // A node that is killed meanwhile gets the offset at its next start.
+                Ok(_) | Err(huddle_api::Error::Http(_)) => Ok(()),
+                Err(error) => Err(error.into()),
+            }
+        });
+    }
+
+    fn signal_attack(&self) -> Result<()> {
+        let Some(pid) = self.get_pid().filter(|_| self.is_attacking) else { return Ok(()) };
+        Ok(kill_process(pid, Signal::USR1)?)
+    }
+
+    fn sample_disk_usage(&mut self) {
+        self.meter.record_disk_usage(disk::measure_directory(&self.launch.data_directory));
+    }
+
+    fn create_recorder(&self) -> impl Fn(Outcome) + use<> {
+        let (harness, id) = (self.harness.clone(), self.spec.id);
+        move |outcome| harness.record_outcome(id, outcome)
+    }
+
+    fn get_client(&self) -> Option<GroupClient> {
+        Some(self.process.as_ref()?.client().select_group(self.group_id?))
+    }
+
+    fn get_pid(&self) -> Option<Pid> {
+        Pid::from_raw(self.process.as_ref()?.get_pid()?.cast_signed())
+    }
+
+    fn get_copy_path(&self) -> PathBuf {
+        self.launch.data_directory.with_extension("copy")
+    }
+}
