@@ -25,3 +25,5 @@ mod token_bucket;
 
 pub use api::*;
 pub use link::Link;
+pub use peer_table::PeerTable;
+pub use token_bucket::{RateLimit, TokenBucket};

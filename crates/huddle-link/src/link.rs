@@ -169,6 +169,12 @@ impl Link {
         self.blob_client.cancel_fetch(id);
     }
 
+    /// Returns when the spare-priority transfers in range are presumed to have ended. Starting a fetch only then keeps
+    /// the number of simultaneous senders low, each of which has a minimum rate.
+    pub fn get_spare_airtime_free_time(&self) -> Instant {
+        self.blob_server.get_free_time(Priority::Spare)
+    }
+
     /// Returns the next output for the layers above.
     pub fn poll_event(&mut self) -> Option<LinkEvent> {
         self.events.pop_front()
@@ -258,8 +264,11 @@ impl Link {
             (Header::Symbol(header), symbol) => {
                 if self.medium == Medium::Broadcast {
                     let interval = self.channel.get_symbol_interval(header.priority, symbol.len());
-                    self.blob_server
-                        .handle_overheard_symbol(header.priority, interval.div_f64(self.channel.get_delivery_ratio()));
+                    self.blob_server.handle_overheard_symbol(
+                        now,
+                        header,
+                        interval.div_f64(self.channel.get_delivery_ratio()),
+                    );
                 }
                 self.events.extend(self.blob_client.handle_symbol(now, peer, header, symbol)?);
                 Ok(())

@@ -11,7 +11,7 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A map that evicts its least recently used peer when it is full.
 #[derive(Debug, Default)]
-pub(crate) struct PeerTable<T> {
+pub struct PeerTable<T> {
     entries: BTreeMap<PeerId, (Instant, T)>,
 }
 
@@ -29,23 +29,23 @@ impl<T: Default> PeerTable<T> {
         state
     }
 
-    pub fn get_mut(&mut self, peer: PeerId) -> Option<&mut T> {
+    pub(crate) fn get_mut(&mut self, peer: PeerId) -> Option<&mut T> {
         self.entries.get_mut(&peer).map(|(_, state)| state)
     }
 
-    pub fn remove_expired(&mut self, now: Instant) {
+    pub(crate) fn remove_expired(&mut self, now: Instant) {
         self.entries.retain(|_, (use_time, _)| now - *use_time < PEER_TIMEOUT);
     }
 
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }
 
-    pub fn values(&self) -> impl Iterator<Item = &T> {
+    pub(crate) fn values(&self) -> impl Iterator<Item = &T> {
         self.entries.values().map(|(_, state)| state)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (PeerId, &mut T)> {
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (PeerId, &mut T)> {
         self.entries.iter_mut().map(|(peer, (_, state))| (*peer, state))
     }
 }

@@ -90,6 +90,7 @@ impl Store {
     /// the present log and the checkpoint become a gap.
     pub fn install_checkpoint(&mut self, ledger: &Ledger, certified: &CertifiedState) -> Result<()> {
         self.skip_log(ledger)?;
+        self.skip_epochs(ledger.roster().epoch);
         self.checkpoints.pending = None;
         let pending = self.create_pending(ledger, &certified.certificate.checkpoint, certified.state.clone())?;
         self.advance_checkpoint(pending, certified.certificate.clone())

@@ -3,6 +3,8 @@
 //! A certificate takes 8 kB at 80 voters, and a busy group changes its roster every few seconds. So the store keeps
 //! every [`RosterChange`], but drops a certificate once a later one is endorsed by all rosters that relied on it.
 
+use std::ops::Range;
+
 use huddle_ledger::select_chain;
 use huddle_types::{Certificate, Epoch, Roster, RosterChange};
 use serde::{Deserialize, Serialize};
@@ -14,7 +16,7 @@ use crate::{Direction, Result, Store, Table};
 const CERTIFICATES: Table<Epoch, Certificate> = Table::new("store.certificates");
 /// The change that ends each epoch.
 const CHANGES: Table<Epoch, RosterChange> = Table::new("store.roster_changes");
-const LINKED_EPOCH: Table<(), Epoch> = Table::new("store.linked_epoch");
+const MISSING_EPOCHS: Table<(), Range<Epoch>> = Table::new("store.missing_epochs");
 
 /// The most epochs between two retained certificates, which bounds the work to rebuild a roster.
 const MAX_RUN_LENGTH: usize = 32;
@@ -46,19 +48,27 @@ impl EpochRun {
 }
 
 pub(crate) struct Epochs {
-    linked_epoch: Epoch,
+    /// The value of [`Store::get_missing_epochs`].
+    missing: Range<Epoch>,
 }
 
 impl Epochs {
     pub fn load(database: &Database) -> Result<Self> {
-        Ok(Self { linked_epoch: database.get_row(&LINKED_EPOCH, &())?.unwrap_or(0) })
+        Ok(Self { missing: database.get_row(&MISSING_EPOCHS, &())?.unwrap_or_default() })
     }
 }
 
 impl Store {
-    /// Returns the epoch up to which the stored [`EpochRun`]s lead from genesis without a gap. Its roster is verified.
-    pub fn get_linked_epoch(&self) -> Epoch {
-        self.epochs.linked_epoch
+    /// Returns the epochs that await backfill. The stored [`EpochRun`]s lead from genesis to the start of the range,
+    /// so that epoch's roster is verified.
+    pub fn get_missing_epochs(&self) -> Range<Epoch> {
+        self.epochs.missing.clone()
+    }
+
+    /// Records that the node skipped ahead to `epoch`.
+    pub(crate) fn skip_epochs(&mut self, epoch: Epoch) {
+        self.epochs.missing.end = epoch;
+        self.database.put_row(&MISSING_EPOCHS, &(), &self.epochs.missing);
     }
 
     /// Returns the roster of `epoch`, unless it lies in a gap.
@@ -102,14 +112,16 @@ impl Store {
         Ok(changes.map(|changes| EpochRun { changes, certificate }))
     }
 
-    fn read_changes(&self, epochs: std::ops::Range<Epoch>) -> Result<Option<Vec<RosterChange>>> {
+    fn read_changes(&self, epochs: Range<Epoch>) -> Result<Option<Vec<RosterChange>>> {
         epochs.map(|epoch| self.database.get_row(&CHANGES, &epoch)).collect()
     }
 
     /// Saves `run`. The caller must have verified its certificate, and [`EpochRun::follows_roster`].
     pub fn insert_epoch_run(&mut self, run: &EpochRun) -> Result<()> {
         for (epoch, change) in (0..run.certificate.checkpoint.roster.epoch).rev().zip(run.changes.iter().rev()) {
-            if self.database.get_row(&CHANGES, &epoch)?.is_none() {
+            // The run's certificate serves every roster of the run, which a certificate from a chain may not.
+            if epoch >= self.epochs.missing.start {
+                self.database.delete_row(&CERTIFICATES, &epoch);
                 self.database.put_row(&CHANGES, &epoch, change);
             }
         }
@@ -133,11 +145,11 @@ impl Store {
     }
 
     fn advance_linked_epoch(&mut self) -> Result<()> {
-        while let Some(run) = self.read_epoch_run(self.epochs.linked_epoch)?
-            && self.read_roster(self.epochs.linked_epoch)?.is_some_and(|roster| run.follows_roster(&roster))
+        while let Some(run) = self.read_epoch_run(self.epochs.missing.start)?
+            && self.read_roster(self.epochs.missing.start)?.is_some_and(|roster| run.follows_roster(&roster))
         {
-            self.epochs.linked_epoch = run.certificate.checkpoint.get_next_roster().epoch;
-            self.database.put_row(&LINKED_EPOCH, &(), &self.epochs.linked_epoch);
+            self.epochs.missing.start = run.certificate.checkpoint.get_next_roster().epoch;
+            self.database.put_row(&MISSING_EPOCHS, &(), &self.epochs.missing);
         }
         Ok(())
     }

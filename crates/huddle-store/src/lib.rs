@@ -18,7 +18,7 @@ pub use checkpoint::{CertifiedState, CheckpointState};
 pub use container::FORMAT_VERSION;
 pub use epochs::EpochRun;
 pub use error::{Result, StoreError};
-pub use journal::{EventCodec, JournalReader};
+pub use journal::JournalReader;
 pub use log::{LogSlice, SliceQuery};
 pub use memory_disk::MemoryDisk;
 pub use store::Store;

@@ -19,6 +19,8 @@ const MAX_TOTAL_BYTES: usize = 2 * MAX_BLOB_BYTES;
 const MAX_GRANT_FACTOR: usize = 6;
 /// Lets a blob of very few symbols be requested several times.
 const EXTRA_GRANT_COUNT: usize = 16;
+/// An overheard stream counts as ended after this many symbol intervals of silence.
+const STREAM_TIMEOUT_INTERVALS: u32 = 4;
 
 struct PublishedBlob {
     id: BlobId,
@@ -42,6 +44,8 @@ struct SendQueue {
     next_send_time: Instant,
     /// The limit to which other senders' symbols can postpone `next_send_time`.
     max_send_time: Instant,
+    /// When the last overheard stream counts as ended.
+    free_time: Instant,
 }
 
 #[derive(Default)]
@@ -111,9 +115,15 @@ impl BlobServer {
     }
 
     /// Postpones the next own symbol for one from another sender, so that all senders together keep to the rate.
-    pub fn handle_overheard_symbol(&mut self, priority: Priority, interval: Duration) {
-        let queue = &mut self.queues[priority as usize];
+    pub fn handle_overheard_symbol(&mut self, now: Instant, header: SymbolHeader, interval: Duration) {
+        let queue = &mut self.queues[header.priority as usize];
+        queue.free_time = now + interval * if header.is_last { 1 } else { STREAM_TIMEOUT_INTERVALS };
         queue.next_send_time = (queue.next_send_time + interval).min(queue.max_send_time);
+    }
+
+    pub fn get_free_time(&self, priority: Priority) -> Instant {
+        let queue = &self.queues[priority as usize];
+        queue.free_time.max(queue.next_send_time)
     }
 
     pub fn poll_symbol(

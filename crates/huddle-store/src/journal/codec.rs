@@ -7,12 +7,12 @@ use huddle_types::{Event, EventBody, EventId, EventRef, GroupId, Hash, MAX_VOTER
 const SLOT_COUNT: usize = 8;
 /// A parent's byte is `row_distance * SLOT_COUNT + slot`, or this value followed by the whole reference.
 const EXPLICIT_TAG: u8 = u8::MAX;
-/// Bounds the dictionary of a decoder whose input is untrusted.
+/// Bounds the dictionary, since events may cite any number of retired voters.
 const MAX_ROW_COUNT: usize = 4 * MAX_VOTERS;
 
 /// The encoder or the decoder of one stream of events. Both build the same dictionary of the references so far.
 #[derive(Debug, Default)]
-pub struct EventCodec {
+pub(super) struct EventCodec {
     /// In increasing order.
     voters: Vec<VoterId>,
     /// For each of `voters`, its recent events by sequence modulo [`SLOT_COUNT`].
@@ -38,8 +38,7 @@ impl EventCodec {
         self.insert_reference(&event.to_ref());
     }
 
-    /// Removes the next event of the stream from the start of `input`. It checks neither the event's structure nor
-    /// its signature, so pass the parts of an event from a peer to [`Event::verify`].
+    /// Removes the next event of the stream from the start of `input`.
     pub fn decode_event(&mut self, group: &GroupId, input: &mut &[u8]) -> Result<Event, DecodeError> {
         let (id, timestamp_ms, coin, payload, parent_count): (_, _, _, _, usize) = codec::decode_prefix(input)?;
         let signature: Signature = codec::decode_prefix(input)?;

@@ -10,7 +10,7 @@ use huddle_types::{Event, EventId, Frontier, GroupId, VoterId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-pub use self::codec::EventCodec;
+use self::codec::EventCodec;
 use crate::database::Database;
 use crate::{Direction, Result, Store, Table};
 

@@ -42,6 +42,8 @@ struct State {
     expected_own_count: Option<u64>,
     /// The first position at which an own record may be missing.
     history_gap_start: Option<Position>,
+    /// Whether the last gap has had no slice yet.
+    has_unlinked_gap: bool,
     are_foreign_records_discarded: bool,
 }
 
@@ -133,6 +135,7 @@ impl Store {
         (self.log.length, self.log.state.stored_length) = (gap.end, gap.end);
         if !gap.is_empty() {
             self.log.state.history_gap_start.get_or_insert(gap.start);
+            self.log.state.has_unlinked_gap = gap.start > 0;
             self.log.state.gaps.push(gap);
         }
         Ok(())

@@ -14,6 +14,7 @@ use crate::{Direction, Result, Store};
 
 /// A slice ends with the record that takes it past this size.
 const SLICE_BYTES: usize = 16 * 1024;
+const MIN_TRANSFER_BYTES: usize = 10;
 /// The most records that one query examines, which bounds the time for which it blocks a node.
 const MAX_SCAN_LENGTH: usize = 1 << 16;
 
@@ -24,6 +25,18 @@ pub struct SliceQuery {
     pub range: Range<Position>,
     /// If present, selects only the records that involve this account, and at most this many.
     pub filter: Option<(AccountId, u64)>,
+}
+
+impl SliceQuery {
+    /// Returns about how many records [`Store::read_slice`] examines at most.
+    pub fn estimate_scan_length(&self) -> u64 {
+        let limit = if self.filter.is_some() { MAX_SCAN_LENGTH } else { SLICE_BYTES / MIN_TRANSFER_BYTES };
+        self.range.end.saturating_sub(self.range.start).min(limit as u64)
+    }
+
+    fn selects_record(&self, record: &LogRecord) -> bool {
+        self.filter.is_none_or(|(account, _)| record.get_involved_accounts().contains(&account))
+    }
 }
 
 /// The selected records of a prefix of a [`SliceQuery::range`].
@@ -75,13 +88,12 @@ impl Store {
         for row in self.scan_log(range.clone(), Direction::Ascending).take(MAX_SCAN_LENGTH) {
             let (position, record) = row?;
             end = position + 1;
-            if query.filter.is_some_and(|(account, _)| !record.get_involved_accounts().contains(&account)) {
-                continue;
+            if query.selects_record(&record) {
+                nodes.extend(cover_range(next_position..position));
+                record_bytes += 1 + codec::get_encoded_size(&record);
+                records.push((position - next_position, record));
+                next_position = end;
             }
-            nodes.extend(cover_range(next_position..position));
-            record_bytes += 1 + codec::get_encoded_size(&record);
-            records.push((position - next_position, record));
-            next_position = end;
             if record_bytes + nodes.len() * size_of::<Hash>() >= SLICE_BYTES
                 || query.filter.is_some_and(|(_, limit)| records.len() as u64 >= limit)
             {
@@ -107,7 +119,9 @@ impl Store {
         let Some(mut builder) = self.resume_tree(range.start)? else { return Ok(false) };
         let Some(records) = slice.extend_tree(range, &mut builder) else { return Ok(false) };
         let is_contiguous = records.len() as u64 == end - range.start;
-        if self.find_peaks(range.end)?.as_ref() != Some(&builder.peaks) || (query.filter.is_none() && !is_contiguous) {
+        let matches_query =
+            (is_contiguous || query.filter.is_some()) && records.iter().all(|(_, record)| query.selects_record(record));
+        if !matches_query || self.find_peaks(range.end)?.as_ref() != Some(&builder.peaks) {
             return Ok(false);
         }
 
@@ -117,6 +131,7 @@ impl Store {
             self.merge_chunk(chunk_records[0].0 / CHUNK_LENGTH, chunk_records)?;
         }
         let gaps = &mut self.log.state.gaps;
+        self.log.state.has_unlinked_gap &= gap_index + 1 < gaps.len();
         if is_contiguous && gaps[gap_index].start == range.start {
             gaps[gap_index].start = end;
             gaps.retain(|gap| !gap.is_empty());

@@ -1,0 +1,298 @@
+//! Finds out how far behind the node is, and fetches and verifies a checkpoint if gossip cannot close the distance.
+
+use std::time::Duration;
+
+use huddle_ledger::Ledger;
+use huddle_link::{BlobId, Link, Recipient, Sender};
+use huddle_store::{CertifiedState, Result, Store};
+use huddle_types::{CertificateConflict, Instant, RosterPin};
+use rand::RngExt;
+
+use super::offers::{Offers, Requirements};
+use super::transfer::{Failure, Transfer};
+use super::trust::Trust;
+use super::{SURVEY_DURATION, SURVEY_RESPONDER_COUNT};
+use crate::context::Shared;
+use crate::wire::{Digest, Offer, Progress, ReplyBody, Request, Responders, to_milliseconds};
+use crate::{Context, Message, Output};
+
+/// The interval between requests while none was answered, and once one was.
+const REQUEST_INTERVALS: (Duration, Duration) = (Duration::from_millis(220), Duration::from_millis(500));
+/// The interval between requests after this much time without success.
+const SLOW_REQUEST_INTERVAL: Duration = Duration::from_millis(1500);
+const SLOW_REQUEST_DELAY: Duration = Duration::from_secs(6);
+/// How long the selected servers get to produce a checkpoint, or its signatures, before more servers are selected.
+const SERVICE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the client collects offers before it concludes that it is close.
+const CLOSE_DELAY: Duration = Duration::from_millis(80);
+/// An offer of a larger state is more likely forged than needed. The limit grows by this much per second.
+const INITIAL_MAX_STATE_BYTES: usize = 128 * 1024;
+
+pub(crate) struct CheckpointClient {
+    start_time: Instant,
+    buffer_start: Instant,
+    responder_count: u8,
+    request_time: Instant,
+    /// Whether the last request has had no offer from a member that is up to date.
+    is_unanswered: bool,
+    offers: Offers,
+    /// The client decides nothing before this time, so that it has several offers to compare.
+    survey_end: Option<Instant>,
+    first_offer_time: Option<Instant>,
+    failure_count: u32,
+    transfer: Option<Transfer>,
+    /// When `transfer` is abandoned unless a fetch is in progress.
+    transfer_deadline: Instant,
+    trust: Trust,
+}
+
+impl CheckpointClient {
+    pub fn new(now: Instant, buffer_start: Instant, pin: RosterPin, shared: &Shared) -> Self {
+        Self {
+            start_time: now,
+            buffer_start,
+            responder_count: shared.initial_responder_count,
+            request_time: now,
+            is_unanswered: false,
+            offers: Offers::default(),
+            survey_end: None,
+            first_offer_time: None,
+            failure_count: 0,
+            transfer: None,
+            transfer_deadline: now,
+            trust: Trust::new(pin),
+        }
+    }
+
+    fn create_request(&self, context: &Context) -> Request {
+        Request {
+            responder_count: self.responder_count,
+            progress: context.ledger.map(Progress::from_ledger),
+            buffered_ms: to_milliseconds(context.now - self.buffer_start),
+        }
+    }
+
+    /// Skips the next own request if `other` asks for at least as much, since the offers go to all neighbors.
+    pub fn handle_overheard_request(&mut self, context: &Context, other: Request) {
+        let own = self.create_request(context);
+        if other.progress <= own.progress
+            && other.buffered_ms <= own.buffered_ms
+            && other.responder_count >= own.responder_count
+            && context.now - self.start_time < SERVICE_TIMEOUT
+            && !self.is_unanswered
+        {
+            self.request_time = self.request_time.max(context.now + REQUEST_INTERVALS.1);
+        }
+    }
+
+    pub fn handle_offer(&mut self, now: Instant, sender: Sender, offer: Offer) {
+        let is_catching_up = offer.is_catching_up;
+        if self.offers.insert_offer(now, sender, offer) {
+            self.first_offer_time.get_or_insert(now);
+            if !is_catching_up && std::mem::take(&mut self.is_unanswered) {
+                self.request_time += REQUEST_INTERVALS.1 - REQUEST_INTERVALS.0;
+            }
+        }
+    }
+
+    pub fn handle_reply(&mut self, now: Instant, sender: Sender, digest: Digest, body: &ReplyBody) {
+        self.trust.requester.handle_reply(now, sender, digest, body);
+    }
+
+    /// `bytes` is `None` if the fetch failed.
+    pub fn handle_blob(&mut self, context: &mut Context, shared: &mut Shared, id: BlobId, bytes: Option<&[u8]>) {
+        self.trust.requester.handle_blob(context.now, id, bytes);
+        if let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.is_fetching()) {
+            let result = transfer.handle_blob(shared, id, bytes);
+            self.extend_deadline(context.now);
+            result.unwrap_or_else(|failure| self.handle_failure(context, shared, failure));
+        }
+    }
+
+    fn extend_deadline(&mut self, now: Instant) {
+        self.transfer_deadline = now + SERVICE_TIMEOUT / 2 * (1 + self.failure_count);
+    }
+
+    fn handle_failure(&mut self, context: &mut Context, shared: &mut Shared, failure: Failure) {
+        let (Failure::Forged(peer) | Failure::Undelivered(peer)) = failure;
+        let is_forged = matches!(failure, Failure::Forged(_));
+        tracing::debug!(?peer, is_forged, "excluding a checkpoint server");
+        shared.statistics.rejected_count += u64::from(is_forged);
+        self.offers.exclude_peer(peer);
+        if self.transfer.as_ref().is_some_and(|transfer| self.offers.list_sources(transfer.digest).is_empty()) {
+            self.abandon_transfer(context.link);
+        }
+        self.start_survey(context.now);
+    }
+
+    fn start_survey(&mut self, now: Instant) {
+        self.failure_count += 1;
+        self.responder_count =
+            self.responder_count.saturating_mul(2).clamp(SURVEY_RESPONDER_COUNT, Responders::MAX_COUNT);
+        self.is_unanswered = false;
+        self.request_time = now;
+        self.survey_end = Some(now + SURVEY_DURATION);
+    }
+
+    fn abandon_transfer(&mut self, link: &mut Link) {
+        if let Some(transfer) = self.transfer.take() {
+            transfer.cancel_fetches(link);
+        }
+    }
+
+    pub fn cancel_fetches(&mut self, link: &mut Link) {
+        self.abandon_transfer(link);
+        self.trust.requester.cancel_query(link);
+    }
+
+    /// Does what is due, and returns the output with which catch-up ends.
+    pub fn advance(&mut self, context: &mut Context, shared: &mut Shared) -> Result<Option<Output>> {
+        self.offers.remove_expired(context.now);
+        if self.survey_end.take_if(|time| *time <= context.now).is_some() {
+            let choice = self.offers.choose_checkpoint(&self.get_requirements(context));
+            if self.transfer.as_ref().is_some_and(|transfer| Some(transfer.digest) != choice) {
+                self.abandon_transfer(context.link);
+            }
+        }
+        // When a whole group restarts, every member is catching up.
+        let is_everyone_selected = context.ledger.is_some_and(|ledger| {
+            usize::from(self.responder_count) >= ledger.roster().voters.len().min(Responders::MAX_COUNT.into())
+        });
+        let median = self.offers.compute_median_progress(false);
+        let peer = median.or_else(|| self.offers.compute_median_progress(true).filter(|_| is_everyone_selected));
+        if self.survey_end.is_none() {
+            if let Some(peer) = peer.filter(|&peer| self.is_close(context, peer)) {
+                let decision_time = self.first_offer_time.unwrap_or(context.now) + CLOSE_DELAY;
+                if decision_time <= context.now {
+                    return Ok(Some(Output::Close { log_length: peer.log_length }));
+                }
+                self.survey_end = Some(decision_time);
+            } else {
+                self.advance_transfer(context, shared);
+            }
+        }
+        let output = self.verify_transfer(context, shared, peer)?;
+        if output.is_none() && self.request_time <= context.now {
+            self.send_request(context, shared);
+        }
+        Ok(output)
+    }
+
+    fn is_close(&self, context: &Context, peer: Progress) -> bool {
+        context.ledger.is_some_and(|ledger| {
+            // A stalled group makes no checkpoint, but its members hold all events above their certified one.
+            !Progress::from_ledger(ledger).is_far_behind(peer, ledger.roster().voters.len())
+                || (self.offers.is_group_stalled() && !self.offers.has_certified_above(ledger.height()))
+        })
+    }
+
+    fn get_requirements(&self, context: &Context) -> Requirements {
+        let elapsed_s = (context.now - self.start_time).as_secs() as usize;
+        Requirements {
+            own_height: context.ledger.map(Ledger::height),
+            buffer_start: self.buffer_start,
+            max_state_bytes: INITIAL_MAX_STATE_BYTES.saturating_mul(1 + elapsed_s),
+            needs_support: self.failure_count > 0,
+        }
+    }
+
+    fn advance_transfer(&mut self, context: &mut Context, shared: &mut Shared) {
+        let is_idle = |transfer: &mut Transfer| !transfer.is_fetching() && transfer.signed.is_none();
+        if context.now >= self.transfer_deadline && self.transfer.take_if(is_idle).is_some() {
+            return self.start_survey(context.now);
+        }
+        let requirements = self.get_requirements(context);
+        if self.transfer.is_none() {
+            self.transfer = self.offers.choose_checkpoint(&requirements).map(Transfer::new);
+            self.extend_deadline(context.now);
+        }
+        if let Some(transfer) = &mut self.transfer
+            && let Err(failure) = transfer.start_fetches(context, &self.offers, requirements.max_state_bytes)
+        {
+            self.handle_failure(context, shared, failure);
+        }
+    }
+
+    fn verify_transfer(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        peer: Option<Progress>,
+    ) -> Result<Option<Output>> {
+        let signed = self.transfer.as_ref().and_then(|transfer| transfer.signed.as_ref());
+        let unendorsed = signed.filter(|signed| !self.trust.check_endorsement(&signed.certificate));
+        let target_epoch = unendorsed.map(|signed| signed.certificate.checkpoint.roster.epoch);
+        if signed.is_none() || target_epoch.is_some() {
+            self.trust.advance(context, shared, peer.map(|peer| peer.epoch), target_epoch)?;
+        }
+        let Some(signed) = signed else { return Ok(None) };
+        let checkpoint = &signed.certificate.checkpoint;
+        let is_endorsed = self.trust.check_endorsement(&signed.certificate);
+        if is_endorsed && let Some(conflict) = find_conflict(context.store, shared, signed) {
+            return Ok(Some(Output::Conflict(Box::new(conflict))));
+        }
+        let is_obsolete = checkpoint.roster.epoch < self.trust.get_epoch()
+            || context.ledger.is_some_and(|ledger| ledger.height() >= checkpoint.height);
+        if is_obsolete {
+            // Only a checkpoint that starts from now on is of use.
+            self.buffer_start = context.now;
+            self.abandon_transfer(context.link);
+        } else if is_endorsed && let Some(output) = restore_ledger(shared, signed) {
+            return Ok(Some(output));
+        } else if is_endorsed || checkpoint.roster.epoch == self.trust.get_epoch() {
+            self.reject_transfer(context, shared);
+        } else if context.now >= self.transfer_deadline {
+            // No chain leads to a roster that a peer invented. The survey retains a checkpoint that most peers offer.
+            self.start_survey(context.now);
+            self.extend_deadline(context.now);
+        }
+        Ok(None)
+    }
+
+    /// Excludes every peer that offers the transferred checkpoint.
+    fn reject_transfer(&mut self, context: &mut Context, shared: &mut Shared) {
+        shared.statistics.rejected_count += 1;
+        for (sender, _) in
+            self.transfer.iter().flat_map(|transfer| self.offers.list_sources(transfer.digest)).collect::<Vec<_>>()
+        {
+            self.offers.exclude_peer(sender.peer);
+        }
+        self.abandon_transfer(context.link);
+        self.start_survey(context.now);
+    }
+
+    fn send_request(&mut self, context: &Context, shared: &mut Shared) {
+        let elapsed = context.now - self.start_time;
+        if self.is_unanswered && self.responder_count == Responders::MAX_COUNT {
+            self.offers.readmit_peers();
+        }
+        if self.is_unanswered || (self.transfer.is_none() && elapsed >= SERVICE_TIMEOUT) {
+            self.responder_count = self.responder_count.saturating_mul(2).min(Responders::MAX_COUNT);
+        }
+        self.is_unanswered = true;
+        let interval = if elapsed < SLOW_REQUEST_DELAY { REQUEST_INTERVALS.0 } else { SLOW_REQUEST_INTERVAL };
+        self.request_time = context.now + interval + Duration::from_millis(shared.rng.random_range(0..100));
+        shared.send_message(Recipient::Neighbors, Message::Request(self.create_request(context)));
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        [Some(self.request_time), self.survey_end, self.trust.requester.poll_timeout()].into_iter().flatten().min()
+    }
+}
+
+fn find_conflict(store: &Store, shared: &Shared, certified: &CertifiedState) -> Option<CertificateConflict> {
+    let stored = &store.get_certified_state()?.certificate;
+    let certificates = || [stored.clone(), certified.certificate.clone()];
+    (stored.checkpoint.conflicts_with(&certified.certificate.checkpoint))
+        .then(|| CertificateConflict { group: shared.group, certificates: certificates() })
+}
+
+fn restore_ledger(shared: &mut Shared, certified: &CertifiedState) -> Option<Output> {
+    let checkpoint = &certified.certificate.checkpoint;
+    let ledger =
+        Ledger::from_snapshot(shared.genesis.clone(), checkpoint, &certified.state.snapshot, shared.verifier.clone())
+            .inspect_err(|error| tracing::warn!(%error, height = checkpoint.height, "refused a certified snapshot"))
+            .ok()?;
+    shared.statistics.restored_count += 1;
+    Some(Output::Restored(Box::new(ledger), Box::new(certified.clone())))
+}

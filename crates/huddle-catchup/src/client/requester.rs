@@ -1,0 +1,210 @@
+//! Repeats one query until a neighbor gives an answer that the caller accepts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use huddle_link::{BlobId, Link, Priority, Recipient, Sender};
+use huddle_types::{Instant, PeerId, codec};
+use rand::RngExt;
+
+use super::{SURVEY_DURATION, SURVEY_RESPONDER_COUNT};
+use crate::context::Shared;
+use crate::wire::{Answer, Digest, Query, ReplyBody, Responders};
+use crate::{Context, Message};
+
+const URGENT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const SPARE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// After every member was selected in vain, the interval doubles up to this many times.
+const MAX_BACKOFF_COUNT: [u32; 2] = [8, 4];
+/// No honest answer is longer.
+const MAX_ANSWER_BYTES: usize = 64 * 1024;
+const MAX_INLINE_BYTES: usize = 4096;
+const MAX_PEER_COUNT: usize = 256;
+
+/// The reply whose answer is being fetched or verified.
+struct Choice {
+    sender: Sender,
+    body: ReplyBody,
+    bytes: Option<Vec<u8>>,
+}
+
+struct Task {
+    query: Query,
+    digest: Digest,
+    /// The count of the last message; 0 before the first.
+    responder_count: u8,
+    backoff_count: u32,
+    send_time: Instant,
+    replies: BTreeMap<PeerId, (Sender, ReplyBody)>,
+    /// How long to collect replies from the first one on.
+    survey_duration: Duration,
+    choice_time: Instant,
+    choice: Option<Choice>,
+}
+
+#[derive(Default)]
+pub(super) struct Requester {
+    task: Option<Task>,
+    /// Peers that sent a wrong answer or none. They get another chance once nobody else answers.
+    excluded: BTreeSet<PeerId>,
+}
+
+impl Requester {
+    /// Replaces the query, unless it is equal.
+    pub fn set_query(&mut self, now: Instant, link: &mut Link, query: Option<Query>) {
+        if self.task.as_ref().map(|task| &task.query) == query.as_ref() {
+            return;
+        }
+        self.cancel_query(link);
+        self.task = query.map(|query| Task {
+            digest: Digest::compute(&query),
+            query,
+            responder_count: 0,
+            backoff_count: 0,
+            send_time: now,
+            replies: BTreeMap::new(),
+            survey_duration: Duration::ZERO,
+            choice_time: now,
+            choice: None,
+        });
+    }
+
+    pub fn cancel_query(&mut self, link: &mut Link) {
+        if let Some(Choice { body: ReplyBody::Blob(id), .. }) = self.task.take().and_then(|task| task.choice) {
+            link.cancel_fetch(&id);
+        }
+    }
+
+    /// Returns whether [`Self::poll_answer`] would send the query at `now`.
+    pub fn is_send_due(&self, now: Instant) -> bool {
+        self.task.as_ref().is_some_and(|task| task.choice.is_none() && task.replies.is_empty() && task.send_time <= now)
+    }
+
+    pub fn postpone_send(&mut self, time: Instant) {
+        if let Some(task) = &mut self.task {
+            task.send_time = time;
+        }
+    }
+
+    pub fn handle_reply(&mut self, now: Instant, sender: Sender, digest: Digest, body: &ReplyBody) {
+        let Some(task) = self.task.as_mut().filter(|task| task.digest == digest) else { return };
+        let is_within_limit = match body {
+            ReplyBody::Inline(bytes) => bytes.len() <= MAX_INLINE_BYTES,
+            ReplyBody::Blob(id) => id.get_length() <= MAX_ANSWER_BYTES,
+        };
+        if is_within_limit && !self.excluded.contains(&sender.peer) && task.replies.len() < MAX_PEER_COUNT {
+            if task.replies.is_empty() {
+                task.choice_time = now + task.survey_duration;
+            }
+            task.replies.insert(sender.peer, (sender, body.clone()));
+        }
+    }
+
+    /// `bytes` is `None` if the fetch failed.
+    pub fn handle_blob(&mut self, now: Instant, id: BlobId, bytes: Option<&[u8]>) {
+        let Some(task) = &mut self.task else { return };
+        let Some(choice) = task.choice.as_mut().filter(|choice| choice.body == ReplyBody::Blob(id)) else { return };
+        choice.bytes = bytes.map(Vec::from);
+        if bytes.is_none() {
+            // The same blob from another peer resumes the transfer.
+            let peer = choice.sender.peer;
+            self.restart_without(now, [peer]);
+        }
+    }
+
+    /// Sends the query when due, and returns an answer with its source once there is one. The caller then calls
+    /// [`Self::finish_answer`].
+    pub fn poll_answer(&mut self, context: &mut Context, shared: &mut Shared) -> Option<(PeerId, Answer)> {
+        let task = self.task.as_mut()?;
+        let is_fetching = task.choose_reply(context);
+        if let Some(choice) = &mut task.choice {
+            match choice.bytes.take().map(|bytes| codec::decode(&bytes)) {
+                None if is_fetching => return None,
+                Some(Ok(answer)) => return Some((choice.sender.peer, answer)),
+                _ => self.finish_answer(context.now, shared, false),
+            }
+        }
+        if self.is_send_due(context.now) {
+            self.send_query(context.now, shared);
+        }
+        None
+    }
+
+    /// Ends the query if its answer `is_accepted`, and otherwise asks again without the peers that gave that answer.
+    pub fn finish_answer(&mut self, now: Instant, shared: &mut Shared, is_accepted: bool) {
+        if is_accepted {
+            self.task = None;
+        } else if let Some(Task { choice: Some(choice), replies, query, .. }) = &self.task {
+            tracing::debug!(peer = ?choice.sender.peer, ?query, "rejected an answer");
+            shared.statistics.rejected_count += 1;
+            let supporters = replies.iter().filter(|(_, (_, body))| *body == choice.body).map(|(&peer, _)| peer);
+            self.restart_without(now, supporters.chain([choice.sender.peer]).collect::<Vec<_>>());
+        }
+    }
+
+    pub fn readmit_peers(&mut self) {
+        self.excluded.clear();
+    }
+
+    pub fn exclude_peers(&mut self, peers: impl IntoIterator<Item = PeerId>) {
+        if self.excluded.len() >= MAX_PEER_COUNT {
+            self.excluded.clear();
+        }
+        self.excluded.extend(peers);
+    }
+
+    /// Discards the other replies too: dishonest peers reply first and unselected, so only a survey outnumbers them.
+    fn restart_without(&mut self, now: Instant, peers: impl IntoIterator<Item = PeerId>) {
+        self.exclude_peers(peers);
+        let Some(task) = &mut self.task else { return };
+        task.choice = None;
+        task.replies.clear();
+        task.survey_duration = SURVEY_DURATION;
+        task.responder_count = task.responder_count.clamp(SURVEY_RESPONDER_COUNT / 2, SURVEY_RESPONDER_COUNT);
+        task.send_time = now;
+    }
+
+    fn send_query(&mut self, now: Instant, shared: &mut Shared) {
+        let Some(task) = &mut self.task else { return };
+        let priority = task.query.get_priority();
+        if task.responder_count == Responders::MAX_COUNT {
+            task.backoff_count = (task.backoff_count + 1).min(MAX_BACKOFF_COUNT[priority as usize]);
+            self.excluded.clear();
+        }
+        task.responder_count =
+            task.responder_count.saturating_mul(2).clamp(shared.initial_responder_count, Responders::MAX_COUNT);
+        let interval = if priority == Priority::Urgent { URGENT_RETRY_INTERVAL } else { SPARE_RETRY_INTERVAL };
+        task.send_time = now + interval * (1 << task.backoff_count);
+        let responders = Responders { offset: shared.rng.random(), count: task.responder_count };
+        shared.send_message(Recipient::Neighbors, Message::Query(responders, task.query.clone()));
+    }
+
+    /// Returns whether every member was selected, and none answered.
+    pub fn is_exhausted(&self, now: Instant) -> bool {
+        self.is_send_due(now) && self.task.as_ref().is_some_and(|task| task.responder_count == Responders::MAX_COUNT)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let task = self.task.as_ref().filter(|task| task.choice.is_none())?;
+        Some(if task.replies.is_empty() { task.send_time } else { task.choice_time })
+    }
+}
+
+impl Task {
+    /// Chooses the most frequent reply when due. Returns false if the link refuses to fetch it.
+    fn choose_reply(&mut self, context: &mut Context) -> bool {
+        if self.choice.is_some() || context.now < self.choice_time {
+            return true;
+        }
+        let count_support = |body| self.replies.values().filter(|(_, other)| other == body).count();
+        let Some((sender, body)) = self.replies.values().max_by_key(|(_, body)| count_support(body)).cloned() else {
+            return true;
+        };
+        let (bytes, result) = match &body {
+            ReplyBody::Inline(bytes) => (Some(bytes.clone()), Ok(())),
+            ReplyBody::Blob(id) => (None, context.link.fetch_blob(context.now, *id, sender, self.query.get_priority())),
+        };
+        self.choice = Some(Choice { sender, body, bytes });
+        result.is_ok()
+    }
+}

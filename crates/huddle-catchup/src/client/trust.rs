@@ -1,0 +1,78 @@
+//! The newest roster that a client trusts, and its advance along a chain of certificates.
+
+use huddle_ledger::{Ledger, verify_chain};
+use huddle_store::Result;
+use huddle_types::{Certificate, Epoch, Roster, RosterPin};
+
+use super::requester::Requester;
+use crate::Context;
+use crate::context::Shared;
+use crate::wire::{Answer, Query};
+
+pub(super) struct Trust {
+    pin: RosterPin,
+    /// `None` while only the pin is known.
+    roster: Option<Roster>,
+    /// Whether a neighbor answered that `roster` endorses its latest certificate.
+    is_recent: bool,
+    pub requester: Requester,
+}
+
+impl Trust {
+    pub fn new(pin: RosterPin) -> Self {
+        Self { pin, roster: None, is_recent: false, requester: Requester::default() }
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.roster.as_ref().map_or(self.pin.epoch, |roster| roster.epoch)
+    }
+
+    /// Returns whether the signers that `certificate` names include a quorum of the trusted roster.
+    pub fn check_endorsement(&mut self, certificate: &Certificate) -> bool {
+        if self.roster.is_none() {
+            self.roster = self.pin.find_roster(certificate);
+        }
+        self.roster.as_ref().is_some_and(|roster| certificate.is_endorsed_by(roster))
+    }
+
+    /// Fetches the chain toward the neighbors' `peer_epoch` while the client waits for its checkpoint, and toward
+    /// exactly `target_epoch` if that checkpoint's certificate turned out not to be endorsed.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        peer_epoch: Option<Epoch>,
+        target_epoch: Option<Epoch>,
+    ) -> Result<()> {
+        if let Some(roster) = context.ledger.map(Ledger::roster)
+            && self.roster.as_ref().is_none_or(|trusted| trusted.epoch < roster.epoch)
+        {
+            self.roster = Some(roster.clone());
+        }
+        loop {
+            let epoch = self.get_epoch();
+            let target_epoch = target_epoch.filter(|&target_epoch| target_epoch > epoch);
+            let is_needed = target_epoch.is_some() || (!self.is_recent && peer_epoch > Some(epoch));
+            let query = is_needed.then_some(Query::Chain { epoch, needs_roster: self.roster.is_none(), target_epoch });
+            self.requester.set_query(context.now, context.link, query);
+            let Some((_, answer)) = self.requester.poll_answer(context, shared) else { return Ok(()) };
+            let chain = self.verify_answer(shared, answer).filter(|chain| target_epoch.is_none() || !chain.is_empty());
+            self.requester.finish_answer(context.now, shared, chain.is_some());
+            self.is_recent = chain.as_ref().is_some_and(Vec::is_empty);
+            chain.iter().flatten().try_for_each(|certificate| context.store.insert_certificate(certificate))?;
+        }
+    }
+
+    /// Advances `roster` by a valid `answer`, and returns its chain.
+    fn verify_answer(&mut self, shared: &Shared, answer: Answer) -> Option<Vec<Certificate>> {
+        let Answer::Chain(pinned, chain) = answer else { return None };
+        if self.roster.is_none() {
+            self.roster = pinned.filter(|roster| RosterPin::new(roster) == self.pin);
+        }
+        let roster = self.roster.as_mut()?;
+        if !chain.is_empty() {
+            *roster = verify_chain(&shared.group, roster, &chain, &*shared.verifier).ok()?.checkpoint.get_next_roster();
+        }
+        Some(chain)
+    }
+}

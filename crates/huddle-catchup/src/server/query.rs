@@ -1,0 +1,113 @@
+//! Answers queries from the store.
+
+use std::ops::Range;
+
+use huddle_ledger::Ledger;
+use huddle_link::{PeerTable, Priority, RateLimit, Recipient, Sender, TokenBucket};
+use huddle_store::{Result, Store};
+use huddle_types::{Epoch, codec};
+
+use super::find_rank;
+use crate::context::Shared;
+use crate::wire::{Answer, Digest, Query, ReplyBody, Responders};
+use crate::{Context, Message};
+
+/// A token stands for about one millisecond of work.
+const PEER_LIMIT: RateLimit = RateLimit { tokens_per_s: 2.0, burst_tokens: 100.0 };
+const RECORDS_PER_TOKEN: f64 = 8192.0;
+/// The total size of the answers that the selected responders may send without being asked for a blob.
+const INLINE_BUDGET_BYTES: usize = 4096;
+/// An upper bound on what the layers below add to an inline answer.
+const REPLY_OVERHEAD_BYTES: usize = 48;
+/// A list of certificates or runs ends with the element that takes it past this size.
+const PAGE_BYTES: usize = 32 * 1024;
+
+#[derive(Default)]
+pub(crate) struct QueryServer {
+    /// By priority, so that a peer's backfill cannot exhaust its limit for urgent queries.
+    limits: PeerTable<[TokenBucket; 2]>,
+}
+
+impl QueryServer {
+    pub fn handle_query(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        sender: Sender,
+        responders: Responders,
+        query: &Query,
+    ) -> Result<()> {
+        let is_selected = |ledger: &&Ledger| find_rank(responders, ledger.roster(), &shared.key).is_some();
+        let (now, Some(ledger)) = (context.now, context.ledger.filter(is_selected)) else { return Ok(()) };
+        let priority = query.get_priority();
+        let bucket = &mut self.limits.get_or_insert(now, sender.peer)[priority as usize];
+        // A query that selects many responders costs the group that many replies.
+        let cost = 1.0 + f64::from(responders.count) / f64::from(2 * shared.initial_responder_count);
+        if !bucket.try_consume(now, PEER_LIMIT, cost) {
+            shared.statistics.rate_limited_count += 1;
+            return Ok(());
+        }
+        let answer = answer_query(context.store, ledger, query)?;
+        if let Query::Slice(slice_query) = query {
+            bucket.try_consume(now, PEER_LIMIT, slice_query.estimate_scan_length() as f64 / RECORDS_PER_TOKEN);
+        }
+        let Some(bytes) = answer.as_ref().map(codec::encode) else { return Ok(()) };
+        let is_short = bytes.len() + REPLY_OVERHEAD_BYTES <= context.link.get_max_frame_bytes()
+            && bytes.len() * usize::from(responders.count) <= INLINE_BUDGET_BYTES;
+        let body = if is_short && priority == Priority::Urgent {
+            Ok(ReplyBody::Inline(bytes))
+        } else {
+            context.link.publish_blob(now, &bytes, priority).map(ReplyBody::Blob)
+        };
+        match body {
+            Ok(body) => {
+                shared.send_message(Recipient::Member(sender.member), Message::Reply(Digest::compute(query), body))
+            }
+            Err(error) => tracing::warn!(%error, ?query, "cannot serve an answer"),
+        }
+        Ok(())
+    }
+}
+
+fn answer_query(store: &Store, ledger: &Ledger, query: &Query) -> Result<Option<Answer>> {
+    match query {
+        Query::Chain { epoch, needs_roster, target_epoch } => read_chain(store, *epoch, *needs_roster, *target_epoch),
+        Query::Slice(query) => Ok(store.read_slice(query)?.map(Answer::Slice)),
+        Query::RevivalProof(id) => Ok(store.find_revival_proof(ledger, *id)?.map(Box::new).map(Answer::RevivalProof)),
+        Query::EpochRuns(epochs) => read_epoch_runs(store, epochs.clone()),
+    }
+}
+
+fn read_chain(store: &Store, epoch: Epoch, needs_roster: bool, target_epoch: Option<Epoch>) -> Result<Option<Answer>> {
+    let Some(roster) = store.read_roster(epoch)? else { return Ok(None) };
+    let chain = match target_epoch {
+        // The client fetches a newer certificate than the last one.
+        None => store.read_chain(&roster)?.and_then(|mut chain| chain.pop().map(|_| chain)),
+        Some(target_epoch) => match store.read_epoch_run(target_epoch.saturating_sub(1))? {
+            Some(run) => store.read_chain_to(&roster, &run.certificate)?,
+            None => None,
+        },
+    };
+    let Some(mut chain) = chain else { return Ok(None) };
+    let mut page_bytes = 0;
+    chain.retain(|certificate| {
+        let has_room = page_bytes < PAGE_BYTES;
+        page_bytes += codec::get_encoded_size(certificate);
+        has_room
+    });
+    Ok(Some(Answer::Chain(needs_roster.then_some(roster), chain)))
+}
+
+fn read_epoch_runs(store: &Store, mut epochs: Range<Epoch>) -> Result<Option<Answer>> {
+    let mut runs = Vec::new();
+    let mut page_bytes = 0;
+    while page_bytes < PAGE_BYTES
+        && !epochs.is_empty()
+        && let Some(run) = store.read_epoch_run(epochs.start)?
+    {
+        epochs.start = run.certificate.checkpoint.roster.epoch + 1;
+        page_bytes += codec::get_encoded_size(&run);
+        runs.push(run);
+    }
+    Ok((!runs.is_empty()).then_some(Answer::EpochRuns(runs)))
+}

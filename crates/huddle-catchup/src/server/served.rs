@@ -1,0 +1,130 @@
+//! One checkpoint as the server offers it: its blobs, its signatures and its freshness.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_link::{BlobId, Link, Priority};
+use huddle_store::CheckpointState;
+use huddle_types::{Certificate, EventId, Frontier, Height, Instant, Signature, VoterId, codec};
+use serde::Serialize;
+
+use crate::context::Shared;
+use crate::wire::{CheckpointOffer, Digest, to_milliseconds};
+
+/// Gossip repairs this many missing events faster than the group certifies another checkpoint.
+const MAX_MISSED_EVENT_COUNT: usize = 64;
+/// The link drops an unused blob after 30 s.
+const REPUBLISH_INTERVAL: Duration = Duration::from_secs(15);
+
+/// Since when a client must have buffered events to continue from a checkpoint.
+pub(super) enum Freshness {
+    /// So few events are above `frontier` that the client needs no buffer.
+    Current { frontier: Frontier, event_count: usize },
+    /// Since this time.
+    Since(Instant),
+    /// This node did not see the events arrive.
+    Unknown,
+}
+
+impl Freshness {
+    pub fn count_event(&mut self, arrival_time: Instant, id: EventId) {
+        if let Self::Current { frontier, event_count } = self {
+            // Ids increase, so a voter below the highest one that is not in `frontier` is retired.
+            let is_added_voter = || frontier.last_key_value().is_none_or(|(&last, _)| id.voter > last);
+            *event_count +=
+                usize::from(frontier.get(&id.voter).map_or_else(is_added_voter, |&last| id.sequence > last));
+            if *event_count > MAX_MISSED_EVENT_COUNT {
+                *self = Self::Since(arrival_time);
+            }
+        }
+    }
+}
+
+/// A blob's id and the time of its publication. Publishing again would reset the link's limit per peer.
+#[derive(Default)]
+struct Publication(Option<(BlobId, Instant)>);
+
+impl Publication {
+    fn get_or_publish(&mut self, now: Instant, link: &mut Link, value: &impl Serialize) -> Option<BlobId> {
+        if self.0.is_none_or(|(_, time)| now - time >= REPUBLISH_INTERVAL) {
+            let result = link.publish_blob(now, &codec::encode(value), Priority::Urgent);
+            self.0 = Some((result.inspect_err(|error| tracing::warn!(%error, "cannot serve a checkpoint")).ok()?, now));
+        }
+        self.0.map(|(id, _)| id)
+    }
+}
+
+pub(super) struct ServedCheckpoint {
+    /// May hold less than a quorum of signatures.
+    pub certificate: Certificate,
+    pub freshness: Freshness,
+    state: Arc<CheckpointState>,
+    state_blob: Publication,
+    signature_blob: Publication,
+    /// The number of signatures in `signature_blob`.
+    published_count: usize,
+}
+
+impl ServedCheckpoint {
+    pub fn new(certificate: Certificate, state: Arc<CheckpointState>, freshness: Freshness) -> Self {
+        let (state_blob, signature_blob) = Default::default();
+        Self { certificate, freshness, state, state_blob, signature_blob, published_count: 0 }
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.certificate.checkpoint.height
+    }
+
+    /// Returns for how long a client must have buffered events at `now`.
+    pub fn get_required_buffer(&self, now: Instant) -> Duration {
+        match self.freshness {
+            _ if self.certificate.checkpoint.is_closing => Duration::ZERO,
+            Freshness::Current { .. } => Duration::ZERO,
+            Freshness::Since(time) => now - time,
+            Freshness::Unknown => Duration::MAX,
+        }
+    }
+
+    /// Removes this checkpoint's signatures from `unverified`, and adds the valid ones to the certificate. A voter signs
+    /// only a checkpoint that it computed from final blocks, so a signature counts before it is ordered.
+    pub fn take_signatures(&mut self, unverified: &mut BTreeMap<VoterId, (Height, Signature)>, shared: &Shared) {
+        let Certificate { checkpoint, signatures } = &mut self.certificate;
+        let digest = checkpoint.compute_hash(&shared.group);
+        for (voter, (_, signature)) in unverified.extract_if(.., |_, (height, _)| *height == checkpoint.height) {
+            if let Some(index) = checkpoint.roster.find_index(voter)
+                && !signatures.contains_key(&(index as u8))
+                && shared.verifier.verify(&checkpoint.roster.voters[index].key, &digest, &signature)
+            {
+                signatures.insert(index as u8, signature);
+            }
+        }
+    }
+
+    /// Returns whether a quorum has signed, and no offer has announced that yet.
+    pub fn has_unannounced_quorum(&self) -> bool {
+        self.published_count == 0 && self.has_quorum()
+    }
+
+    fn has_quorum(&self) -> bool {
+        self.certificate.signatures.len() >= self.certificate.checkpoint.roster.get_quorum()
+    }
+
+    pub fn create_offer(&mut self, now: Instant, link: &mut Link) -> Option<CheckpointOffer> {
+        let Certificate { checkpoint, signatures } = &self.certificate;
+        let mut offer = CheckpointOffer {
+            digest: Digest::compute(checkpoint),
+            height: checkpoint.height,
+            required_buffer_ms: to_milliseconds(self.get_required_buffer(now)),
+            state: self.state_blob.get_or_publish(now, link, &(checkpoint, &self.state))?,
+            signatures: None,
+        };
+        if self.has_quorum() {
+            if std::mem::replace(&mut self.published_count, signatures.len()) != signatures.len() {
+                self.signature_blob = Publication::default();
+            }
+            offer.signatures = self.signature_blob.get_or_publish(now, link, signatures);
+        }
+        Some(offer)
+    }
+}

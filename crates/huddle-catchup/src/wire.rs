@@ -1,0 +1,183 @@
+//! The messages and blobs of catch-up. None is authenticated: a client verifies the content that they lead to.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_ledger::Ledger;
+use huddle_link::{BlobId, Priority};
+use huddle_store::{CheckpointState, EpochRun, LogSlice, SliceQuery};
+use huddle_types::{
+    AccountId, ArchivedAccount, Certificate, Checkpoint, Epoch, Hash, Height, Instant, Roster, Signature,
+};
+use serde::{Deserialize, Serialize};
+
+/// A control message between neighbors.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// Asks for [`Offer`]s, and for a fresh checkpoint if the sender is far behind.
+    Request(Request),
+    /// Answers all recent requests at once.
+    Offer(Offer),
+    /// Asks for an [`Answer`].
+    Query(Responders, Query),
+    /// Answers the query with this digest.
+    Reply(Digest, ReplyBody),
+}
+
+/// A short hash that matches messages to each other. Verification never relies on it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Digest([u8; 8]);
+
+impl Digest {
+    /// Returns the digest of a query or a checkpoint.
+    pub fn compute(value: &impl Serialize) -> Self {
+        let hash = Hash::compute("huddle/catch-up", value);
+        Self(std::array::from_fn(|index| hash.0[index]))
+    }
+}
+
+/// Selects the members that answer a message: `count` consecutive voters of their own roster.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Responders {
+    /// Rotates the roster.
+    pub offset: u16,
+    /// Larger values select members outside the roster too, and [`Self::MAX_COUNT`] selects all.
+    pub count: u8,
+}
+
+impl Responders {
+    /// Selects every member.
+    pub const MAX_COUNT: u8 = 128;
+}
+
+/// How far a node has executed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Progress {
+    /// Its number of finished blocks.
+    pub height: Height,
+    /// Its roster's epoch.
+    pub epoch: Epoch,
+    /// The length of its log.
+    pub log_length: u64,
+}
+
+impl Progress {
+    /// Requesting this many events costs about as much time and airtime as a checkpoint.
+    const MAX_REPLAYED_EVENT_COUNT: u64 = 640;
+
+    pub(crate) fn from_ledger(ledger: &Ledger) -> Self {
+        Self { height: ledger.height(), epoch: ledger.roster().epoch, log_length: ledger.log().length() }
+    }
+
+    /// Returns whether gossip cannot cheaply close the distance to `peer`. A block has about one event per voter.
+    pub(crate) fn is_far_behind(self, peer: Self, voter_count: usize) -> bool {
+        peer.height.saturating_sub(self.height).saturating_mul(voter_count as u64) > Self::MAX_REPLAYED_EVENT_COUNT
+            || peer.epoch > self.epoch.saturating_add(1)
+    }
+}
+
+/// The content of [`Message::Request`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The value of [`Responders::count`]. The offset follows from the epoch, so that all clients share their servers.
+    pub responder_count: u8,
+    /// `None` for a member without a ledger.
+    pub progress: Option<Progress>,
+    /// For how long the sender has buffered the events that it overhears.
+    pub buffered_ms: u32,
+}
+
+/// The content of [`Message::Offer`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// How far the sender has executed.
+    pub progress: Progress,
+    /// Whether the sender is catching up itself, so that the group may be further.
+    pub is_catching_up: bool,
+    /// Whether the sender finishes no blocks although it was asked for a checkpoint.
+    pub is_stalled: bool,
+    /// Its certified and its pending checkpoint, if they may be of use.
+    pub checkpoints: [Option<CheckpointOffer>; 2],
+}
+
+/// A checkpoint that a neighbor can send.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointOffer {
+    /// The digest of the [`Checkpoint`].
+    pub digest: Digest,
+    /// Its height.
+    pub height: Height,
+    /// For how long a client must have buffered events to continue from it.
+    pub required_buffer_ms: u32,
+    /// A [`StateBlob`].
+    pub state: BlobId,
+    /// A [`SignatureBlob`], once at least a quorum has signed.
+    pub signatures: Option<BlobId>,
+}
+
+/// A checkpoint and its state.
+pub type StateBlob = (Checkpoint, Arc<CheckpointState>);
+
+/// The value of [`Certificate::signatures`].
+pub type SignatureBlob = BTreeMap<u8, Signature>;
+
+/// What a client asks of a neighbor's store.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// The certificates that carry trust onward from the roster of `epoch`.
+    Chain {
+        /// The epoch that the client trusts.
+        epoch: Epoch,
+        /// Whether the client holds only the hash of that epoch's roster.
+        needs_roster: bool,
+        /// The epoch to reach. Without it, the chain ends at the first roster that endorses the latest certificate.
+        target_epoch: Option<Epoch>,
+    },
+    /// A part of the log.
+    Slice(SliceQuery),
+    /// The present state of an archived account.
+    RevivalProof(AccountId),
+    /// The consecutive runs that cover these epochs, or the first of them.
+    EpochRuns(std::ops::Range<Epoch>),
+}
+
+impl Query {
+    pub(crate) fn get_priority(&self) -> Priority {
+        match self {
+            Self::Slice(SliceQuery { filter: None, .. }) | Self::EpochRuns(_) => Priority::Spare,
+            _ => Priority::Urgent,
+        }
+    }
+}
+
+/// The encoding of an [`Answer`], or the blob that holds it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplyBody {
+    /// A short answer.
+    Inline(Vec<u8>),
+    /// A long answer.
+    Blob(BlobId),
+}
+
+/// The answer to the [`Query`] of the same name.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The roster if the client needs it, and the chain or its start.
+    Chain(Option<Roster>, Vec<Certificate>),
+    /// Records and their proof.
+    Slice(LogSlice),
+    /// The account and its proof.
+    RevivalProof(Box<ArchivedAccount>),
+    /// At least one run.
+    EpochRuns(Vec<EpochRun>),
+}
+
+pub(crate) fn to_milliseconds(duration: Duration) -> u32 {
+    duration.as_millis().try_into().unwrap_or(u32::MAX)
+}
+
+/// Returns the time `milliseconds` before `now`.
+pub(crate) fn subtract_milliseconds(now: Instant, milliseconds: u32) -> Option<Instant> {
+    now.0.checked_sub(u64::from(milliseconds) * 1000).filter(|_| milliseconds != u32::MAX).map(Instant)
+}
