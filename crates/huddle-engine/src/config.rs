@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use huddle_types::{Genesis, GroupId, Medium, PublicKey, SecretKey, Verifier};
+use huddle_types::{Currency, Genesis, GroupId, GroupKey, Hash, Medium, PublicKey, SecretKey, Verifier};
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// What the host supplies each time it starts an engine.
 pub struct Config {
@@ -65,16 +65,50 @@ impl Default for GroupSettings {
 
 /// A validated genesis record and group key. Its id lets the host name the store before it calls
 /// [`Engine::create`](crate::Engine::create).
-pub struct NewGroup {}
+pub struct NewGroup {
+    pub(crate) genesis: Genesis,
+    pub(crate) group_key: GroupKey,
+}
 
 impl NewGroup {
     /// Validates `settings` and derives the group's id and key from `config.seed`.
-    pub fn new(_config: &Config, _settings: GroupSettings) -> Result<Self> {
-        todo!()
+    pub fn new(config: &Config, settings: GroupSettings) -> Result<Self> {
+        let founder = config.secret_key.get_public_key();
+        let salt = Hash::compute("huddle/genesis-salt", &config.seed);
+        let genesis = Genesis {
+            salt: std::array::from_fn(|index| salt.0[index]),
+            created_ms: config.unix_time_ms,
+            name: settings.name.parse().map_err(Error::for_parameter("name"))?,
+            founder,
+            founder_name: settings.founder_name.parse().map_err(Error::for_parameter("founder_name"))?,
+            issuer: settings.issuer.unwrap_or(founder),
+            currency: Currency::new(&settings.currency, settings.decimal_places)
+                .map_err(Error::for_parameter("currency"))?,
+            credit_limit: settings.credit_limit,
+            draw_limit: settings.draw_limit,
+            min_voters: settings.min_voters,
+        };
+        genesis.check_limits().map_err(Error::for_parameter("settings"))?;
+        Ok(Self { genesis, group_key: GroupKey(Hash::compute("huddle/group-key", &config.seed).0) })
     }
 
     /// Returns the id that the group will have.
     pub fn get_group_id(&self) -> GroupId {
-        todo!()
+        self.genesis.compute_group_id()
+    }
+}
+
+impl From<&Genesis> for GroupSettings {
+    fn from(genesis: &Genesis) -> Self {
+        Self {
+            name: genesis.name.to_string(),
+            founder_name: genesis.founder_name.to_string(),
+            currency: genesis.currency.code().to_owned(),
+            decimal_places: genesis.currency.minor_digits(),
+            issuer: Some(genesis.issuer),
+            credit_limit: genesis.credit_limit,
+            min_voters: genesis.min_voters,
+            draw_limit: genesis.draw_limit,
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Errors of client calls, with stable codes.
 
+use huddle_store::StoreError;
 use huddle_types::PublicKey;
 
 use crate::SubmissionId;
@@ -56,7 +57,18 @@ pub enum ErrorClass {
     Internal,
 }
 
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        Self::Storage(error.to_string())
+    }
+}
+
 impl Error {
+    /// Returns a function that wraps the reason why `parameter` is invalid.
+    pub(crate) fn for_parameter<E: ToString>(parameter: &'static str) -> impl Fn(E) -> Self {
+        move |reason| Self::InvalidArgument { parameter, reason: reason.to_string() }
+    }
+
     /// Returns a machine-readable code that never changes between releases.
     pub fn get_code(&self) -> &'static str {
         self.get_code_and_class().0

@@ -3,10 +3,17 @@
 //! [`Engine`] has no sockets, threads, clock or ambient randomness. The daemon, the mobile bindings
 //! and the simulator drive it through the same calls.
 
+mod carry;
+mod challenge;
+mod clock;
 mod config;
 mod engine;
 mod error;
+pub mod message;
+mod outbox;
+mod presence;
 mod request;
+mod tables;
 mod view;
 
 pub use config::{Config, GroupSettings, NewGroup};

@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use huddle_types::PublicKey;
+use huddle_types::{PublicKey, TopUp};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -88,5 +88,11 @@ pub enum Request {
         /// Key of the account to appoint.
         #[cfg_attr(feature = "openapi", schema(value_type = String))]
         account: PublicKey,
+    },
+    /// Redeems a deposit that the issuer signed offline.
+    TopUp {
+        /// The issuer's signed deposit.
+        #[cfg_attr(feature = "openapi", schema(value_type = Object))]
+        top_up: TopUp,
     },
 }

@@ -72,6 +72,9 @@ pub struct Status {
     pub log_head: LogHead,
     /// Number of entries in that prefix that this node has yet to backfill.
     pub missing_entry_count: u64,
+    /// Keys of the roster.
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub voters: Vec<PublicKey>,
     /// Size of the roster.
     pub voter_count: u32,
     /// Number of voters that ordering requires.
@@ -167,6 +170,8 @@ pub struct Metrics {
 pub struct EventView {
     /// The creator's voter id.
     pub voter: u32,
+    /// The creator's display name; empty once its voter id is retired.
+    pub name: String,
     /// The event's number among its creator's events.
     pub sequence: u32,
     /// The voter id and sequence of each parent.

@@ -1,0 +1,133 @@
+//! The restart challenge, with which a voter checks that its disk is not old before it signs again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_link::{PeerTable, RateLimit, TokenBucket};
+use huddle_types::{
+    Epoch, EventId, GroupId, Hash, Instant, MAX_VOTERS, PeerId, PublicKey, Roster, SecretKey, Signature, SignedHeader,
+    Verifier, VoterId,
+};
+use serde::{Deserialize, Serialize};
+
+/// Replies are spread over this long per voter, so that they batch and do not fill the channel at once.
+const REPLY_SPREAD_PER_VOTER: Duration = Duration::from_millis(4);
+const CLAIM_LIMIT: RateLimit = RateLimit { tokens_per_s: 2.0, burst_tokens: 64.0 };
+/// The sustained number of replies per second from a whole group, however many challenges its members send.
+const GROUP_REPLIES_PER_S: f64 = 20.0;
+const REPLY_BURST_COUNT: f64 = 8.0;
+
+/// A voter's statement of the last event that it signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Claim {
+    /// The event's id, with sequence 0 if there is none.
+    pub last_event: EventId,
+    /// Random bytes, which prevent the replay of an old reply.
+    pub salt: [u8; 8],
+}
+
+/// Asks the voters whether they hold an event above `claim`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Challenge {
+    /// What the challenger's disk says.
+    pub claim: Claim,
+    /// The challenger's epoch.
+    pub epoch: Epoch,
+    /// One bit per index in that epoch's roster, set for the voters that need not reply again.
+    pub replied: u128,
+}
+
+/// One voter's answer to all the challenges that it has heard since its last reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    /// The length of the replier's log.
+    pub log_length: u64,
+    /// The claims above which the replier holds no event.
+    pub confirmed: Vec<Claim>,
+    /// The replier's signature over `log_length` and `confirmed`.
+    pub signature: Signature,
+    /// The events that refute other claims. They carry their creators' signatures.
+    pub refutations: Vec<SignedHeader>,
+}
+
+impl Reply {
+    fn compute_digest(group: &GroupId, log_length: u64, confirmed: &[Claim]) -> Hash {
+        Hash::compute("huddle/challenge-reply", &(group, log_length, confirmed))
+    }
+
+    /// Builds a reply signed by `key`.
+    pub fn sign(
+        group: &GroupId,
+        key: &SecretKey,
+        log_length: u64,
+        confirmed: Vec<Claim>,
+        refutations: Vec<SignedHeader>,
+    ) -> Self {
+        let signature = key.sign(&Self::compute_digest(group, log_length, &confirmed));
+        Self { log_length, confirmed, signature, refutations }
+    }
+
+    pub(crate) fn verify(&self, group: &GroupId, key: &PublicKey, verifier: &dyn Verifier) -> bool {
+        verifier.verify(key, &Self::compute_digest(group, self.log_length, &self.confirmed), &self.signature)
+    }
+}
+
+/// The challenge that this node has open.
+pub(crate) struct Challenger {
+    pub claim: Claim,
+    /// The log length in each verified reply that confirms `claim`.
+    pub confirmations: BTreeMap<PublicKey, u64>,
+    pub send_at: Instant,
+}
+
+impl Challenger {
+    pub fn build_challenge(&self, roster: &Roster) -> Challenge {
+        let has_replied = roster.voters.iter().map(|voter| self.confirmations.contains_key(&voter.key));
+        let replied = has_replied.enumerate().map(|(index, has_replied)| u128::from(has_replied) << index).sum();
+        Challenge { claim: self.claim, epoch: roster.epoch, replied }
+    }
+
+    /// Once a quorum of `roster` has confirmed the claim, returns the median of their log lengths. Honest voters are
+    /// the majority of a quorum, so the median lies between two honest values.
+    pub fn get_confirmed_log_length(&self, roster: &Roster) -> Option<u64> {
+        let mut lengths: Vec<u64> =
+            roster.voters.iter().filter_map(|voter| self.confirmations.get(&voter.key).copied()).collect();
+        let middle = lengths.len() / 2;
+        (lengths.len() >= roster.get_quorum()).then(|| *lengths.select_nth_unstable(middle).1)
+    }
+}
+
+/// The claims that this node has yet to answer.
+#[derive(Default)]
+pub(crate) struct ReplyQueue {
+    claims: BTreeMap<(VoterId, PeerId), Claim>,
+    claim_buckets: PeerTable<TokenBucket>,
+    reply_bucket: TokenBucket,
+    pub send_at: Option<Instant>,
+}
+
+impl ReplyQueue {
+    /// Queues `claim` unless `peer` is over its limit. `phase`, from 0 to 1, is this node's offset among the repliers.
+    pub fn push_claim(&mut self, now: Instant, peer: PeerId, claim: Claim, voter_count: usize, phase: f64) -> bool {
+        let is_admitted = self.claims.len() < 2 * MAX_VOTERS
+            && self.claim_buckets.get_or_insert(now, peer).try_consume(now, CLAIM_LIMIT, 1.0);
+        if is_admitted {
+            self.claims.insert((claim.last_event.voter, peer), claim);
+            self.send_at.get_or_insert(now + REPLY_SPREAD_PER_VOTER.mul_f64(voter_count as f64 * (0.5 + phase)));
+        }
+        is_admitted
+    }
+
+    /// Returns the distinct claims to answer now.
+    pub fn take_due_claims(&mut self, now: Instant, voter_count: usize) -> Option<Vec<Claim>> {
+        self.send_at.take_if(|send_at| *send_at <= now)?;
+        let tokens_per_s = GROUP_REPLIES_PER_S / voter_count.max(1) as f64;
+        if !self.reply_bucket.try_consume(now, RateLimit { tokens_per_s, burst_tokens: REPLY_BURST_COUNT }, 1.0) {
+            self.send_at = Some(now + Duration::from_secs_f64(0.5 / tokens_per_s));
+            return None;
+        }
+        let mut claims: Vec<Claim> = std::mem::take(&mut self.claims).into_values().collect();
+        claims.dedup();
+        Some(claims)
+    }
+}

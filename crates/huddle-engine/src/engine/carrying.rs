@@ -1,0 +1,77 @@
+//! Gets the entries of an account outside the roster into one voter's event.
+
+use huddle_link::{MemberId, Recipient};
+use huddle_types::{Event, Item, PeerId, SignedEntries};
+use rand::seq::IndexedRandom;
+
+use super::Engine;
+use super::creation::MAX_ENTRY_BYTES;
+use crate::message::{CarryRequest, Message};
+
+/// A second copy is cheaper than the timeout that a lost request costs.
+const COPY_COUNT: usize = 2;
+/// How much likelier a voter that was just heard is to be asked than another.
+const PRESENT_WEIGHT: u32 = 64;
+
+impl Engine {
+    /// Asks a voter to carry what this node cannot order by itself, if that is due.
+    pub(super) fn request_carrier(&mut self) {
+        if !self.recovery.is_current || self.creator.voter.is_some() {
+            return;
+        }
+        let revival = self.lifecycle.revival.clone();
+        let is_archived = self.order.own_account.is_some_and(|account| self.ledger.is_archived(account));
+        let entries = self.outbox.build_entries(self.get_own_account(), 0, MAX_ENTRY_BYTES).filter(|_| !is_archived);
+        let end_nonce = match &entries {
+            Some(entries) => entries.first_nonce + entries.operations.len() as u64,
+            None if revival.is_some() => self.get_final_nonce(),
+            None => return,
+        };
+        let echo_timeout = self.gossip.get_round_trip() + 2 * self.gossip.get_period();
+        if !self.check_timer(self.carry_schedule.get_send_time(end_nonce, echo_timeout)) {
+            return;
+        }
+        self.carry_schedule.record_sent(self.now, end_nonce);
+        self.check_timer(self.carry_schedule.get_send_time(end_nonce, echo_timeout));
+        let entries =
+            entries.map(|entries| Box::new(SignedEntries::sign(self.ledger.group(), entries, &self.secret_key)));
+        let message = Message::Carry(CarryRequest { revival, entries });
+        if let Some(carrier) = self.choose_carrier() {
+            self.increment_counter("sent_carry_requests");
+            (0..COPY_COUNT).for_each(|_| self.send_message(Recipient::Member(carrier), &message));
+        }
+    }
+
+    fn choose_carrier(&mut self) -> Option<MemberId> {
+        let others = self.ledger.roster().voters.iter().filter(|voter| voter.key != self.key);
+        let candidates: Vec<_> = others.map(|voter| (MemberId::from(&voter.key), self.get_last_heard(voter))).collect();
+        let latest = candidates.iter().filter_map(|&(_, heard_at)| heard_at).max();
+        let cutoff = latest.map(|latest| latest.saturating_sub(3 * self.gossip.get_period()));
+        let get_weight = |&(_, heard_at): &(MemberId, _)| if heard_at >= cutoff { PRESENT_WEIGHT } else { 1 };
+        candidates.choose_weighted(&mut self.rng, get_weight).ok().map(|&(member, _)| member)
+    }
+
+    /// Stops the retries for the entries of this account that `event` carries.
+    pub(super) fn record_carried_entries(&mut self, event: &Event) {
+        for item in &event.body().payload.items {
+            if let Item::Carried(signed) = item
+                && signed.key == self.key
+                && self.ledger.has_effect(item)
+            {
+                self.carry_schedule.record_carried(signed.entries.first_nonce + signed.entries.operations.len() as u64);
+            }
+        }
+    }
+
+    pub(super) fn handle_carry_request(&mut self, peer: PeerId, request: CarryRequest, byte_count: usize) {
+        if self.creator.voter.is_none() || !self.items.admit_request(self.now, peer, byte_count) {
+            return self.increment_counter("refused_carry_requests");
+        }
+        for item in request.revival.map(Item::Revive).into_iter().chain(request.entries.map(Item::Carried)) {
+            if self.ledger.has_effect(&item) {
+                self.items.push_item(Some(peer), item);
+                self.creator.is_rule_stale = true;
+            }
+        }
+    }
+}

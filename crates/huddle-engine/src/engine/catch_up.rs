@@ -1,0 +1,136 @@
+//! Decides when to catch up, and applies what catch-up fetches.
+
+use std::time::Duration;
+
+use huddle_catchup::{CatchUp, Context, Output};
+use huddle_ledger::Ledger;
+use huddle_store::{CertifiedState, Direction, Result as StoreResult};
+use huddle_types::{Instant, Item, PeerId};
+
+use super::Engine;
+use crate::message::Message;
+
+/// After this long without a frame, the node may have been out of range.
+const CONTACT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Peers can fake the signs of being behind, so they start a catch-up at most this often.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// While ordering is stalled, each voter adds this much to the interval between a node's checks.
+const STALLED_CHECK_INTERVAL_PER_VOTER: Duration = Duration::from_millis(250);
+const MISSED_RECORD_BATCH: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Contact {
+    /// Since when frames have been arriving without a long interruption.
+    since: Instant,
+    last_frame_at: Instant,
+    /// When a catch-up was last in progress.
+    checked_at: Instant,
+}
+
+impl Engine {
+    /// Returns false for a joiner until its first checkpoint, during which `self.ledger` is only the genesis state.
+    pub(super) fn has_ledger(&self) -> bool {
+        self.local.min_voter_id.is_some() || self.store.get_certified_state().is_some()
+    }
+
+    pub(super) fn call_catch_up<T>(&mut self, call: impl FnOnce(&mut CatchUp, &mut Context) -> T) -> T {
+        let ledger = self.has_ledger().then_some(&self.ledger);
+        call(&mut self.catch_up, &mut Context { now: self.now, link: &mut self.link, store: &mut self.store, ledger })
+    }
+
+    /// Starts a catch-up that relies on no frame heard before now.
+    pub(super) fn restart_catch_up(&mut self) {
+        (self.contact.since, self.contact.last_frame_at) = (self.now, self.now);
+        self.call_catch_up(CatchUp::stop);
+        self.catch_up.start(self.now, self.now);
+    }
+
+    pub(super) fn handle_gossip_frame(&mut self, peer: PeerId, frame: &[u8]) {
+        let timeout = CONTACT_TIMEOUT.max(4 * self.gossip.get_period());
+        if self.now - std::mem::replace(&mut self.contact.last_frame_at, self.now) > timeout {
+            self.contact.since = self.now;
+            if self.catch_up.is_catching_up() && self.recovery.is_current {
+                self.restart_catch_up();
+            }
+        }
+        self.gossip.handle_frame(self.now, peer, frame);
+    }
+
+    pub(super) fn run_catch_up(&mut self) -> StoreResult<()> {
+        if self.catch_up.is_catching_up() {
+            self.contact.checked_at = self.now;
+        } else if self.is_catch_up_due() {
+            tracing::debug!(height = self.ledger.height(), "checking whether the group is ahead");
+            self.catch_up.start(self.now, self.contact.since);
+        }
+        // Nothing can be ahead of a closed ledger or of the only voter.
+        if self.ledger.is_closed() || self.ledger.roster().voters.len() == 1 && self.get_signing_voter().is_some() {
+            self.call_catch_up(CatchUp::stop);
+        }
+        self.handle_catch_up_outputs()?;
+        if self.catch_up.poll_timeout().is_some_and(|time| time <= self.now) {
+            self.call_catch_up(CatchUp::handle_timeout)?;
+            self.handle_catch_up_outputs()?;
+        }
+        self.process_missed_records()
+    }
+
+    fn is_catch_up_due(&mut self) -> bool {
+        let earliest = self.contact.checked_at + MIN_CHECK_INTERVAL;
+        let stalled_interval = STALLED_CHECK_INTERVAL_PER_VOTER * self.ledger.roster().voters.len() as u32;
+        let stall_time = self.progress.get_stall_time().filter(|_| !self.ledger.is_closed());
+        self.gossip.is_behind(self.now) && self.now >= earliest
+            || self.check_timer(stall_time.map(|time| time.max(earliest + stalled_interval)))
+    }
+
+    pub(super) fn handle_catch_up_outputs(&mut self) -> StoreResult<()> {
+        while let Some(output) = self.catch_up.poll_output() {
+            match output {
+                Output::Message(recipient, message) => self.send_message(recipient, &Message::CatchUp(message)),
+                Output::CheckpointNeeded if self.creator.voter.is_some() => self.submit_item(Item::RequestCheckpoint),
+                Output::CheckpointNeeded | Output::HistoryExtended => {}
+                Output::Restored(ledger, certified) => self.install_checkpoint(*ledger, &certified)?,
+                Output::Close { log_length } => self.set_claimed_length(log_length),
+                Output::RevivalProof(_) => self.lifecycle.is_outbox_stale = true,
+                Output::Conflict(conflict) => self.record_conflict(&conflict),
+            }
+        }
+        Ok(())
+    }
+
+    fn install_checkpoint(&mut self, ledger: Ledger, certified: &CertifiedState) -> StoreResult<()> {
+        tracing::debug!(from_height = self.ledger.height(), height = ledger.height(), "installing a checkpoint");
+        let missed = self.ledger.log().length()..ledger.log().length();
+        self.store.install_checkpoint(&ledger, certified)?;
+        self.ledger = ledger;
+        self.set_claimed_length(missed.end);
+        self.local.missed_ranges.push(missed);
+        self.save_local_state();
+        self.progress.record_ordered(self.now);
+        self.report.request_sync(self.now);
+        self.replay_journal()?;
+        self.order_received_events()
+    }
+
+    /// Processes the own records that catch-up skipped, as far as they have been fetched since.
+    fn process_missed_records(&mut self) -> StoreResult<()> {
+        while let Some(range) = self.local.missed_ranges.first().cloned() {
+            let mut end = range.end.min(self.store.get_history_length());
+            if end <= range.start && !range.is_empty() {
+                break;
+            }
+            let records = self.store.read_history(range.start, Direction::Ascending, MISSED_RECORD_BATCH)?;
+            if let Some((position, _)) = records.get(MISSED_RECORD_BATCH - 1) {
+                end = end.min(position + 1);
+            }
+            for (position, record) in records.into_iter().take_while(|(position, _)| *position < end) {
+                self.process_own_record(position, record)?;
+            }
+            self.local.missed_ranges[0].start = end.max(range.start);
+            self.local.missed_ranges.retain(|range| !range.is_empty());
+            self.save_local_state();
+            self.lifecycle.is_outbox_stale = true;
+        }
+        Ok(())
+    }
+}

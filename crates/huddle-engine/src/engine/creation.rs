@@ -1,0 +1,137 @@
+//! When this voter creates an event, and what the event holds.
+
+use std::sync::Arc;
+
+use huddle_store::Result as StoreResult;
+use huddle_types::{Event, EventBody, EventId, EventRef, Height, Item, Nonce, Payload, VoterId};
+use rand::RngExt;
+
+use super::Engine;
+
+/// Leaves half of [`Payload::MAX_BYTES`] to checkpoint signatures, proofs and other accounts' entries.
+pub(super) const MAX_ENTRY_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Creator {
+    /// This node's id in the roster, unless it must never sign under that id.
+    pub voter: Option<VoterId>,
+    /// Whether an input of the creation rule has changed since the rule was last evaluated.
+    pub is_rule_stale: bool,
+    is_active: bool,
+    /// The first nonce that no event of `voter` holds, as far as this run knows.
+    unsent_nonce: Nonce,
+    signed_checkpoint: Option<Height>,
+}
+
+impl Creator {
+    pub fn set_voter(&mut self, voter: Option<VoterId>) {
+        if voter != self.voter {
+            *self = Self { voter, is_rule_stale: true, ..Self::default() };
+        }
+    }
+}
+
+impl Engine {
+    /// Creates an event if the creation rule asks for one and gossip gives this voter its turn.
+    pub(super) fn take_turn(&mut self) -> StoreResult<()> {
+        // An active voter needs the rule only at its turn.
+        let is_decision_due =
+            if self.creator.is_active { self.gossip.is_turn_due(self.now) } else { self.creator.is_rule_stale };
+        if !is_decision_due {
+            return Ok(());
+        }
+        let has_payload = self.has_payload();
+        let voter = self.get_signing_voter().filter(|_| !self.ledger.is_closed()).filter(|&voter| {
+            self.consensus.should_create_event(voter, has_payload)
+                || self.order.needs_blocks && self.consensus.can_advance_agreement(voter)
+        });
+        (self.creator.is_active, self.creator.is_rule_stale) = (voter.is_some(), false);
+        let is_waiting = voter.is_some()
+            || has_payload
+            || self.order.needs_blocks
+            || !self.recovery.is_current
+            || self.consensus.has_unordered_payload();
+        self.progress.set_waiting(self.now, is_waiting);
+        self.gossip.set_channel(self.link.get_channel_estimate());
+        self.gossip.set_active(self.now, voter.is_some());
+        self.gossip.set_waiting(self.now, is_waiting);
+        match voter {
+            Some(voter) if self.gossip.is_turn_due(self.now) => self.create_event(voter),
+            _ => Ok(()),
+        }
+    }
+
+    fn create_event(&mut self, voter: VoterId) -> StoreResult<()> {
+        let body = EventBody {
+            id: EventId { voter, sequence: self.get_last_event_id(voter).sequence + 1 },
+            timestamp_ms: self.wall_clock.get_event_timestamp_ms(self.now),
+            coin: self.rng.random(),
+            parents: self.consensus.select_parents(voter, self.get_last_event(voter)),
+            payload: self.build_payload(),
+        };
+        let event = Arc::new(Event::sign(self.ledger.group(), body, &self.secret_key));
+        self.local.last_event = Some(event.to_ref());
+        self.store.append_event(&event);
+        // Frames leave gossip only after the sync that this requests has succeeded.
+        self.report.request_sync(self.now);
+        self.gossip.publish_event(self.now, event.clone());
+        self.catch_up.handle_event(self.now, &event);
+        self.consensus.insert_trusted_event(event);
+        self.execute_ordered_events()?;
+        // The event may have finished a block, whose roster lets gossip read more events.
+        self.order_received_events()?;
+        self.update_outbox()
+    }
+
+    fn get_last_event(&self, voter: VoterId) -> Option<EventRef> {
+        self.local.last_event.filter(|event| event.id.voter == voter)
+    }
+
+    /// Returns the id of the last event that this node signed as `voter`, with sequence 0 if there is none.
+    pub(super) fn get_last_event_id(&self, voter: VoterId) -> EventId {
+        self.get_last_event(voter).map_or(EventId { voter, sequence: 0 }, |event| event.id)
+    }
+
+    /// Updates the last own event from an `event` of the journal.
+    pub(super) fn record_stored_event(&mut self, event: &Event) {
+        if self.creator.voter == Some(event.id().voter) {
+            self.local.last_event = self.local.last_event.max(Some(event.to_ref()));
+        }
+    }
+
+    fn has_payload(&self) -> bool {
+        let unsent_nonce = self.creator.unsent_nonce.max(self.get_final_nonce());
+        self.outbox.iter_operations(unsent_nonce).next().is_some()
+            || self.get_unsigned_checkpoint().is_some()
+            || self.creator.voter.is_some() && !self.items.is_empty()
+    }
+
+    fn get_unsigned_checkpoint(&self) -> Option<Height> {
+        let height = self.ledger.get_pending_checkpoint()?.height;
+        (self.creator.signed_checkpoint != Some(height)).then_some(height)
+    }
+
+    fn build_payload(&mut self) -> Payload {
+        let mut payload = Payload::default();
+        if let Some(height) = self.get_unsigned_checkpoint() {
+            self.creator.signed_checkpoint = Some(height);
+            payload.items.extend(self.ledger.sign_checkpoint(&self.secret_key));
+        }
+        if let Some(entries) =
+            self.outbox.build_entries(self.get_own_account(), self.creator.unsent_nonce, MAX_ENTRY_BYTES)
+        {
+            let end_nonce = entries.first_nonce + entries.operations.len() as u64;
+            if payload.try_push(Item::Own(entries)).is_ok() {
+                self.creator.unsent_nonce = end_nonce;
+            }
+        }
+        self.items.fill_payload(&mut payload, |item| self.ledger.has_effect(item));
+        payload
+    }
+
+    /// Queues `item` for this voter's next event.
+    pub(super) fn submit_item(&mut self, item: Item) {
+        self.items.push_item(None, item);
+        self.creator.is_rule_stale = true;
+    }
+}

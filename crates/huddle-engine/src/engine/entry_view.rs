@@ -1,0 +1,96 @@
+//! Describes log records to clients.
+
+use huddle_store::Result as StoreResult;
+use huddle_types::{AccountId, Amount, LogRecord, Operation, Position, RecordBody, RemovalReason};
+
+use super::Engine;
+use crate::{AccountLabel, EntryKind, EntryResult, EntryView, SubmissionId};
+
+fn get_removal_code(reason: RemovalReason) -> &'static str {
+    match reason {
+        RemovalReason::Suspended => "suspended",
+        RemovalReason::Silent => "silent",
+        RemovalReason::Replaced => "replaced",
+        RemovalReason::Left => "left",
+        RemovalReason::Expelled => "expelled",
+    }
+}
+
+fn get_kind(body: &RecordBody) -> EntryKind {
+    match body {
+        RecordBody::Entry(entry) => match entry.operation {
+            Operation::Transfer(_) => EntryKind::Transfer,
+            Operation::Deposit(_) => EntryKind::Deposit,
+            Operation::Join(_) => EntryKind::Join,
+            Operation::Resume { .. } => EntryKind::Resume,
+            Operation::Suspend => EntryKind::Suspend,
+            Operation::Leave => EntryKind::Leave,
+            Operation::AppointHost(_) => EntryKind::AppointHost,
+            Operation::Request(_) => EntryKind::Request,
+            Operation::CancelRequest(_) => EntryKind::CancelRequest,
+            Operation::Dissolve => EntryKind::Dissolve,
+        },
+        RecordBody::Funded { .. } => EntryKind::Funded,
+        RecordBody::Left { .. } => EntryKind::Left,
+        RecordBody::VoterAdded { .. } => EntryKind::VoterAdded,
+        RecordBody::VoterRemoved { .. } => EntryKind::VoterRemoved,
+        RecordBody::Expelled { .. } => EntryKind::Expel,
+        RecordBody::TicketBlocked(_) => EntryKind::TicketBlocked,
+        RecordBody::Archived(_) => EntryKind::Archived,
+        RecordBody::Revived(_) => EntryKind::Revived,
+        RecordBody::Dissolved => EntryKind::Dissolved,
+    }
+}
+
+impl Engine {
+    pub(super) fn build_entry_view(
+        &self,
+        position: Position,
+        record: &LogRecord,
+        submission_id: Option<SubmissionId>,
+    ) -> StoreResult<EntryView> {
+        let (counterparty, amount, reference) = match &record.body {
+            RecordBody::Entry(entry) => self.describe_operation(&entry.operation),
+            RecordBody::Funded { amount, .. } => (None, Some(*amount), ""),
+            _ => (None, None, ""),
+        };
+        let rejection = record.as_entry().and_then(|entry| entry.rejection);
+        let reason = match record.body {
+            RecordBody::VoterRemoved { reason, .. } => Some(get_removal_code(reason)),
+            _ => rejection.map(|rejection| rejection.get_code()),
+        };
+        Ok(EntryView {
+            position,
+            unix_time_ms: record.get_time_ms(self.ledger.genesis()),
+            kind: get_kind(&record.body),
+            account: record.get_involved_accounts().first().map(|&id| self.get_account_label(id)).transpose()?,
+            counterparty: counterparty.map(|id| self.get_account_label(id)).transpose()?,
+            amount,
+            reference: reference.to_owned(),
+            result: if rejection.is_some() { EntryResult::Rejected } else { EntryResult::Applied },
+            reason: reason.map(str::to_owned),
+            submission_id,
+        })
+    }
+
+    /// Returns the counterparty, amount and reference of `operation`.
+    fn describe_operation<'a>(&self, operation: &'a Operation) -> (Option<AccountId>, Option<Amount>, &'a str) {
+        match operation {
+            Operation::Transfer(transfer) => (Some(transfer.payee), Some(transfer.amount), transfer.get_memo()),
+            Operation::Deposit(deposit) => (self.ledger.find_account_id(&deposit.payee), Some(deposit.amount), ""),
+            Operation::AppointHost(host) => (Some(*host), None, ""),
+            Operation::Request(request) => {
+                let total = request.shares.iter().map(|share| share.amount).fold(0, Amount::saturating_add);
+                (None, Some(total), request.memo.as_str())
+            }
+            _ => (None, None, ""),
+        }
+    }
+
+    pub(super) fn get_account_label(&self, id: AccountId) -> StoreResult<AccountLabel> {
+        let archived = if self.ledger.is_archived(id) { self.store.get_archived_account(id)? } else { None };
+        let account = self.ledger.get_account(id).or(archived.as_ref().map(|archived| &archived.account));
+        let name = account.map(|account| account.name.as_str().to_owned()).unwrap_or_default();
+        Ok(AccountLabel { id: id.0, key: account.map(|account| account.key), name })
+    }
+}

@@ -1,0 +1,101 @@
+//! Keeps and orders proofs of forks, and halts on conflicting certificates.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_store::{Direction, Result as StoreResult};
+use huddle_types::{CertificateConflict, ForkProof, Instant, Item, PublicKey};
+use rand::RngExt;
+
+use super::Engine;
+use crate::tables::{CERTIFICATE_CONFLICT, FORK_PROOFS};
+use crate::{ForkProofView, Result};
+
+/// Voters that hold a proof submit it at random times over this long per voter, so that few send it before the first
+/// copy is ordered.
+const SUBMISSION_SPREAD_PER_VOTER: Duration = Duration::from_millis(200);
+const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(super) struct Evidence {
+    proofs: BTreeMap<PublicKey, ForkProof>,
+    /// When to submit the proof of each key that may not be expelled yet.
+    submit_at: BTreeMap<PublicKey, Instant>,
+}
+
+impl Engine {
+    /// Returns one fork proof for each key that this node knows to have forked.
+    pub fn list_fork_proofs(&self) -> Vec<ForkProofView> {
+        let ordered = self.ledger.iter_fork_proofs().map(|(_, proof)| (&proof.key, proof));
+        let proofs: BTreeMap<_, _> = self.evidence.proofs.iter().chain(ordered).collect();
+        let build_view = |proof: &ForkProof| {
+            let account = self.ledger.find_account(&proof.key);
+            let name = account.map(|account| account.name.to_string()).unwrap_or_default();
+            // Only an account outside the roster is archived.
+            let is_expelled = account.is_none_or(|account| account.is_expelled());
+            ForkProofView { accused: proof.key, name, is_expelled, proof: proof.clone() }
+        };
+        proofs.into_values().map(build_view).collect()
+    }
+
+    /// Returns the evidence behind the fault `conflicting_certificates`.
+    pub fn get_certificate_conflict(&self) -> Result<Option<CertificateConflict>> {
+        Ok(self.store.get_row(&CERTIFICATE_CONFLICT, &())?)
+    }
+
+    pub(super) fn load_evidence(&mut self) -> StoreResult<()> {
+        for (_, proof) in self.store.read_rows(&FORK_PROOFS, .., Direction::Ascending, usize::MAX)? {
+            self.schedule_fork_proof(proof);
+        }
+        if let Some(conflict) = self.store.get_row(&CERTIFICATE_CONFLICT, &())? {
+            self.halt_for_conflict(&conflict);
+        }
+        Ok(())
+    }
+
+    fn schedule_fork_proof(&mut self, proof: ForkProof) {
+        let spread = SUBMISSION_SPREAD_PER_VOTER * self.ledger.roster().voters.len() as u32;
+        self.evidence.submit_at.insert(proof.key, self.now + spread.mul_f64(self.rng.random()));
+        self.evidence.proofs.insert(proof.key, proof);
+    }
+
+    pub(super) fn submit_fork_proofs(&mut self) {
+        while let Some(proof) = self.gossip.poll_fork_proof().or_else(|| self.consensus.poll_fork_proof()) {
+            if !self.evidence.proofs.contains_key(&proof.key) {
+                tracing::warn!(key = %proof.key, "a voter signed two events with one sequence number");
+                self.store.put_row(&FORK_PROOFS, &proof.key, &proof);
+                self.report.request_sync(self.now);
+                self.schedule_fork_proof(proof);
+            }
+        }
+        for (key, mut submit_at) in std::mem::take(&mut self.evidence.submit_at) {
+            if submit_at <= self.now {
+                let item = Item::Expel(Box::new(self.evidence.proofs[&key].clone()));
+                if !self.ledger.has_effect(&item) {
+                    continue;
+                }
+                self.submit_item(item);
+                submit_at = self.now + RESUBMISSION_INTERVAL;
+            }
+            self.set_deadline(Some(submit_at));
+            self.evidence.submit_at.insert(key, submit_at);
+        }
+    }
+
+    /// Keeps `conflict` and halts the group for good.
+    pub(super) fn record_conflict(&mut self, conflict: &CertificateConflict) {
+        self.store.put_row(&CERTIFICATE_CONFLICT, &(), conflict);
+        self.report.request_sync(self.now);
+        self.halt_for_conflict(conflict);
+    }
+
+    fn halt_for_conflict(&mut self, conflict: &CertificateConflict) {
+        let [first, second] = conflict.certificates.each_ref().map(|certificate| certificate.checkpoint.height);
+        let signer_count = conflict.get_accused_keys().len();
+        let message = format!(
+            "{signer_count} keys signed conflicting checkpoints at heights {first} and {second}, so at least a third of \
+             the voters are dishonest"
+        );
+        self.halt("conflicting_certificates", message);
+    }
+}

@@ -1,0 +1,247 @@
+//! Joining, sleeping, resuming and leaving.
+
+use std::time::Duration;
+
+use huddle_types::{
+    AccountId, AccountStatus, ArchivedAccount, Instant, Invite, InviteSecret, KeySeed, Operation, Rejection, RosterPin,
+};
+use rand::RngExt;
+
+use super::Engine;
+use crate::outbox::Submission;
+use crate::{Error, Notification, Phase, Result};
+
+/// How long a node that gave notice of sleep waits for its suspension.
+const SLEEP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a node that is no longer needed still answers requests, so that slower members can finish the last block.
+const HANDOVER_TIME: Duration = Duration::from_secs(2);
+
+pub(super) struct Lifecycle {
+    pub phase: Phase,
+    /// Whether the ledger or a client has changed what [`Engine::update_outbox`] reads.
+    pub is_outbox_stale: bool,
+    /// When to judge a request that this node was too far behind to refuse.
+    pub outbox_retry_at: Option<Instant>,
+    /// The archived account that the next entry needs.
+    pub revival: Option<Box<ArchivedAccount>>,
+    sleep_deadline: Option<Instant>,
+    handover_deadline: Option<Instant>,
+    is_stalled: bool,
+}
+
+impl Default for Lifecycle {
+    fn default() -> Self {
+        Self {
+            phase: Phase::CatchingUp,
+            is_outbox_stale: true,
+            outbox_retry_at: None,
+            revival: None,
+            sleep_deadline: None,
+            handover_deadline: None,
+            is_stalled: false,
+        }
+    }
+}
+
+impl Lifecycle {
+    pub fn is_gossip_stopped(&self, now: Instant) -> bool {
+        self.handover_deadline.is_some_and(|deadline| deadline <= now)
+    }
+}
+
+fn is_membership_operation(operation: &Operation) -> bool {
+    matches!(operation, Operation::Join(_) | Operation::Resume { .. } | Operation::Suspend | Operation::Leave)
+}
+
+impl Engine {
+    /// Signs a single-use invite. Only a host may call it.
+    pub fn create_invite(&mut self, now: Instant) -> Result<Invite> {
+        self.begin_call(now);
+        self.check_can_submit()?;
+        let host = self.get_host_account()?;
+        let secret = InviteSecret::issue(self.ledger.group(), host, &self.secret_key, KeySeed(self.rng.random()));
+        Ok(Invite {
+            genesis: self.ledger.genesis().clone(),
+            group_key: self.local.group_key,
+            pin: RosterPin::new(self.ledger.roster()),
+            secret: Some(secret),
+            addresses: Vec::new(),
+        })
+    }
+
+    /// Gives notice of sleep. The phase becomes [`Phase::Asleep`] once the group no longer counts on this voter, or
+    /// after a timeout of 5 s.
+    pub fn sleep(&mut self, now: Instant) -> Result<()> {
+        self.begin_call(now);
+        self.check_not_halted()?;
+        self.lifecycle.sleep_deadline.get_or_insert(self.now + SLEEP_TIMEOUT);
+        self.lifecycle.is_outbox_stale = true;
+        self.advance();
+        Ok(())
+    }
+
+    /// Ends a sleep: the node catches up and returns to the roster.
+    pub fn wake(&mut self, now: Instant) -> Result<()> {
+        self.begin_call(now);
+        self.lifecycle.sleep_deadline = None;
+        self.lifecycle.is_outbox_stale = true;
+        if self.lifecycle.phase == Phase::Asleep {
+            self.start_recovery();
+        }
+        self.update_phase();
+        self.check_not_halted()
+    }
+
+    /// Closes the account after its pending submissions. The phase ends at [`Phase::Left`].
+    pub fn leave(&mut self, now: Instant) -> Result<()> {
+        self.wake(now)?;
+        if !self.local.is_leaving {
+            self.check_can_submit()?;
+            self.local.is_leaving = true;
+            self.save_local_state();
+            self.sync_for_client(|engine| {
+                engine.local.is_leaving = false;
+                engine.save_local_state();
+            })?;
+            self.update_phase();
+        }
+        Ok(())
+    }
+
+    /// Drops other accounts' entries of a group that this account is no longer in.
+    pub fn discard_foreign_entries(&mut self) -> Result<()> {
+        if !matches!(self.lifecycle.phase, Phase::Left | Phase::Expelled | Phase::Dissolved) {
+            return Err(Error::for_parameter("group")("the account is still a member"));
+        }
+        Ok(self.store.discard_foreign_records()?)
+    }
+
+    pub(super) fn get_host_account(&self) -> Result<AccountId> {
+        match self.order.own_account.filter(|&account| self.ledger.is_host(account)) {
+            Some(account) => Ok(account),
+            None if self.recovery.is_current => Err(Error::PermissionDenied { role: "host" }),
+            None => Err(Error::NotCaughtUp),
+        }
+    }
+
+    /// Queues the `Join` if the account is not open yet. Halts if the ledger would refuse it.
+    pub(super) fn queue_join(&mut self) {
+        let Some(join) = self.local.join.clone() else { return };
+        match self.ledger.check_join(&self.key, &join.admission) {
+            Ok(()) if self.find_pending_membership_operation().is_none() => {
+                self.queue_operation(Operation::Join(Box::new(join)));
+            }
+            Ok(()) => {}
+            Err(Rejection::AlreadyMember | Rejection::SenderClosed) => {
+                self.local.join = None;
+                self.save_local_state();
+            }
+            Err(rejection) => self.halt("join_rejected", format!("the group refuses the join: {rejection}")),
+        }
+    }
+
+    /// Queues a `Resume` if this node is awake and neither has nor is about to get a voter id that it can use.
+    pub(super) fn queue_resume(&mut self) {
+        if self.lifecycle.sleep_deadline.is_some() || self.local.is_leaving {
+            return;
+        }
+        let is_needed = match self.find_pending_membership_operation() {
+            Some(pending) => matches!(pending, Operation::Join(_) | Operation::Suspend),
+            None => self.get_own_account().filter(|account| account.is_open()).is_some_and(|account| {
+                let membership = self.ledger.get_membership(account.id);
+                !membership.is_resuming && (self.creator.voter.is_none() || membership.is_retiring)
+            }),
+        };
+        if is_needed {
+            let resume = self.ledger.prepare_resume(self.rng.random());
+            self.recovery.own_resume = Some(resume.clone());
+            self.queue_operation(resume);
+        }
+    }
+
+    /// Queues the `Leave` or `Suspend` that the client asked for.
+    pub(super) fn queue_departure(&mut self) {
+        if !self.local.is_leaving && self.lifecycle.sleep_deadline.is_none() {
+            return;
+        }
+        let Some(account) = self.get_own_account().filter(|account| account.is_open()) else { return };
+        let membership = self.ledger.get_membership(account.id);
+        let is_counted_on = (membership.voter.is_some() || membership.is_resuming) && !membership.is_retiring;
+        let has_unassigned_requests = self.outbox.iter_unassigned().next().is_some();
+        match (self.local.is_leaving, self.find_pending_membership_operation()) {
+            (true, pending) if pending != Some(&Operation::Leave) && !has_unassigned_requests => {
+                self.queue_operation(Operation::Leave);
+            }
+            (false, Some(Operation::Resume { .. })) => self.queue_operation(Operation::Suspend),
+            (false, None) if is_counted_on => self.queue_operation(Operation::Suspend),
+            _ => {}
+        }
+    }
+
+    /// Returns the last membership operation that is not executed yet.
+    fn find_pending_membership_operation(&self) -> Option<&Operation> {
+        self.outbox.iter_operations(self.get_final_nonce()).rfind(|operation| is_membership_operation(operation))
+    }
+
+    fn queue_operation(&mut self, operation: Operation) {
+        let nonce = self.outbox.get_free_nonce(self.get_final_nonce());
+        tracing::debug!(nonce, ?operation, "queueing a membership entry");
+        self.outbox.push_submission(Submission { client: None, assignment: Some((nonce, operation)) });
+    }
+
+    pub(super) fn update_phase(&mut self) {
+        let phase = self.compute_phase();
+        let is_stalled = !self.ledger.is_closed() && self.check_timer(self.progress.get_stall_time());
+        if (phase, is_stalled) != (self.lifecycle.phase, self.lifecycle.is_stalled) {
+            tracing::debug!(?phase, is_stalled, "status changed");
+            (self.lifecycle.phase, self.lifecycle.is_stalled) = (phase, is_stalled);
+            self.recovery.is_current &= phase != Phase::Asleep;
+            self.notifications.push_back(Notification::StatusChanged);
+        }
+    }
+
+    fn compute_phase(&mut self) -> Phase {
+        if self.fault.is_some() {
+            return Phase::Halted;
+        }
+        if let Some(phase) = self.find_terminal_phase() {
+            let deadline = *self.lifecycle.handover_deadline.get_or_insert(self.now + HANDOVER_TIME);
+            let is_finished = self.check_timer(deadline) && self.local.missed_ranges.is_empty();
+            return if is_finished || phase != Phase::Left { phase } else { Phase::Leaving };
+        }
+        if let Some(deadline) = self.lifecycle.sleep_deadline {
+            return if self.is_suspension_complete() || self.check_timer(deadline) {
+                Phase::Asleep
+            } else {
+                Phase::Suspending
+            };
+        }
+        match self.get_signing_voter() {
+            _ if self.local.is_leaving => Phase::Leaving,
+            _ if self.local.join.is_some() => Phase::Joining,
+            _ if !self.recovery.is_current => Phase::CatchingUp,
+            Some(_) => Phase::Voting,
+            None => Phase::Resuming,
+        }
+    }
+
+    fn find_terminal_phase(&self) -> Option<Phase> {
+        if self.ledger.is_closed() {
+            return Some(Phase::Dissolved);
+        }
+        match self.get_own_account()?.status {
+            AccountStatus::Expelled(_) if self.recovery.is_current => Some(Phase::Expelled),
+            AccountStatus::Left if self.local.join.is_none() && self.creator.voter.is_none() => Some(Phase::Left),
+            _ => None,
+        }
+    }
+
+    /// Returns whether staying awake would help neither the group nor this account's pending entries.
+    fn is_suspension_complete(&self) -> bool {
+        let has_pending_entries = self.outbox.iter_operations(self.get_final_nonce()).next().is_some();
+        // `min_voters` can keep a voter in the roster, and then the ledger needs no further block.
+        let is_needed =
+            self.creator.voter.is_some() && (self.order.needs_blocks || self.consensus.has_unordered_payload());
+        !self.recovery.is_current || !(has_pending_entries || is_needed)
+    }
+}

@@ -1,0 +1,244 @@
+//! The engine's state and its main loop. Each submodule adds one concern to [`Engine`].
+
+mod carrying;
+mod catch_up;
+mod creation;
+mod entry_view;
+mod evidence;
+mod membership;
+mod monitor;
+mod ordering;
+mod queries;
+mod recovery;
+mod report;
+mod requests;
+mod start;
+mod submissions;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use huddle_catchup::CatchUp;
+use huddle_consensus::Consensus;
+use huddle_gossip::Gossip;
+use huddle_ledger::Ledger;
+use huddle_link::{Link, LinkEvent, Recipient, Sender};
+use huddle_store::{Result as StoreResult, Store};
+use huddle_types::{Account, Instant, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
+use rand::rngs::ChaCha20Rng;
+
+use crate::carry::{CarrySchedule, ItemQueue};
+use crate::challenge::ReplyQueue;
+use crate::clock::WallClock;
+use crate::message::Message;
+use crate::outbox::Outbox;
+use crate::presence::Progress;
+use crate::tables::{LOCAL_STATE, LocalState};
+use crate::{Fault, Notification, Phase};
+
+/// One group's state machine.
+///
+/// After any call that takes `&mut self`, drain [`poll_transmit`](Self::poll_transmit) and then
+/// [`poll_notification`](Self::poll_notification), and arm a timer for [`poll_timeout`](Self::poll_timeout). Most work
+/// happens in `poll_transmit`, so pass in all waiting datagrams first. `now` must never decrease.
+///
+/// Calls block while the store syncs. Nothing is sent, acknowledged or reported before the data that it depends on is
+/// durable, so dropping an engine at any time is safe.
+pub struct Engine {
+    secret_key: SecretKey,
+    key: PublicKey,
+    verifier: Arc<dyn Verifier>,
+    rng: ChaCha20Rng,
+    /// The time of the present call.
+    now: Instant,
+    wall_clock: WallClock,
+
+    store: Store,
+    link: Link,
+    gossip: Gossip,
+    consensus: Consensus,
+    ledger: Ledger,
+    catch_up: CatchUp,
+
+    local: LocalState,
+    outbox: Outbox,
+    items: ItemQueue,
+    carry_schedule: CarrySchedule,
+    replies: ReplyQueue,
+    progress: Progress,
+    contact: catch_up::Contact,
+    creator: creation::Creator,
+    evidence: evidence::Evidence,
+    lifecycle: membership::Lifecycle,
+    monitor: monitor::Monitor,
+    order: ordering::OrderState,
+    recovery: recovery::Recovery,
+    report: report::Report,
+
+    fault: Option<Fault>,
+    /// Whether an input has arrived since the last [`Self::advance`].
+    has_input: bool,
+    /// The earliest time that a step of the last [`Self::advance`] waits for.
+    deadline: Option<Instant>,
+    notifications: VecDeque<Notification>,
+    counters: BTreeMap<&'static str, u64>,
+}
+
+impl Engine {
+    /// Processes a datagram from `source`. Pass every datagram that the device hears: invalid ones and those of other
+    /// groups are counted and dropped.
+    pub fn handle_datagram(&mut self, now: Instant, source: PeerId, datagram: &[u8]) {
+        if self.is_radio_on() {
+            self.begin_call(now);
+            self.link.handle_datagram(now, source, datagram);
+        }
+    }
+
+    /// Runs the timers that are due. Calling it early is harmless.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.begin_call(now);
+        if self.is_radio_on() {
+            self.link.handle_timeout(self.now);
+        }
+    }
+
+    /// Returns the next datagram to send.
+    pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
+        if std::mem::take(&mut self.has_input) {
+            self.now = self.now.max(now);
+            self.advance();
+        }
+        if self.fault.is_some() { None } else { self.link.poll_transmit() }
+    }
+
+    /// Returns when to call [`handle_timeout`](Self::handle_timeout).
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        if self.has_input { Some(self.now) } else { self.deadline }
+    }
+
+    /// Returns the next change to pass on to clients.
+    pub fn poll_notification(&mut self) -> Option<Notification> {
+        self.notifications.pop_front()
+    }
+
+    /// Records that the wall clock reads `unix_time_ms` at `now`. Needed only after it jumps.
+    pub fn set_wall_clock(&mut self, now: Instant, unix_time_ms: u64) {
+        self.wall_clock = WallClock { read_at: now, unix_time_ms };
+    }
+
+    fn begin_call(&mut self, now: Instant) {
+        self.now = self.now.max(now);
+        self.has_input = true;
+    }
+
+    fn is_radio_on(&self) -> bool {
+        !matches!(self.lifecycle.phase, Phase::Asleep | Phase::Left | Phase::Expelled | Phase::Halted)
+    }
+
+    /// Does everything that is due, and computes the next deadline.
+    fn advance(&mut self) {
+        self.deadline = None;
+        self.retry_failed_sync();
+        if self.is_radio_on()
+            && let Err(error) = self.run_steps()
+        {
+            self.handle_store_error(&error);
+        }
+        self.update_phase();
+    }
+
+    fn run_steps(&mut self) -> StoreResult<()> {
+        while let Some(event) = self.link.poll_event() {
+            self.handle_link_event(event)?;
+            self.handle_catch_up_outputs()?;
+        }
+        self.order_received_events()?;
+        self.run_catch_up()?;
+        self.run_recovery();
+        self.update_outbox()?;
+        if !self.ledger.is_closed() {
+            self.submit_fork_proofs();
+            self.monitor_successor();
+        }
+        self.take_turn()?;
+        self.sync_if_due()?;
+        self.request_carrier();
+        self.answer_challenges();
+        self.send_gossip_frames();
+        self.set_deadline(self.catch_up.poll_timeout());
+        self.set_deadline(self.link.poll_timeout());
+        Ok(())
+    }
+
+    fn handle_link_event(&mut self, event: LinkEvent) -> StoreResult<()> {
+        match event {
+            LinkEvent::Gossip { peer, frame } => self.handle_gossip_frame(peer, &frame),
+            LinkEvent::Blob { id, result, .. } => {
+                self.call_catch_up(|catch_up, context| catch_up.handle_blob(context, id, result))?
+            }
+            LinkEvent::Message { sender, payload } => self.handle_message(sender, &payload)?,
+        }
+        Ok(())
+    }
+
+    fn handle_message(&mut self, sender: Sender, payload: &[u8]) -> StoreResult<()> {
+        self.record_heard_member(sender.member);
+        match codec::decode(payload) {
+            Ok(Message::CatchUp(message)) => {
+                self.call_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message))?
+            }
+            Ok(Message::Carry(request)) => self.handle_carry_request(sender.peer, request, payload.len()),
+            Ok(Message::Challenge(challenge)) => self.handle_challenge(sender.peer, &challenge),
+            Ok(Message::Reply(reply)) => self.handle_reply(sender, &reply),
+            Ok(Message::Ping) => self.handle_ping(sender),
+            Ok(Message::Pong) => {}
+            Err(_) => self.increment_counter("malformed_messages"),
+        }
+        Ok(())
+    }
+
+    fn send_message(&mut self, recipient: Recipient, message: &Message) {
+        if let Err(error) = self.link.send_message(self.now, recipient, &codec::encode(message)) {
+            tracing::warn!(%error, "dropped an outgoing message");
+        }
+    }
+
+    fn send_gossip_frames(&mut self) {
+        if self.lifecycle.is_gossip_stopped(self.now) {
+            return;
+        }
+        while let Some((destination, frame)) = self.gossip.poll_frame(self.now) {
+            if let Err(error) = self.link.send_gossip(self.now, destination, &frame) {
+                tracing::warn!(%error, "dropped an outgoing frame");
+            }
+        }
+        self.set_deadline(self.gossip.poll_timeout());
+    }
+
+    fn set_deadline(&mut self, time: Option<Instant>) {
+        self.deadline = self.deadline.into_iter().chain(time).min();
+    }
+
+    /// Returns whether `time` has come. If not, the engine runs again then.
+    fn check_timer(&mut self, time: impl Into<Option<Instant>>) -> bool {
+        let time = time.into();
+        let is_due = time.is_some_and(|time| time <= self.now);
+        if !is_due {
+            self.set_deadline(time);
+        }
+        is_due
+    }
+
+    fn increment_counter(&mut self, name: &'static str) {
+        *self.counters.entry(name).or_default() += 1;
+    }
+
+    /// Returns this node's account, unless it is not open yet or is archived.
+    fn get_own_account(&self) -> Option<&Account> {
+        self.ledger.get_account(self.order.own_account?)
+    }
+
+    fn save_local_state(&mut self) {
+        self.store.put_row(&LOCAL_STATE, &(), &self.local);
+    }
+}

@@ -1,0 +1,85 @@
+//! Notices a departure from an idle group. Each voter watches its successor in the roster, and wakes the group if that
+//! voter stops answering. The ledger then derives the suspension from the order, so no single voter's word counts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_link::{MemberId, PeerTable, RateLimit, Recipient, Sender, TokenBucket};
+use huddle_types::{Instant, Item, Roster, Voter, VoterId};
+
+use super::Engine;
+use crate::message::Message;
+
+/// How long the successor may be silent before it is pinged.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_PING_COUNT: u32 = 14;
+const PING_LIMIT: RateLimit = RateLimit { tokens_per_s: 4.0, burst_tokens: 8.0 };
+
+#[derive(Default)]
+pub(super) struct Monitor {
+    /// When a message last came from each voter.
+    heard_at: BTreeMap<MemberId, Option<Instant>>,
+    successor: Option<Voter>,
+    /// The start of the successor's silence, and the number of pings since.
+    silent_since: Instant,
+    ping_count: u32,
+    ping_buckets: PeerTable<TokenBucket>,
+}
+
+impl Monitor {
+    pub fn set_roster(&mut self, now: Instant, roster: &Roster, own_voter: Option<VoterId>) {
+        let members = roster.voters.iter().map(|voter| MemberId::from(&voter.key));
+        self.heard_at = members.map(|member| (member, self.heard_at.get(&member).copied().flatten())).collect();
+        let own_index = own_voter.and_then(|id| roster.find_index(id)).filter(|_| roster.voters.len() > 1);
+        self.successor = own_index.map(|index| roster.voters[(index + 1) % roster.voters.len()]);
+        (self.silent_since, self.ping_count) = (now, 0);
+    }
+}
+
+impl Engine {
+    pub(super) fn record_heard_member(&mut self, member: MemberId) {
+        self.monitor.heard_at.entry(member).and_modify(|heard_at| *heard_at = Some(self.now));
+    }
+
+    pub(super) fn get_last_heard(&self, voter: &Voter) -> Option<Instant> {
+        let message_heard_at = self.monitor.heard_at.get(&MemberId::from(&voter.key)).copied().flatten();
+        self.gossip.get_last_heard(voter.id).max(message_heard_at)
+    }
+
+    pub(super) fn monitor_successor(&mut self) {
+        let can_suspend = self.ledger.roster().voters.len() > self.ledger.genesis().min_voters.into();
+        let Some(successor) = self.monitor.successor.filter(|_| can_suspend) else { return };
+        if let Some(heard_at) = self.get_last_heard(&successor).filter(|&at| at > self.monitor.silent_since) {
+            (self.monitor.silent_since, self.monitor.ping_count) = (heard_at, 0);
+        }
+        while self.check_timer(self.monitor.silent_since + SILENCE_TIMEOUT + PING_INTERVAL * self.monitor.ping_count) {
+            if self.monitor.ping_count == MAX_PING_COUNT {
+                tracing::debug!(voter = ?successor.id, "waking the group because a voter does not answer");
+                self.submit_item(Item::RequestCheckpoint);
+                (self.monitor.silent_since, self.monitor.ping_count) = (self.now, 0);
+            } else {
+                // After a pause of this process, the pings must still be spread over time.
+                let scheduled_silence = SILENCE_TIMEOUT + PING_INTERVAL * self.monitor.ping_count;
+                self.monitor.silent_since = self.now.saturating_sub(scheduled_silence);
+                self.monitor.ping_count += 1;
+                self.send_message(Recipient::Member((&successor.key).into()), &Message::Ping);
+            }
+        }
+    }
+
+    pub(super) fn handle_ping(&mut self, sender: Sender) {
+        let bucket = self.monitor.ping_buckets.get_or_insert(self.now, sender.peer);
+        if bucket.try_consume(self.now, PING_LIMIT, 1.0) && !self.ledger.is_closed() {
+            self.send_message(Recipient::Member(sender.member), &Message::Pong);
+        }
+    }
+
+    /// Returns the voters that this node has not heard recently.
+    pub(super) fn list_missing_voters(&self, now: Instant) -> Vec<&Voter> {
+        let voters = &self.report.roster.voters;
+        let cutoff = self.progress.get_presence_cutoff(now, voters.len());
+        let is_missing = |voter: &&Voter| voter.key != self.key && self.get_last_heard(voter) < Some(cutoff);
+        voters.iter().filter(is_missing).filter(|_| self.is_radio_on() && !self.ledger.is_closed()).collect()
+    }
+}

@@ -1,0 +1,170 @@
+//! Passes events from gossip through consensus and the ledger to the store.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_catchup::CatchUp;
+use huddle_consensus::{Insertion, Output};
+use huddle_store::Result as StoreResult;
+use huddle_types::{AccountId, Event, Instant, LogRecord, OrderingState, Sequence, SignedHeader, VoterId};
+
+use super::Engine;
+use super::start::create_consensus;
+
+const MISSING_EVENT_INTERVAL: Duration = Duration::from_millis(250);
+const RECENT_EVENT_COUNT: usize = 512;
+
+/// What the engine derives from the events and blocks so far.
+#[derive(Default)]
+pub(super) struct OrderState {
+    pub own_account: Option<AccountId>,
+    /// [`huddle_ledger::Ledger::needs_blocks`] after the last block.
+    pub needs_blocks: bool,
+    /// The highest event held from each voter, with which restart challenges are answered.
+    pub latest_headers: BTreeMap<VoterId, SignedHeader>,
+    pub recently_ordered: VecDeque<Arc<Event>>,
+    missing_requested_at: Instant,
+}
+
+impl Engine {
+    /// Restarts consensus and gossip from `self.ledger`, which is at a checkpoint, and orders the stored events.
+    pub(super) fn replay_journal(&mut self) -> StoreResult<()> {
+        self.consensus = create_consensus(&self.ledger);
+        let anchors = self.store.get_certified_state().map_or(&[][..], |certified| &certified.state.anchors);
+        self.gossip.restore(self.now, self.ledger.roster(), &self.ledger.ordering().frontier, anchors);
+        self.order.own_account = self.ledger.find_account_id(&self.key);
+        self.order.needs_blocks = self.ledger.needs_blocks();
+        self.report.mark_all_changed(&self.ledger);
+        self.apply_roster();
+        self.announce_next_roster();
+        for event in self.store.read_journal()? {
+            let event = event?;
+            self.record_stored_event(&event);
+            self.record_latest_header(&event);
+            self.catch_up.handle_event(self.now, &event);
+            self.gossip.insert_stored_event(event.clone());
+            self.consensus.insert_trusted_event(event);
+            self.execute_ordered_events()?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn order_received_events(&mut self) -> StoreResult<()> {
+        while let Some(event) = self.gossip.poll_event() {
+            self.check_for_unknown_own_event(event.id());
+            self.record_latest_header(&event);
+            match self.consensus.insert_event(event.clone()) {
+                Insertion::Accepted => self.store.append_event(&event),
+                Insertion::Refused => self.increment_counter("refused_events"),
+                Insertion::Duplicate | Insertion::Obsolete => continue,
+            }
+            self.catch_up.handle_event(self.now, &event);
+            self.record_carried_entries(&event);
+            self.execute_ordered_events()?;
+        }
+        if self.now - self.order.missing_requested_at >= MISSING_EVENT_INTERVAL {
+            self.order.missing_requested_at = self.now;
+            for event in self.consensus.list_missing_events() {
+                self.gossip.request_event(self.now, event);
+            }
+        }
+        Ok(())
+    }
+
+    fn record_latest_header(&mut self, event: &Event) {
+        let latest = self.order.latest_headers.entry(event.id().voter).or_insert(*event.signed_header());
+        if latest.header.id < event.id() {
+            *latest = *event.signed_header();
+        }
+    }
+
+    /// Executes whatever the events inserted so far decide.
+    pub(super) fn execute_ordered_events(&mut self) -> StoreResult<()> {
+        self.creator.is_rule_stale = true;
+        while let Some(output) = self.consensus.poll_output() {
+            self.progress.record_ordered(self.now);
+            match output {
+                Output::Ordered(events) => events.into_iter().try_for_each(|event| self.execute_event(event))?,
+                Output::BlockEnd(ordering) => self.finish_block(ordering)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn execute_event(&mut self, event: Arc<Event>) -> StoreResult<()> {
+        let records = self.ledger.execute_event(&event);
+        self.store.append_records(&self.ledger, &records)?;
+        if self.order.recently_ordered.len() == RECENT_EVENT_COUNT {
+            self.order.recently_ordered.pop_front();
+        }
+        self.order.recently_ordered.push_back(event);
+        self.process_new_records(records)
+    }
+
+    fn finish_block(&mut self, ordering: OrderingState) -> StoreResult<()> {
+        let outcome = self.ledger.finish_block(ordering);
+        let frontier = &self.ledger.ordering().frontier;
+        self.gossip.set_frontier(self.now, frontier);
+        if let (Some(_), Some((_, _, certified_frontier))) = (&outcome.certificate, self.store.get_pending_state()) {
+            self.gossip.prune(certified_frontier);
+        }
+        self.store.save_block(&self.ledger, &outcome, || self.gossip.export_anchors(frontier))?;
+        self.consensus.start_block(self.ledger.roster().clone(), self.ledger.next_voter_id());
+        self.call_catch_up(CatchUp::handle_block);
+        if outcome.certificate.is_some() {
+            // The journal has just dropped the ordered events, and the last own event may be one of them.
+            self.save_local_state();
+        }
+        if outcome.is_roster_changed {
+            self.apply_roster();
+        }
+        if outcome.snapshot.is_some() {
+            self.announce_next_roster();
+        }
+        self.order.needs_blocks = self.ledger.needs_blocks();
+        self.lifecycle.is_outbox_stale = true;
+        self.report.schedule_sync(self.now);
+        self.process_new_records(outcome.records)
+    }
+
+    /// Processes `records`, which are the last of the ledger's log.
+    fn process_new_records(&mut self, records: Vec<LogRecord>) -> StoreResult<()> {
+        if !records.is_empty() && self.order.own_account.is_none() {
+            self.order.own_account = self.ledger.find_account_id(&self.key);
+        }
+        let first_position = self.ledger.log().length() - records.len() as u64;
+        for (position, record) in (first_position..).zip(records) {
+            let accounts = record.get_involved_accounts();
+            if self.order.own_account.is_some_and(|own| accounts.contains(&own)) {
+                self.process_own_record(position, record)?;
+            }
+            self.report.mark_changed(self.now, accounts);
+        }
+        Ok(())
+    }
+
+    /// Tells every layer the present roster and this node's part in it.
+    pub(super) fn apply_roster(&mut self) {
+        let roster = self.ledger.roster();
+        let is_usable = |id: &VoterId| self.local.min_voter_id.is_some_and(|min_id| *id >= min_id);
+        let voter = roster.find_voter_by_key(&self.key).map(|voter| voter.id).filter(is_usable);
+        tracing::debug!(epoch = roster.epoch, voter_count = roster.voters.len(), ?voter, "applying a roster");
+        self.creator.set_voter(voter);
+        self.gossip.set_roster(self.now, roster, voter);
+        self.link.set_voter_count(roster.voters.len());
+        self.monitor.set_roster(self.now, roster, voter);
+        self.order.latest_headers.retain(|&id, _| roster.find_index(id).is_some());
+        self.lifecycle.is_outbox_stale = true;
+    }
+
+    fn announce_next_roster(&mut self) {
+        if let Some(checkpoint) = self.ledger.get_pending_checkpoint().filter(|checkpoint| checkpoint.ends_epoch()) {
+            self.gossip.add_next_roster(self.now, &checkpoint.get_next_roster());
+        }
+    }
+
+    pub(super) fn get_ordered_sequence(&self, voter: VoterId) -> Sequence {
+        self.ledger.ordering().frontier.get(&voter).copied().unwrap_or(0)
+    }
+}

@@ -1,0 +1,184 @@
+//! Read-only calls.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use huddle_ledger::Ledger;
+use huddle_store::Direction;
+use huddle_types::{Amount, Event, GroupId, GroupKey, Instant, Item, LogRecord, Operation, Position, Voter};
+use serde_json::{Value, json};
+
+use super::Engine;
+use crate::tables::SUBMISSION_IDS;
+use crate::{
+    AccountLabel, Balance, EntryPage, Error, EventView, LogHead, MemberView, Metrics, PageQuery, Phase, Result, Status,
+};
+
+impl Engine {
+    /// Returns the group's id.
+    pub fn get_group_id(&self) -> GroupId {
+        *self.ledger.group()
+    }
+
+    /// Returns the secret that the group's members share.
+    pub fn get_group_key(&self) -> GroupKey {
+        self.local.group_key
+    }
+
+    /// Returns what this node is doing. Cheaper than [`get_status`](Self::get_status).
+    pub fn get_phase(&self) -> Phase {
+        self.lifecycle.phase
+    }
+
+    /// Returns a summary of this node and its group.
+    pub fn get_status(&self, now: Instant) -> Status {
+        let roster = &self.report.roster;
+        let missing_voters = self.list_missing_voters(now);
+        let present_count = roster.voters.len() - missing_voters.len();
+        let build_label = |voter: &Voter| {
+            let name = self.ledger.get_account(voter.account).map(|account| account.name.to_string());
+            AccountLabel { id: voter.account.0, key: Some(voter.key), name: name.unwrap_or_default() }
+        };
+        Status {
+            group_id: self.get_group_id(),
+            key: self.key,
+            settings: self.ledger.genesis().into(),
+            phase: self.lifecycle.phase,
+            fault: self.fault.clone(),
+            is_current: self.recovery.is_current,
+            epoch: roster.epoch.into(),
+            voters: roster.voters.iter().map(|voter| voter.key).collect(),
+            height: self.report.height,
+            log_head: self.report.head,
+            missing_entry_count: self.store.get_log_gaps().iter().map(|gap| gap.end - gap.start).sum(),
+            voter_count: roster.voters.len() as u32,
+            quorum: roster.get_quorum() as u32,
+            tolerated_fault_count: roster.voters.len().saturating_sub(1) as u32 / 3,
+            needed_voter_count: roster.get_quorum().saturating_sub(present_count) as u32,
+            missing_voters: missing_voters.into_iter().map(build_label).collect(),
+            pending_count: self.outbox.get_request_count() as u32,
+        }
+    }
+
+    /// Returns this account's final and spendable balance.
+    pub fn get_balance(&self) -> Balance {
+        let member = self.order.own_account.and_then(|id| self.report.members.get(&id));
+        let final_balance = member.map_or(0, |member| member.balance);
+        let assigned = self.outbox.iter_operations(self.get_final_nonce()).map(Operation::get_debit);
+        let unassigned = self.outbox.iter_unassigned().map(|(_, client)| client.request.get_debit());
+        let pending_outgoing = assigned.chain(unassigned).fold(0, Amount::saturating_add);
+        let available = self.ledger.genesis().credit_limit.saturating_add_signed(final_balance);
+        let spendable = available.saturating_sub(pending_outgoing);
+        Balance { final_balance, pending_outgoing, spendable, is_current: self.recovery.is_current }
+    }
+
+    /// Returns the accounts that are not archived, by id.
+    pub fn list_members(&self) -> Vec<MemberView> {
+        self.report.members.values().cloned().collect()
+    }
+
+    /// Returns the length and Merkle root of the final, synced log.
+    pub fn get_log_head(&self) -> LogHead {
+        self.report.head
+    }
+
+    /// Returns the head that the log had at `length` entries.
+    pub fn get_log_head_at(&self, length: u64) -> Result<LogHead> {
+        let root = if length <= self.report.head.length { self.store.compute_log_root(length)? } else { None };
+        Ok(LogHead { length, root: root.ok_or(Error::LogUnavailable { position: length.saturating_sub(1) })? })
+    }
+
+    /// Reads a page of the group's log. It stops before an entry that is not backfilled yet, and fails with
+    /// [`Error::LogUnavailable`] if it starts at one.
+    pub fn read_log(&self, query: PageQuery) -> Result<EntryPage> {
+        let (cursor, direction) = self.resolve_query(query)?;
+        let records = self.store.read_log(cursor, direction, query.limit)?;
+        let first_position = if query.is_descending { cursor.checked_sub(1) } else { Some(cursor) };
+        match first_position.filter(|&position| position < self.report.head.length && records.is_empty()) {
+            Some(position) => Err(Error::LogUnavailable { position }),
+            None => self.build_page(query, records),
+        }
+    }
+
+    /// Reads a page of the final entries that involve this account. It never skips one.
+    pub fn read_history(&self, query: PageQuery) -> Result<EntryPage> {
+        let (cursor, direction) = self.resolve_query(query)?;
+        self.build_page(query, self.store.read_history(cursor, direction, query.limit)?)
+    }
+
+    fn resolve_query(&self, query: PageQuery) -> Result<(Position, Direction)> {
+        if !(1..=PageQuery::MAX_LIMIT).contains(&query.limit) {
+            let reason = format!("expected 1 to {}, got {}", PageQuery::MAX_LIMIT, query.limit);
+            return Err(Error::for_parameter("limit")(reason));
+        }
+        let direction = if query.is_descending { Direction::Descending } else { Direction::Ascending };
+        Ok((query.cursor.min(self.report.head.length), direction))
+    }
+
+    fn build_page(&self, query: PageQuery, records: Vec<(Position, LogRecord)>) -> Result<EntryPage> {
+        let mut page = EntryPage { entries: Vec::new(), next_cursor: query.cursor };
+        for (position, record) in records.iter().filter(|(position, _)| *position < self.report.head.length) {
+            let is_own = record.as_entry().is_some_and(|entry| Some(entry.account) == self.order.own_account);
+            let submission_id = if is_own { self.store.get_row(&SUBMISSION_IDS, position)? } else { None };
+            page.entries.push(self.build_entry_view(*position, record, submission_id)?);
+            page.next_cursor = position + u64::from(!query.is_descending);
+        }
+        Ok(page)
+    }
+
+    /// Returns up to `limit` of the newest events that this node holds, oldest first.
+    pub fn list_recent_events(&self, limit: usize) -> Vec<EventView> {
+        let ordered = &self.order.recently_ordered;
+        let ordered_hashes: BTreeSet<_> = ordered.iter().map(|event| event.hash()).collect();
+        let unordered = self.consensus.iter_live_events().filter(|event| !ordered_hashes.contains(&event.hash()));
+        let events: Vec<_> =
+            ordered.iter().map(|event| (event, true)).chain(unordered.map(|event| (event, false))).collect();
+        let newest = &events[events.len().saturating_sub(limit)..];
+        newest.iter().map(|(event, is_ordered)| build_event_view(&self.ledger, event, *is_ordered)).collect()
+    }
+
+    /// Returns the counters and gauges of all layers.
+    pub fn get_metrics(&self) -> Metrics {
+        let mut counters = BTreeMap::new();
+        flatten_counters("engine", &json!(self.counters), &mut counters);
+        flatten_counters("link", &json!(self.link.get_statistics()), &mut counters);
+        flatten_counters("gossip", &json!(self.gossip.get_statistics()), &mut counters);
+        let slots = self.consensus.statistics();
+        let slots = json!({
+            "unanimous": slots.unanimous_slot_count,
+            "certified": slots.certified_slot_count,
+            "voted": slots.voted_slot_count,
+        });
+        flatten_counters("consensus_slots", &slots, &mut counters);
+        flatten_counters("catch_up", &json!(self.catch_up.get_statistics()), &mut counters);
+        let gauges = [
+            ("live_events", self.consensus.get_live_event_count() as u64),
+            ("pending_submissions", self.outbox.get_request_count() as u64),
+            ("period_ms", self.gossip.get_period().as_millis() as u64),
+            ("round_trip_ms", self.gossip.get_round_trip().as_millis() as u64),
+            ("channel_bytes_per_s", self.link.get_channel_estimate().bytes_per_s as u64),
+        ];
+        Metrics { counters, gauges: gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect() }
+    }
+}
+
+fn build_event_view(ledger: &Ledger, event: &Event, is_ordered: bool) -> EventView {
+    let body = event.body();
+    let runs = body.payload.items.iter().filter_map(Item::get_entries);
+    let creator = ledger.roster().find_voter(body.id.voter).and_then(|voter| ledger.get_account(voter.account));
+    EventView {
+        name: creator.map(|account| account.name.to_string()).unwrap_or_default(),
+        voter: body.id.voter.0,
+        sequence: body.id.sequence,
+        parents: body.parents.iter().map(|parent| [parent.id.voter.0, parent.id.sequence]).collect(),
+        entry_count: runs.map(|entries| entries.operations.len() as u32).sum(),
+        is_ordered,
+    }
+}
+
+/// Adds each integer in `value` to `counters`, named by `prefix` and the path of field names that leads to it.
+fn flatten_counters(prefix: &str, value: &Value, counters: &mut BTreeMap<String, u64>) {
+    counters.extend(value.as_u64().map(|count| (prefix.to_owned(), count)));
+    for (name, field) in value.as_object().into_iter().flatten() {
+        flatten_counters(&format!("{prefix}_{name}"), field, counters);
+    }
+}

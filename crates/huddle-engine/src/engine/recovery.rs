@@ -1,0 +1,187 @@
+//! Decides when a node that restarted, woke or fell behind is current again, and when it may sign.
+
+use std::time::Duration;
+
+use huddle_link::{MemberId, Recipient, Sender};
+use huddle_types::{EventId, Operation, PeerId, VoterId};
+use rand::RngExt;
+
+use super::Engine;
+use crate::challenge::{Challenge, Challenger, Claim, Reply};
+use crate::message::Message;
+
+/// With two copies, one round usually reaches a quorum despite the loss in both directions.
+const CHALLENGE_COPY_COUNT: usize = 2;
+/// Allows for the replies of a whole group that restarts together.
+const CHALLENGE_INTERVAL_PER_VOTER: Duration = Duration::from_millis(10);
+const MAX_CHALLENGE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_REFUTATION_COUNT: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    /// Whether this node has reached the prefix that the group had when recovery started.
+    pub is_current: bool,
+    /// The length of that prefix, once peers have stated it.
+    target_length: Option<u64>,
+    challenger: Option<Challenger>,
+    /// The voter id for which a challenge has passed.
+    confirmed_voter: Option<VoterId>,
+    /// The latest `Resume` that this run created. Its salt is unique, so whatever is ordered after it is newer than
+    /// any earlier run.
+    pub own_resume: Option<Operation>,
+    /// No earlier run has signed under an id from this one on.
+    first_unused_voter: Option<VoterId>,
+}
+
+impl Engine {
+    pub(super) fn start_recovery(&mut self) {
+        self.recovery = Recovery::default();
+        self.creator.is_rule_stale = true;
+        self.restart_catch_up();
+    }
+
+    /// Sets the prefix to reach from what neighbors claim, unless a quorum has stated it.
+    pub(super) fn set_claimed_length(&mut self, log_length: u64) {
+        if self.recovery.confirmed_voter.is_none() {
+            self.recovery.target_length = Some(log_length);
+        }
+    }
+
+    /// Returns the voter id under which this node may sign now.
+    pub(super) fn get_signing_voter(&self) -> Option<VoterId> {
+        self.creator.voter.filter(|&voter| self.recovery.is_current && self.is_sequence_known(voter))
+    }
+
+    fn is_sequence_known(&self, voter: VoterId) -> bool {
+        self.recovery.confirmed_voter == Some(voter) || self.recovery.first_unused_voter.is_some_and(|id| voter >= id)
+    }
+
+    pub(super) fn run_recovery(&mut self) {
+        if let Some(voter) = self.creator.voter {
+            self.check_for_unknown_own_event(EventId { voter, sequence: self.get_ordered_sequence(voter) });
+        }
+        match self.creator.voter.filter(|&voter| !self.is_sequence_known(voter) && !self.ledger.is_closed()) {
+            Some(voter) => self.run_challenge(voter),
+            None => self.recovery.challenger = None,
+        }
+        let has_reached_target = self.recovery.target_length.is_some_and(|target| self.ledger.log().length() >= target);
+        if !self.recovery.is_current
+            && self.recovery.challenger.is_none()
+            && (has_reached_target || self.ledger.is_closed())
+        {
+            self.become_current();
+        }
+    }
+
+    fn become_current(&mut self) {
+        tracing::debug!(log_length = self.ledger.log().length(), "caught up");
+        self.recovery.is_current = true;
+        if self.local.min_voter_id.is_none() {
+            self.local.min_voter_id = Some(self.ledger.next_voter_id());
+            self.save_local_state();
+        }
+        (self.lifecycle.is_outbox_stale, self.creator.is_rule_stale) = (true, true);
+        self.report.request_sync(self.now);
+    }
+
+    /// Records that this account's `operation` has just been ordered.
+    pub(super) fn record_ordered_operation(&mut self, operation: &Operation) {
+        if self.recovery.own_resume.take_if(|resume| resume == operation).is_some() {
+            self.recovery.first_unused_voter.get_or_insert(self.ledger.next_voter_id());
+        }
+    }
+
+    /// Gives up this node's voter id if the authentic event `id` shows that the disk is old.
+    pub(super) fn check_for_unknown_own_event(&mut self, id: EventId) {
+        if self.creator.voter == Some(id.voter) && id > self.get_last_event_id(id.voter) {
+            tracing::warn!(?id, "the store lacks an event that this key signed; resuming under a new voter id");
+            self.increment_counter("abandoned_voter_ids");
+            self.local.min_voter_id = Some(VoterId(id.voter.0.saturating_add(1)));
+            self.save_local_state();
+            self.report.request_sync(self.now);
+            self.apply_roster();
+        }
+    }
+
+    fn run_challenge(&mut self, voter: VoterId) {
+        let challenger =
+            self.recovery.challenger.take().filter(|challenger| challenger.claim.last_event.voter == voter);
+        let mut challenger = challenger.unwrap_or_else(|| Challenger {
+            claim: Claim { last_event: self.get_last_event_id(voter), salt: self.rng.random() },
+            confirmations: [(self.key, self.ledger.log().length())].into(),
+            send_at: self.now,
+        });
+        let roster = self.ledger.roster();
+        if let Some(log_length) = challenger.get_confirmed_log_length(roster) {
+            tracing::debug!(?voter, log_length, "a quorum confirmed the last own event");
+            (self.recovery.confirmed_voter, self.recovery.target_length) = (Some(voter), Some(log_length));
+            self.creator.is_rule_stale = true;
+            return;
+        }
+        if challenger.send_at <= self.now {
+            let interval = 2 * self.gossip.get_round_trip() + CHALLENGE_INTERVAL_PER_VOTER * roster.voters.len() as u32;
+            challenger.send_at = self.now + interval.min(MAX_CHALLENGE_INTERVAL);
+            let message = Message::Challenge(challenger.build_challenge(roster));
+            (0..CHALLENGE_COPY_COUNT).for_each(|_| self.send_message(Recipient::All, &message));
+            self.increment_counter("sent_challenges");
+        }
+        self.set_deadline(Some(challenger.send_at));
+        self.recovery.challenger = Some(challenger);
+    }
+
+    pub(super) fn handle_reply(&mut self, sender: Sender, reply: &Reply) {
+        let Some(voter) = self.creator.voter else { return };
+        let (group, verifier) = (self.ledger.group(), &*self.verifier);
+        let refutation = reply.refutations.iter().find(|signed| signed.header.id.voter == voter);
+        if let Some(signed) = refutation.filter(|signed| signed.verify(group, &self.key, verifier)) {
+            return self.check_for_unknown_own_event(signed.header.id);
+        }
+        let Some(challenger) = &mut self.recovery.challenger else { return };
+        if !reply.confirmed.contains(&challenger.claim) {
+            return;
+        }
+        for voter in self.ledger.roster().voters.iter().filter(|voter| MemberId::from(&voter.key) == sender.member) {
+            if !challenger.confirmations.contains_key(&voter.key) && reply.verify(group, &voter.key, verifier) {
+                challenger.confirmations.insert(voter.key, reply.log_length);
+            }
+        }
+    }
+
+    pub(super) fn handle_challenge(&mut self, peer: PeerId, challenge: &Challenge) {
+        let roster = self.ledger.roster();
+        let own_index = roster.voters.iter().position(|voter| voter.key == self.key);
+        let is_needed =
+            challenge.epoch != roster.epoch || own_index.is_some_and(|index| challenge.replied >> index & 1 == 0);
+        // An empty disk knows nothing about the challenger's events.
+        if !is_needed || self.local.min_voter_id.is_none() || self.is_retired(challenge.claim.last_event.voter) {
+            return;
+        }
+        if !self.replies.push_claim(self.now, peer, challenge.claim, roster.voters.len(), self.rng.random()) {
+            self.increment_counter("refused_challenges");
+        }
+    }
+
+    fn is_retired(&self, voter: VoterId) -> bool {
+        voter < self.ledger.next_voter_id() && self.ledger.roster().find_index(voter).is_none()
+    }
+
+    /// A challenger gets no answer if the order refutes it or retired its id, because it learns both by catching up.
+    pub(super) fn answer_challenges(&mut self) {
+        let claims = self.replies.take_due_claims(self.now, self.ledger.roster().voters.len());
+        self.set_deadline(self.replies.send_at);
+        let (mut confirmed, mut refutations) = (Vec::new(), Vec::new());
+        for claim in claims.into_iter().flatten().filter(|claim| !self.is_retired(claim.last_event.voter)) {
+            let EventId { voter, sequence } = claim.last_event;
+            match self.order.latest_headers.get(&voter).filter(|latest| latest.header.id.sequence > sequence) {
+                Some(&latest) if refutations.len() < MAX_REFUTATION_COUNT => refutations.push(latest),
+                None if sequence >= self.get_ordered_sequence(voter) => confirmed.push(claim),
+                _ => {}
+            }
+        }
+        if !confirmed.is_empty() || !refutations.is_empty() {
+            let log_length = self.ledger.log().length();
+            let reply = Reply::sign(self.ledger.group(), &self.secret_key, log_length, confirmed, refutations);
+            self.send_message(Recipient::All, &Message::Reply(reply));
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Constructors.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use huddle_catchup::{CatchUp, CatchUpConfig};
+use huddle_consensus::Consensus;
+use huddle_gossip::{Gossip, GossipConfig};
+use huddle_ledger::Ledger;
+use huddle_link::{Link, LinkConfig};
+use huddle_store::{Result as StoreResult, Store, StoreError};
+use huddle_types::{Admission, Genesis, GroupKey, Instant, Invite, Join, RosterPin, Verifier, VoterId};
+use rand::rngs::ChaCha20Rng;
+use rand::{RngExt, SeedableRng};
+
+use super::Engine;
+use super::report::Report;
+use crate::clock::WallClock;
+use crate::outbox::Outbox;
+use crate::presence::Progress;
+use crate::tables::{LOCAL_STATE, LocalState};
+use crate::{Config, Error, NewGroup, Result};
+
+impl LocalState {
+    fn new(group_key: GroupKey, pin: RosterPin, join: Option<Join>, min_voter_id: Option<VoterId>) -> Self {
+        Self { group_key, pin, join, is_leaving: false, min_voter_id, last_event: None, missed_ranges: Vec::new() }
+    }
+}
+
+impl Engine {
+    /// Founds `group` on an empty `store`.
+    pub fn create(config: Config, store: Store, group: NewGroup, now: Instant) -> Result<Self> {
+        let pin = RosterPin::new(&group.genesis.get_initial_roster());
+        let local = LocalState::new(group.group_key, pin, None, Some(VoterId(0)));
+        Self::initialize(config, store, group.genesis, &local, now)
+    }
+
+    /// Starts joining a group on an empty `store`, under the display name `name`. A member that lost its disk calls
+    /// this with its key and any invite, used or not.
+    pub fn join(config: Config, store: Store, invite: &Invite, name: &str, now: Instant) -> Result<Self> {
+        let secret = invite.secret.as_ref().ok_or(Error::InvalidInvite("it admits ticket holders only".to_owned()))?;
+        let group = invite.genesis.compute_group_id();
+        let admission = Admission::from_invite(&group, &config.secret_key.get_public_key(), secret);
+        Self::join_with_admission(config, store, invite, name, admission, now)
+    }
+
+    /// Like [`join`](Self::join), with an `admission` that need not come from `invite`.
+    pub fn join_with_admission(
+        config: Config,
+        store: Store,
+        invite: &Invite,
+        name: &str,
+        admission: Admission,
+        now: Instant,
+    ) -> Result<Self> {
+        invite.genesis.check_limits().map_err(|error| Error::InvalidInvite(error.to_string()))?;
+        let join = Join { name: name.parse().map_err(Error::for_parameter("name"))?, admission };
+        let local = LocalState::new(invite.group_key, invite.pin, Some(join), None);
+        Self::initialize(config, store, invite.genesis.clone(), &local, now)
+    }
+
+    fn initialize(
+        config: Config,
+        mut store: Store,
+        genesis: Genesis,
+        local: &LocalState,
+        now: Instant,
+    ) -> Result<Self> {
+        if store.get_identity().is_some() {
+            return Err(Error::for_parameter("store")("it already holds a group"));
+        }
+        store.initialize(genesis, config.secret_key.get_public_key());
+        store.put_row(&LOCAL_STATE, &(), local);
+        store.commit()?;
+        Self::open(config, store, now)
+    }
+
+    /// Restarts on a `store` that [`create`](Self::create) or [`join`](Self::join) initialized. The engine starts awake.
+    pub fn open(config: Config, store: Store, now: Instant) -> Result<Self> {
+        let mut engine = Self::assemble(config, store, now)?;
+        engine.load_evidence()?;
+        if engine.has_ledger() {
+            engine.replay_journal()?;
+        }
+        engine.report_stored_state();
+        engine.start_recovery();
+        engine.update_phase();
+        engine.advance();
+        Ok(engine)
+    }
+
+    fn assemble(config: Config, store: Store, now: Instant) -> Result<Self> {
+        let Config { secret_key, medium, max_payload_bytes, seed, unix_time_ms, verifier } = config;
+        let (genesis, &key) = store.get_identity().ok_or(StoreError::Uninitialized)?;
+        if key != secret_key.get_public_key() {
+            return Err(Error::for_parameter("secret_key")(format!("the store belongs to the key {key}")));
+        }
+        let local = store.get_row(&LOCAL_STATE, &())?.ok_or(StoreError::Uninitialized)?;
+        let ledger = load_ledger(&store, genesis.clone(), verifier.clone())?;
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let link_config = LinkConfig {
+            group_key: local.group_key,
+            member: (&key).into(),
+            medium,
+            max_payload_bytes,
+            seed: rng.random(),
+        };
+        let link = Link::new(link_config, now).map_err(Error::for_parameter("max_payload_bytes"))?;
+        let max_frame_bytes = link.get_max_frame_bytes();
+        let gossip_config = GossipConfig { group: *ledger.group(), medium, max_frame_bytes, seed: rng.random() };
+        let catch_up_config = CatchUpConfig {
+            genesis: genesis.clone(),
+            key,
+            pin: local.pin,
+            medium,
+            verifier: verifier.clone(),
+            seed: rng.random(),
+        };
+        Ok(Self {
+            gossip: Gossip::new(gossip_config, verifier.clone(), link.get_channel_estimate(), now),
+            consensus: create_consensus(&ledger),
+            catch_up: CatchUp::new(catch_up_config, now),
+            outbox: Outbox::load(&store)?,
+            wall_clock: WallClock { read_at: now, unix_time_ms },
+            progress: Progress::new(now),
+            report: Report::new(&ledger),
+            items: Default::default(),
+            carry_schedule: Default::default(),
+            replies: Default::default(),
+            contact: Default::default(),
+            creator: Default::default(),
+            evidence: Default::default(),
+            lifecycle: Default::default(),
+            monitor: Default::default(),
+            order: Default::default(),
+            recovery: Default::default(),
+            fault: None,
+            has_input: false,
+            deadline: None,
+            notifications: VecDeque::new(),
+            counters: BTreeMap::new(),
+            secret_key,
+            key,
+            verifier,
+            rng,
+            now,
+            store,
+            link,
+            ledger,
+            local,
+        })
+    }
+}
+
+/// Restores the ledger at the store's certified checkpoint, or at `genesis` if it has none.
+fn load_ledger(store: &Store, genesis: Genesis, verifier: Arc<dyn Verifier>) -> StoreResult<Ledger> {
+    let result = match store.get_certified_state() {
+        Some(stored) => {
+            Ledger::from_snapshot(genesis, &stored.certificate.checkpoint, &stored.state.snapshot, verifier)
+        }
+        None => Ledger::from_genesis(genesis, verifier).map_err(Into::into),
+    };
+    result.map_err(|error| StoreError::Corrupt(error.to_string()))
+}
+
+/// Starts the election of the block that follows the last one that `ledger` finished.
+pub(super) fn create_consensus(ledger: &Ledger) -> Consensus {
+    Consensus::new(*ledger.group(), ledger.roster().clone(), ledger.next_voter_id(), ledger.ordering().clone())
+}

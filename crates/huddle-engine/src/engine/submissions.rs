@@ -1,0 +1,233 @@
+//! Takes each submission from its client id to exactly one result.
+
+use huddle_store::Result as StoreResult;
+use huddle_types::{AccountId, EntryRecord, Instant, Item, LogRecord, Nonce, Operation, Position, Rejection};
+
+use super::Engine;
+use super::requests::Unprepared;
+use crate::outbox::{ClientRequest, Submission, SubmissionIndex};
+use crate::tables::{OUTCOMES, Outcome, SUBMISSION_IDS};
+use crate::{Error, Request, Result, SubmissionId, SubmissionState, SubmissionView};
+
+/// Bounds memory without a quorum, and the queueing delay under overload.
+const MAX_PENDING_COUNT: usize = 2048;
+
+impl ClientRequest {
+    fn into_view(self, state: SubmissionState, position: Option<Position>, reason: Option<&str>) -> SubmissionView {
+        SubmissionView { id: self.id, request: self.request, state, position, reason: reason.map(str::to_owned) }
+    }
+
+    fn to_pending_view(&self) -> SubmissionView {
+        self.clone().into_view(SubmissionState::Pending, None, None)
+    }
+
+    fn into_final_view(self, position: Position, entry: &EntryRecord) -> SubmissionView {
+        let state = if entry.rejection.is_some() { SubmissionState::Rejected } else { SubmissionState::Applied };
+        self.into_view(state, Some(position), entry.rejection.map(Rejection::get_code))
+    }
+}
+
+impl Engine {
+    /// Stores `request` durably and queues it for ordering, also before the node has caught up. Repeating an `id` with
+    /// the same request returns the submission's present state.
+    pub fn submit(&mut self, now: Instant, id: SubmissionId, request: Request) -> Result<SubmissionView> {
+        self.begin_call(now);
+        if let Some(existing) = self.find_submission(&id)? {
+            return if existing.request == request { Ok(existing) } else { Err(Error::SubmissionIdConflict(id)) };
+        }
+        self.check_can_submit()?;
+        self.validate_request(&request)?;
+        if self.outbox.get_request_count() >= MAX_PENDING_COUNT {
+            self.increment_counter("overload_refusals");
+            return Err(Error::Overloaded { pending_count: MAX_PENDING_COUNT });
+        }
+        if self.can_judge_requests()
+            && let Err(Unprepared::Invalid(error)) = self.prepare_operation(&request)
+        {
+            return Err(error);
+        }
+        let client = ClientRequest { id, request };
+        let view = client.to_pending_view();
+        let index = self.outbox.push_submission(Submission { client: Some(client), assignment: None });
+        self.lifecycle.is_outbox_stale = true;
+        self.update_outbox().inspect_err(|error| self.handle_store_error(error))?;
+        self.sync_for_client(|engine| drop(engine.outbox.remove_submission(index)))?;
+        Ok(view)
+    }
+
+    /// Returns the submission with this `id`.
+    pub fn get_submission(&self, id: &SubmissionId) -> Result<SubmissionView> {
+        self.find_submission(id)?.ok_or_else(|| Error::UnknownSubmission(id.clone()))
+    }
+
+    /// Returns the pending submissions, oldest first.
+    pub fn list_pending_submissions(&self) -> Vec<SubmissionView> {
+        self.outbox.iter_requests().map(ClientRequest::to_pending_view).collect()
+    }
+
+    fn find_submission(&self, id: &SubmissionId) -> Result<Option<SubmissionView>> {
+        if let Some(client) = self.outbox.find_request(id) {
+            return Ok(Some(client.to_pending_view()));
+        }
+        let to_client = |request| ClientRequest { id: id.clone(), request };
+        Ok(Some(match self.store.get_row(&OUTCOMES, &id.to_string())? {
+            None => return Ok(None),
+            Some(Outcome::Failed { request, reason }) => {
+                to_client(request).into_view(SubmissionState::Failed, None, Some(&reason))
+            }
+            Some(Outcome::Final { position, request }) => {
+                let record = self.store.get_record(position)?;
+                let entry = record.as_ref().and_then(LogRecord::as_entry).ok_or(Error::LogUnavailable { position })?;
+                let request = request.or(self.restate_request(&entry.operation)?);
+                let client = to_client(request.ok_or(Error::LogUnavailable { position })?);
+                if position < self.report.head.length {
+                    client.into_final_view(position, entry)
+                } else {
+                    client.to_pending_view()
+                }
+            }
+        }))
+    }
+
+    pub(super) fn check_not_halted(&self) -> Result<()> {
+        self.fault.as_ref().map_or(Ok(()), |fault| Err(Error::Halted(fault.message.clone())))
+    }
+
+    pub(super) fn check_can_submit(&self) -> Result<()> {
+        self.check_not_halted()?;
+        if self.ledger.is_dissolved() {
+            return Err(Error::Dissolved);
+        }
+        if self.local.is_leaving || self.is_account_closed() { Err(Error::NotMember) } else { Ok(()) }
+    }
+
+    fn is_account_closed(&self) -> bool {
+        self.local.join.is_none() && self.get_own_account().is_some_and(|account| !account.is_open())
+    }
+
+    /// Returns whether this node's ledger is recent enough to refuse a request, for example for its unknown payee.
+    fn can_judge_requests(&self) -> bool {
+        self.recovery.is_current && self.progress.is_in_contact(self.now)
+    }
+
+    /// Returns the account's next nonce in the ledger.
+    pub(super) fn get_final_nonce(&self) -> Nonce {
+        self.get_own_account().map_or(0, |account| account.next_nonce)
+    }
+
+    /// Brings the outbox in line with the ledger: adds the membership entries that are due, and assigns nonces.
+    pub(super) fn update_outbox(&mut self) -> StoreResult<()> {
+        let is_retry_due = self.check_timer(self.lifecycle.outbox_retry_at);
+        if !self.recovery.is_current || !(std::mem::take(&mut self.lifecycle.is_outbox_stale) || is_retry_due) {
+            return Ok(());
+        }
+        (self.lifecycle.revival, self.lifecycle.outbox_retry_at) = (None, None);
+        self.outbox.remove_executed_membership_entries(self.get_final_nonce());
+        let archived_account = self.order.own_account.filter(|&account| self.ledger.is_archived(account));
+        if self.ledger.is_dissolved() {
+            self.fail_unexecuted_submissions(&Error::Dissolved);
+        } else if let Some(account) = archived_account {
+            self.request_revival(account)?;
+        } else {
+            self.queue_join();
+            if self.is_account_closed() || self.fault.is_some() {
+                self.fail_unexecuted_submissions(&Error::NotMember);
+            }
+            self.queue_resume();
+            self.assign_nonces()?;
+            self.queue_departure();
+        }
+        if self.outbox.has_changes() {
+            self.creator.is_rule_stale = true;
+            self.report.request_sync(self.now);
+        }
+        Ok(())
+    }
+
+    fn assign_nonces(&mut self) -> StoreResult<()> {
+        loop {
+            let Some((index, client)) = self.outbox.iter_unassigned().next() else { return Ok(()) };
+            if self.outbox.is_from_earlier_run(index) && !self.local.missed_ranges.is_empty() {
+                return Ok(());
+            }
+            match self.prepare_operation(&client.request) {
+                Ok(operation) => {
+                    let nonce = self.outbox.get_free_nonce(self.get_final_nonce());
+                    self.outbox.set_assignment(index, (nonce, operation));
+                }
+                Err(Unprepared::Archived(account)) => return self.request_revival(account),
+                Err(Unprepared::Invalid(error)) if self.can_judge_requests() => self.fail_submission(index, &error),
+                Err(Unprepared::Invalid(_)) => {
+                    self.lifecycle.outbox_retry_at = self.progress.get_contact_time().filter(|&time| time > self.now);
+                    self.set_deadline(self.lifecycle.outbox_retry_at);
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    fn request_revival(&mut self, account: AccountId) -> StoreResult<()> {
+        self.lifecycle.revival = self.store.find_revival_proof(&self.ledger, account)?.map(Box::new);
+        match self.lifecycle.revival.clone() {
+            Some(archived) if self.creator.voter.is_some() => self.submit_item(Item::Revive(archived)),
+            Some(_) => {}
+            None => self.catch_up.request_revival_proof(self.now, account),
+        }
+        Ok(())
+    }
+
+    fn fail_unexecuted_submissions(&mut self, error: &Error) {
+        // The missed entries may hold the results of some of them.
+        if self.local.missed_ranges.is_empty() {
+            self.outbox.list_indices().into_iter().for_each(|index| self.fail_submission(index, error));
+        }
+    }
+
+    fn fail_submission(&mut self, index: SubmissionIndex, error: &Error) {
+        let Some(client) = self.outbox.remove_submission(index).and_then(|submission| submission.client) else {
+            return;
+        };
+        let outcome = Outcome::Failed { request: client.request.clone(), reason: error.get_code().to_owned() };
+        self.store.put_row(&OUTCOMES, &client.id.to_string(), &outcome);
+        self.report.add_submission(self.now, client.into_view(SubmissionState::Failed, None, Some(error.get_code())));
+    }
+
+    /// Processes a final `record` that involves this account.
+    pub(super) fn process_own_record(&mut self, position: Position, record: LogRecord) -> StoreResult<()> {
+        // The journal and the outbox commit together, so a restart replays only records that were processed.
+        if self.report.is_restarting {
+            return Ok(());
+        }
+        let mut resolved = None;
+        if let Some(entry) = record.as_entry().filter(|entry| Some(entry.account) == self.order.own_account) {
+            self.record_ordered_operation(&entry.operation);
+            self.assign_lost_submission(entry.nonce, &entry.operation)?;
+            if let Some(client) = self.outbox.complete_nonce(entry.nonce, &entry.operation) {
+                let request =
+                    Some(client.request.clone()).filter(|request| !matches!(request, Request::Transfer { .. }));
+                self.store.put_row(&OUTCOMES, &client.id.to_string(), &Outcome::Final { position, request });
+                self.store.put_row(&SUBMISSION_IDS, &position, &client.id);
+                resolved = Some(client.into_final_view(position, entry));
+            }
+        }
+        self.lifecycle.is_outbox_stale = true;
+        let entry = self.build_entry_view(position, &record, resolved.as_ref().map(|view| view.id.clone()))?;
+        self.report.add_entry(self.now, entry);
+        resolved.into_iter().for_each(|view| self.report.add_submission(self.now, view));
+        Ok(())
+    }
+
+    /// On an old disk, a request without a nonce may have got one in the run that was lost. If `operation` is that
+    /// request, this assigns the same `nonce` again, so that the request is not executed twice.
+    fn assign_lost_submission(&mut self, nonce: Nonce, operation: &Operation) -> StoreResult<()> {
+        let candidates =
+            || self.outbox.iter_unassigned().take_while(|&(index, _)| self.outbox.is_from_earlier_run(index));
+        if candidates().next().is_none() || self.outbox.is_assigned(nonce) {
+            return Ok(());
+        }
+        let request = self.restate_request(operation)?;
+        let index = candidates().find(|(_, client)| Some(&client.request) == request.as_ref()).map(|(index, _)| index);
+        index.into_iter().for_each(|index| self.outbox.set_assignment(index, (nonce, operation.clone())));
+        Ok(())
+    }
+}

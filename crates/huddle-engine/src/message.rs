@@ -1,0 +1,32 @@
+//! The control messages that engines exchange over the link layer.
+
+use huddle_types::{ArchivedAccount, SignedEntries};
+use serde::{Deserialize, Serialize};
+
+pub use crate::challenge::{Challenge, Claim, Reply};
+
+/// The payload of a link message. The order of the variants is part of the wire format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Part of catch-up or backfill.
+    CatchUp(Box<huddle_catchup::Message>),
+    /// Asks one voter to put items into its next event.
+    Carry(CarryRequest),
+    /// Opens or repeats a restart challenge.
+    Challenge(Challenge),
+    /// Answers restart challenges.
+    Reply(Reply),
+    /// Asks a silent voter for a [`Message::Pong`].
+    Ping,
+    /// Shows that the sender is present.
+    Pong,
+}
+
+/// What a node cannot put into an event of its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CarryRequest {
+    /// An archived account to revive first.
+    pub revival: Option<Box<ArchivedAccount>>,
+    /// The sender's pending entries.
+    pub entries: Option<Box<SignedEntries>>,
+}

@@ -1,0 +1,69 @@
+//! Whether ordering makes progress, and which voters count as missing.
+
+use std::time::Duration;
+
+use huddle_types::Instant;
+
+/// Ordering counts as stalled once work has waited this long without progress.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// While ordering makes progress, a voter is missing once it has been silent for this long.
+const ACTIVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// In an idle or stalled group each voter sends a summary about once per second and voter, and some are lost.
+const IDLE_TIMEOUT_PER_VOTER: Duration = Duration::from_secs(8);
+/// How long after a stall a node may still lack entries that the group has ordered meanwhile.
+const STALL_RECOVERY_TIME: Duration = Duration::from_secs(3);
+
+pub(crate) struct Progress {
+    is_waiting: bool,
+    /// When an event was last ordered.
+    ordered_at: Option<Instant>,
+    /// The later of that and the start of the present wait.
+    waiting_since: Instant,
+    stall_ended_at: Option<Instant>,
+}
+
+impl Progress {
+    pub fn new(now: Instant) -> Self {
+        Self { is_waiting: false, ordered_at: None, waiting_since: now, stall_ended_at: None }
+    }
+
+    pub fn set_waiting(&mut self, now: Instant, is_waiting: bool) {
+        if is_waiting && !self.is_waiting {
+            self.waiting_since = now;
+        }
+        self.is_waiting = is_waiting;
+    }
+
+    pub fn record_ordered(&mut self, now: Instant) {
+        if self.is_stalled(now) {
+            self.stall_ended_at = Some(now);
+        }
+        (self.ordered_at, self.waiting_since) = (Some(now), now);
+    }
+
+    /// Returns when the present wait becomes, or became, a stall.
+    pub fn get_stall_time(&self) -> Option<Instant> {
+        self.is_waiting.then_some(self.waiting_since + STALL_TIMEOUT)
+    }
+
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        self.get_stall_time().is_some_and(|stall_time| stall_time <= now)
+    }
+
+    /// Returns whether this node has no reason to think that the group has ordered entries without it.
+    pub fn is_in_contact(&self, now: Instant) -> bool {
+        !self.is_stalled(now) && self.get_contact_time() <= Some(now)
+    }
+
+    /// Returns when the last stall stops affecting [`Self::is_in_contact`].
+    pub fn get_contact_time(&self) -> Option<Instant> {
+        self.stall_ended_at.map(|ended_at| ended_at + STALL_RECOVERY_TIME)
+    }
+
+    /// Returns the time since which a voter must have been heard to count as present.
+    pub fn get_presence_cutoff(&self, now: Instant, voter_count: usize) -> Instant {
+        let idle_cutoff = now.saturating_sub(IDLE_TIMEOUT_PER_VOTER * voter_count as u32);
+        let last_activity = self.ordered_at.unwrap_or_default().saturating_sub(ACTIVE_TIMEOUT);
+        idle_cutoff.max(if self.is_stalled(now) { self.waiting_since } else { last_activity })
+    }
+}

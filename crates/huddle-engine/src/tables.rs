@@ -1,0 +1,51 @@
+//! What the engine keeps in the store.
+
+use std::ops::Range;
+
+use huddle_store::Table;
+use huddle_types::{CertificateConflict, EventRef, ForkProof, GroupKey, Join, Position, PublicKey, RosterPin, VoterId};
+use serde::{Deserialize, Serialize};
+
+use crate::outbox::{Submission, SubmissionIndex};
+use crate::{Request, SubmissionId};
+
+pub(crate) const LOCAL_STATE: Table<(), LocalState> = Table::new("engine.local_state");
+pub(crate) const OUTBOX: Table<SubmissionIndex, Submission> = Table::new("engine.outbox");
+/// By submission id.
+pub(crate) const OUTCOMES: Table<String, Outcome> = Table::new("engine.outcomes");
+pub(crate) const SUBMISSION_IDS: Table<Position, SubmissionId> = Table::new("engine.submission_ids");
+/// By accused key.
+pub(crate) const FORK_PROOFS: Table<PublicKey, ForkProof> = Table::new("engine.fork_proofs");
+pub(crate) const CERTIFICATE_CONFLICT: Table<(), CertificateConflict> = Table::new("engine.certificate_conflict");
+
+/// This node's relation to the group, as far as the ledger does not record it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LocalState {
+    pub group_key: GroupKey,
+    /// Where trust starts until the node holds a checkpoint.
+    pub pin: RosterPin,
+    /// Present until the account is open.
+    pub join: Option<Join>,
+    pub is_leaving: bool,
+    /// A lost disk may have signed unknown events under any lower id, so the node never signs under one. `None` on an
+    /// empty disk until the node has caught up.
+    pub min_voter_id: Option<VoterId>,
+    /// The last event that this node signed, as of the latest certified checkpoint. The journal holds the later ones.
+    pub last_event: Option<EventRef>,
+    /// The parts of the log that catch-up skipped and whose own entries are not processed yet.
+    pub missed_ranges: Vec<Range<Position>>,
+}
+
+/// How a submission ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Final {
+        position: Position,
+        /// `None` for [`Request::Transfer`], which the log record restates in a fifth of the space.
+        request: Option<Request>,
+    },
+    Failed {
+        request: Request,
+        reason: String,
+    },
+}
