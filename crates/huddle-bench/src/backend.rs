@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::Result;
 use huddle_engine::{EntryPage, EntryView, GroupSettings, LogHead, Metrics, Request, Status, SubmissionId};
@@ -15,8 +16,14 @@ use crate::scenario::Behavior;
 macro_rules! define_index {
     ($(#[$attribute:meta])* $name:ident, $prefix:literal) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub struct $name(pub u32);
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -133,7 +140,8 @@ pub enum Command {
 /// What a client learned from a node.
 #[derive(Clone, Debug)]
 pub enum Outcome {
-    /// The node's status: on request, after each start, and after each change of phase, roster or quorum.
+    /// The node's status: on request, after each start, and after each change of phase, roster or quorum. Statuses
+    /// must be in the order in which the node produced them.
     Status(Box<Status>),
     /// A final entry of the node's account, without a request. Each is reported at least once, across restarts too.
     Entry(Box<EntryView>),
@@ -208,6 +216,9 @@ pub trait Backend {
 
     /// Returns the radio's cumulative counters.
     fn get_radio_statistics(&mut self) -> RadioStatistics;
+
+    /// Returns the frames captured since the previous call, and captures until the next call if `is_enabled`.
+    fn capture_frames(&mut self, is_enabled: bool) -> Vec<Arc<[u8]>>;
 
     /// Marks the start of load, from which CPU time counts.
     fn start_measurement(&mut self) {}

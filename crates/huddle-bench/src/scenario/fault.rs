@@ -72,6 +72,23 @@ pub enum FaultKind {
     ClockSkew,
 }
 
+impl FaultKind {
+    /// Returns whether the member tells the group before it stops.
+    pub fn has_notice(self) -> bool {
+        matches!(self, Self::Leave | Self::Sleep)
+    }
+
+    /// Returns whether the member loses data that it had synced.
+    pub fn is_disk_loss(self) -> bool {
+        matches!(self, Self::WipeDisk | Self::RollbackDisk)
+    }
+
+    /// Returns whether the member's process is killed and started again.
+    pub fn is_restart(self) -> bool {
+        matches!(self, Self::Kill | Self::PowerLoss) || self.is_disk_loss()
+    }
+}
+
 /// A `[[byzantine]]` section. These members neither sleep nor depart.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -108,4 +125,11 @@ pub enum Behavior {
     Flood,
     /// Sends nothing.
     Silent,
+}
+
+impl Behavior {
+    /// Returns whether the member signs conflicting events, for which it must be exposed.
+    pub fn is_forking(self) -> bool {
+        matches!(self, Self::Equivocate | Self::DoubleSpend)
+    }
 }

@@ -1,0 +1,174 @@
+//! Who is present, who has caught up, and which side of a partition holds a quorum.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use huddle_types::{PublicKey, get_quorum};
+
+use crate::backend::NodeId;
+use crate::history::{Content, Record};
+use crate::scenario::Behavior;
+
+/// A catch-up in progress.
+struct CatchUp {
+    start_us: u64,
+    start_control_bytes: u64,
+    target_length: u64,
+    is_return: bool,
+}
+
+pub(super) struct CatchUpSample {
+    pub duration_us: u64,
+    pub bytes: u64,
+}
+
+pub(super) struct Member {
+    pub key: PublicKey,
+    pub is_honest: bool,
+    pub attack: Option<(Behavior, u64)>,
+    /// Whether the member runs and is in radio range.
+    pub is_present: bool,
+    /// Whether the voters on its side that send anything form a quorum.
+    pub has_quorum: bool,
+    /// Since when its side has lacked a quorum, even with every dishonest voter, and has gained no member.
+    pub isolated_since_us: Option<u64>,
+    side: Option<u32>,
+    catch_up: Option<CatchUp>,
+}
+
+#[derive(Default)]
+pub(super) struct Members {
+    pub by_node: BTreeMap<NodeId, Member>,
+    /// The latest time of any record. A record can be older when the transfer that it names was identified late.
+    pub now_us: u64,
+    /// Since when some side has had a quorum.
+    pub quorum_since_us: Option<u64>,
+    pub is_fault_bound_exceeded: bool,
+    pub catch_ups: Vec<CatchUpSample>,
+    /// The newest epoch that any honest node reported.
+    epoch: Option<u64>,
+    voters: BTreeSet<NodeId>,
+    /// The longest log that any honest node reported.
+    pub log_length: u64,
+    control_bytes: u64,
+}
+
+impl Members {
+    pub fn handle_record(&mut self, record: &Record) {
+        self.now_us = self.now_us.max(record.time_us);
+        let node = record.node;
+        match &record.content {
+            Content::Final { transfer, .. } => self.log_length = self.log_length.max(transfer.position + 1),
+            &Content::Head { position, .. } => {
+                self.log_length = self.log_length.max(position);
+                self.finish_catch_up(node, position);
+            }
+            Content::ControlTraffic { bytes } => self.control_bytes += bytes,
+            Content::Roster { epoch, voters } if Some(*epoch) > self.epoch => {
+                self.epoch = Some(*epoch);
+                self.voters = voters.iter().copied().collect();
+                self.update_sides(true);
+            }
+            &Content::Join { key, is_honest } => {
+                let member = Member {
+                    key,
+                    is_honest,
+                    attack: None,
+                    is_present: true,
+                    has_quorum: false,
+                    isolated_since_us: None,
+                    side: None,
+                    catch_up: is_honest.then(|| self.start_catch_up(false)),
+                };
+                self.by_node.insert(node, member);
+                self.update_sides(true);
+            }
+            Content::Return { .. } => {
+                let catch_up = self.start_catch_up(true);
+                self.update_member(node, true, |member| (member.is_present, member.catch_up) = (true, Some(catch_up)));
+            }
+            Content::Notice => self.update_member(node, false, |member| member.catch_up = None),
+            Content::Depart { .. } | Content::Crash { .. } => {
+                self.update_member(node, false, |member| (member.is_present, member.catch_up) = (false, None));
+            }
+            &Content::Partition { side } => self.update_member(node, true, |member| member.side = side),
+            &Content::Attack { behavior } => {
+                self.update_member(node, false, |member| member.attack = Some((behavior, record.time_us)));
+            }
+            Content::End => {
+                for node in Vec::from_iter(self.by_node.keys().copied()) {
+                    self.finish_catch_up(node, u64::MAX);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn is_voter(&self, node: NodeId) -> bool {
+        self.voters.contains(&node)
+    }
+
+    pub fn list_voters(&self) -> impl Iterator<Item = NodeId> {
+        self.voters.iter().copied()
+    }
+
+    pub fn is_honest(&self, node: NodeId) -> bool {
+        self.by_node.get(&node).is_some_and(|member| member.is_honest)
+    }
+
+    pub fn is_catching_up(&self, node: NodeId) -> bool {
+        self.by_node.get(&node).is_some_and(|member| member.catch_up.is_some())
+    }
+
+    /// Lists the members that have started an attack which signs forks.
+    pub fn list_forkers(&self) -> impl Iterator<Item = (NodeId, &Member)> {
+        let members = self.by_node.iter().map(|(&node, member)| (node, member));
+        members.filter(|(_, member)| member.attack.is_some_and(|(behavior, _)| behavior.is_forking()))
+    }
+
+    fn start_catch_up(&self, is_return: bool) -> CatchUp {
+        let target_length = self.log_length;
+        CatchUp { start_us: self.now_us, start_control_bytes: self.control_bytes, target_length, is_return }
+    }
+
+    fn finish_catch_up(&mut self, node: NodeId, length: u64) {
+        let Some(member) = self.by_node.get_mut(&node) else { return };
+        if let Some(catch_up) = member.catch_up.take_if(|catch_up| length >= catch_up.target_length)
+            && catch_up.is_return
+        {
+            let bytes = self.control_bytes - catch_up.start_control_bytes;
+            self.catch_ups.push(CatchUpSample { duration_us: self.now_us - catch_up.start_us, bytes });
+        }
+    }
+
+    fn update_member(&mut self, node: NodeId, can_enable_progress: bool, update: impl FnOnce(&mut Member)) {
+        if let Some(member) = self.by_node.get_mut(&node) {
+            update(member);
+            self.update_sides(can_enable_progress);
+        }
+    }
+
+    /// Agreement is asynchronous, so voters that take turns can order entries although no quorum is ever connected at
+    /// once. A change with `can_enable_progress` therefore restarts every interval of isolation.
+    fn update_sides(&mut self, can_enable_progress: bool) {
+        let quorum = get_quorum(self.voters.len());
+        let voters = || self.voters.iter().filter_map(|node| self.by_node.get(node));
+        let dishonest_count = voters().filter(|voter| voter.attack.is_some()).count();
+        self.is_fault_bound_exceeded |= dishonest_count > 0 && 3 * dishonest_count >= self.voters.len();
+
+        let mut counts = BTreeMap::<Option<u32>, (usize, usize)>::new();
+        for voter in voters().filter(|voter| voter.is_present) {
+            let (present_count, sending_count) = counts.entry(voter.side).or_default();
+            *present_count += 1;
+            *sending_count += usize::from(!matches!(voter.attack, Some((Behavior::Silent, _))));
+        }
+        for member in self.by_node.values_mut() {
+            let side_counts = counts.get(&member.side).filter(|_| member.is_present);
+            let (present_count, sending_count) = side_counts.copied().unwrap_or_default();
+            member.has_quorum = sending_count >= quorum;
+            let since_us = member.isolated_since_us.filter(|_| !can_enable_progress).unwrap_or(self.now_us);
+            member.isolated_since_us = (present_count < quorum).then_some(since_us);
+        }
+        let has_quorum = counts.values().any(|&(_, sending_count)| sending_count >= quorum);
+        self.quorum_since_us = has_quorum.then(|| self.quorum_since_us.unwrap_or(self.now_us));
+    }
+}

@@ -1,0 +1,148 @@
+//! Founding, inviting and joining, all through the ledger.
+
+use std::collections::BTreeSet;
+use std::iter;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use huddle_engine::{GroupSettings, Phase, Request};
+use huddle_radio::Placement;
+use huddle_types::{Instant, Invite, SecretKey};
+use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::SliceRandom;
+
+use super::agenda::Action;
+use super::group::{Group, Stage};
+use super::member::{Funding, Member, Presence};
+use super::submission::create_submission_id;
+use crate::backend::{Command, NodeId, NodeSpec};
+use crate::history::Content;
+use crate::scenario::{Byzantine, Scenario};
+
+/// The number of hosts that the driver keeps in the group, so that a newcomer finds one whoever departs.
+const HOST_COUNT: usize = 4;
+const APPOINTMENT_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(super) struct Joining {
+    /// Newcomers that wait for an invite.
+    pub waiting_count: usize,
+    /// Unanswered requests for invites.
+    pub request_count: usize,
+    /// The attack, if any, of each initial member that has yet to join, from the back.
+    initial_attacks: Vec<Option<Byzantine>>,
+    next_appointment_time: Instant,
+    rng: Xoshiro256PlusPlus,
+}
+
+impl Joining {
+    pub fn new(scenario: &Scenario, mut rng: Xoshiro256PlusPlus) -> Self {
+        let attacks = scenario.byzantine.iter().flat_map(|&section| iter::repeat_n(Some(section), section.count));
+        let mut initial_attacks = Vec::from_iter(attacks.chain(iter::repeat(None)).take(scenario.group.members - 1));
+        initial_attacks.shuffle(&mut rng);
+        // The founder gets an invite too, in case it loses its disk.
+        let waiting_count = scenario.group.members;
+        Self { waiting_count, request_count: 0, initial_attacks, next_appointment_time: Instant(0), rng }
+    }
+}
+
+impl Group {
+    /// Returns whether all initial members are funded and see each other in the roster.
+    pub fn is_formed(&self) -> bool {
+        let member_count = self.scenario.group.members;
+        let is_ready = |member: &Member| {
+            member.funding == Funding::Final
+                && member.get_phase() == Some(Phase::Voting)
+                && member.status.as_ref().is_some_and(|status| status.voter_count as usize == member_count)
+        };
+        self.get_invite().is_some() && self.members.len() == member_count && self.members.values().all(is_ready)
+    }
+
+    /// Lets a new member join as soon as a host has made its invite.
+    pub fn add_newcomer(&mut self) {
+        self.joining.waiting_count += 1;
+    }
+
+    pub(super) fn create_group(&mut self) {
+        let node = self.add_member(None);
+        let settings = GroupSettings {
+            name: format!("g{}", self.index),
+            founder_name: node.to_string(),
+            issuer: Some(self.issuer.get_public_key()),
+            ..GroupSettings::default()
+        };
+        self.get_member_mut(node).is_host = true;
+        self.send_command(node, Command::Create(Box::new(settings)));
+    }
+
+    pub(super) fn request_invites(&mut self) {
+        while self.joining.request_count < self.joining.waiting_count
+            && let Some(&host) = self.list_available_hosts().first()
+        {
+            self.joining.request_count += 1;
+            self.send_command(host, Command::CreateInvite);
+        }
+    }
+
+    pub(super) fn handle_invite(&mut self, host: NodeId, invite: Box<Invite>) {
+        self.joining.request_count -= 1;
+        let Some(waiting_count) = self.joining.waiting_count.checked_sub(1) else { return };
+        self.joining.waiting_count = waiting_count;
+        if self.get_invite().is_none() {
+            self.get_member_mut(host).invite = Some(invite);
+            self.submit_top_up(host);
+        } else {
+            self.agenda.insert_action(self.now, Action::Join(invite));
+        }
+    }
+
+    pub(super) fn join_group(&mut self, invite: Box<Invite>) {
+        let attack = self.joining.initial_attacks.pop().flatten();
+        let node = self.add_member(attack);
+        self.get_member_mut(node).invite = Some(invite.clone());
+        self.send_command(node, Command::Join(invite));
+        self.submit_top_up(node);
+        if self.stage == Stage::Loaded {
+            self.submit_first_transfer(node);
+        }
+    }
+
+    /// Appoints further hosts when fewer than [`HOST_COUNT`] are active.
+    pub(super) fn appoint_hosts(&mut self) {
+        if self.stage == Stage::Draining || self.now < self.joining.next_appointment_time {
+            return;
+        }
+        let host_count = self.members.values().filter(|member| member.is_host && member.is_active()).count();
+        if host_count >= HOST_COUNT {
+            return;
+        }
+        let Some(&host) = self.list_available_hosts().first() else { return };
+        let candidates = self.select_nodes(|member| !member.is_host && member.is_connected_voter());
+        for node in candidates.into_iter().take(HOST_COUNT - host_count) {
+            self.joining.next_appointment_time = self.now + APPOINTMENT_INTERVAL;
+            let id = create_submission_id(format!("host-{node}-{}", self.now.0));
+            self.send_command(host, Command::Submit(id, Request::AppointHost { account: self.get_key(node) }));
+        }
+    }
+
+    fn list_available_hosts(&self) -> Vec<NodeId> {
+        self.select_nodes(|member| member.is_host && member.is_connected_voter())
+    }
+
+    fn add_member(&mut self, attack: Option<Byzantine>) -> NodeId {
+        let id = NodeId(self.id_counters.node.fetch_add(1, Ordering::Relaxed));
+        let secret_key = SecretKey::from_seed(self.joining.rng.random());
+        let key = secret_key.get_public_key();
+        let remaining = self.members.values().filter(|member| member.presence != Presence::Gone);
+        let used_slots: BTreeSet<usize> = remaining.map(|member| member.slot).collect();
+        let slot = (0..used_slots.len()).find(|slot| !used_slots.contains(slot)).unwrap_or(used_slots.len());
+        let placement = Placement::spread_evenly(self.index as u32, slot, self.scenario.group.members);
+
+        self.members.insert(id, Member::new(key, slot, attack));
+        self.nodes_by_key.insert(key, id);
+        self.load.insert_node(id, &mut self.joining.rng);
+        self.new_nodes.push(NodeSpec { id, secret_key, placement, behavior: attack.map(|section| section.behavior) });
+        self.add_record(self.now, id, Content::Join { key, is_honest: attack.is_none() });
+        id
+    }
+}

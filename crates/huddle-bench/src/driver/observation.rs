@@ -1,0 +1,154 @@
+//! Turns what clients see into history records, and reacts to it.
+
+use std::sync::Arc;
+
+use huddle_engine::{AccountLabel, EntryKind, EntryResult, EntryView, LogHead, Phase, Status};
+use huddle_link::wire::{Cipher, TrafficClass};
+use huddle_types::{Instant, Medium};
+
+use super::group::{Group, Stage};
+use super::matcher::FinalReport;
+use super::member::{Funding, Presence};
+use crate::backend::{Command, NodeId, Observation, Outcome};
+use crate::history::{Content, LogEntry};
+use crate::scenario::FaultKind;
+
+/// Stands for an account or voter that is no node of the run.
+const UNKNOWN_NODE: NodeId = NodeId(u32::MAX);
+
+impl Group {
+    pub(super) fn handle_observation(&mut self, Observation { time, node, outcome }: Observation) {
+        self.count_audit_answer(&outcome);
+        match outcome {
+            Outcome::Status(status) => self.handle_status(time, node, status),
+            Outcome::Entry(entry) => self.handle_entry(time, node, &entry),
+            Outcome::Accepted(id) => self.handle_acknowledgement(node, &id),
+            Outcome::Invite(invite) => self.handle_invite(node, invite),
+            Outcome::Prefix(LogHead { length, root }) => {
+                self.add_record(time, node, Content::Prefix { position: length, log_root: root });
+            }
+            Outcome::Log(page) => self.handle_log_page(time, node, &page),
+            Outcome::ForkProofs(proofs) => self.add_record(time, node, Content::ForkProofs { proofs }),
+            Outcome::Metrics(metrics) if self.stage == Stage::Draining => {
+                self.get_member_mut(node).final_metrics = Some(metrics);
+            }
+            Outcome::Metrics(metrics) => self.get_member_mut(node).initial_metrics = Some(metrics),
+            Outcome::Failed { command, code, .. } => self.handle_failure(time, node, *command, code),
+            Outcome::Crashed(reason) => self.handle_crash(time, node, reason),
+        }
+    }
+
+    /// Records the airtime of those `frames` that are this group's requests, replies and urgent bulk data.
+    pub(super) fn record_control_traffic(&mut self, time: Instant, frames: &[Arc<[u8]>]) {
+        let Some(invite) = self.get_invite().filter(|_| !frames.is_empty() && self.has_returning_member()) else { return };
+        let cipher = Cipher::new(&invite.group_key);
+        let radio = &self.scenario.radio;
+        let copy_count = if radio.medium == Medium::Broadcast && radio.relay_interval_ms > 0.0 { 2 } else { 1 };
+        let control_frames = frames.iter().filter(|frame| cipher.classify_datagram(frame) == Some(TrafficClass::Control));
+        let bytes = control_frames.map(|frame| (frame.len() + radio.frame_overhead_bytes) as u64 * copy_count).sum();
+        if bytes > 0 {
+            self.add_group_record(time, Content::ControlTraffic { bytes });
+        }
+    }
+
+    fn handle_failure(&mut self, time: Instant, node: NodeId, command: Command, code: String) {
+        match command {
+            Command::Submit(id, request) => self.handle_refusal(time, node, (id, request), code),
+            Command::CreateInvite => self.joining.request_count -= 1,
+            Command::ReadStatus => {}
+            Command::Create(_) | Command::Join(_) => self.handle_crash(time, node, format!("cannot join: {code}")),
+            Command::ReadPrefix(_) | Command::ReadLog(_) => {
+                self.notes.insert(format!("the audit of the log of {node} is incomplete: {code}"));
+            }
+            _ => {
+                self.notes.insert(format!("{command:?} failed on {node}: {code}"));
+            }
+        }
+    }
+
+    fn handle_crash(&mut self, time: Instant, node: NodeId, reason: String) {
+        if std::mem::replace(&mut self.get_member_mut(node).presence, Presence::Crashed) == Presence::Crashed {
+            return;
+        }
+        if !self.members[&node].is_honest() {
+            self.notes.insert(format!("dishonest {node} stopped: {reason}"));
+        }
+        self.add_record(time, node, Content::Crash { reason });
+    }
+
+    fn handle_status(&mut self, time: Instant, node: NodeId, status: Box<Status>) {
+        if self.members[&node].is_honest() {
+            self.record_status(time, node, &status);
+        }
+        if let Some(fault) = &status.fault {
+            self.handle_crash(time, node, format!("halted with {}: {}", fault.code, fault.message));
+        }
+        let phase = status.phase;
+        let member = self.get_member_mut(node);
+        member.has_account |= matches!(phase, Phase::Resuming | Phase::Voting);
+        member.status = Some(status);
+        if let Presence::Stopping { kind, is_permanent } = member.presence
+            && matches!((kind, phase), (FaultKind::Sleep, Phase::Asleep) | (FaultKind::Leave, Phase::Left))
+        {
+            self.remove_member(node, kind, is_permanent);
+        }
+    }
+
+    fn record_status(&mut self, time: Instant, node: NodeId, status: &Status) {
+        let previous = self.get_member_mut(node).status.take();
+        let LogHead { length: position, root: log_root } = status.log_head;
+        if status.is_current {
+            self.add_record(time, node, Content::Head { position, log_root, pending_count: status.pending_count });
+        } else if position > 0 && previous.as_ref().is_none_or(|previous| previous.log_head != status.log_head) {
+            self.add_record(time, node, Content::Prefix { position, log_root });
+        }
+        self.audit.sampled_lengths.insert(position);
+        if previous.as_ref().is_none_or(|previous| previous.phase != status.phase) {
+            self.add_record(time, node, Content::Phase { phase: status.phase });
+        }
+        if !status.voters.is_empty()
+            && previous.is_none_or(|previous| previous.epoch != status.epoch || previous.voters != status.voters)
+        {
+            let voters = status.voters.iter().map(|key| self.nodes_by_key.get(key).copied().unwrap_or(UNKNOWN_NODE));
+            self.add_record(time, node, Content::Roster { epoch: status.epoch, voters: voters.collect() });
+        }
+    }
+
+    fn handle_entry(&mut self, time: Instant, node: NodeId, view: &EntryView) {
+        let entry = self.convert_entry(view);
+        let member = self.get_member_mut(node);
+        match (entry.kind, entry.result) {
+            (EntryKind::Deposit, EntryResult::Applied) => member.funding = Funding::Final,
+            (EntryKind::AppointHost, EntryResult::Applied) => member.is_host = true,
+            _ => {}
+        }
+        if let Some(transfer) = entry.to_transfer().filter(|_| member.is_honest()) {
+            let id = view.submission_id.as_ref().and_then(|id| id.as_str().parse().ok());
+            for report in self.matcher.match_report(FinalReport { time, node, transfer, id }) {
+                self.add_record(report.time, report.node, report.to_content());
+            }
+        }
+    }
+
+    pub(super) fn convert_entry(&mut self, view: &EntryView) -> LogEntry {
+        LogEntry {
+            position: view.position,
+            kind: view.kind,
+            account: view.account.as_ref().map(|label| self.find_node(label)),
+            counterparty: view.counterparty.as_ref().map(|label| self.find_node(label)),
+            amount: view.amount.unwrap_or(0),
+            result: view.result,
+        }
+    }
+
+    /// The label of an archived account has no key, so the node of each account id is remembered.
+    fn find_node(&mut self, label: &AccountLabel) -> NodeId {
+        match label.key.and_then(|key| self.nodes_by_key.get(&key)) {
+            Some(&node) => {
+                self.nodes_by_account.insert(label.id, node);
+                node
+            }
+            None => self.nodes_by_account.get(&label.id).copied().unwrap_or(UNKNOWN_NODE),
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The clients: they submit, and retry under the same id until the node acknowledges.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use huddle_engine::{Request, SubmissionId};
+use huddle_types::{Instant, TopUp};
+
+use super::group::Group;
+use super::member::{Funding, Presence};
+use crate::backend::{Command, NodeId, TransferId};
+use crate::history::{Content, Payment};
+
+const TOP_UP_ID: &str = "top-up";
+/// Every top-up has the same series, so the ledger rejects one that is submitted again after a disk fault.
+const TOP_UP_SERIES: u64 = 1;
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_RETRIES_PER_INTERVAL: usize = 64;
+
+pub(super) fn create_submission_id(text: impl ToString) -> SubmissionId {
+    text.to_string().parse().expect("the driver's submission ids are short and alphanumeric")
+}
+
+impl Group {
+    /// Submits a transfer now, which the history records and the checker follows.
+    pub fn submit_transfer(&mut self, payment: Payment) -> TransferId {
+        self.start_transfer(payment, false)
+    }
+
+    pub(super) fn start_transfer(&mut self, payment: Payment, is_first: bool) -> TransferId {
+        let id = TransferId(self.id_counters.transfer.fetch_add(1, Ordering::Relaxed));
+        self.matcher.insert_submission(id, payment);
+        self.add_record(self.now, payment.payer, Content::Submit { id, payment, is_first });
+        let request =
+            Request::Transfer { payee: self.get_key(payment.payee), amount: payment.amount, reference: String::new() };
+        let payer = self.get_member_mut(payment.payer);
+        payer.unacknowledged.insert(id);
+        if payer.funding == Funding::Submitted {
+            payer.retry_queue.push_back((create_submission_id(id), request));
+        } else {
+            self.send_command(payment.payer, Command::Submit(create_submission_id(id), request));
+        }
+        id
+    }
+
+    /// Submits the initial balance of `node`, unless it is final. Its transfers wait for the acknowledgement.
+    pub(super) fn submit_top_up(&mut self, node: NodeId) {
+        let amount = self.scenario.group.initial_balance;
+        let member = self.get_member_mut(node);
+        if amount == 0 || member.funding == Funding::Final {
+            member.funding = Funding::Final;
+            return;
+        }
+        member.funding = Funding::Submitted;
+        let group_id = member.invite.as_ref().expect("funding follows the invite").genesis.compute_group_id();
+        let top_up = TopUp::issue(group_id, self.get_key(node), amount, TOP_UP_SERIES, &self.issuer);
+        self.send_command(node, Command::Submit(create_submission_id(TOP_UP_ID), Request::TopUp { top_up }));
+    }
+
+    pub(super) fn handle_acknowledgement(&mut self, node: NodeId, id: &SubmissionId) {
+        let member = self.get_member_mut(node);
+        if let Ok(transfer_id) = id.as_str().parse() {
+            member.unacknowledged.remove(&transfer_id);
+        } else if id.as_str() == TOP_UP_ID && member.funding == Funding::Submitted {
+            member.funding = Funding::Acknowledged;
+        }
+    }
+
+    pub(super) fn handle_refusal(&mut self, time: Instant, node: NodeId, submission: (SubmissionId, Request), code: String) {
+        if submission.0.as_str() == TOP_UP_ID {
+            return self.get_member_mut(node).retry_queue.push_front(submission);
+        }
+        let (Ok(id), Request::Transfer { payee, .. }) = (submission.0.as_str().parse(), &submission.1) else { return };
+        let is_permanent = code == "unknown_account" && self.members[&self.nodes_by_key[payee]].presence == Presence::Gone;
+        self.add_record(time, node, Content::Refusal { id, code, is_permanent });
+        let payer = self.get_member_mut(node);
+        if is_permanent {
+            payer.unacknowledged.remove(&id);
+        } else if payer.unacknowledged.contains(&id) {
+            payer.retry_queue.push_back(submission);
+        }
+    }
+
+    pub(super) fn retry_submissions(&mut self) {
+        for (&node, member) in &mut self.members {
+            if member.presence != Presence::Present || self.now < member.next_retry_time {
+                continue;
+            }
+            for _ in 0..MAX_RETRIES_PER_INTERVAL {
+                let is_ready = |(id, _): &mut (SubmissionId, _)| member.funding != Funding::Submitted || id.as_str() == TOP_UP_ID;
+                let Some((id, request)) = member.retry_queue.pop_front_if(is_ready) else { break };
+                member.next_retry_time = self.now + RETRY_INTERVAL;
+                self.commands.push((self.now, node, Command::Submit(id, request)));
+            }
+        }
+    }
+
+    /// Drops the retries of `node`, whose disk no longer says which ids it has seen: a retry could pay twice.
+    pub(super) fn abandon_submissions(&mut self, node: NodeId) {
+        let member = self.get_member_mut(node);
+        member.unacknowledged.clear();
+        member.retry_queue.clear();
+    }
+}

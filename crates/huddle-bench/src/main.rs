@@ -1,0 +1,134 @@
+//! The `huddle-bench` command.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, BufWriter, IsTerminal};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser};
+use huddle_bench::analysis::{Findings, GroupAnalysis};
+use huddle_bench::backend::Backend;
+use huddle_bench::driver::Driver;
+use huddle_bench::history::Record;
+use huddle_bench::scenario::{Override, Scenario};
+use huddle_bench::sim::Simulation;
+use tracing_subscriber::EnvFilter;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+/// A simulation gains little from a thread that has fewer nodes than this.
+const NODES_PER_THREAD: usize = 10;
+
+/// Runs scenarios against Huddle groups and checks their promises.
+///
+/// The exit status is 1 if a promise was violated, and 2 if the run could not be completed. Set RUST_LOG for logs.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Runs a scenario in deterministic virtual time
+    Sim {
+        #[command(flatten)]
+        options: RunOptions,
+        /// Number of threads, which does not affect the result [default: one per 10 members, at most one per core]
+        #[arg(long)]
+        threads: Option<NonZeroUsize>,
+    },
+    /// Checks the history of an earlier run
+    Check {
+        /// Path of a history.jsonl
+        history: PathBuf,
+    },
+}
+
+#[derive(Args)]
+struct RunOptions {
+    /// Path of the scenario's TOML file
+    scenario: PathBuf,
+    /// Directory for report.json and history.jsonl
+    #[arg(long = "output", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Replaces the scenario's seed
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Replaces a value of the scenario, as in radio.loss=0.3 or fault.0.count=5; repeatable
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<Override>,
+}
+
+impl RunOptions {
+    /// Reads the scenario, and creates the output directory without the report of an earlier run.
+    fn prepare_run(&self) -> Result<Scenario> {
+        let mut scenario = Scenario::read_file(&self.scenario, &self.overrides)?;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        let directory = &self.output_directory;
+        fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        if self.get_report_path().exists() {
+            fs::remove_file(self.get_report_path()).context("cannot remove the earlier report.json")?;
+        }
+        Ok(scenario)
+    }
+
+    fn get_report_path(&self) -> PathBuf {
+        self.output_directory.join("report.json")
+    }
+
+    fn run_scenario(&self, scenario: &Scenario, backend: impl Backend) -> Result<Findings> {
+        let history = File::create(self.output_directory.join("history.jsonl")).context("cannot create history.jsonl")?;
+        let mut driver = Driver::new(scenario, backend);
+        driver.set_history_writer(BufWriter::new(history));
+        driver.form_groups()?;
+        let load_start = driver.get_time();
+        let mut last_progress_time = Instant::now();
+        driver.run_until(Duration::from_secs_f64(scenario.duration_s), |driver| {
+            if last_progress_time.elapsed() >= PROGRESS_INTERVAL {
+                last_progress_time = Instant::now();
+                eprintln!("load: {} of {} s", (driver.get_time() - load_start).as_secs(), scenario.duration_s);
+            }
+            false
+        })?;
+        let report = driver.finish_run()?;
+        fs::write(self.get_report_path(), format!("{:#}\n", report.to_json())).context("cannot write report.json")?;
+        println!("{report}");
+        Ok(report.findings)
+    }
+}
+
+fn check_history(path: &Path) -> Result<Findings> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let mut groups = BTreeMap::<usize, GroupAnalysis>::new();
+    for (line_number, line) in (1u64..).zip(BufReader::new(file).lines()) {
+        let record: Record = serde_json::from_str(&line?).with_context(|| format!("invalid record on line {line_number}"))?;
+        groups.entry(record.group).or_default().handle_record(&record);
+    }
+    let findings = Findings::from_groups(&Vec::from_iter(groups.values()));
+    println!("{findings}");
+    Ok(findings)
+}
+
+fn run_command(command: Command) -> Result<ExitCode> {
+    let findings = match command {
+        Command::Sim { options, threads } => {
+            let scenario = options.prepare_run()?;
+            let useful_count = scenario.group.members * scenario.group.count / NODES_PER_THREAD;
+            let default_count = std::thread::available_parallelism()?.get().min(useful_count);
+            options.run_scenario(&scenario, Simulation::new(&scenario, threads.map_or(default_count, usize::from))?)?
+        }
+        Command::Check { history } => check_history(&history)?,
+    };
+    Ok(if findings.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn main() -> ExitCode {
+    // Without a subscriber, the simulator's span around each input costs nothing.
+    if let Ok(filter) = EnvFilter::try_from_default_env() {
+        let subscriber = tracing_subscriber::fmt().with_env_filter(filter).without_time();
+        subscriber.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+    }
+    run_command(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}

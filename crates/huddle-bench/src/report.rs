@@ -1,0 +1,197 @@
+//! `report.json`, its limits and its printed summary.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use huddle_engine::Metrics;
+use huddle_radio::RadioStatistics;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::analysis::{Distribution, Findings, TransferCounts, Violation};
+use crate::backend::ResourceUsage;
+
+/// The result of a run. `Display` prints a summary that ends with the main figures.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The scenario's name.
+    pub name: String,
+    /// The seed of the run.
+    pub seed: u64,
+    /// The verdicts and figures that follow from the history.
+    #[serde(flatten)]
+    pub findings: Findings,
+    /// Whether, within `drain_s`, all transfers settled and all honest members that were present voted on one log.
+    pub is_converged: bool,
+    /// From the start of the run until all initial members vote.
+    pub formation_ms: f64,
+    /// The busy fraction of the channel during load; for `unicast`, of the busiest device's uplink.
+    pub airtime_ratio: f64,
+    /// The radio's traffic during load.
+    pub radio: RadioFigures,
+    /// What the backend measured.
+    #[serde(flatten)]
+    pub resources: ResourceUsage,
+    /// The honest nodes' own metrics, for diagnosis only.
+    pub engine: EngineFigures,
+    /// The same for the dishonest nodes.
+    pub attackers: EngineFigures,
+    /// The `[limits]` entries that the run did not meet.
+    pub missed_limits: Vec<MissedLimit>,
+}
+
+/// A `[limits]` entry that a run did not meet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MissedLimit {
+    /// The figure's dotted path.
+    pub key: String,
+    /// The largest acceptable value.
+    pub limit: f64,
+    /// The measured value, or `None` if the report has no such figure.
+    pub value: Option<f64>,
+}
+
+/// The radio's traffic during load.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RadioFigures {
+    /// Frames transmitted per second.
+    pub frames_per_s: f64,
+    /// The mean UDP payload of a frame.
+    pub frame_bytes_mean: f64,
+    /// Frames dropped because a queue was full.
+    pub overflow_count: u64,
+    /// Frames dropped because they exceeded `max_payload_bytes`.
+    pub oversized_count: u64,
+}
+
+impl RadioFigures {
+    pub(crate) fn from_interval(start: &RadioStatistics, end: &RadioStatistics) -> Self {
+        let frame_count = end.total.frame_count - start.total.frame_count;
+        Self {
+            frames_per_s: frame_count as f64 * 1e6 / (end.time_us - start.time_us).max(1) as f64,
+            frame_bytes_mean: (end.total.payload_bytes - start.total.payload_bytes) as f64 / frame_count.max(1) as f64,
+            overflow_count: end.overflow_count - start.overflow_count,
+            oversized_count: end.oversized_count - start.oversized_count,
+        }
+    }
+}
+
+/// The metrics of the nodes that are present at the end.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EngineFigures {
+    /// Each counter's increase since the start of load or the node's last restart, summed over nodes.
+    pub counters: BTreeMap<String, u64>,
+    /// Each gauge's largest final value.
+    pub gauges_max: BTreeMap<String, u64>,
+}
+
+impl EngineFigures {
+    pub(crate) fn from_nodes<'a>(nodes: impl Iterator<Item = (Option<&'a Metrics>, &'a Metrics)>) -> Self {
+        let mut figures = Self::default();
+        for (initial, metrics) in nodes {
+            for (name, value) in &metrics.counters {
+                let initial_value = initial.and_then(|initial| initial.counters.get(name)).unwrap_or(&0);
+                *figures.counters.entry(name.clone()).or_default() += value.saturating_sub(*initial_value);
+            }
+            for (name, &value) in &metrics.gauges {
+                let maximum = figures.gauges_max.entry(name.clone()).or_default();
+                *maximum = value.max(*maximum);
+            }
+        }
+        figures
+    }
+}
+
+impl Report {
+    /// Returns the content of `report.json`.
+    pub fn to_json(&self) -> Value {
+        let mut json = serde_json::json!(self);
+        json["latency_ms"]["interrupted_count"] = self.findings.interrupted_count.into();
+        json
+    }
+
+    /// Returns whether no promise was violated and every group converged.
+    pub fn is_clean(&self) -> bool {
+        self.findings.violations.is_empty() && self.is_converged
+    }
+
+    pub(crate) fn list_missed_limits(&self, limits: &BTreeMap<String, f64>) -> Vec<MissedLimit> {
+        let json = self.to_json();
+        let entries = limits.iter().map(|(key, &limit)| {
+            let value = key.split('.').fold(&json, |parent, segment| &parent[segment]).as_f64();
+            MissedLimit { key: key.clone(), limit, value }
+        });
+        entries.filter(|entry| entry.value.is_none_or(|value| value > entry.limit)).collect()
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (label, values) in [("counters", &self.engine.counters), ("gauges_max", &self.engine.gauges_max)] {
+            let pairs = values.iter().filter(|&(_, &value)| value > 0).map(|(name, value)| format!(" {name}={value}"));
+            writeln!(formatter, "{label}:{}", String::from_iter(pairs))?;
+        }
+        for note in &self.resources.notes {
+            writeln!(formatter, "note: {note}")?;
+        }
+        for MissedLimit { key, limit, value } in &self.missed_limits {
+            match value {
+                Some(value) => writeln!(formatter, "missed limit: {key} is {value}, above {limit}")?,
+                None => writeln!(formatter, "unchecked limit: this report has no figure {key}")?,
+            }
+        }
+        let ResourceUsage { rss_bytes_max, disk_bytes_max, cpu_cores_mean, backend, .. } = &self.resources;
+        write!(formatter, "resources: disk_bytes_max={disk_bytes_max}")?;
+        if let Some((rss_bytes_max, cpu_cores_mean)) = rss_bytes_max.zip(*cpu_cores_mean) {
+            write!(formatter, " rss_bytes_max={rss_bytes_max} cpu_cores_mean={cpu_cores_mean:.4}")?;
+        }
+        backend.iter().try_for_each(|(name, value)| write!(formatter, " {name}={value}"))?;
+        let RadioFigures { frames_per_s, frame_bytes_mean, overflow_count, oversized_count } = self.radio;
+        writeln!(
+            formatter,
+            "\nradio: frames_per_s={frames_per_s:.1} frame_bytes_mean={frame_bytes_mean:.1} \
+             overflow_count={overflow_count} oversized_count={oversized_count}"
+        )?;
+        let Self { name, seed, findings, is_converged, formation_ms, airtime_ratio, .. } = self;
+        let Distribution { p50, p99, .. } = findings.latency_ms;
+        write!(
+            formatter,
+            "{findings}\n{}: seed={seed} formation_ms={formation_ms:.0} p50_ms={p50:.0} p99_ms={p99:.0} \
+             airtime_ratio={airtime_ratio:.3} converged={is_converged} violations={}",
+            name.escape_debug(),
+            findings.violations.len()
+        )
+    }
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Violation { promise, time_us, node, message, .. } in &self.violations {
+            writeln!(formatter, "VIOLATION of {promise:?} at {:.6} s on {node}: {message}", *time_us as f64 / 1e6)?;
+        }
+        if self.is_fault_bound_exceeded {
+            writeln!(formatter, "note: a third or more of some roster was dishonest")?;
+        }
+        if self.exposed_count + self.unexposed_count > 0 {
+            writeln!(formatter, "forkers: exposed={} unexposed={}", self.exposed_count, self.unexposed_count)?;
+        }
+        let distributions = [
+            ("arrival_ms", self.arrival_ms),
+            ("catch_up_ms", self.catch_up_ms),
+            ("catch_up_bytes", self.catch_up_bytes),
+            ("suspension_ms", self.suspension_ms),
+            ("recovery_ms", self.recovery_ms),
+            ("latency_ms", self.latency_ms),
+        ];
+        for (name, Distribution { count, p50, p99, max }) in distributions.into_iter().filter(|entry| entry.1.count > 0) {
+            writeln!(formatter, "{name}: count={count} p50={p50:.0} p99={p99:.0} max={max:.0}")?;
+        }
+        let TransferCounts { submitted, applied, rejected, abandoned, pending } = self.transfers;
+        write!(
+            formatter,
+            "transfers: submitted={submitted} applied={applied} rejected={rejected} abandoned={abandoned} \
+             pending={pending} interrupted={} refusals={} longest_stall_ms={:.0}",
+            self.interrupted_count, self.refusal_count, self.longest_stall_ms
+        )
+    }
+}

@@ -1,0 +1,302 @@
+//! One simulated device: its process, its disk, its clock and its client.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_engine::{Config, Engine, EntryView, NewGroup, Notification, PageQuery};
+use huddle_radio::RadioFault;
+use huddle_store::{MemoryDisk, Store};
+use huddle_types::{Hash, Instant, Medium, PeerId, Transmit, Verifier};
+
+use crate::backend::{Command, NodeSpec, Observation, Outcome};
+
+/// The wall clock at the start of every simulation: 2027-01-15.
+const START_UNIX_TIME_MS: u64 = 1_800_000_000_000;
+/// The datagrams that a paused node's socket buffers.
+const SOCKET_CAPACITY: usize = 256;
+/// The shortest interval between two timer wake-ups, so that virtual time advances even if a timer is always due.
+const TIMER_RESOLUTION: Duration = Duration::from_micros(100);
+
+/// What all nodes of a simulation share.
+pub(super) struct Environment {
+    pub seed: u64,
+    pub medium: Medium,
+    pub max_payload_bytes: usize,
+    pub verifier: Arc<dyn Verifier>,
+}
+
+pub(super) enum Input {
+    Datagram(PeerId, Arc<[u8]>),
+    Command(Box<Command>),
+}
+
+pub(super) enum RadioAction {
+    Transmit(Transmit),
+    SetFault(RadioFault),
+    Remove,
+}
+
+/// The state that a kill discards.
+struct Process {
+    engine: Engine,
+    /// While the process is paused, the datagrams in its socket.
+    paused_socket: Option<Vec<(PeerId, Arc<[u8]>)>>,
+}
+
+pub(super) struct Node {
+    pub spec: NodeSpec,
+    pub disk: MemoryDisk,
+    pub disk_bytes_max: u64,
+    pub radio_actions: Vec<(Instant, RadioAction)>,
+    pub observations: Vec<Observation>,
+    environment: Arc<Environment>,
+    process: Option<Box<Process>>,
+    disk_copy: Option<MemoryDisk>,
+    inputs: VecDeque<(Instant, Input)>,
+    now: Instant,
+    timeout: Option<Instant>,
+    earliest_timeout: Instant,
+    clock_offset_ms: i64,
+    start_count: u32,
+    /// The client has received every own entry below this position.
+    history_cursor: u64,
+    /// The positions from `history_cursor` on that the client has received.
+    reported_positions: BTreeSet<u64>,
+}
+
+impl Node {
+    pub fn new(spec: NodeSpec, environment: Arc<Environment>) -> Self {
+        Self {
+            spec,
+            disk: MemoryDisk::new(),
+            disk_bytes_max: 0,
+            radio_actions: Vec::new(),
+            observations: Vec::new(),
+            environment,
+            process: None,
+            disk_copy: None,
+            inputs: VecDeque::new(),
+            now: Instant(0),
+            timeout: None,
+            earliest_timeout: Instant(0),
+            clock_offset_ms: 0,
+            start_count: 0,
+            history_cursor: 0,
+            reported_positions: BTreeSet::new(),
+        }
+    }
+
+    pub fn get_engine(&self) -> Option<&Engine> {
+        self.process.as_ref().map(|process| &process.engine)
+    }
+
+    pub fn call_engine<T>(&mut self, now: Instant, action: impl FnOnce(&mut Engine, Instant) -> T) -> Option<T> {
+        self.now = now;
+        let result = action(&mut self.process.as_mut()?.engine, now);
+        self.poll_engine();
+        Some(result)
+    }
+
+    pub fn push_input(&mut self, time: Instant, input: Input) {
+        let index = self.inputs.partition_point(|&(other_time, _)| other_time <= time);
+        self.inputs.insert(index, (time, input));
+    }
+
+    pub fn has_work_before(&self, end: Instant) -> bool {
+        self.get_next_time().is_some_and(|time| time < end)
+    }
+
+    /// Processes the inputs and timers before `end`. A panic kills only this node.
+    pub fn run_until(&mut self, end: Instant) {
+        while let Some(time) = self.get_next_time().filter(|&time| time < end) {
+            self.now = time;
+            let _span = tracing::error_span!("node", name = %self.spec.id, time_s = time.0 as f64 / 1e6).entered();
+            if let Err(panic) = catch_unwind(AssertUnwindSafe(|| self.run_next_input())) {
+                let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+                self.report_crash(format!("panicked: {}", message.unwrap_or_default()));
+            }
+        }
+        self.disk_bytes_max = self.disk_bytes_max.max(self.disk.get_size_bytes());
+    }
+
+    fn get_next_time(&self) -> Option<Instant> {
+        self.inputs.front().map(|&(time, _)| time).into_iter().chain(self.timeout).min()
+    }
+
+    fn run_next_input(&mut self) {
+        let now = self.now;
+        match self.inputs.pop_front_if(|&mut (time, _)| time <= now) {
+            Some((_, Input::Command(command))) => self.run_command(*command),
+            Some((_, Input::Datagram(source, datagram))) => self.receive_datagram(source, datagram),
+            None => {
+                self.earliest_timeout = now + TIMER_RESOLUTION;
+                if let Some(process) = &mut self.process {
+                    process.engine.handle_timeout(now);
+                }
+            }
+        }
+        self.poll_engine();
+    }
+
+    fn receive_datagram(&mut self, source: PeerId, datagram: Arc<[u8]>) {
+        let Some(process) = &mut self.process else { return };
+        match &mut process.paused_socket {
+            None => process.engine.handle_datagram(self.now, source, &datagram),
+            Some(socket) if socket.len() < SOCKET_CAPACITY => socket.push((source, datagram)),
+            Some(_) => {}
+        }
+    }
+
+    fn poll_engine(&mut self) {
+        self.timeout = None;
+        let Some(mut process) = self.process.take_if(|process| process.paused_socket.is_none()) else { return };
+        while let Some(transmit) = process.engine.poll_transmit(self.now) {
+            self.radio_actions.push((self.now, RadioAction::Transmit(transmit)));
+        }
+        while let Some(notification) = process.engine.poll_notification() {
+            match notification {
+                Notification::OwnEntry(entry) => self.report_entry(entry),
+                Notification::StatusChanged => self.report_outcome(Outcome::Status(Box::new(process.engine.get_status(self.now)))),
+                _ => {}
+            }
+        }
+        self.timeout = process.engine.poll_timeout().map(|timeout| timeout.max(self.now).max(self.earliest_timeout));
+        self.process = Some(process);
+    }
+
+    fn run_command(&mut self, command: Command) {
+        match command {
+            Command::Create(_) | Command::Join(_) | Command::Restart => match self.start_engine(command) {
+                Ok(engine) => {
+                    self.report_outcome(Outcome::Status(Box::new(engine.get_status(self.now))));
+                    self.process = Some(Box::new(Process { engine, paused_socket: None }));
+                }
+                Err(error) => self.report_crash(format!("cannot start: {error:#}")),
+            },
+            Command::Kill { is_power_loss } => self.kill_process(is_power_loss),
+            Command::Remove => {
+                self.kill_process(true);
+                self.disk = MemoryDisk::new();
+                self.radio_actions.push((self.now, RadioAction::Remove));
+            }
+            Command::Pause => {
+                if let Some(process) = &mut self.process {
+                    process.paused_socket.get_or_insert_default();
+                }
+            }
+            Command::Resume => {
+                let socket = self.process.as_mut().and_then(|process| process.paused_socket.take());
+                for (source, datagram) in socket.into_iter().flatten() {
+                    self.push_input(self.now, Input::Datagram(source, datagram));
+                }
+            }
+            Command::CopyDisk => self.disk_copy = Some(self.disk.create_copy()),
+            Command::RestoreDisk => self.disk = self.disk_copy.take().expect("CopyDisk precedes RestoreDisk"),
+            Command::SetClockOffset(offset_ms) => {
+                self.clock_offset_ms = offset_ms;
+                let unix_time_ms = self.get_unix_time_ms();
+                self.call_engine(self.now, |engine, now| engine.set_wall_clock(now, unix_time_ms));
+            }
+            Command::SetRadioFault(fault) => self.radio_actions.push((self.now, RadioAction::SetFault(fault))),
+            Command::StartAttack => {}
+            _ => self.run_client_call(command),
+        }
+    }
+
+    fn start_engine(&mut self, command: Command) -> anyhow::Result<Engine> {
+        self.start_count += 1;
+        let config = Config {
+            secret_key: self.spec.secret_key.clone(),
+            medium: self.environment.medium,
+            max_payload_bytes: self.environment.max_payload_bytes,
+            seed: Hash::compute("huddle-bench/engine", &(self.environment.seed, self.spec.id.0, self.start_count)).0,
+            unix_time_ms: self.get_unix_time_ms(),
+            verifier: self.environment.verifier.clone(),
+        };
+        if !matches!(command, Command::Restart) {
+            self.disk = MemoryDisk::new();
+        }
+        let store = Store::open_memory(&self.disk)?;
+        Ok(match command {
+            Command::Create(settings) => {
+                let group = NewGroup::new(&config, *settings)?;
+                Engine::create(config, store, group, self.now)?
+            }
+            Command::Join(invite) => Engine::join(config, store, &invite, &self.spec.id.to_string(), self.now)?,
+            _ => Engine::open(config, store, self.now)?,
+        })
+    }
+
+    /// Detaches the disk first, so that no destructor can write to it.
+    fn kill_process(&mut self, is_power_loss: bool) {
+        if is_power_loss { self.disk.cut_power() } else { self.disk.detach_store() }
+        self.process = None;
+        self.timeout = None;
+    }
+
+    fn run_client_call(&mut self, command: Command) {
+        if matches!(command, Command::ReadStatus) {
+            self.read_missed_entries();
+        }
+        let process = self.process.as_mut().filter(|process| process.paused_socket.is_none());
+        match process.map(|process| call_api(&mut process.engine, self.now, &command)) {
+            Some(Ok(outcome)) => outcome.into_iter().for_each(|outcome| self.report_outcome(outcome)),
+            Some(Err(error)) => self.report_outcome(Outcome::Failed { command: Box::new(command), code: error.get_code().into() }),
+            None => self.report_outcome(Outcome::Failed { command: Box::new(command), code: "unreachable".into() }),
+        }
+    }
+
+    /// Reads the history, as a resumable stream does, for the entries that had no notification.
+    fn read_missed_entries(&mut self) {
+        while let Some(Ok(page)) = self.get_engine().map(|engine| engine.read_history(create_query(self.history_cursor))) {
+            let is_last_page = page.entries.len() < PageQuery::MAX_LIMIT;
+            page.entries.into_iter().for_each(|entry| self.report_entry(Box::new(entry)));
+            self.history_cursor = self.history_cursor.max(page.next_cursor);
+            self.reported_positions = self.reported_positions.split_off(&self.history_cursor);
+            if is_last_page {
+                break;
+            }
+        }
+    }
+
+    fn report_entry(&mut self, entry: Box<EntryView>) {
+        if entry.position < self.history_cursor || self.reported_positions.insert(entry.position) {
+            self.report_outcome(Outcome::Entry(entry));
+        }
+    }
+
+    fn report_crash(&mut self, reason: String) {
+        self.kill_process(false);
+        self.report_outcome(Outcome::Crashed(reason));
+    }
+
+    fn report_outcome(&mut self, outcome: Outcome) {
+        self.observations.push(Observation { time: self.now, node: self.spec.id, outcome });
+    }
+
+    fn get_unix_time_ms(&self) -> u64 {
+        (START_UNIX_TIME_MS + self.now.0 / 1000).saturating_add_signed(self.clock_offset_ms)
+    }
+}
+
+fn create_query(cursor: u64) -> PageQuery {
+    PageQuery { cursor, limit: PageQuery::MAX_LIMIT, is_descending: false }
+}
+
+fn call_api(engine: &mut Engine, now: Instant, command: &Command) -> huddle_engine::Result<Option<Outcome>> {
+    Ok(Some(match command {
+        Command::Sleep => return engine.sleep(now).map(|()| None),
+        Command::Wake => return engine.wake(now).map(|()| None),
+        Command::Leave => return engine.leave(now).map(|()| None),
+        Command::Submit(id, request) => Outcome::Accepted(engine.submit(now, id.clone(), request.clone())?.id),
+        Command::CreateInvite => Outcome::Invite(Box::new(engine.create_invite(now)?)),
+        Command::ReadStatus => Outcome::Status(Box::new(engine.get_status(now))),
+        Command::ReadPrefix(length) => Outcome::Prefix(engine.get_log_head_at(*length)?),
+        Command::ReadLog(cursor) => Outcome::Log(engine.read_log(create_query(*cursor))?),
+        Command::ReadForkProofs => Outcome::ForkProofs(engine.list_fork_proofs().into_iter().map(|view| view.proof).collect()),
+        Command::ReadMetrics => Outcome::Metrics(engine.get_metrics()),
+        _ => unreachable!("{command:?} is not a client call"),
+    }))
+}
