@@ -140,8 +140,7 @@ pub enum Command {
 /// What a client learned from a node.
 #[derive(Clone, Debug)]
 pub enum Outcome {
-    /// The node's status: on request, after each start, and after each change of phase, roster or quorum. Statuses
-    /// must be in the order in which the node produced them.
+    /// The node's status: on request, after each start, and after each change of phase, roster or quorum.
     Status(Box<Status>),
     /// A final entry of the node's account, without a request. Each is reported at least once, across restarts too.
     Entry(Box<EntryView>),
@@ -163,8 +162,6 @@ pub enum Outcome {
         command: Box<Command>,
         /// The API's error code, or `unreachable`.
         code: String,
-        /// Whether the same call may succeed later, which is true of `unreachable`.
-        is_retryable: bool,
     },
     /// The node panicked, exited or failed to start, for this reason.
     Crashed(String),

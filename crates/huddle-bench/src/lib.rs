@@ -1,5 +1,10 @@
 //! Runs scenarios against whole groups, and judges Huddle's promises from what clients saw.
 
+pub mod analysis;
 pub mod backend;
+pub mod driver;
+pub mod history;
 pub mod process;
+pub mod report;
 pub mod scenario;
+pub mod sim;

@@ -14,6 +14,7 @@ use huddle_bench::analysis::{Findings, GroupAnalysis};
 use huddle_bench::backend::Backend;
 use huddle_bench::driver::Driver;
 use huddle_bench::history::Record;
+use huddle_bench::process::ProcessBackend;
 use huddle_bench::scenario::{Override, Scenario};
 use huddle_bench::sim::Simulation;
 use tracing_subscriber::EnvFilter;
@@ -28,6 +29,14 @@ const NODES_PER_THREAD: usize = 10;
 #[derive(Parser)]
 #[command(version)]
 enum Command {
+    /// Runs a scenario with one `huddle` process per member, over real UDP, disks and HTTP
+    Run {
+        #[command(flatten)]
+        options: RunOptions,
+        /// Path of the `huddle` binary [default: next to this program]
+        #[arg(long, value_name = "PATH")]
+        huddle: Option<PathBuf>,
+    },
     /// Runs a scenario in deterministic virtual time
     Sim {
         #[command(flatten)]
@@ -76,7 +85,8 @@ impl RunOptions {
     }
 
     fn run_scenario(&self, scenario: &Scenario, backend: impl Backend) -> Result<Findings> {
-        let history = File::create(self.output_directory.join("history.jsonl")).context("cannot create history.jsonl")?;
+        let history =
+            File::create(self.output_directory.join("history.jsonl")).context("cannot create history.jsonl")?;
         let mut driver = Driver::new(scenario, backend);
         driver.set_history_writer(BufWriter::new(history));
         driver.form_groups()?;
@@ -100,7 +110,8 @@ fn check_history(path: &Path) -> Result<Findings> {
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
     let mut groups = BTreeMap::<usize, GroupAnalysis>::new();
     for (line_number, line) in (1u64..).zip(BufReader::new(file).lines()) {
-        let record: Record = serde_json::from_str(&line?).with_context(|| format!("invalid record on line {line_number}"))?;
+        let record: Record =
+            serde_json::from_str(&line?).with_context(|| format!("invalid record on line {line_number}"))?;
         groups.entry(record.group).or_default().handle_record(&record);
     }
     let findings = Findings::from_groups(&Vec::from_iter(groups.values()));
@@ -110,6 +121,11 @@ fn check_history(path: &Path) -> Result<Findings> {
 
 fn run_command(command: Command) -> Result<ExitCode> {
     let findings = match command {
+        Command::Run { options, huddle } => {
+            let scenario = options.prepare_run()?;
+            let program = huddle.unwrap_or(std::env::current_exe()?.with_file_name("huddle"));
+            options.run_scenario(&scenario, ProcessBackend::start(&scenario, &options.output_directory, &program)?)?
+        }
         Command::Sim { options, threads } => {
             let scenario = options.prepare_run()?;
             let useful_count = scenario.group.members * scenario.group.count / NODES_PER_THREAD;

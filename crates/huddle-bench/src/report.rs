@@ -183,7 +183,8 @@ impl fmt::Display for Findings {
             ("recovery_ms", self.recovery_ms),
             ("latency_ms", self.latency_ms),
         ];
-        for (name, Distribution { count, p50, p99, max }) in distributions.into_iter().filter(|entry| entry.1.count > 0) {
+        for (name, Distribution { count, p50, p99, max }) in distributions.into_iter().filter(|entry| entry.1.count > 0)
+        {
             writeln!(formatter, "{name}: count={count} p50={p50:.0} p99={p99:.0} max={max:.0}")?;
         }
         let TransferCounts { submitted, applied, rejected, abandoned, pending } = self.transfers;

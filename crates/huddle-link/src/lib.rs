@@ -16,6 +16,7 @@ mod blob;
 mod channel;
 mod fountain;
 mod fragment;
+mod inspector;
 mod link;
 mod packet;
 mod peer_table;
@@ -24,6 +25,7 @@ mod seal;
 mod token_bucket;
 
 pub use api::*;
+pub use inspector::Inspector;
 pub use link::Link;
 pub use peer_table::PeerTable;
 pub use token_bucket::{RateLimit, TokenBucket};

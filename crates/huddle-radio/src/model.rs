@@ -87,6 +87,7 @@ pub struct Radio {
     frame_starts: BinaryHeap<Reverse<(u64, ChannelId)>>,
     deliveries: BinaryHeap<ScheduledDelivery>,
     statistics: RadioStatistics,
+    captured_frames: Option<Vec<Arc<[u8]>>>,
 }
 
 impl Radio {
@@ -101,6 +102,7 @@ impl Radio {
             frame_starts: BinaryHeap::new(),
             deliveries: BinaryHeap::new(),
             statistics: RadioStatistics::new(config.medium),
+            captured_frames: None,
             config,
         })
     }
@@ -202,6 +204,12 @@ impl Radio {
         self.statistics.clone()
     }
 
+    /// Returns the frames captured since the previous call, and captures each transmission until the next call if
+    /// `is_enabled`.
+    pub fn capture_frames(&mut self, is_enabled: bool) -> Vec<Arc<[u8]>> {
+        std::mem::replace(&mut self.captured_frames, is_enabled.then(Vec::new)).unwrap_or_default()
+    }
+
     fn enqueue_frame(&mut self, now_us: u64, id: ChannelId, frame: Frame) {
         let channel = self.channels.entry(id).or_default();
         let had_backlog = channel.has_backlog();
@@ -220,6 +228,9 @@ impl Radio {
         }
         if !matches!(id, ChannelId::Downlink(_)) {
             self.statistics.record_transmission(frame.source, frame.payload.len(), frame.airtime_us);
+            if let Some(frames) = &mut self.captured_frames {
+                frames.push(frame.payload.clone());
+            }
         }
         match (id, frame.destination) {
             (_, Destination::Peer(peer)) if !self.can_reach(frame.source, peer) => {}

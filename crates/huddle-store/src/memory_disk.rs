@@ -48,6 +48,11 @@ impl MemoryDisk {
         self.lock_state().cut_power();
     }
 
+    /// Makes every later operation of the store that has the disk open fail, and keeps unsynced writes, as SIGKILL does.
+    pub fn detach_store(&self) {
+        self.lock_state().generation += 1;
+    }
+
     /// Calls [`Self::cut_power`] once `operation_count` further writes and syncs have succeeded.
     pub fn schedule_power_loss(&self, operation_count: u64) {
         self.lock_state().operations_until_power_loss = Some(operation_count);

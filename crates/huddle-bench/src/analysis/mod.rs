@@ -126,7 +126,8 @@ impl Findings {
         let list_transfers = || groups.iter().map(|group| &group.transfers);
         let list_timelines = || groups.iter().map(|group| &group.timeline);
         let list_catch_ups = || groups.iter().flat_map(|group| &group.members.catch_ups);
-        let exposures: Vec<bool> = groups.iter().flat_map(|group| group.checker.list_exposures(&group.members)).collect();
+        let exposures: Vec<bool> =
+            groups.iter().flat_map(|group| group.checker.list_exposures(&group.members)).collect();
         let exposed_count = exposures.iter().filter(|&&is_exposed| is_exposed).count();
         Self {
             violations: groups.iter().flat_map(|group| group.list_violations()).cloned().collect(),

@@ -15,7 +15,10 @@ pub(super) enum State {
     /// The payer left for good or lost its disk. The transfer may still become final.
     Abandoned,
     Refused,
-    Final { position: u64, result: EntryResult },
+    Final {
+        position: u64,
+        result: EntryResult,
+    },
 }
 
 pub(super) struct Transfer {

@@ -17,11 +17,17 @@ pub(super) enum Action {
     SubmitRandomTransfer,
     SubmitFirstTransfer(NodeId),
     /// One of churn's alternating departures and joins.
-    ChangeMembership { is_join: bool },
+    ChangeMembership {
+        is_join: bool,
+    },
     StartRandomSleep,
     CopyDisk(PlannedFault, Instant),
     StartFault(PlannedFault),
-    EndFault { node: NodeId, kind: FaultKind, is_churn: bool },
+    EndFault {
+        node: NodeId,
+        kind: FaultKind,
+        is_churn: bool,
+    },
     StartAttack(NodeId),
 }
 

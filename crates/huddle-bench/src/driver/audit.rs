@@ -42,7 +42,8 @@ impl Group {
         }
         let statuses = self.list_active_nodes().into_iter().filter_map(|node| Some((node, self.get_status(node)?)));
         let complete_logs = statuses.filter(|(_, status)| status.missing_entry_count == 0);
-        self.audit.source = complete_logs.map(|(node, status)| (node, status.log_head.length)).max_by_key(|source| source.1);
+        self.audit.source =
+            complete_logs.map(|(node, status)| (node, status.log_head.length)).max_by_key(|source| source.1);
         let Some((node, length)) = self.audit.source else {
             self.notes.insert(format!("group {}: no member that is present holds the whole log", self.index));
             return;
@@ -83,7 +84,8 @@ impl Group {
 
     pub(super) fn record_end(&mut self) {
         if self.audit.outstanding_count > 0 {
-            self.notes.insert(format!("group {}: {} audit requests timed out", self.index, self.audit.outstanding_count));
+            self.notes
+                .insert(format!("group {}: {} audit requests timed out", self.index, self.audit.outstanding_count));
         }
         for node in self.list_nodes() {
             for id in std::mem::take(&mut self.get_member_mut(node).unacknowledged) {

@@ -89,7 +89,8 @@ impl Group {
                 self.set_condition(node, kind, Some(planned));
             }
             FaultKind::Leave | FaultKind::Sleep => {
-                self.get_member_mut(node).presence = Presence::Stopping { kind, is_permanent: duration_s.is_none() || kind == FaultKind::Leave };
+                self.get_member_mut(node).presence =
+                    Presence::Stopping { kind, is_permanent: duration_s.is_none() || kind == FaultKind::Leave };
                 self.send_command(node, if kind == FaultKind::Leave { Command::Leave } else { Command::Sleep });
                 self.add_record(self.now, node, Content::Notice);
             }

@@ -175,7 +175,10 @@ impl Group {
         for (&node, member) in self.members.iter().filter(|(_, member)| member.presence != Presence::Gone) {
             let details = member.status.as_ref().map_or(String::new(), |status| {
                 let Status { phase, epoch, voter_count, pending_count, log_head, .. } = &**status;
-                format!(" {phase:?} epoch={epoch} voters={voter_count} length={} pending={pending_count}", log_head.length)
+                format!(
+                    " {phase:?} epoch={epoch} voters={voter_count} length={} pending={pending_count}",
+                    log_head.length
+                )
             });
             nodes_by_state.entry(format!("{:?}{details}", member.presence)).or_default().push(node);
         }
@@ -232,7 +235,8 @@ impl Group {
 
     /// Reads each member's status periodically, and at every step while it catches up after a return.
     fn sample_heads(&mut self) {
-        let interval_s = if self.stage == Stage::Loaded { self.scenario.duration_s / MAX_HEAD_SAMPLE_COUNT } else { 0.0 };
+        let interval_s =
+            if self.stage == Stage::Loaded { self.scenario.duration_s / MAX_HEAD_SAMPLE_COUNT } else { 0.0 };
         let interval = Duration::from_secs_f64(interval_s.max(1.0));
         for (&node, member) in &mut self.members {
             member.is_returning = member.is_returning && self.analysis.is_catching_up(node);

@@ -12,7 +12,10 @@ use crate::scenario::{Byzantine, FaultKind};
 pub(super) enum Presence {
     Present,
     /// It has given notice of a sleep or a departure, and runs until its phase says that it may stop.
-    Stopping { kind: FaultKind, is_permanent: bool },
+    Stopping {
+        kind: FaultKind,
+        is_permanent: bool,
+    },
     Away,
     Gone,
     Crashed,

@@ -108,7 +108,9 @@ impl<B: Backend> Driver<B> {
             self.add_group(&scenario);
         }
         let timeout = Duration::from_secs_f64(scenario.formation_timeout_s);
-        self.run_until(timeout, |driver| driver.groups.iter().all(Group::is_formed) || driver.groups.iter().any(Group::has_crashed_member))?;
+        self.run_until(timeout, |driver| {
+            driver.groups.iter().all(Group::is_formed) || driver.groups.iter().any(Group::has_crashed_member)
+        })?;
         for (index, group) in self.groups.iter_mut().enumerate() {
             let elapsed = self.now - Instant(0);
             ensure!(group.is_formed(), "group {index} has not formed after {elapsed:?}: {}", group.describe_members());
@@ -146,7 +148,9 @@ impl<B: Backend> Driver<B> {
         let is_converged = self.run_until(drain_timeout, |driver| driver.groups.iter().all(Group::is_converged))?;
 
         self.groups.iter_mut().for_each(Group::start_audit);
-        self.run_until(Duration::MAX, |driver| driver.groups.iter().all(|group| group.is_audit_finished(AUDIT_TIMEOUT)))?;
+        self.run_until(Duration::MAX, |driver| {
+            driver.groups.iter().all(|group| group.is_audit_finished(AUDIT_TIMEOUT))
+        })?;
         self.groups.iter_mut().for_each(Group::record_end);
         self.write_records()?;
         self.history.as_mut().map_or(Ok(()), Write::flush).context("cannot write the history")?;

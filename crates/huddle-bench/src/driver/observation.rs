@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use huddle_engine::{AccountLabel, EntryKind, EntryResult, EntryView, LogHead, Phase, Status};
-use huddle_link::wire::{Cipher, TrafficClass};
+use huddle_link::Inspector;
 use huddle_types::{Instant, Medium};
 
 use super::group::{Group, Stage};
@@ -40,11 +40,13 @@ impl Group {
 
     /// Records the airtime of those `frames` that are this group's requests, replies and urgent bulk data.
     pub(super) fn record_control_traffic(&mut self, time: Instant, frames: &[Arc<[u8]>]) {
-        let Some(invite) = self.get_invite().filter(|_| !frames.is_empty() && self.has_returning_member()) else { return };
-        let cipher = Cipher::new(&invite.group_key);
+        let Some(invite) = self.get_invite().filter(|_| !frames.is_empty() && self.has_returning_member()) else {
+            return;
+        };
+        let inspector = Inspector::new(&invite.group_key);
         let radio = &self.scenario.radio;
         let copy_count = if radio.medium == Medium::Broadcast && radio.relay_interval_ms > 0.0 { 2 } else { 1 };
-        let control_frames = frames.iter().filter(|frame| cipher.classify_datagram(frame) == Some(TrafficClass::Control));
+        let control_frames = frames.iter().filter(|frame| inspector.is_control_traffic(frame));
         let bytes = control_frames.map(|frame| (frame.len() + radio.frame_overhead_bytes) as u64 * copy_count).sum();
         if bytes > 0 {
             self.add_group_record(time, Content::ControlTraffic { bytes });

@@ -66,12 +66,19 @@ impl Group {
         }
     }
 
-    pub(super) fn handle_refusal(&mut self, time: Instant, node: NodeId, submission: (SubmissionId, Request), code: String) {
+    pub(super) fn handle_refusal(
+        &mut self,
+        time: Instant,
+        node: NodeId,
+        submission: (SubmissionId, Request),
+        code: String,
+    ) {
         if submission.0.as_str() == TOP_UP_ID {
             return self.get_member_mut(node).retry_queue.push_front(submission);
         }
         let (Ok(id), Request::Transfer { payee, .. }) = (submission.0.as_str().parse(), &submission.1) else { return };
-        let is_permanent = code == "unknown_account" && self.members[&self.nodes_by_key[payee]].presence == Presence::Gone;
+        let is_permanent =
+            code == "unknown_account" && self.members[&self.nodes_by_key[payee]].presence == Presence::Gone;
         self.add_record(time, node, Content::Refusal { id, code, is_permanent });
         let payer = self.get_member_mut(node);
         if is_permanent {
@@ -87,7 +94,8 @@ impl Group {
                 continue;
             }
             for _ in 0..MAX_RETRIES_PER_INTERVAL {
-                let is_ready = |(id, _): &mut (SubmissionId, _)| member.funding != Funding::Submitted || id.as_str() == TOP_UP_ID;
+                let is_ready =
+                    |(id, _): &mut (SubmissionId, _)| member.funding != Funding::Submitted || id.as_str() == TOP_UP_ID;
                 let Some((id, request)) = member.retry_queue.pop_front_if(is_ready) else { break };
                 member.next_retry_time = self.now + RETRY_INTERVAL;
                 self.commands.push((self.now, node, Command::Submit(id, request)));

@@ -13,11 +13,11 @@ pub(super) async fn execute_call(client: Option<GroupClient>, command: Command) 
         None => Err(huddle_api::Error::StreamClosed.into()),
     };
     result.or_else(|error| {
-        let (code, is_retryable) = match error.downcast()? {
-            huddle_api::Error::Refused(detail) => (detail.code, detail.retryable),
-            _ => ("unreachable".to_owned(), true),
+        let code = match error.downcast()? {
+            huddle_api::Error::Refused(detail) => detail.code,
+            _ => "unreachable".to_owned(),
         };
-        Ok(Some(Outcome::Failed { command: Box::new(command), code, is_retryable }))
+        Ok(Some(Outcome::Failed { command: Box::new(command), code }))
     })
 }
 

@@ -68,6 +68,7 @@ impl ProcessBackend {
             "the huddle binary is not at {}; build it with `cargo build --release`",
             huddle_program.display()
         );
+        ensure!(scenario.scheduler.is_none(), "only `sim` supports the [scheduler] section");
         let log_directory = output_directory.join("logs");
         disk::recreate_directory(&log_directory)?;
         // Each node takes two pipes, a process descriptor and several HTTP connections.
@@ -129,6 +130,10 @@ impl Backend for ProcessBackend {
 
     fn get_radio_statistics(&mut self) -> RadioStatistics {
         self.harness.emulator.get_statistics().radio
+    }
+
+    fn capture_frames(&mut self, is_enabled: bool) -> Vec<Arc<[u8]>> {
+        self.harness.emulator.capture_frames(is_enabled)
     }
 
     fn start_measurement(&mut self) {

@@ -130,7 +130,9 @@ impl Simulation {
         actions.sort_by_key(|&(time, ..)| time);
         for (time, station, action) in actions {
             match action {
-                RadioAction::Transmit(frame) => self.radio.handle_transmit(time, station, frame.destination, &frame.payload),
+                RadioAction::Transmit(frame) => {
+                    self.radio.handle_transmit(time, station, frame.destination, &frame.payload)
+                }
                 RadioAction::SetFault(fault) => self.radio.set_fault(time, station, fault),
                 RadioAction::Remove => self.radio.remove_station(time, station),
             }

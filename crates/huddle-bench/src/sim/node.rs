@@ -158,7 +158,9 @@ impl Node {
         while let Some(notification) = process.engine.poll_notification() {
             match notification {
                 Notification::OwnEntry(entry) => self.report_entry(entry),
-                Notification::StatusChanged => self.report_outcome(Outcome::Status(Box::new(process.engine.get_status(self.now)))),
+                Notification::StatusChanged => {
+                    self.report_outcome(Outcome::Status(Box::new(process.engine.get_status(self.now))))
+                }
                 _ => {}
             }
         }
@@ -231,7 +233,11 @@ impl Node {
 
     /// Detaches the disk first, so that no destructor can write to it.
     fn kill_process(&mut self, is_power_loss: bool) {
-        if is_power_loss { self.disk.cut_power() } else { self.disk.detach_store() }
+        if is_power_loss {
+            self.disk.cut_power()
+        } else {
+            self.disk.detach_store()
+        }
         self.process = None;
         self.timeout = None;
     }
@@ -243,14 +249,18 @@ impl Node {
         let process = self.process.as_mut().filter(|process| process.paused_socket.is_none());
         match process.map(|process| call_api(&mut process.engine, self.now, &command)) {
             Some(Ok(outcome)) => outcome.into_iter().for_each(|outcome| self.report_outcome(outcome)),
-            Some(Err(error)) => self.report_outcome(Outcome::Failed { command: Box::new(command), code: error.get_code().into() }),
+            Some(Err(error)) => {
+                self.report_outcome(Outcome::Failed { command: Box::new(command), code: error.get_code().into() })
+            }
             None => self.report_outcome(Outcome::Failed { command: Box::new(command), code: "unreachable".into() }),
         }
     }
 
     /// Reads the history, as a resumable stream does, for the entries that had no notification.
     fn read_missed_entries(&mut self) {
-        while let Some(Ok(page)) = self.get_engine().map(|engine| engine.read_history(create_query(self.history_cursor))) {
+        while let Some(Ok(page)) =
+            self.get_engine().map(|engine| engine.read_history(create_query(self.history_cursor)))
+        {
             let is_last_page = page.entries.len() < PageQuery::MAX_LIMIT;
             page.entries.into_iter().for_each(|entry| self.report_entry(Box::new(entry)));
             self.history_cursor = self.history_cursor.max(page.next_cursor);
@@ -295,7 +305,9 @@ fn call_api(engine: &mut Engine, now: Instant, command: &Command) -> huddle_engi
         Command::ReadStatus => Outcome::Status(Box::new(engine.get_status(now))),
         Command::ReadPrefix(length) => Outcome::Prefix(engine.get_log_head_at(*length)?),
         Command::ReadLog(cursor) => Outcome::Log(engine.read_log(create_query(*cursor))?),
-        Command::ReadForkProofs => Outcome::ForkProofs(engine.list_fork_proofs().into_iter().map(|view| view.proof).collect()),
+        Command::ReadForkProofs => {
+            Outcome::ForkProofs(engine.list_fork_proofs().into_iter().map(|view| view.proof).collect())
+        }
         Command::ReadMetrics => Outcome::Metrics(engine.get_metrics()),
         _ => unreachable!("{command:?} is not a client call"),
     }))

@@ -27,10 +27,12 @@ impl VoteSplitter {
 
     fn compute_delay(&self, delivery: &Delivery) -> Duration {
         let period_index = delivery.time.0 / 1000 / self.settings.period_ms.max(1);
-        let create_rng = |peer: PeerId| Xoshiro256PlusPlus::seed_from_u64(self.seed ^ (period_index << 32) ^ (peer.0 << 16));
+        let create_rng =
+            |peer: PeerId| Xoshiro256PlusPlus::seed_from_u64(self.seed ^ (period_index << 32) ^ (peer.0 << 16));
         let mut sender_rng = create_rng(delivery.source);
         let is_hidden_sender = sender_rng.random_ratio(1, 3);
-        let is_excluded_receiver = (sender_rng.random::<u64>() ^ create_rng(delivery.receiver).random::<u64>()) & 1 == 0;
+        let is_excluded_receiver =
+            (sender_rng.random::<u64>() ^ create_rng(delivery.receiver).random::<u64>()) & 1 == 0;
         Duration::from_millis(if is_hidden_sender && is_excluded_receiver { self.settings.delay_ms } else { 0 })
     }
 }

@@ -105,6 +105,11 @@ impl Emulator {
         self.shared.update_relay(|relay, now| relay.radio.set_fault(now, station, fault));
     }
 
+    /// See [`Radio::capture_frames`].
+    pub fn capture_frames(&self, is_enabled: bool) -> Vec<Arc<[u8]>> {
+        self.shared.update_relay(|relay, _| relay.radio.capture_frames(is_enabled))
+    }
+
     /// Returns the counters.
     pub fn get_statistics(&self) -> EmulatorStatistics {
         self.shared.update_relay(Relay::get_statistics)

@@ -63,7 +63,13 @@ impl Audit {
         Ok(())
     }
 
-    fn check_reports(&mut self, entry: &LogEntry, members: &Members, transfers: &Transfers, finality: &Finality) -> Verdict {
+    fn check_reports(
+        &mut self,
+        entry: &LogEntry,
+        members: &Members,
+        transfers: &Transfers,
+        finality: &Finality,
+    ) -> Verdict {
         let expected_position = std::mem::replace(&mut self.entry_count, entry.position + 1);
         require!(P2, entry.position == expected_position, "expected position {expected_position}, found {entry:?}");
         let logged = entry.to_transfer();
@@ -117,7 +123,9 @@ impl Audit {
 
 fn count_unreported(transfers: &Transfers) -> BTreeMap<Payment, usize> {
     let mut counts = BTreeMap::new();
-    for transfer in transfers.by_id.values().filter(|transfer| matches!(transfer.state, State::Pending | State::Abandoned)) {
+    for transfer in
+        transfers.by_id.values().filter(|transfer| matches!(transfer.state, State::Pending | State::Abandoned))
+    {
         *counts.entry(transfer.payment).or_default() += 1;
     }
     counts

@@ -27,7 +27,12 @@ impl Exposure {
                     require!(P5, proof.verify(&DirectVerifier), "the fork proof against {} is invalid", proof.key);
                     self.accused.entry(record.node).or_default().insert(proof.key);
                     for (node, member) in members.by_node.iter().filter(|(_, member)| member.key == proof.key) {
-                        require!(P6, !member.is_honest, "honest {node} signed a fork at {:?}", proof.headers[0].header.id);
+                        require!(
+                            P6,
+                            !member.is_honest,
+                            "honest {node} signed a fork at {:?}",
+                            proof.headers[0].header.id
+                        );
                     }
                 }
             }
@@ -36,7 +41,8 @@ impl Exposure {
             }
             Content::End => {
                 for (node, forker) in members.list_forkers() {
-                    let start_us = members.quorum_since_us.unwrap_or(u64::MAX).max(forker.attack.map_or(0, |attack| attack.1));
+                    let start_us =
+                        members.quorum_since_us.unwrap_or(u64::MAX).max(forker.attack.map_or(0, |attack| attack.1));
                     let is_due = members.now_us.saturating_sub(start_us) >= EXPOSURE_TIMEOUT_US;
                     let has_proof = self.accused.values().any(|keys| keys.contains(&forker.key));
                     require!(P5, has_proof || !is_due, "no honest member holds a proof against the forker {node}");
@@ -49,7 +55,8 @@ impl Exposure {
 
     /// Returns whether there are honest voters present, and each holds a proof against `key`.
     pub fn is_exposed(&self, key: &PublicKey, members: &Members) -> bool {
-        let is_eligible = |node: &NodeId| members.by_node.get(node).is_some_and(|voter| voter.is_honest && voter.is_present);
+        let is_eligible =
+            |node: &NodeId| members.by_node.get(node).is_some_and(|voter| voter.is_honest && voter.is_present);
         let mut voters = members.list_voters().filter(is_eligible).peekable();
         voters.peek().is_some() && voters.all(|node| self.accused.get(&node).is_some_and(|keys| keys.contains(key)))
     }
