@@ -24,11 +24,15 @@ const INITIAL_FRAME_BYTES: f64 = 140.0;
 const INITIAL_LOSS: f64 = 0.2;
 /// Scales the repair symbols beyond those that mean loss needs. Like a queue's backlog, the best surplus grows with the
 /// square root of that need (`journal/coded-repair.md`).
-const REPAIR_SURPLUS: f64 = 1.25;
+const REPAIR_SURPLUS: f64 = 0.7;
+/// Not every symbol helps, because its sender lacks some of the same events.
+const REPAIR_FACTOR: f64 = 1.7;
 const MIN_REPAIR_RATIO: f64 = 0.02;
-const MAX_REPAIR_RATIO: f64 = 6.0;
+const MAX_REPAIR_RATIO: f64 = 8.0;
 /// A repair symbol covers about this many events unless a receiver reports a longer lag.
 const WINDOW_EVENTS: f64 = 32.0;
+/// How fast a widened window shrinks, in seconds per second.
+const WINDOW_DECAY: f64 = 0.1;
 
 pub(crate) struct Pacer {
     pub channel: ChannelEstimate,
@@ -46,10 +50,12 @@ pub(crate) struct Pacer {
     /// Decaying counts of other voters' events: all of them, and those heard from their creator.
     event_count: f64,
     direct_count: f64,
+    /// The unverified events that `event_count` includes, so that it keeps growing while loss holds verification up.
+    unverified_count: usize,
     repair_ratio: f64,
     repair_credit: f64,
-    /// For the lags that peers report: until when to cover events that arrived since when.
-    lag_reports: VecDeque<(Instant, Instant)>,
+    /// The longest window that a recent lag report calls for, and when that report came.
+    reported_window: (Instant, Duration),
 }
 
 impl Pacer {
@@ -68,9 +74,10 @@ impl Pacer {
             uncited: VecDeque::new(),
             event_count: 32.0,
             direct_count: 32.0 * (1.0 - INITIAL_LOSS),
+            unverified_count: 0,
             repair_ratio: 0.0,
             repair_credit: phase[1],
-            lag_reports: VecDeque::new(),
+            reported_window: (now, Duration::ZERO),
         };
         pacer.update_rates();
         pacer
@@ -152,9 +159,7 @@ impl Pacer {
 
     /// Records another voter's verified event, and the own event that it cites.
     pub fn record_foreign_event(&mut self, now: Instant, cited: Option<EventId>) {
-        const DECAY: f64 = 1.0 - 1.0 / 1024.0;
-        self.event_count = self.event_count * DECAY + 1.0;
-        self.direct_count *= DECAY;
+        self.event_count += 1.0;
         while let Some((id, sent_at)) = self.uncited.pop_front_if(|&mut (id, _)| Some(id) <= cited) {
             if Some(id) == cited {
                 // Loss only ever lengthens a sample, so short samples weigh more.
@@ -165,8 +170,13 @@ impl Pacer {
         }
     }
 
-    pub fn record_direct_event(&mut self) {
-        self.direct_count += 1.0;
+    /// Records an event heard from its creator, while `unverified_count` events are missing or wait for their parents.
+    pub fn record_direct_event(&mut self, unverified_count: usize) {
+        const DECAY: f64 = 1.0 - 1.0 / 1024.0;
+        self.event_count += unverified_count as f64 - self.unverified_count as f64;
+        self.unverified_count = unverified_count;
+        self.event_count *= DECAY;
+        self.direct_count = self.direct_count * DECAY + 1.0;
     }
 
     pub fn record_feedback(&mut self, voter: VoterId, feedback: Feedback) {
@@ -192,12 +202,12 @@ impl Pacer {
         self.period = busy_period.max(min_period).clamp(MIN_PERIOD, MAX_PERIOD);
 
         let losses = sort_and_clamp(reports().map(|feedback| f64::from(feedback.loss_percent.min(90)) / 100.0));
-        let loss = losses[losses.len() * 3 / 4];
+        let loss = losses[losses.len() * 15 / 16];
         let needed_ratio = loss / (1.0 - loss);
         // Repair data lengthens the period, and its lack costs a round trip.
         let surplus =
             REPAIR_SURPLUS * needed_ratio.sqrt() * self.round_trip.div_duration_f64(self.period).max(0.5).cbrt();
-        self.repair_ratio = (needed_ratio + surplus).clamp(MIN_REPAIR_RATIO, MAX_REPAIR_RATIO);
+        self.repair_ratio = (REPAIR_FACTOR * needed_ratio + surplus).clamp(MIN_REPAIR_RATIO, MAX_REPAIR_RATIO);
     }
 
     /// Adds this voter's share of the repair data for one more event.
@@ -216,10 +226,16 @@ impl Pacer {
     }
 
     pub fn record_lag(&mut self, now: Instant, lag: Duration) {
-        let report = (now + 2 * self.period, now.saturating_sub(lag + self.round_trip));
-        while self.lag_reports.pop_back_if(|&mut (_, start)| start >= report.1).is_some() {}
-        while self.lag_reports.pop_front_if(|&mut (until, _)| until < now).is_some() {}
-        self.lag_reports.push_back(report);
+        let window = (lag + self.round_trip + self.period).min(Frame::MAX_LAG);
+        if window > self.get_reported_window(now) {
+            self.reported_window = (now, window);
+        }
+    }
+
+    /// Returns the window that peers' lags call for. It shrinks slowly, since one fade predicts more of them.
+    fn get_reported_window(&self, now: Instant) -> Duration {
+        let (reported_at, window) = self.reported_window;
+        window.saturating_sub((now - reported_at).mul_f64(WINDOW_DECAY))
     }
 
     /// Returns how long an event stays covered when no receiver reports a lag.
@@ -234,12 +250,11 @@ impl Pacer {
         }
         let symbol_count = self.repair_credit as usize;
         self.repair_credit = self.repair_credit.fract();
-        let reported = self.lag_reports.iter().find(|&&(until, _)| until >= now).map(|&(_, start)| now - start);
-        let window = self.get_base_window().max(reported.unwrap_or_default()).min(Frame::MAX_LAG);
         Some(RepairPlan {
-            start: now.saturating_sub(window),
-            max_run_length: window.div_duration_f64(self.period).ceil() as u32,
-            max_receiver_lead: (window + self.round_trip.mul_f64(1.5)).div_duration_f64(self.period) as u32,
+            window: self.get_base_window().max(self.get_reported_window(now)),
+            period: self.period,
+            round_trip: self.round_trip,
+            frame_event: self.uncited.back().filter(|&&(_, sent_at)| sent_at == now).map(|&(id, _)| id),
             symbol_count,
             salt,
         })

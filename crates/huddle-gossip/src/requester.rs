@@ -14,16 +14,20 @@ use crate::wire::{Detail, Frame, ParentHint, Request, RequestedRange};
 
 /// A gap is abandoned after this many requests, until a peer names the event again.
 const MAX_REQUESTS_PER_GAP: u32 = 6;
+/// With more gaps than this, reporting the lag and waiting for wider repair data is much cheaper than a request.
+const MAX_PROMPT_GAPS: usize = 16;
 /// An upper bound on the encoded size of a range without a hash prefix.
 const RANGE_BYTES: usize = 12;
 
 /// Returns when `gap` is next requested.
-fn get_due_time(gap: &Gap, pacer: &Pacer) -> Instant {
+fn get_due_time(gap: &Gap, gap_count: usize, pacer: &Pacer) -> Instant {
     let round_trip = pacer.get_round_trip();
     match (gap.request_count, gap.detail) {
         // Coded repair gets its chance for as long as it makes progress.
         (0, Detail::Compact) => {
-            (gap.updated_at + round_trip / 2 + 8 * pacer.get_event_interval()).min(gap.expected_at + Frame::MAX_LAG)
+            let timeout =
+                if gap_count > MAX_PROMPT_GAPS { pacer.get_period() + 2 * round_trip } else { round_trip / 2 };
+            (gap.updated_at + timeout + 8 * pacer.get_event_interval()).min(gap.expected_at + Frame::MAX_LAG)
         }
         (0, _) => gap.updated_at,
         (count, _) => gap.updated_at + round_trip.mul_f64(1.0 + 0.25 * f64::from(count * count)),
@@ -32,7 +36,7 @@ fn get_due_time(gap: &Gap, pacer: &Pacer) -> Instant {
 
 /// Returns the earliest time at which [`build_request`] has work.
 pub(crate) fn get_next_request_time(pool: &Pool, pacer: &Pacer) -> Option<Instant> {
-    pool.missing.gaps.values().map(|gap| get_due_time(gap, pacer)).min()
+    pool.missing.gaps.values().map(|gap| get_due_time(gap, pool.missing.gaps.len(), pacer)).min()
 }
 
 /// Returns the age of the oldest missing event that has left the usual coding window without an equation.
@@ -57,7 +61,8 @@ pub(crate) fn build_request(
     let mut ranges: Vec<RequestedRange> = Vec::new();
     let mut abandoned: Vec<ParentHint> = Vec::new();
     let mut max_request_count = 0;
-    for (hint, gap) in pool.missing.gaps.iter_mut().filter(|(_, gap)| get_due_time(gap, pacer) <= now) {
+    let gap_count = pool.missing.gaps.len();
+    for (hint, gap) in pool.missing.gaps.iter_mut().filter(|(_, gap)| get_due_time(gap, gap_count, pacer) <= now) {
         if gap.request_count >= MAX_REQUESTS_PER_GAP {
             abandoned.push(hint.clone());
             continue;

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{EventId, Instant, PeerId, VoterId, codec};
+use huddle_types::{EventId, Instant, PeerId, Sequence, VoterId, codec};
 
 use crate::pool::{Pool, Table};
 use crate::wire::{Coverage, CoverageRun, Repair};
@@ -26,12 +26,12 @@ const AUDIT_DURATION: Duration = Duration::from_secs(10);
 
 /// Which events a repair section covers, and how many symbols it has.
 pub(crate) struct RepairPlan {
-    /// Events that arrived since this time are covered.
-    pub start: Instant,
-    /// The most events of one voter to cover.
-    pub max_run_length: u32,
-    /// How many events of one voter a receiver may hold beyond the last one covered.
-    pub max_receiver_lead: u32,
+    /// Events that arrived at most this long ago are covered.
+    pub window: Duration,
+    pub period: Duration,
+    pub round_trip: Duration,
+    /// The event in the same frame, which needs no repair at any receiver of that frame.
+    pub frame_event: Option<EventId>,
     pub symbol_count: usize,
     pub salt: u8,
 }
@@ -49,6 +49,10 @@ pub(crate) struct Coder {
     decoder: Decoder,
     audit_backlog: VecDeque<ReceivedRepair>,
     audit_until: Instant,
+}
+
+fn get_latest(table: &Table, voter: VoterId) -> Sequence {
+    table.get_chain(voter).map_or(0, |chain| chain.latest)
 }
 
 impl Coder {
@@ -94,14 +98,31 @@ impl Coder {
         self.audit_until = now + AUDIT_DURATION;
     }
 
+    fn select_coverage(&self, now: Instant, table: &Table, plan: &RepairPlan) -> Coverage {
+        let max_length = (plan.window.div_duration_f64(plan.period).ceil() as u32).clamp(1, CoverageRun::MAX_LENGTH);
+        let mut runs = Vec::new();
+        // The most events of one voter that a receiver may hold beyond the last one covered.
+        let mut max_lead = 1;
+        for (run, arrived_at) in
+            self.window.select_runs(now, now.saturating_sub(plan.window), table.get_voters(), max_length)
+        {
+            let last = EventId { voter: run.voter, sequence: run.last_sequence };
+            if Some(last) == plan.frame_event {
+                // If a collision took the previous own event from every receiver, nobody else can repair it.
+                runs.extend(self.window.find_run(now, EventId { sequence: last.sequence - 1, ..last }, max_length));
+                continue;
+            }
+            let known_lead = get_latest(table, run.voter).saturating_sub(last.sequence);
+            let expected_lead = (now - arrived_at + plan.round_trip.mul_f64(1.5)).div_duration_f64(plan.period);
+            max_lead = max_lead.max(known_lead + 1).max(expected_lead as u32);
+            runs.push(run);
+        }
+        Coverage::new(table.epoch.into(), (max_lead.ilog2() + 2).min(u8::BITS), runs)
+    }
+
     /// Builds repair symbols that together take at most `max_bytes`, or one symbol if none fits.
     pub fn build_repair(&self, now: Instant, table: &Table, plan: &RepairPlan, max_bytes: usize) -> Option<Repair> {
-        let max_run_length = plan.max_run_length.clamp(1, CoverageRun::MAX_LENGTH);
-        let runs = self.window.select_runs(now, plan.start, table.get_voters(), max_run_length);
-        let get_lead = |run: &CoverageRun| Some(table.get_chain(run.voter)?.latest.saturating_sub(run.last_sequence));
-        let own_lead = runs.iter().filter_map(get_lead).max().unwrap_or(0);
-        let sequence_bits = (plan.max_receiver_lead.max(own_lead + 1).ilog2() + 2).min(u8::BITS);
-        let coverage = Coverage::new(table.epoch.into(), sequence_bits, runs);
+        let coverage = self.select_coverage(now, table, plan);
         let ids: Vec<EventId> = coverage.iter_ids().collect();
         let symbol_bytes = ids.iter().filter_map(|&id| self.window.get(id)).map(|bytes| bytes.len()).max()?;
         let symbol_count = plan.symbol_count.min(max_bytes / symbol_bytes).clamp(1, Repair::MAX_SYMBOLS);
@@ -146,7 +167,8 @@ impl Coder {
         let is_trusted = pool.peers.is_trusted(peer);
         if is_trusted && repair.ids.iter().any(|&id| self.window.get(id).is_none()) {
             let equations: Vec<_> = self.combine_known(&repair.ids, repair.salt, repair.symbols.clone()).collect();
-            for (terms, value) in equations {
+            for (mut terms, value) in equations {
+                terms.sort_by_key(|&(id, _)| i64::from(id.sequence) - i64::from(get_latest(&pool.table, id.voter)));
                 let is_useful = self.decoder.add_equation(&terms, value);
                 for (id, _) in terms {
                     match pool.missing.gaps.get_mut(&id.into()) {

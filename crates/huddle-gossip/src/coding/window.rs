@@ -1,6 +1,6 @@
 //! The recent events that repair symbols combine.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,24 +57,32 @@ impl Window {
         2 * self.mean_event_bytes as usize + 64
     }
 
-    /// Returns, for each of `voters`, its latest consecutive events among those that arrived since `start`.
-    pub fn select_runs(&self, now: Instant, start: Instant, voters: &[VoterId], max_length: u32) -> Vec<CoverageRun> {
-        let max_event_bytes = self.get_max_event_bytes();
-        let recent = self.arrivals.iter().rev().take_while(|&&(arrived_at, _)| arrived_at >= start);
-        let mut ids: Vec<EventId> = recent.map(|&(_, id)| id).collect();
-        ids.retain(|&id| {
-            self.get(id).is_some_and(|bytes| bytes.len() <= max_event_bytes)
-                && voters.binary_search(&id.voter).is_ok()
-                && self.excluded_until.get(&id.voter).is_none_or(|&until| until <= now)
-        });
-        ids.sort_unstable();
-        let mut runs = BTreeMap::new();
-        for EventId { voter, sequence } in ids.into_iter().rev() {
-            let run = runs.entry(voter).or_insert(CoverageRun { voter, last_sequence: sequence, length: 0 });
-            if run.last_sequence - sequence == run.length && run.length < max_length {
-                run.length += 1;
+    /// Returns a run of up to `max_length` events for each of `voters` that had an event arrive since `start`, and
+    /// when the run's last event arrived.
+    pub fn select_runs(
+        &self,
+        now: Instant,
+        start: Instant,
+        voters: &[VoterId],
+        max_length: u32,
+    ) -> Vec<(CoverageRun, Instant)> {
+        let mut latest = vec![None; voters.len()];
+        for &(arrived_at, id) in self.arrivals.iter().rev().take_while(|&&(arrived_at, _)| arrived_at >= start) {
+            if let Ok(index) = voters.binary_search(&id.voter) {
+                latest[index] = latest[index].max(Some((id, arrived_at)));
             }
         }
-        runs.into_values().collect()
+        let runs = latest.into_iter().flatten().filter_map(|(id, at)| Some((self.find_run(now, id, max_length)?, at)));
+        runs.collect()
+    }
+
+    /// Returns the longest run of up to `max_length` codable events that ends at `last`.
+    pub fn find_run(&self, now: Instant, last: EventId, max_length: u32) -> Option<CoverageRun> {
+        let is_codable = |&sequence: &u32| {
+            self.get(EventId { sequence, ..last }).is_some_and(|bytes| bytes.len() <= self.get_max_event_bytes())
+        };
+        let length = (1..=last.sequence).rev().take(max_length as usize).take_while(is_codable).count() as u32;
+        let is_excluded = self.excluded_until.get(&last.voter).is_some_and(|&until| until > now);
+        (length > 0 && !is_excluded).then_some(CoverageRun { voter: last.voter, last_sequence: last.sequence, length })
     }
 }

@@ -97,7 +97,7 @@ impl Gossip {
         if let Some(bytes) = frame.event {
             let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?;
             if self.pool.table.record_direct_event(now, id) {
-                self.pacer.record_direct_event();
+                self.pacer.record_direct_event(self.pool.count_unverified());
             }
             self.last_event_at = Some(now);
             self.pool.insert_compact(now, Origin::Creator(peer), parsed);

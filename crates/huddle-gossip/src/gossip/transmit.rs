@@ -31,7 +31,9 @@ impl Gossip {
     pub fn publish_event(&mut self, now: Instant, event: Arc<Event>) {
         let compact = self.encode_event(&event);
         let mut frame = Frame::default();
-        if let Some(id) = self.pacer.find_overdue_event(now).filter(|&id| self.repeated_event < Some(id)) {
+        if let Some(id) = self.pacer.find_overdue_event(now).filter(|&id| self.repeated_event < Some(id))
+            && now - self.probe.0 < self.pacer.get_base_window()
+        {
             let encoding = self.pool.table.get_records(id).first().and_then(|record| record.compact.as_deref());
             frame.sections.extend(encoding.map(|bytes| Section::CompactEvent(bytes.to_vec())));
             self.statistics.retransmitted_events += 1;

@@ -56,15 +56,19 @@ impl Coverage {
     }
 
     pub(super) fn write(&self, writer: &mut Writer, epochs: &EpochTable) {
-        let length_bits = self.runs.iter().map(|run| run.length.ilog2() + 1).max().unwrap_or(1);
+        let max_length = self.runs.iter().map(|run| run.length).max().unwrap_or(1);
         self.epoch.write(writer);
-        writer.write_gamma(length_bits - 1);
+        writer.write_gamma(max_length - 1);
         writer.write_bits(WIDTH_BITS, self.sequence_bits - 1);
         writer.write_bits(CHECKSUM_BITS, self.checksum);
         let mut runs = self.runs.iter().peekable();
         for &voter in epochs.get_voters(self.epoch).unwrap_or_default() {
             let run = runs.next_if(|run| run.voter == voter);
-            writer.write_bits(length_bits, run.map_or(0, |run| run.length));
+            let length = run.map_or(0, |run| run.length);
+            writer.write_flag(length == max_length);
+            if length < max_length {
+                writer.write_bits(max_length.next_power_of_two().ilog2(), length);
+            }
             if let Some(run) = run {
                 writer.write_bits(self.sequence_bits, run.last_sequence);
             }
@@ -73,8 +77,8 @@ impl Coverage {
 
     pub(super) fn read(reader: &mut Reader, epochs: &EpochTable) -> Result<Self, WireError> {
         let epoch = EpochTag::read(reader)?;
-        let length_bits = reader.read_gamma()?.saturating_add(1);
-        if length_bits > CoverageRun::MAX_LENGTH.count_ones() {
+        let max_length = reader.read_gamma()?.saturating_add(1);
+        if max_length > CoverageRun::MAX_LENGTH {
             return Err(WireError::Malformed);
         }
         let sequence_bits = reader.read_bits(WIDTH_BITS)? + 1;
@@ -82,7 +86,11 @@ impl Coverage {
         let voters = epochs.get_voters(epoch)?;
         let mut runs = Vec::with_capacity(voters.len());
         for &voter in voters {
-            let length = reader.read_bits(length_bits)?;
+            let length = if reader.read_flag()? {
+                max_length
+            } else {
+                reader.read_bits(max_length.next_power_of_two().ilog2())?
+            };
             if length > 0 {
                 runs.push(CoverageRun { voter, last_sequence: reader.read_bits(sequence_bits)?, length });
             }
