@@ -17,7 +17,7 @@ mod tables;
 mod view;
 
 pub use config::{Config, GroupSettings, NewGroup};
-pub use engine::Engine;
+pub use engine::{Engine, Hook, HookContext};
 pub use error::{Error, ErrorClass, Result};
 pub use request::{Request, SubmissionId};
 pub use view::*;

@@ -34,6 +34,11 @@ impl Creator {
 impl Engine {
     /// Creates an event if the creation rule asks for one and gossip gives this voter its turn.
     pub(super) fn take_turn(&mut self) -> StoreResult<()> {
+        if self.call_hook(|hook, context| hook.should_force_event(context.now)) == Some(true)
+            && let Some(voter) = self.get_signing_voter()
+        {
+            return self.create_event(voter);
+        }
         // An active voter needs the rule only at its turn.
         let is_decision_due =
             if self.creator.is_active { self.gossip.is_turn_due(self.now) } else { self.creator.is_rule_stale };
@@ -62,13 +67,14 @@ impl Engine {
     }
 
     fn create_event(&mut self, voter: VoterId) -> StoreResult<()> {
-        let body = EventBody {
+        let mut body = EventBody {
             id: EventId { voter, sequence: self.get_last_event_id(voter).sequence + 1 },
             timestamp_ms: self.wall_clock.get_event_timestamp_ms(self.now),
             coin: self.rng.random(),
             parents: self.consensus.select_parents(voter, self.get_last_event(voter)),
             payload: self.build_payload(),
         };
+        self.call_hook(|hook, context| hook.edit_event(context, &mut body));
         let event = Arc::new(Event::sign(self.ledger.group(), body, &self.secret_key));
         self.local.last_event = Some(event.to_ref());
         self.store.append_event(&event);

@@ -5,6 +5,7 @@ mod catch_up;
 mod creation;
 mod entry_view;
 mod evidence;
+mod hook;
 mod membership;
 mod monitor;
 mod ordering;
@@ -27,6 +28,7 @@ use huddle_store::{Result as StoreResult, Store};
 use huddle_types::{Account, Instant, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
 use rand::rngs::ChaCha20Rng;
 
+pub use self::hook::{Hook, HookContext};
 use crate::carry::{CarrySchedule, ItemQueue};
 use crate::challenge::ReplyQueue;
 use crate::clock::WallClock;
@@ -82,6 +84,7 @@ pub struct Engine {
     deadline: Option<Instant>,
     notifications: VecDeque<Notification>,
     counters: BTreeMap<&'static str, u64>,
+    hook: Option<Box<dyn Hook>>,
 }
 
 impl Engine {
@@ -90,6 +93,7 @@ impl Engine {
     pub fn handle_datagram(&mut self, now: Instant, source: PeerId, datagram: &[u8]) {
         if self.is_radio_on() {
             self.begin_call(now);
+            self.call_hook(|hook, _| hook.observe_datagram(datagram));
             self.link.handle_datagram(now, source, datagram);
         }
     }
@@ -108,7 +112,11 @@ impl Engine {
             self.now = self.now.max(now);
             self.advance();
         }
-        if self.fault.is_some() { None } else { self.link.poll_transmit() }
+        match &mut self.hook {
+            _ if self.fault.is_some() => None,
+            Some(hook) => hook.poll_transmit(&mut self.link),
+            None => self.link.poll_transmit(),
+        }
     }
 
     /// Returns when to call [`handle_timeout`](Self::handle_timeout).
@@ -149,6 +157,7 @@ impl Engine {
 
     fn run_steps(&mut self) -> StoreResult<()> {
         while let Some(event) = self.link.poll_event() {
+            self.call_hook(|hook, context| hook.observe_input(context, &event));
             self.handle_link_event(event)?;
             self.handle_catch_up_outputs()?;
         }
@@ -165,6 +174,8 @@ impl Engine {
         self.request_carrier();
         self.answer_challenges();
         self.send_gossip_frames();
+        let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));
+        self.set_deadline(hook_deadline.flatten());
         self.set_deadline(self.catch_up.poll_timeout());
         self.set_deadline(self.link.poll_timeout());
         Ok(())
@@ -198,7 +209,9 @@ impl Engine {
     }
 
     fn send_message(&mut self, recipient: Recipient, message: &Message) {
-        if let Err(error) = self.link.send_message(self.now, recipient, &codec::encode(message)) {
+        if self.call_hook(|hook, _| hook.filter_message(message)).unwrap_or(true)
+            && let Err(error) = self.link.send_message(self.now, recipient, &codec::encode(message))
+        {
             tracing::warn!(%error, "dropped an outgoing message");
         }
     }
@@ -208,7 +221,9 @@ impl Engine {
             return;
         }
         while let Some((destination, frame)) = self.gossip.poll_frame(self.now) {
-            if let Err(error) = self.link.send_gossip(self.now, destination, &frame) {
+            if self.call_hook(|hook, context| hook.filter_frame(context, destination, &frame)).unwrap_or(true)
+                && let Err(error) = self.link.send_gossip(self.now, destination, &frame)
+            {
                 tracing::warn!(%error, "dropped an outgoing frame");
             }
         }

@@ -139,6 +139,7 @@ impl Engine {
             deadline: None,
             notifications: VecDeque::new(),
             counters: BTreeMap::new(),
+            hook: None,
             secret_key,
             key,
             verifier,

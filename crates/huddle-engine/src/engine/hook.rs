@@ -1,0 +1,98 @@
+//! The points at which a test harness can observe and alter what an engine sends.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use huddle_gossip::Gossip;
+use huddle_ledger::Ledger;
+use huddle_link::{Link, LinkEvent};
+use huddle_store::Store;
+use huddle_types::{Destination, Event, EventBody, Instant, SecretKey, Transmit};
+use rand::rngs::ChaCha20Rng;
+
+use super::Engine;
+use crate::message::Message;
+
+/// Observes and alters an engine's traffic, for tests of its peers. Each default method changes nothing.
+#[allow(unused_variables)]
+pub trait Hook: Send {
+    /// Sees each received datagram, still encrypted.
+    fn observe_datagram(&mut self, datagram: &[u8]) {}
+
+    /// Sees each received frame, message and blob before the engine does.
+    fn observe_input(&mut self, context: &mut HookContext, input: &LinkEvent) {}
+
+    /// Returns whether a voter should create an event now, whatever the creation rule and its turn.
+    fn should_force_event(&mut self, now: Instant) -> bool {
+        false
+    }
+
+    /// Alters an own event before it is signed.
+    fn edit_event(&mut self, context: &mut HookContext, body: &mut EventBody) {}
+
+    /// Returns whether the engine should send this gossip frame. The hook can send others in its stead.
+    fn filter_frame(&mut self, context: &mut HookContext, destination: Destination, frame: &[u8]) -> bool {
+        true
+    }
+
+    /// Returns whether the engine should send this message.
+    fn filter_message(&mut self, message: &Message) -> bool {
+        true
+    }
+
+    /// Runs after each batch of inputs, and returns when to run again at the latest.
+    fn run_timers(&mut self, context: &mut HookContext) -> Option<Instant> {
+        None
+    }
+
+    /// Returns the next datagram to send.
+    fn poll_transmit(&mut self, link: &mut Link) -> Option<Transmit> {
+        link.poll_transmit()
+    }
+}
+
+/// The engine's state during a call of a [`Hook`].
+pub struct HookContext<'a> {
+    /// The time of the call.
+    pub now: Instant,
+    /// The member's key.
+    pub secret_key: &'a SecretKey,
+    /// The executed state.
+    pub ledger: &'a Ledger,
+    /// The durable state.
+    pub store: &'a Store,
+    /// Encodes events and frames.
+    pub gossip: &'a Gossip,
+    /// Sends frames, messages and blobs.
+    pub link: &'a mut Link,
+    /// The latest ordered events, oldest first.
+    pub ordered_events: &'a VecDeque<Arc<Event>>,
+    /// The engine's randomness.
+    pub rng: &'a mut ChaCha20Rng,
+    /// Counters that [`Engine::get_metrics`] reports with the prefix `engine_`.
+    pub counters: &'a mut BTreeMap<&'static str, u64>,
+}
+
+impl Engine {
+    /// Installs `hook` until the engine stops, replacing any earlier one.
+    pub fn set_hook(&mut self, now: Instant, hook: Box<dyn Hook>) {
+        self.begin_call(now);
+        self.hook = Some(hook);
+    }
+
+    pub(super) fn call_hook<T>(&mut self, call: impl FnOnce(&mut dyn Hook, &mut HookContext) -> T) -> Option<T> {
+        let hook = self.hook.as_deref_mut()?;
+        let mut context = HookContext {
+            now: self.now,
+            secret_key: &self.secret_key,
+            ledger: &self.ledger,
+            store: &self.store,
+            gossip: &self.gossip,
+            link: &mut self.link,
+            ordered_events: &self.order.recently_ordered,
+            rng: &mut self.rng,
+            counters: &mut self.counters,
+        };
+        Some(call(hook, &mut context))
+    }
+}
