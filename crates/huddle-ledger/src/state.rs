@@ -17,6 +17,7 @@ pub(crate) struct State {
     pub ordering: OrderingState,
     pub log: Accumulator,
     /// The active accounts: all that are not archived.
+    #[serde(with = "serde_with::rust::maps_duplicate_key_is_error")]
     pub accounts: BTreeMap<AccountId, Account>,
     /// The number of accounts ever opened, which is also the next account id.
     pub account_count: u32,

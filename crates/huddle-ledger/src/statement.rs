@@ -22,6 +22,7 @@ pub struct Statement {
     is_closed: bool,
     genesis: Genesis,
     state: State,
+    #[serde(with = "serde_with::rust::maps_duplicate_key_is_error")]
     archived: BTreeMap<AccountId, ArchivedAccount>,
     uncertified_records: Vec<LogRecord>,
     chain: Vec<Certificate>,
@@ -143,5 +144,23 @@ impl VerifiedStatement {
     /// The snapshot only asserts the archive's net transfers. With every account present they can be recomputed.
     fn check_conservation(&self) -> Result<(), AuditError> {
         if self.get_missing_account_count() == 0 { check_conservation(self.list_accounts(), 0) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_types::DirectVerifier;
+
+    use crate::testing::{FOUNDER, TestGroup, create_genesis};
+    use crate::{AuditError, ProofError};
+
+    #[test]
+    fn false_archive_total_cannot_balance_minted_money() {
+        let mut group = TestGroup::new(create_genesis(0));
+        group.ledger.state.get_account_mut(FOUNDER).balance += 100;
+        group.ledger.state.archive.net_transfers -= 100;
+        group.certify_checkpoint();
+        let result = group.export_statement().verify(&DirectVerifier);
+        assert!(matches!(result, Err(ProofError::Audit(AuditError::Conservation))));
     }
 }

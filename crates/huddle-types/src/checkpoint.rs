@@ -107,6 +107,7 @@ pub struct Certificate {
     /// The signed content.
     pub checkpoint: Checkpoint,
     /// Signatures by the signer's index in `checkpoint.roster.voters`.
+    #[serde(with = "serde_with::rust::maps_duplicate_key_is_error")]
     pub signatures: BTreeMap<u8, Signature>,
 }
 

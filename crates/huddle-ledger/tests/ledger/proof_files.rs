@@ -3,11 +3,13 @@
 use huddle_ledger::testing::{TestGroup, create_genesis, issue_ticket};
 use huddle_ledger::{AuditError, Proof, ProofError, Snapshot, Statement, VerifiedProof, verify_proof_file};
 use huddle_types::{
-    Account, AccountId, AccountStatus, CertificateConflict, Checkpoint, DirectVerifier, Hash, Operation, codec,
+    Account, AccountId, AccountStatus, BearerTicket, CertificateConflict, Checkpoint, DirectVerifier, Hash, Operation,
+    codec,
 };
 
 use crate::support::{
-    ALICE, BOB, CAROL, create_fork_proof, create_funded_group, dissolve_group, restore_ledger, sign_with_roster,
+    ALICE, AcceptingVerifier, BOB, CAROL, create_fork_proof, create_funded_group, dissolve_group, restore_ledger,
+    serve_customers, sign_with_roster,
 };
 
 fn verify_json(json: &str) -> Result<VerifiedProof, ProofError> {
@@ -134,6 +136,36 @@ fn captured_roster_cannot_debit_or_expel_a_member_who_never_signed() {
         });
         assert_eq!(error, expected);
     }
+    let error = audit_forgery(|accounts| accounts[2].debit_evidence = accounts[1].debit_evidence);
+    assert_eq!(error, AuditError::UnsignedDebit(BOB));
     let status = AccountStatus::Expelled(create_fork_proof(&create_certified_group(), BOB));
     assert_eq!(audit_forgery(|accounts| accounts[0].status = status.clone()), AuditError::ForkProof(AccountId(0)));
+}
+
+/// Returns the closing statement of a stall whose roster checked no signature, with `bearer`'s account archived.
+fn export_archived_statement(bearer: &BearerTicket) -> String {
+    let mut group = TestGroup::with_verifier(create_genesis(0), std::sync::Arc::new(AcceptingVerifier));
+    group.join_by_ticket(bearer).unwrap();
+    group.pay_from_ticket(ALICE, bearer, 0..900, 123).unwrap();
+    serve_customers(&mut group, 130);
+    dissolve_group(&mut group);
+    assert!(group.ledger.is_archived(ALICE));
+    Proof::Statement(Box::new(group.export_statement())).to_json()
+}
+
+#[test]
+fn archive_hides_neither_an_edit_nor_a_forged_ticket() {
+    let mut bearer = issue_ticket(999, 900);
+    let json = export_archived_statement(&bearer);
+    assert!(verify_json(&json).is_ok());
+    assert!(matches!(verify_json(&json.replace("\"member-1\"", "\"other\"")), Err(ProofError::Invalid(_))));
+    bearer.ticket.value += 1;
+    let result = verify_json(&export_archived_statement(&bearer));
+    assert!(matches!(result, Err(ProofError::Audit(AuditError::Funding(ALICE)))));
+}
+
+#[test]
+fn refuses_a_repeated_signer_index() {
+    let json = create_proof_of_each_kind()[2].to_json().replace("\"0\":\"", "\"1\":\"");
+    assert!(matches!(verify_json(&json), Err(ProofError::Malformed(_))));
 }
