@@ -84,6 +84,8 @@ pub struct Request {
     pub responder_count: u8,
     /// `None` for a member without a ledger.
     pub progress: Option<Progress>,
+    /// The epoch that the sender trusts. It cannot verify a checkpoint of an earlier one.
+    pub min_epoch: Epoch,
     /// For how long the sender has buffered the events that it overhears.
     pub buffered_ms: u32,
 }
@@ -108,6 +110,8 @@ pub struct CheckpointOffer {
     pub digest: Digest,
     /// Its height.
     pub height: Height,
+    /// The epoch of its roster.
+    pub epoch: Epoch,
     /// For how long a client must have buffered events to continue from it.
     pub required_buffer_ms: u32,
     /// A [`StateBlob`].

@@ -21,21 +21,11 @@ type Bytes = &'static [u8];
 type Writes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
 pub(crate) struct Database {
-    disk: Arc<dyn StorageBackend>,
-    /// The open database, or why it could not be opened again after a failed write.
-    handle: Result<redb::Database>,
+    container: Container,
+    handle: redb::Database,
     uncommitted: BTreeMap<&'static str, Writes>,
-}
-
-fn open_handle(disk: &Arc<dyn StorageBackend>) -> Result<redb::Database> {
-    let container = Container::open(disk.clone())?;
-    let handle = redb::Builder::new()
-        .set_cache_size(CACHE_BYTES)
-        .set_check_integrity_on_open(true)
-        .create_with_backend(container.clone())
-        .map_err(redb::Error::from)?;
-    container.finish_creation()?;
-    Ok(handle)
+    /// The result of the last commit.
+    commit_result: Result<()>,
 }
 
 fn write_tables(handle: &redb::Database, tables: &BTreeMap<&str, Writes>) -> std::result::Result<(), redb::Error> {
@@ -63,19 +53,22 @@ fn decode_row<K: Key, V: DeserializeOwned>(key: &[u8], value: &[u8]) -> Result<(
 
 impl Database {
     pub fn open(disk: Arc<dyn StorageBackend>) -> Result<Self> {
-        Ok(Self { handle: Ok(open_handle(&disk)?), disk, uncommitted: BTreeMap::new() })
+        let container = Container::open(disk)?;
+        let handle = redb::Builder::new()
+            .set_cache_size(CACHE_BYTES)
+            .set_check_integrity_on_open(true)
+            .create_with_backend(container.clone())
+            .map_err(redb::Error::from)?;
+        container.finish_creation()?;
+        Ok(Self { container, handle, uncommitted: BTreeMap::new(), commit_result: Ok(()) })
     }
 
     pub fn get_size_bytes(&self) -> Result<u64> {
-        Ok(self.disk.len()?)
-    }
-
-    fn get_handle(&self) -> Result<&redb::Database> {
-        self.handle.as_ref().map_err(Clone::clone)
+        self.container.get_size_bytes()
     }
 
     fn open_table(&self, name: &str) -> Result<Option<ReadOnlyTable<Bytes, Bytes>>> {
-        match self.get_handle()?.begin_read().map_err(redb::Error::from)?.open_table(TableDefinition::new(name)) {
+        match self.handle.begin_read().map_err(redb::Error::from)?.open_table(TableDefinition::new(name)) {
             Err(TableError::TableDoesNotExist(_)) => Ok(None),
             result => Ok(Some(result.map_err(redb::Error::from)?)),
         }
@@ -144,36 +137,30 @@ impl Database {
     }
 
     pub fn has_uncommitted_writes(&self) -> bool {
-        !self.uncommitted.is_empty()
+        !self.uncommitted.is_empty() || self.commit_result.is_err()
     }
 
     pub fn commit(&mut self) -> Result<()> {
-        if self.handle.as_ref().is_err_and(|error| *error == StoreError::DiskFull) {
-            self.handle = open_handle(&self.disk);
+        // After any other failure, the page cache may show writes that never reach the disk.
+        if matches!(self.commit_result, Ok(()) | Err(StoreError::DiskFull)) {
+            self.commit_result = self.write_uncommitted();
         }
-        if self.has_uncommitted_writes() {
-            write_tables(self.get_handle()?, &self.uncommitted).map_err(|error| self.handle_write_error(error))?;
+        self.commit_result.clone()
+    }
+
+    fn write_uncommitted(&mut self) -> Result<()> {
+        self.container.retry_deferred()?;
+        if !self.uncommitted.is_empty() {
+            write_tables(&self.handle, &self.uncommitted)?;
             self.uncommitted.clear();
         }
-        Ok(())
+        self.container.retry_deferred()
     }
 
     /// Commits, then moves the pages to the start of the file and truncates it.
     pub fn compact_file(&mut self) -> Result<()> {
         self.commit()?;
-        let handle = self.handle.as_mut().map_err(|error| error.clone())?;
-        handle.compact(redb::CompactionMode::Maximum).map_err(|error| self.handle_write_error(error.into()))?;
-        Ok(())
-    }
-
-    /// redb refuses reads and writes after an I/O error until it is opened again. Only a full disk justifies that:
-    /// after another failure the page cache may show writes that never reach the disk.
-    fn handle_write_error(&mut self, error: redb::Error) -> StoreError {
-        let error = StoreError::from(error);
-        self.handle = Err(error.clone());
-        if error == StoreError::DiskFull {
-            self.handle = open_handle(&self.disk);
-        }
-        error
+        self.handle.compact(redb::CompactionMode::Maximum).map_err(redb::Error::from)?;
+        self.commit()
     }
 }

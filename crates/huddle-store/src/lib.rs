@@ -13,6 +13,8 @@ mod log;
 mod memory_disk;
 mod store;
 mod table;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use checkpoint::{CertifiedState, CheckpointState};
 pub use container::FORMAT_VERSION;

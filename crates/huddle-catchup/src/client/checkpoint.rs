@@ -17,7 +17,7 @@ use crate::wire::{Digest, Offer, Progress, ReplyBody, Request, Responders, to_mi
 use crate::{Context, Message, Output};
 
 /// The interval between requests while none was answered, and once one was.
-const REQUEST_INTERVALS: (Duration, Duration) = (Duration::from_millis(220), Duration::from_millis(500));
+const REQUEST_INTERVALS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_millis(400));
 /// The interval between requests after this much time without success.
 const SLOW_REQUEST_INTERVAL: Duration = Duration::from_millis(1500);
 const SLOW_REQUEST_DELAY: Duration = Duration::from_secs(6);
@@ -33,6 +33,8 @@ pub(crate) struct CheckpointClient {
     buffer_start: Instant,
     responder_count: u8,
     request_time: Instant,
+    /// Multiplies the intervals, so that simultaneous clients overhear one request instead of all sending one.
+    interval_factor: f64,
     /// Whether the last request has had no offer from a member that is up to date.
     is_unanswered: bool,
     offers: Offers,
@@ -53,6 +55,7 @@ impl CheckpointClient {
             buffer_start,
             responder_count: shared.initial_responder_count,
             request_time: now,
+            interval_factor: 1.0,
             is_unanswered: false,
             offers: Offers::default(),
             survey_end: None,
@@ -68,6 +71,7 @@ impl CheckpointClient {
         Request {
             responder_count: self.responder_count,
             progress: context.ledger.map(Progress::from_ledger),
+            min_epoch: self.trust.get_epoch(),
             buffered_ms: to_milliseconds(context.now - self.buffer_start),
         }
     }
@@ -76,12 +80,13 @@ impl CheckpointClient {
     pub fn handle_overheard_request(&mut self, context: &Context, other: Request) {
         let own = self.create_request(context);
         if other.progress <= own.progress
+            && other.min_epoch >= own.min_epoch
             && other.buffered_ms <= own.buffered_ms
             && other.responder_count >= own.responder_count
             && context.now - self.start_time < SERVICE_TIMEOUT
             && !self.is_unanswered
         {
-            self.request_time = self.request_time.max(context.now + REQUEST_INTERVALS.1);
+            self.request_time = self.request_time.max(context.now + REQUEST_INTERVALS.1.mul_f64(self.interval_factor));
         }
     }
 
@@ -90,7 +95,7 @@ impl CheckpointClient {
         if self.offers.insert_offer(now, sender, offer) {
             self.first_offer_time.get_or_insert(now);
             if !is_catching_up && std::mem::take(&mut self.is_unanswered) {
-                self.request_time += REQUEST_INTERVALS.1 - REQUEST_INTERVALS.0;
+                self.request_time += (REQUEST_INTERVALS.1 - REQUEST_INTERVALS.0).mul_f64(self.interval_factor);
             }
         }
     }
@@ -190,6 +195,7 @@ impl CheckpointClient {
         let elapsed_s = (context.now - self.start_time).as_secs() as usize;
         Requirements {
             own_height: context.ledger.map(Ledger::height),
+            min_epoch: self.trust.get_epoch(),
             buffer_start: self.buffer_start,
             max_state_bytes: INITIAL_MAX_STATE_BYTES.saturating_mul(1 + elapsed_s),
             needs_support: self.failure_count > 0,
@@ -234,8 +240,6 @@ impl CheckpointClient {
         let is_obsolete = checkpoint.roster.epoch < self.trust.get_epoch()
             || context.ledger.is_some_and(|ledger| ledger.height() >= checkpoint.height);
         if is_obsolete {
-            // Only a checkpoint that starts from now on is of use.
-            self.buffer_start = context.now;
             self.abandon_transfer(context.link);
         } else if is_endorsed && let Some(output) = restore_ledger(shared, signed) {
             return Ok(Some(output));
@@ -271,7 +275,8 @@ impl CheckpointClient {
         }
         self.is_unanswered = true;
         let interval = if elapsed < SLOW_REQUEST_DELAY { REQUEST_INTERVALS.0 } else { SLOW_REQUEST_INTERVAL };
-        self.request_time = context.now + interval + Duration::from_millis(shared.rng.random_range(0..100));
+        self.interval_factor = shared.rng.random_range(1.0..1.5);
+        self.request_time = context.now + interval.mul_f64(self.interval_factor);
         shared.send_message(Recipient::Neighbors, Message::Request(self.create_request(context)));
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_link::Sender;
-use huddle_types::{Height, Instant, PeerId};
+use huddle_types::{Epoch, Height, Instant, PeerId};
 
 use crate::wire::{CheckpointOffer, Digest, Offer, Progress, subtract_milliseconds};
 
@@ -22,6 +22,7 @@ struct Received {
 pub(super) struct Requirements {
     /// `None` without a ledger.
     pub own_height: Option<Height>,
+    pub min_epoch: Epoch,
     pub buffer_start: Instant,
     pub max_state_bytes: usize,
     /// Whether at least a third of the offers must include it.
@@ -100,6 +101,7 @@ impl Offers {
             let is_fresh =
                 subtract_milliseconds(received.time, offered.required_buffer_ms) >= Some(requirements.buffer_start);
             Some(offered.height) > requirements.own_height
+                && offered.epoch >= requirements.min_epoch
                 && offered.state.get_length() <= requirements.max_state_bytes
                 && match received.offer {
                     Offer { is_stalled: true, .. } => offered.signatures.is_some(),

@@ -122,7 +122,10 @@ impl CheckpointServer {
         self.demand = Some(Demand { first_request_time, last_request_time: now });
 
         let buffered = Duration::from_millis(request.buffered_ms.into()).min(MAX_REQUIRED_BUFFER);
-        let is_fresh = |served: &ServedCheckpoint| served.get_required_buffer(now) <= buffered;
+        let is_fresh = |served: &ServedCheckpoint| {
+            served.get_required_buffer(now) <= buffered
+                && served.certificate.checkpoint.roster.epoch >= request.min_epoch.min(roster.epoch)
+        };
         let is_requested = self.last_checkpoint_request_time.is_some_and(|time| now - time <= buffered);
         if !is_requested && !self.certified.iter().chain(&self.pending).any(is_fresh) {
             self.last_checkpoint_request_time = Some(now);
@@ -136,11 +139,13 @@ impl CheckpointServer {
 
     pub fn send_due_offer(&mut self, context: &mut Context, shared: &mut Shared, is_catching_up: bool) {
         let now = context.now;
-        if self.signature_time.take_if(|time| *time <= now).is_some()
-            && let Some(pending) = &mut self.pending
-        {
-            pending.take_signatures(&mut self.unverified_signatures, shared);
-            if pending.has_unannounced_quorum() {
+        if self.signature_time.take_if(|time| *time <= now).is_some() {
+            let mut has_new_quorum = false;
+            for served in self.certified.iter_mut().chain(&mut self.pending) {
+                served.take_signatures(&mut self.unverified_signatures, shared);
+                has_new_quorum |= served.has_unannounced_quorum();
+            }
+            if has_new_quorum {
                 self.schedule_offer(now + SIGNATURE_INTERVAL);
             }
         }

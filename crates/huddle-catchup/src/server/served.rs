@@ -101,9 +101,9 @@ impl ServedCheckpoint {
         }
     }
 
-    /// Returns whether a quorum has signed, and no offer has announced that yet.
+    /// Returns whether the checkpoint was offered without signatures, and a quorum has signed since.
     pub fn has_unannounced_quorum(&self) -> bool {
-        self.published_count == 0 && self.has_quorum()
+        self.state_blob.0.is_some() && self.published_count == 0 && self.has_quorum()
     }
 
     fn has_quorum(&self) -> bool {
@@ -115,6 +115,7 @@ impl ServedCheckpoint {
         let mut offer = CheckpointOffer {
             digest: Digest::compute(checkpoint),
             height: checkpoint.height,
+            epoch: checkpoint.roster.epoch,
             required_buffer_ms: to_milliseconds(self.get_required_buffer(now)),
             state: self.state_blob.get_or_publish(now, link, &(checkpoint, &self.state))?,
             signatures: None,

@@ -4,7 +4,7 @@ use huddle_types::{Hash, codec};
 
 use super::chunk::{CHUNK_LENGTH, Chunk};
 use super::tree::{Node, TreeReader, cover_range};
-use super::{CHUNKS, OWN_OFFSETS};
+use super::{CHUNKS, OWN_COUNTS};
 use crate::{Direction, Result, Store};
 
 /// The number of chunks per commit, which bounds the memory and the temporary disk space.
@@ -35,12 +35,12 @@ impl Store {
     }
 
     fn reduce_chunk(&mut self, index: u64, chunk: &Chunk) -> Result<()> {
-        let mut records = chunk.decode_records(index)?;
+        let mut records = chunk.0.clone();
         // A partial chunk is already reduced, or determines the peaks at the edge of a gap or of the log.
         if records.len() as u64 != CHUNK_LENGTH {
             return Ok(());
         }
-        if self.database.get_row(&OWN_OFFSETS, &index)?.is_none() {
+        if self.database.get_row(&OWN_COUNTS, &index)?.is_none() {
             self.database.delete_row(&CHUNKS, &index);
             return Ok(());
         }
@@ -49,7 +49,7 @@ impl Store {
         let starts = std::iter::once(index * CHUNK_LENGTH).chain(positions().map(|position| position + 1));
         let ends = positions().chain([(index + 1) * CHUNK_LENGTH]);
         let nodes: Vec<Node> = starts.zip(ends).flat_map(|(start, end)| cover_range(start..end)).collect();
-        let reduced = Chunk::from_records(&records);
+        let reduced = Chunk(records);
         if codec::get_encoded_size(&reduced) + nodes.len() * NODE_ROW_BYTES < codec::get_encoded_size(chunk)
             && let Some(hashes) = TreeReader::new(self).find_hashes(nodes.iter().copied())?
         {

@@ -5,15 +5,16 @@
 
 mod chunk;
 mod discard;
+mod packing;
 mod read;
 mod slice;
 mod tree;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use huddle_ledger::{Ledger, merkle};
 use huddle_types::{AccountId, ArchivedAccount, LogRecord, Position, RecordBody};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use self::chunk::{CHUNK_LENGTH, Chunk};
@@ -24,8 +25,8 @@ use crate::{Direction, Result, Store, StoreError, Table};
 
 const STATE: Table<(), State> = Table::new("store.log_state");
 const CHUNKS: Table<u64, Chunk> = Table::new("store.log_chunks");
-/// For each stored chunk with records that involve the own account, a bit set of their offsets.
-const OWN_OFFSETS: Table<u64, u64> = Table::new("store.log_own_offsets");
+/// For each stored chunk with records that involve the own account, their number.
+const OWN_COUNTS: Table<u64, u64> = Table::new("store.log_own_counts");
 /// The content of each account's latest [`RecordBody::Archived`].
 const ARCHIVE: Table<u32, ArchivedAccount> = Table::new("store.archived_accounts");
 
@@ -49,15 +50,13 @@ struct State {
 
 pub(crate) struct Log {
     state: State,
-    /// The records from `state.stored_length` on, by chunk index.
-    tail: BTreeMap<u64, Chunk>,
-    length: u64,
+    /// The records from `state.stored_length` on.
+    tail: Vec<LogRecord>,
 }
 
 impl Log {
     pub fn load(database: &Database) -> Result<Self> {
-        let state = database.get_row(&STATE, &())?.unwrap_or_default();
-        Ok(Self { length: state.stored_length, state, tail: BTreeMap::new() })
+        Ok(Self { state: database.get_row(&STATE, &())?.unwrap_or_default(), tail: Vec::new() })
     }
 
     fn is_own_record(&self, record: &LogRecord) -> bool {
@@ -71,18 +70,13 @@ impl Store {
         if records.is_empty() {
             return Ok(());
         }
-        let (expected, actual) = (self.log.length + records.len() as u64, ledger.log().length());
+        let (expected, actual) = (self.get_log_length() + records.len() as u64, ledger.log().length());
         if expected != actual {
             return Err(StoreError::Corrupt(format!("the log has length {expected}, but the ledger's has {actual}")));
         }
         self.resolve_own_account(ledger)?;
-        for record in records {
-            self.index_archived_account(record)?;
-            let position = self.log.length;
-            self.log.tail.entry(position / CHUNK_LENGTH).or_default().append_record(position, record);
-            self.log.length += 1;
-        }
-        Ok(())
+        self.log.tail.extend_from_slice(records);
+        records.iter().try_for_each(|record| self.index_archived_account(record))
     }
 
     fn resolve_own_account(&mut self, ledger: &Ledger) -> Result<()> {
@@ -103,18 +97,11 @@ impl Store {
 
     /// Moves the tail below `length` to the stored part, in which `expected_own_count` records involve the own account.
     pub(crate) fn flush_log(&mut self, length: u64, expected_own_count: Option<u64>) -> Result<()> {
-        let mut builder =
-            self.resume_tree(self.log.state.stored_length)?.ok_or_else(tree::create_missing_node_error)?;
-        let remainder = self.log.tail.split_off(&length.div_ceil(CHUNK_LENGTH));
-        for (index, chunk) in std::mem::replace(&mut self.log.tail, remainder) {
-            let mut records = chunk.decode_records(index)?;
-            let unflushed = records.split_off(records.partition_point(|(position, _)| *position < length));
-            if !unflushed.is_empty() {
-                self.log.tail.insert(index, Chunk::from_records(&unflushed));
-            }
-            records.iter().for_each(|(position, record)| builder.append_record(*position, record));
-            self.merge_chunk(index, &records)?;
-        }
+        let start = self.log.state.stored_length;
+        let mut builder = self.resume_tree(start)?.ok_or_else(tree::create_missing_node_error)?;
+        let records: Vec<_> = (start..).zip(self.log.tail.drain(..(length - start) as usize)).collect();
+        records.iter().for_each(|(position, record)| builder.append_record(*position, record));
+        self.save_records(records)?;
         self.save_nodes(builder.into_new_nodes());
         self.log.state.stored_length = length;
         self.log.state.expected_own_count = expected_own_count;
@@ -124,7 +111,7 @@ impl Store {
 
     /// Stores the tail, and extends the log with a gap up to the length of `ledger`'s log.
     pub(crate) fn skip_log(&mut self, ledger: &Ledger) -> Result<()> {
-        let gap = self.log.length..ledger.log().length();
+        let gap = self.get_log_length()..ledger.log().length();
         if gap.start > gap.end {
             return Err(StoreError::Corrupt(format!("the log of length {} exceeds the checkpoint's", gap.start)));
         }
@@ -132,7 +119,7 @@ impl Store {
         self.resolve_own_account(ledger)?;
         let peaks = merkle::get_peak_coordinates(gap.end).map(|(level, index)| Node { level, index });
         self.save_nodes(peaks.zip(ledger.log().peaks().iter().copied()));
-        (self.log.length, self.log.state.stored_length) = (gap.end, gap.end);
+        self.log.state.stored_length = gap.end;
         if !gap.is_empty() {
             self.log.state.history_gap_start.get_or_insert(gap.start);
             self.log.state.has_unlinked_gap = gap.start > 0;
@@ -141,16 +128,18 @@ impl Store {
         Ok(())
     }
 
-    /// Adds `records`, which are verified and in order, to the stored chunk `index`.
-    fn merge_chunk(&mut self, index: u64, records: &[(Position, LogRecord)]) -> Result<()> {
-        let stored = self.database.get_row(&CHUNKS, &index)?.unwrap_or_default();
-        self.database.put_row(&CHUNKS, &index, &stored.merge_records(index, records)?);
-        let own_records = records.iter().filter(|(_, record)| self.log.is_own_record(record));
-        let offsets = own_records.fold(0, |offsets, (position, _)| offsets | chunk::get_offset_bit(*position));
-        if offsets != 0 {
-            let stored_offsets = self.database.get_row(&OWN_OFFSETS, &index)?.unwrap_or(0);
-            self.log.state.own_count += u64::from((offsets & !stored_offsets).count_ones());
-            self.database.put_row(&OWN_OFFSETS, &index, &(offsets | stored_offsets));
+    /// Adds `records`, which are verified and in order, to the stored chunks.
+    fn save_records(&mut self, records: Vec<(Position, LogRecord)>) -> Result<()> {
+        for (index, new_records) in &records.into_iter().chunk_by(|(position, _)| position / CHUNK_LENGTH) {
+            let Chunk(held) = self.database.get_row(&CHUNKS, &index)?.unwrap_or_default();
+            let merged = held.into_iter().merge_join_by(new_records, |left, right| left.0.cmp(&right.0));
+            let chunk = Chunk(merged.map(|pair| pair.into_left()).collect());
+            self.database.put_row(&CHUNKS, &index, &chunk);
+            let own_count = chunk.0.iter().filter(|(_, record)| self.log.is_own_record(record)).count() as u64;
+            if own_count > 0 {
+                self.log.state.own_count += own_count - self.database.get_row(&OWN_COUNTS, &index)?.unwrap_or(0);
+                self.database.put_row(&OWN_COUNTS, &index, &own_count);
+            }
         }
         Ok(())
     }

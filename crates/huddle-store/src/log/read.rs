@@ -5,8 +5,8 @@ use std::ops::Range;
 use huddle_types::{AccountId, LogRecord, Position};
 use itertools::Itertools;
 
-use super::chunk::CHUNK_LENGTH;
-use super::{CHUNKS, OWN_OFFSETS};
+use super::chunk::{CHUNK_LENGTH, Chunk};
+use super::{CHUNKS, OWN_COUNTS};
 use crate::{Direction, Result, Store};
 
 /// Returns the positions of `0..length` that a read from `cursor` in `direction` covers.
@@ -24,7 +24,7 @@ fn get_chunk_indices(positions: &Range<Position>) -> Range<u64> {
 impl Store {
     /// Returns the number of records in the log, including gaps and uncommitted records.
     pub fn get_log_length(&self) -> u64 {
-        self.log.length
+        self.log.state.stored_length + self.log.tail.len() as u64
     }
 
     /// Returns the ranges of the log that await backfill, in increasing order.
@@ -46,7 +46,7 @@ impl Store {
     /// Returns the length of the log's prefix of which every record that involves the own account is held. It is below
     /// [`Self::get_log_length`] from the installation of a checkpoint until those records are fetched.
     pub fn get_history_length(&self) -> u64 {
-        self.log.state.history_gap_start.unwrap_or(self.log.length)
+        self.log.state.history_gap_start.unwrap_or(self.get_log_length())
     }
 
     /// Returns how many records that involve the own account are missing, or `None` if its archived state is missing.
@@ -63,7 +63,7 @@ impl Store {
     /// Returns up to `limit` consecutive records: ascending from `cursor`, or descending from `cursor - 1`. It stops
     /// before the first record that is not held.
     pub fn read_log(&self, cursor: Position, direction: Direction, limit: usize) -> Result<Vec<(Position, LogRecord)>> {
-        self.scan_log(select_positions(cursor, direction, self.log.length), direction).take(limit).collect()
+        self.scan_log(select_positions(cursor, direction, self.get_log_length()), direction).take(limit).collect()
     }
 
     /// Returns up to `limit` records that involve the own account, selected by `cursor` as in [`Self::read_log`]. It
@@ -78,7 +78,7 @@ impl Store {
         let all_indices = get_chunk_indices(&positions);
         let tail_start = (self.log.state.stored_length / CHUNK_LENGTH).clamp(all_indices.start, all_indices.end);
         // Only the chunk of `cursor` can contribute no record.
-        let stored = self.read_rows(&OWN_OFFSETS, all_indices.start..tail_start, direction, limit.saturating_add(1))?;
+        let stored = self.read_rows(&OWN_COUNTS, all_indices.start..tail_start, direction, limit.saturating_add(1))?;
         let indices = stored.into_iter().map(|(index, _)| index).chain(tail_start..all_indices.end).sorted();
         let records = self.scan_chunks(indices, positions, direction);
         records.filter_ok(|(_, record)| self.log.is_own_record(record)).take(limit).collect()
@@ -117,8 +117,11 @@ impl Store {
 
     /// Returns the held records of chunk `index`, from the stored part and the tail.
     pub(super) fn read_chunk(&self, index: u64) -> Result<Vec<(Position, LogRecord)>> {
-        let is_stored = index * CHUNK_LENGTH < self.log.state.stored_length;
-        let stored = if is_stored { self.database.get_row(&CHUNKS, &index)? } else { None };
-        stored.iter().chain(self.log.tail.get(&index)).map(|chunk| chunk.decode_records(index)).flatten_ok().collect()
+        let (positions, tail_start) = (index * CHUNK_LENGTH..(index + 1) * CHUNK_LENGTH, self.log.state.stored_length);
+        let stored = if positions.start < tail_start { self.database.get_row(&CHUNKS, &index)? } else { None };
+        let Chunk(mut records) = stored.unwrap_or_default();
+        let find_in_tail = |position| Some((position, self.log.tail.get((position - tail_start) as usize)?.clone()));
+        records.extend((positions.start.max(tail_start)..positions.end).map_while(find_in_tail));
+        Ok(records)
     }
 }

@@ -8,11 +8,10 @@ use std::ops::Range;
 use huddle_types::{AccountId, Hash, LogRecord, Position, codec};
 use serde::{Deserialize, Serialize};
 
-use super::chunk::CHUNK_LENGTH;
 use super::tree::{Node, TreeBuilder, TreeReader, cover_range};
 use crate::{Direction, Result, Store};
 
-/// A slice ends with the record that takes it past this size.
+/// A slice ends with the record that takes it past this size, before packing.
 const SLICE_BYTES: usize = 16 * 1024;
 const MIN_TRANSFER_BYTES: usize = 10;
 /// The most records that one query examines, which bounds the time for which it blocks a node.
@@ -42,8 +41,9 @@ impl SliceQuery {
 /// The selected records of a prefix of a [`SliceQuery::range`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogSlice {
-    /// Each record, after the number of positions skipped since the previous one.
-    pub records: Vec<(u64, LogRecord)>,
+    /// By increasing position.
+    #[serde(with = "super::packing")]
+    pub records: Vec<(Position, LogRecord)>,
     /// The end of the prefix. It is above the start of the range.
     pub end: Position,
     /// The subtree roots that cover the skipped positions up to `end`, and then the remainder of the range.
@@ -51,27 +51,27 @@ pub struct LogSlice {
 }
 
 impl LogSlice {
-    /// Appends the slice to the tree at `range.start`, and returns its records. Returns `None` if it is malformed.
-    fn extend_tree(self, range: &Range<Position>, builder: &mut TreeBuilder) -> Option<Vec<(Position, LogRecord)>> {
+    /// Appends the slice to the tree at `range.start`. Returns `None` if it is malformed.
+    fn extend_tree(&self, range: &Range<Position>, builder: &mut TreeBuilder) -> Option<()> {
         if self.end <= range.start || self.end > range.end {
             return None;
         }
-        let mut hashes = self.hashes.into_iter();
+        let mut hashes = self.hashes.iter().copied();
         let mut skip_range = |builder: &mut TreeBuilder, skipped| {
             cover_range(skipped).try_for_each(|node| hashes.next().map(|hash| builder.append_subtree(node, hash)))
         };
-        let mut records = Vec::with_capacity(self.records.len());
         let mut next_position = range.start;
-        for (skipped_count, record) in self.records {
-            let position = next_position.checked_add(skipped_count).filter(|&position| position < self.end)?;
-            skip_range(builder, next_position..position)?;
-            builder.append_record(position, &record);
-            records.push((position, record));
+        for (position, record) in &self.records {
+            if !(next_position..self.end).contains(position) {
+                return None;
+            }
+            skip_range(builder, next_position..*position)?;
+            builder.append_record(*position, record);
             next_position = position + 1;
         }
         skip_range(builder, next_position..self.end)?;
         skip_range(builder, self.end..range.end)?;
-        hashes.next().is_none().then_some(records)
+        hashes.next().is_none().then_some(())
     }
 }
 
@@ -79,7 +79,7 @@ impl Store {
     /// Answers a peer's `query`. Returns `None` if this store lacks the first record of the range or a Merkle node.
     pub fn read_slice(&self, query: &SliceQuery) -> Result<Option<LogSlice>> {
         let range = &query.range;
-        if range.end > self.log.length {
+        if range.end > self.get_log_length() {
             return Ok(None);
         }
         let mut nodes: Vec<Node> = Vec::new();
@@ -90,8 +90,8 @@ impl Store {
             end = position + 1;
             if query.selects_record(&record) {
                 nodes.extend(cover_range(next_position..position));
-                record_bytes += 1 + codec::get_encoded_size(&record);
-                records.push((position - next_position, record));
+                record_bytes += codec::get_encoded_size(&record);
+                records.push((position, record));
                 next_position = end;
             }
             if record_bytes + nodes.len() * size_of::<Hash>() >= SLICE_BYTES
@@ -117,7 +117,7 @@ impl Store {
             return Ok(false);
         };
         let Some(mut builder) = self.resume_tree(range.start)? else { return Ok(false) };
-        let Some(records) = slice.extend_tree(range, &mut builder) else { return Ok(false) };
+        let Some(records) = slice.extend_tree(range, &mut builder).map(|()| slice.records) else { return Ok(false) };
         let is_contiguous = records.len() as u64 == end - range.start;
         let matches_query =
             (is_contiguous || query.filter.is_some()) && records.iter().all(|(_, record)| query.selects_record(record));
@@ -127,9 +127,7 @@ impl Store {
 
         self.save_nodes(builder.into_new_nodes());
         records.iter().try_for_each(|(_, record)| self.index_archived_account(record))?;
-        for chunk_records in records.chunk_by(|left, right| left.0 / CHUNK_LENGTH == right.0 / CHUNK_LENGTH) {
-            self.merge_chunk(chunk_records[0].0 / CHUNK_LENGTH, chunk_records)?;
-        }
+        self.save_records(records)?;
         let gaps = &mut self.log.state.gaps;
         self.log.state.has_unlinked_gap &= gap_index + 1 < gaps.len();
         if is_contiguous && gaps[gap_index].start == range.start {

@@ -1,7 +1,7 @@
 //! The log's Merkle nodes.
 //!
-//! The store keeps the nodes that cover a chunk or more, and the lower ones that stand in for missing records. It
-//! computes any other node from the records of its chunk.
+//! The store keeps every third level of the nodes that cover a chunk or more, and the nodes that stand in for missing
+//! records. It computes any other node from its descendants.
 
 use std::ops::Range;
 
@@ -13,6 +13,9 @@ use crate::{Result, Store, StoreError, Table};
 
 /// By [`Node::to_key`].
 const NODES: Table<u64, Hash> = Table::new("store.log_nodes");
+
+/// Divides [`CHUNK_LEVEL`].
+const LEVEL_STEP: u32 = 3;
 
 /// The root of the subtree over the positions `index << level..(index + 1) << level`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -62,7 +65,7 @@ impl TreeBuilder {
         while node.index % 2 == 1 {
             hash = merkle::hash_parent(&self.peaks.pop().expect("a right child follows its sibling"), &hash);
             node = Node { level: node.level + 1, index: node.index / 2 };
-            if node.level >= CHUNK_LEVEL {
+            if node.level >= CHUNK_LEVEL && node.level.is_multiple_of(LEVEL_STEP) {
                 self.new_nodes.push((node, hash));
             }
         }
@@ -129,7 +132,7 @@ impl Store {
     /// Returns the proof of the record at `position` in the tree of the first `length` records, unless a node of it
     /// lies inside a gap.
     pub fn build_inclusion_proof(&self, position: Position, length: u64) -> Result<Option<InclusionProof>> {
-        if length > self.log.length {
+        if length > self.get_log_length() {
             return Ok(None);
         }
         let mut reader = TreeReader::new(self);
@@ -141,7 +144,11 @@ impl Store {
     }
 
     pub(super) fn find_peaks(&self, length: u64) -> Result<Option<Vec<Hash>>> {
-        if length > self.log.length { Ok(None) } else { TreeReader::new(self).find_hashes(cover_range(0..length)) }
+        if length > self.get_log_length() {
+            Ok(None)
+        } else {
+            TreeReader::new(self).find_hashes(cover_range(0..length))
+        }
     }
 
     /// Returns a builder that continues the tree of the first `length` records.

@@ -1,0 +1,7 @@
+//! Tests of the store through its public interface.
+
+mod durability;
+mod epochs;
+mod journal;
+mod log;
+mod tables;
