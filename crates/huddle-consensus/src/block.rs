@@ -6,10 +6,10 @@ use std::sync::Arc;
 use huddle_types::{Event, OrderingState, TimestampMs};
 
 use crate::dag::{Dag, VertexId};
-use crate::election::Stage;
 use crate::schedule;
 use crate::scope::Scope;
 use crate::voter_set::{VoterIndex, VoterSet};
+use crate::voting::Stage;
 
 /// The number of events on the longest path that ends at an event and lies within the block.
 type Generation = u32;

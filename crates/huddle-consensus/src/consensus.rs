@@ -6,14 +6,15 @@ use huddle_types::{Event, EventId, EventRef, ForkProof, GroupId, OrderingState, 
 
 use crate::admission::Admission;
 use crate::block::BlockBuilder;
-use crate::creation;
+use crate::creation::{self, Tips};
 use crate::dag::{Dag, FORKED};
-use crate::election::{COIN_PERIOD, Election, Rule, Stage};
+use crate::election::Election;
 use crate::forks::ForkDetector;
 use crate::incomplete::IncompleteEvents;
 use crate::rounds::Rounds;
 use crate::scope::{IdStatus, Scope};
 use crate::voter_set::{VoterIndex, VoterSet};
+use crate::voting::{COIN_PERIOD, Rule, Stage};
 
 /// The most live events that a node holds, which keeps every position below [`FORKED`].
 const MAX_LIVE_EVENTS: usize = FORKED as usize - 1;
@@ -117,11 +118,11 @@ impl Consensus {
     /// If the last output was not [`Output::BlockEnd`].
     pub fn start_block(&mut self, roster: Roster, next_voter_id: VoterId) {
         assert!(self.block.is_none(), "start_block was called before Output::BlockEnd");
-        self.forks.retain_roster(&roster);
         let scope = Scope::new(roster, next_voter_id, &self.state.frontier);
         self.block = (scope.voter_count() > 0).then(|| BlockBuilder::new(&scope, &self.state));
         self.is_slot_undecided = false;
         self.admission.advance_scope(&scope);
+        self.forks.advance_scope(&scope);
         self.dag.advance_scope(scope);
         self.rounds.recompute_all(&self.dag);
         for event in std::mem::take(&mut self.incomplete).iter_events() {
@@ -145,7 +146,7 @@ impl Consensus {
             IdStatus::Live { voter, depth } => (voter, depth),
             IdStatus::Unassigned => return Insertion::Refused,
             IdStatus::Obsolete => {
-                self.detect_fork(&event, self.forks.find_ordered_header(reference.id));
+                self.forks.detect_fork(self.dag.scope(), &event, self.forks.find_ordered_header(reference.id));
                 return Insertion::Obsolete;
             }
         };
@@ -153,7 +154,7 @@ impl Consensus {
             return Insertion::Duplicate;
         }
         let conflicting = self.find_live_header(voter, depth, reference.id);
-        self.detect_fork(&event, conflicting);
+        self.forks.detect_fork(self.dag.scope(), &event, conflicting);
         let new_event = NewEvent { reference, voter, depth, is_fork: conflicting.is_some() };
         if self.get_live_event_count() >= MAX_LIVE_EVENTS || !admit(self, &new_event) {
             return Insertion::Refused;
@@ -167,14 +168,6 @@ impl Consensus {
         let complete = self.dag.iter_voter(voter).skip(depth - 1).map(|vertex| &*self.dag.get_vertex(vertex).event);
         let event = complete.chain(self.incomplete.find_first_from(id)).find(|event| event.id() == id)?;
         Some(*event.signed_header())
-    }
-
-    fn detect_fork(&mut self, event: &Event, same_id_header: Option<SignedHeader>) {
-        if let Some(header) = same_id_header
-            && let Some(voter) = self.dag.scope().roster.find_voter(event.id().voter)
-        {
-            self.forks.compare_headers(voter, [header, *event.signed_header()]);
-        }
     }
 
     fn admit_event(&mut self, event: &NewEvent) -> bool {
@@ -201,10 +194,9 @@ impl Consensus {
     /// Returns whether a quorum of voters each have refused events or no event to add to the election.
     fn is_stalled_by_limits(&self) -> bool {
         let scope = self.dag.scope();
-        let mut active_voters = (0..scope.voter_count()).filter(|&voter| {
-            !self.admission.blocked_voters().contains(voter)
-                && creation::would_advance_election(&self.dag, &self.rounds, voter)
-        });
+        let (tips, blocked_voters) = (self.collect_tips(), self.admission.blocked_voters());
+        let mut active_voters = (0..scope.voter_count())
+            .filter(|&voter| !blocked_voters.contains(voter) && tips.would_advance_election(voter));
         active_voters.nth(scope.voter_count() - scope.quorum).is_none()
     }
 
@@ -283,7 +275,7 @@ impl Consensus {
 
     /// Returns the sorted parent list for the next event of `creator`, whose last event is `self_parent`.
     pub fn select_parents(&self, creator: VoterId, self_parent: Option<EventRef>) -> Vec<EventRef> {
-        let others = self.dag.scope().find_voter(creator).map(|voter| creation::select_other_parents(&self.dag, voter));
+        let others = self.dag.scope().find_voter(creator).map(|voter| self.collect_tips().select_other_parents(voter));
         let others = others.into_iter().flatten().map(|id| self.dag.get_vertex(id).event.to_ref());
         let mut parents: Vec<EventRef> = others.chain(self_parent).collect();
         parents.sort_by_key(|parent| parent.id.voter);
@@ -296,7 +288,10 @@ impl Consensus {
     pub fn should_create_event(&self, creator: VoterId, has_payload: bool) -> bool {
         let Some(voter) = self.find_complete_voter(creator) else { return false };
         let has_own_live_payload = self.dag.iter_voter(voter).any(|id| self.dag.get_vertex(id).has_payload);
-        (has_payload && !has_own_live_payload) || (self.has_unordered_payload() && self.can_advance_agreement(creator))
+        // A refusal may hide a payload, and the limits rise only after the election has gone as far as it can.
+        let has_refused_events = !self.admission.blocked_voters().is_empty();
+        (has_payload && !has_own_live_payload)
+            || ((has_refused_events || self.has_unordered_payload()) && self.can_advance_agreement(creator))
     }
 
     /// Returns whether another event of `creator` would help to order events.
@@ -304,9 +299,12 @@ impl Consensus {
     /// This stays true while a quorum creates events. Without a quorum it turns false after a bounded number of them.
     pub fn can_advance_agreement(&self, creator: VoterId) -> bool {
         self.find_complete_voter(creator).is_some_and(|voter| {
-            creation::has_pipeline_capacity(&self.dag, voter)
-                || creation::would_advance_election(&self.dag, &self.rounds, voter)
+            creation::has_pipeline_capacity(&self.dag, voter) || self.collect_tips().would_advance_election(voter)
         })
+    }
+
+    fn collect_tips(&self) -> Tips<'_> {
+        Tips::new(&self.dag, &self.rounds, self.forks.exposed_voters())
     }
 
     /// Finds `id` in the roster, unless it has an incomplete event, which would make its next event incomplete too.
@@ -317,12 +315,11 @@ impl Consensus {
 
     /// Returns whether an event with a payload awaits the end of its block. If not, the group may become idle.
     ///
-    /// Ignores the sides of forks that this node does not cite, because they may never be ordered.
+    /// Ignores the events of exposed forkers, which may never be ordered.
     pub fn has_unordered_payload(&self) -> bool {
-        self.dag.insertion_order().iter().any(|&id| {
-            self.dag.get_vertex(id).has_payload
-                && self.dag.get_chain_tip(id.voter).is_some_and(|tip| id.position <= tip.position)
-        })
+        let mut citable =
+            self.dag.insertion_order().iter().filter(|id| !self.forks.exposed_voters().contains(id.voter));
+        citable.any(|&id| self.dag.get_vertex(id).has_payload)
     }
 }
 

@@ -103,11 +103,6 @@ impl Dag {
         VertexId::new(id.voter, self.get_vertex(id).self_parent)
     }
 
-    /// Returns the last event of `voter` that was inserted before any fork of `voter`.
-    pub fn get_chain_tip(&self, voter: VoterIndex) -> Option<VertexId> {
-        VertexId::new(voter, self.voters[voter].chain_length)
-    }
-
     /// Returns the latest event of `voter` that `observer` sees.
     pub fn get_latest_seen(&self, observer: VertexId, voter: VoterIndex) -> Option<VertexId> {
         VertexId::new(voter, self.get_clock(observer)[voter])

@@ -1,33 +1,11 @@
-//! Virtual voting on one voter's candidates. Lemma numbers refer to `docs/safety.md`.
+//! Virtual voting on one voter's candidates.
 
 use std::collections::BTreeMap;
 
 use crate::dag::{ABSENT, Dag, Position, VertexId};
 use crate::rounds::{CertifiedWitnesses, Round, Rounds};
 use crate::voter_set::{VoterIndex, VoterSet};
-
-/// Every round that is a multiple of this is a coin round.
-pub(crate) const COIN_PERIOD: Round = 5;
-
-/// The two elections of a block, which differ in how round 2 votes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Stage {
-    /// `d = 1`: a round-2 witness votes with the majority of the round-1 witnesses that it strongly sees.
-    Primary,
-    /// `d = 2`: a round-2 witness votes yes if any of them does, which makes a quorum of candidates famous.
-    Fallback,
-}
-
-/// The rule that decided a slot.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Rule {
-    /// Every voter has committed to the candidate.
-    UnanimousCommitments,
-    /// A quorum's commitments to the candidate are certified.
-    CertifiedCommitments,
-    /// Every candidate has a quorum of equal certified votes, in this round or an earlier one.
-    Votes(Round),
-}
+use crate::voting::{Rule, Stage, Tally, VotingRules};
 
 #[derive(Debug, Clone)]
 pub(crate) struct Decision {
@@ -46,12 +24,13 @@ pub(crate) struct Election<'a> {
 impl Election<'_> {
     /// Returns the famous candidates once all candidates are decided, including those that the DAG does not hold.
     pub fn decide_slot(&self) -> Option<Decision> {
-        let early = if self.stage == Stage::Primary { self.decide_by_commitments() } else { None };
-        early.or_else(|| self.decide_by_votes())
+        self.decide_by_commitments().or_else(|| self.decide_by_votes())
     }
 
-    /// Under either rule, fewer than half of the round-1 witnesses that a round-2 witness strongly sees can vote
-    /// otherwise. So round 2 is unanimous for the candidate and against the voter's other candidates (lemma 4).
+    fn get_rules(&self) -> VotingRules {
+        VotingRules { stage: self.stage, voter_count: self.dag.scope().voter_count(), quorum: self.dag.scope().quorum }
+    }
+
     fn decide_by_commitments(&self) -> Option<Decision> {
         let Self { dag, voter, .. } = *self;
         // A certified event's self-parent is certified, so the first one is a candidate.
@@ -68,13 +47,7 @@ impl Election<'_> {
                 }
             }
         }
-        let rule = if certified.len() >= dag.scope().quorum {
-            Rule::CertifiedCommitments
-        } else if committed.len() == dag.scope().voter_count() {
-            Rule::UnanimousCommitments
-        } else {
-            return None;
-        };
+        let rule = self.get_rules().check_commitments(committed.len(), certified.len())?;
         Some(Decision { famous: vec![candidate], rule })
     }
 
@@ -115,8 +88,6 @@ impl Election<'_> {
 
     /// Given the round-1 `yes_voters`, returns whether the candidate is famous and the round whose votes decide it.
     fn decide_candidate(&self, mut yes_voters: VoterSet) -> Option<(bool, Round)> {
-        let quorum = self.dag.scope().quorum;
-        let first_round = if self.stage == Stage::Primary { 1 } else { 2 };
         let mut round = 0;
         loop {
             round += 1;
@@ -124,10 +95,7 @@ impl Election<'_> {
             if round > 1 {
                 yes_voters = self.compute_yes_voters(round, witnesses, yes_voters);
             }
-            // Fewer than half a quorum can vote otherwise, so the next round's majorities are unanimous (lemma 2).
-            let is_famous = yes_voters.len() >= quorum;
-            let is_rejected = witnesses.voters.len() - yes_voters.len() >= quorum;
-            if (is_famous || is_rejected) && round >= first_round && !(round + 1).is_multiple_of(COIN_PERIOD) {
+            if let Some(is_famous) = self.get_rules().check_votes(round, Tally::new(witnesses.voters, yes_voters)) {
                 return Some((is_famous, round));
             }
         }
@@ -135,16 +103,8 @@ impl Election<'_> {
 
     fn compute_yes_voters(&self, round: Round, witnesses: &CertifiedWitnesses, previous: VoterSet) -> VoterSet {
         let votes_yes = |witness: &VertexId| {
-            let strongly_seen = self.rounds.get_strongly_seen(*witness);
-            let yes_count = (strongly_seen & previous).len();
-            let no_count = strongly_seen.len() - yes_count;
-            if self.stage == Stage::Fallback && round == 2 {
-                yes_count > 0
-            } else if round.is_multiple_of(COIN_PERIOD) && yes_count.max(no_count) < self.dag.scope().quorum {
-                self.dag.get_vertex(*witness).event.body().coin
-            } else {
-                yes_count >= no_count
-            }
+            let tally = Tally::new(self.rounds.get_strongly_seen(*witness), previous);
+            self.get_rules().compute_vote(round, tally, self.dag.get_vertex(*witness).event.body().coin)
         };
         witnesses.iter().filter(votes_yes).map(|witness| witness.voter).collect()
     }

@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use huddle_types::{EventId, ForkProof, GroupId, Roster, SignedHeader, Voter, VoterId};
+use huddle_types::{Event, EventId, ForkProof, GroupId, SignedHeader, VoterId};
+
+use crate::scope::Scope;
+use crate::voter_set::VoterSet;
 
 /// The number of ordered events per voter against which a conflicting event is still detected.
 const HISTORY_LENGTH: usize = 128;
@@ -18,16 +21,20 @@ struct VoterHistory {
 pub(crate) struct ForkDetector {
     group: GroupId,
     histories: BTreeMap<VoterId, VoterHistory>,
+    /// The voters whose history has `is_exposed` set.
+    exposed_voters: VoterSet,
     proofs: VecDeque<ForkProof>,
 }
 
 impl ForkDetector {
     pub fn new(group: GroupId) -> Self {
-        Self { group, histories: BTreeMap::new(), proofs: VecDeque::new() }
+        Self { group, histories: BTreeMap::new(), exposed_voters: VoterSet::default(), proofs: VecDeque::new() }
     }
 
-    pub fn retain_roster(&mut self, roster: &Roster) {
-        self.histories.retain(|&id, _| roster.find_index(id).is_some());
+    pub fn advance_scope(&mut self, scope: &Scope) {
+        self.histories.retain(|&id, _| scope.find_voter(id).is_some());
+        let exposed = self.histories.iter().filter(|(_, history)| history.is_exposed);
+        self.exposed_voters = exposed.filter_map(|(&id, _)| scope.find_voter(id)).collect();
     }
 
     pub fn record_ordered(&mut self, signed: &SignedHeader) {
@@ -45,13 +52,21 @@ impl ForkDetector {
         headers.binary_search_by_key(&id, |signed| signed.header.id).ok().map(|index| headers[index])
     }
 
-    /// Queues a proof if the `headers`, which have one id, differ and `voter` is not exposed yet.
-    pub fn compare_headers(&mut self, voter: &Voter, headers: [SignedHeader; 2]) {
-        let history = self.histories.entry(voter.id).or_default();
-        if headers[0].header != headers[1].header && !history.is_exposed {
-            history.is_exposed = true;
-            self.proofs.push_back(ForkProof::new(self.group, voter.key, headers));
+    /// Queues a proof if `event` differs from the held event with the same id, and its voter is not exposed yet.
+    pub fn detect_fork(&mut self, scope: &Scope, event: &Event, held_header: Option<SignedHeader>) {
+        if let Some(held_header) = held_header
+            && held_header.header != event.signed_header().header
+            && let Some(voter) = scope.find_voter(event.id().voter)
+            && self.exposed_voters.insert(voter)
+        {
+            self.histories.entry(event.id().voter).or_default().is_exposed = true;
+            let key = scope.roster.voters[voter].key;
+            self.proofs.push_back(ForkProof::new(self.group, key, [held_header, *event.signed_header()]));
         }
+    }
+
+    pub fn exposed_voters(&self) -> VoterSet {
+        self.exposed_voters
     }
 
     pub fn poll_proof(&mut self) -> Option<ForkProof> {

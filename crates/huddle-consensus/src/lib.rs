@@ -15,5 +15,6 @@ mod rounds;
 mod schedule;
 mod scope;
 mod voter_set;
+mod voting;
 
 pub use consensus::{Consensus, Insertion, Output, Statistics};

@@ -1,0 +1,75 @@
+//! Tests of the creation rule and of parent selection.
+
+use huddle_types::VoterId;
+
+use crate::network::{Network, build_payload};
+use crate::support::Membership;
+
+#[test]
+fn one_payload_wakes_an_idle_group_of_any_size() {
+    for voter_count in [1, 2, 3, 4, 7, 128] {
+        let mut network = Network::new(&Membership::new(voter_count));
+        for payer in [0, voter_count - 1] {
+            let consensus = &network.members[payer as usize].node.consensus;
+            assert!(!consensus.should_create_event(VoterId(payer), false));
+            assert!(consensus.should_create_event(VoterId(payer), true));
+            assert!(!consensus.should_create_event(VoterId(voter_count), true));
+            network.assert_payload_is_ordered(payer as usize, |_| true);
+        }
+    }
+}
+
+#[test]
+fn dag_stops_growing_without_a_quorum_and_ordering_resumes() {
+    for exchange_count in 0..8 {
+        let mut network = Network::new(&Membership::new(7));
+        (0..exchange_count).for_each(|_| network.exchange_events(&[0, 1, 2, 3, 4, 5, 6]));
+        let event_count_before = network.events.len();
+        let mut payments = Vec::new();
+        for member in (0..4).cycle().take(400) {
+            if network.members[member].node.consensus.should_create_event(VoterId(member as u32), true) {
+                payments.push(network.create_edited_event(member, |body| body.payload = build_payload()));
+            }
+            network.run_until_idle(|voter| voter < 4);
+        }
+        assert!(payments.len() >= 4 && network.events.len() - event_count_before <= 4 * 20);
+        assert!(!payments.iter().any(|event| network.members.iter().any(|member| member.has_ordered(event))));
+
+        network.run_until_idle(|voter| voter < 5);
+        assert!(payments.iter().all(|event| network.members[..5].iter().all(|member| member.has_ordered(event))));
+    }
+}
+
+/// Certification returns pipeline capacity, which hides the rule's other half unless voters spend it in isolation.
+#[test]
+fn election_completes_when_every_pipeline_is_full() {
+    let mut network = Network::new(&Membership::new(4));
+    let payment = network.create_edited_event(1, |body| body.payload = build_payload());
+    for _ in 0..10 {
+        for member in 1..4 {
+            (0..16).for_each(|_| _ = network.create_event(member));
+            assert!(!network.members[member].node.consensus.can_advance_agreement(VoterId(member as u32)));
+        }
+        (1..4).for_each(|member| network.deliver_all(member));
+        if network.members[1].has_ordered(&payment) {
+            return;
+        }
+        assert!(
+            network.members[1..]
+                .iter()
+                .all(|member| member.node.consensus.should_create_event(VoterId(member.voter), false))
+        );
+    }
+    panic!("the payment is not ordered");
+}
+
+#[test]
+fn parents_omit_events_that_another_parent_descends_from() {
+    let mut network = Network::new(&Membership::new(7));
+    let events = [0, 1, 2].map(|member| network.create_event(member));
+    network.deliver_event(3, &events[1]);
+    let descendant = network.create_event(3);
+    network.deliver_all(0);
+    assert_eq!(network.create_event(0).body().parents, [events[0].to_ref(), events[2].to_ref(), descendant.to_ref()]);
+    assert_eq!(network.create_event(0).body().parents.len(), 1);
+}

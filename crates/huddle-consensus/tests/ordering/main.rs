@@ -1,0 +1,12 @@
+//! Tests of ordering through the crate's public interface.
+
+mod creation;
+mod exhaustive;
+mod forks;
+mod latency;
+mod limits;
+mod network;
+mod random;
+mod reference;
+#[path = "../support/mod.rs"]
+mod support;
