@@ -11,7 +11,6 @@ use tokio::sync::watch;
 
 use crate::directory::GroupFile;
 use crate::error::{Error, Result};
-use crate::interceptor::{Interceptor, PassThrough};
 use crate::runtime::Runtime;
 use crate::subscription::{Feed, Subscription};
 use crate::transport::Discovery;
@@ -23,18 +22,11 @@ use crate::transport::Discovery;
 #[derive(Clone)]
 pub struct Group(Arc<Shared>);
 
-/// The engine, or the reason why there is none.
-type State = Result<Running, String>;
-
-struct Running {
-    engine: Engine,
-    interceptor: Box<dyn Interceptor>,
-}
-
 struct Shared {
     id: GroupId,
     runtime: Arc<Runtime>,
-    state: Mutex<State>,
+    /// The engine, or the reason why there is none.
+    engine: Mutex<Result<Engine, String>>,
     changes: watch::Sender<()>,
     /// Like `changes`, but leaves out other members' entries, which arrive many times per second.
     own_changes: watch::Sender<()>,
@@ -44,8 +36,7 @@ impl Group {
     /// Starts driving `engine`.
     pub(crate) fn start(id: GroupId, runtime: Arc<Runtime>, engine: Result<Engine, String>) -> Self {
         let (changes, own_changes) = Default::default();
-        let state = Mutex::new(engine.map(|engine| Running { engine, interceptor: Box::new(PassThrough) }));
-        let group = Self(Arc::new(Shared { id, runtime, state, changes, own_changes }));
+        let group = Self(Arc::new(Shared { id, runtime, engine: Mutex::new(engine), changes, own_changes }));
         if let Err(error) = group.add_addresses(&[]) {
             tracing::error!(%error, "failed to start a group");
         }
@@ -59,15 +50,15 @@ impl Group {
 
     /// Runs `query` on the engine with the present time. `query` must not call into the node.
     pub fn read<T>(&self, query: impl FnOnce(&Engine, Instant) -> huddle_engine::Result<T>) -> Result<T> {
-        let state = self.0.state.lock();
-        let running = state.as_ref().map_err(|reason| self.create_unavailable_error(reason))?;
-        Ok(query(&running.engine, self.0.runtime.clock.read_monotonic())?)
+        let state = self.0.engine.lock();
+        let engine = state.as_ref().map_err(|reason| self.create_unavailable_error(reason))?;
+        Ok(query(engine, self.0.runtime.clock.read_monotonic())?)
     }
 
     /// Runs `command` on the engine with the present time, then sends what it produced and notifies subscribers.
     /// `command` must not call into the node.
     pub fn update<T>(&self, command: impl FnOnce(&mut Engine, Instant) -> huddle_engine::Result<T>) -> Result<T> {
-        Ok(self.drive_engine(|running, now| command(&mut running.engine, now))??)
+        Ok(self.drive_engine(command)??)
     }
 
     /// Returns a summary of this node and the group.
@@ -115,22 +106,17 @@ impl Group {
         .await
     }
 
-    /// Routes the group's traffic through `interceptor` until the node closes.
-    pub fn set_interceptor(&self, interceptor: Box<dyn Interceptor>) -> Result<()> {
-        self.drive_engine(|running, _| running.interceptor = interceptor)
-    }
-
-    pub(crate) fn handle_datagram(&self, source: PeerId, datagram: &[u8]) {
+    pub(crate) fn handle_datagrams(&self, datagrams: &[(PeerId, &[u8])]) {
         // A group that is not running ignores datagrams.
-        let _ = self.drive_engine(|Running { engine, interceptor }, now| {
-            interceptor.handle_datagram(engine, now, source, datagram)
+        let _ = self.drive_engine(|engine, now| {
+            datagrams.iter().for_each(|&(source, datagram)| engine.handle_datagram(now, source, datagram));
         });
     }
 
     /// Runs the engine's timers if they are due, and schedules the next one.
     pub(crate) fn handle_timeout(&self) {
         // A group that is not running has no timers.
-        let _ = self.drive_engine(|Running { engine, .. }, now| {
+        let _ = self.drive_engine(|engine, now| {
             if engine.poll_timeout().is_some_and(|deadline| deadline <= now) {
                 engine.set_wall_clock(now, self.0.runtime.clock.read_wall_clock());
                 engine.handle_timeout(now);
@@ -140,12 +126,12 @@ impl Group {
 
     /// Gives the transport more `addresses` at which to find the group.
     pub(crate) fn add_addresses(&self, addresses: &[SocketAddr]) -> Result<()> {
-        self.drive_engine(|running, _| self.update_discovery(&running.engine, addresses))
+        self.drive_engine(|engine, _| self.update_discovery(engine, addresses))
     }
 
     /// Drops the engine, which closes its store. Later calls fail with `reason`.
     pub(crate) fn stop(&self, reason: &str) {
-        self.remove_engine(&mut self.0.state.lock(), reason);
+        self.remove_engine(&mut self.0.engine.lock(), reason);
     }
 
     async fn wait_until<T>(&self, check: impl Fn(&Engine) -> huddle_engine::Result<Option<T>>) -> Result<T> {
@@ -159,12 +145,12 @@ impl Group {
     }
 
     /// A panic stops this group only: its store is consistent at every instant, and the other groups are unaffected.
-    fn drive_engine<T>(&self, input: impl FnOnce(&mut Running, Instant) -> T) -> Result<T> {
-        let mut state = self.0.state.lock();
-        let running = state.as_mut().map_err(|reason| self.create_unavailable_error(reason))?;
+    fn drive_engine<T>(&self, input: impl FnOnce(&mut Engine, Instant) -> T) -> Result<T> {
+        let mut state = self.0.engine.lock();
+        let engine = state.as_mut().map_err(|reason| self.create_unavailable_error(reason))?;
         let outcome = catch_unwind(AssertUnwindSafe(|| {
-            let value = input(running, self.0.runtime.clock.read_monotonic());
-            self.drain_outputs(running);
+            let value = input(engine, self.0.runtime.clock.read_monotonic());
+            self.drain_outputs(engine);
             value
         }));
         outcome.map_err(|_| {
@@ -174,9 +160,9 @@ impl Group {
         })
     }
 
-    fn drain_outputs(&self, Running { engine, interceptor }: &mut Running) {
+    fn drain_outputs(&self, engine: &mut Engine) {
         let runtime = &self.0.runtime;
-        while let Some(transmit) = interceptor.poll_transmit(engine, runtime.clock.read_monotonic()) {
+        while let Some(transmit) = engine.poll_transmit(runtime.clock.read_monotonic()) {
             runtime.send_frame(self.0.id, &transmit);
         }
         while let Some(notification) = engine.poll_notification() {
@@ -188,7 +174,7 @@ impl Group {
             }
             self.0.changes.send_replace(());
         }
-        if let Some(deadline) = interceptor.poll_timeout(engine) {
+        if let Some(deadline) = engine.poll_timeout() {
             runtime.timer.schedule_deadline(deadline);
         }
     }
@@ -205,7 +191,7 @@ impl Group {
         }
     }
 
-    fn remove_engine(&self, state: &mut State, reason: &str) {
+    fn remove_engine(&self, state: &mut Result<Engine, String>, reason: &str) {
         *state = Err(reason.to_owned());
         self.0.runtime.transport.stop_discovery(self.0.id);
         self.0.changes.send_replace(());

@@ -206,10 +206,10 @@ impl Device {
     }
 
     fn receive_datagrams(&self) {
-        self.runtime.transport.receive_frames(&mut |source, datagram| {
-            self.runtime.counters.record_reception(datagram);
+        self.runtime.transport.receive_frames(&mut |datagrams| {
+            datagrams.iter().for_each(|(_, datagram)| self.runtime.counters.record_reception(datagram));
             // An engine measures the airtime that other groups use from their datagrams.
-            self.groups.read().values().for_each(|group| group.handle_datagram(source, datagram));
+            self.groups.read().values().for_each(|group| group.handle_datagrams(datagrams));
         });
     }
 

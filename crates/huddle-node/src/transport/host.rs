@@ -1,12 +1,11 @@
 //! Frames that the embedding application carries itself.
 
-use std::collections::VecDeque;
 use std::io;
 
 use huddle_types::{GroupId, PeerId, Transmit};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::{Transport, TransportProperties};
+use super::{FrameHandler, Transport, TransportProperties};
 
 /// Limit on received frames that wait for the node.
 const MAX_QUEUED_FRAMES: usize = 1024;
@@ -26,7 +25,7 @@ pub struct HostTransport {
 
 #[derive(Default)]
 struct Inbox {
-    frames: VecDeque<(PeerId, Vec<u8>)>,
+    frames: Vec<(PeerId, Vec<u8>)>,
     is_closed: bool,
 }
 
@@ -48,7 +47,7 @@ impl HostTransport {
             && inbox.frames.len() < MAX_QUEUED_FRAMES
             && inbox.frames.iter().filter(|(peer, _)| *peer == source).count() < MAX_QUEUED_FRAMES_PER_PEER;
         if is_accepted {
-            inbox.frames.push_back((source, frame));
+            inbox.frames.push((source, frame));
             self.inbox_changed.notify_one();
         }
         is_accepted
@@ -65,12 +64,15 @@ impl Transport for HostTransport {
         Ok(())
     }
 
-    fn receive_frames(&self, handle_frame: &mut dyn FnMut(PeerId, &[u8])) {
+    fn receive_frames(&self, handle_frames: &mut FrameHandler) {
         let mut inbox = self.inbox.lock();
         while !inbox.is_closed {
-            match inbox.frames.pop_front() {
-                Some((source, frame)) => MutexGuard::unlocked(&mut inbox, || handle_frame(source, &frame)),
-                None => self.inbox_changed.wait(&mut inbox),
+            let queued = std::mem::take(&mut inbox.frames);
+            if queued.is_empty() {
+                self.inbox_changed.wait(&mut inbox);
+            } else {
+                let frames: Vec<_> = queued.iter().map(|(source, frame)| (*source, &frame[..])).collect();
+                MutexGuard::unlocked(&mut inbox, || handle_frames(&frames));
             }
         }
     }

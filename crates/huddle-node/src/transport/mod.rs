@@ -41,6 +41,9 @@ pub struct Discovery<'a> {
     pub cache_path: &'a Path,
 }
 
+/// Takes all the frames that have arrived since its last call, with their sources.
+pub type FrameHandler<'a> = dyn FnMut(&[(PeerId, &[u8])]) + 'a;
+
 /// Carries encrypted frames between devices. It may lose, duplicate and reorder them.
 ///
 /// One transport serves one node and all of its groups. Its methods must not call into that node.
@@ -51,9 +54,9 @@ pub trait Transport: Send + Sync {
     /// Sends a frame of the group `group_id` without blocking. On unicast media a broadcast is one copy per neighbor.
     fn send_frame(&self, group_id: GroupId, transmit: &Transmit) -> io::Result<()>;
 
-    /// Passes each received frame and its source to `handle_frame`, and returns after [`Self::close`]. The node calls
+    /// Passes received frames to `handle_frames`, and returns after [`Self::close`]. The node calls
     /// this once, on a thread of its own.
-    fn receive_frames(&self, handle_frame: &mut dyn FnMut(PeerId, &[u8]));
+    fn receive_frames(&self, handle_frames: &mut FrameHandler);
 
     /// Makes the present or a later call to [`Self::receive_frames`] return.
     fn close(&self);

@@ -3,11 +3,11 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 
-use huddle_types::{GroupId, Medium, PeerId, Transmit};
+use huddle_types::{GroupId, Medium, Transmit};
 use parking_lot::Mutex;
 
-use super::socket::{MAX_DATAGRAM_BYTES, Socket, create_udp_socket};
-use super::{Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
+use super::socket::{Socket, create_udp_socket};
+use super::{FrameHandler, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
 
 /// Nodes on one host share the receiving port. Each sends from a port of its own, which tells them apart.
 pub(super) struct MulticastTransport {
@@ -60,12 +60,12 @@ impl Transport for MulticastTransport {
         Err(error)
     }
 
-    fn receive_frames(&self, handle_frame: &mut dyn FnMut(PeerId, &[u8])) {
-        let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
-        while let Some((source, frame)) = self.receiver.receive_datagram(&mut buffer, None) {
-            if source != self.sender.lock().local_address {
-                handle_frame(self.receiver.compute_peer_id(source), frame);
-            }
+    fn receive_frames(&self, handle_frames: &mut FrameHandler) {
+        while let Some(datagrams) = self.receiver.receive_datagrams(None) {
+            let own_address = self.sender.lock().local_address;
+            let foreign = datagrams.iter().filter(|(source, _)| *source != own_address);
+            let frames = foreign.map(|(source, frame)| (self.receiver.compute_peer_id(*source), &frame[..]));
+            handle_frames(&frames.collect::<Vec<_>>());
         }
     }
 

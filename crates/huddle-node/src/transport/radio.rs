@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use huddle_radio::emulator::wire::{KEEPALIVE_INTERVAL, Message};
 use huddle_types::{GroupId, PeerId, Transmit};
 
-use super::socket::{MAX_DATAGRAM_BYTES, Socket};
-use super::{Transport, TransportProperties};
+use super::socket::Socket;
+use super::{FrameHandler, Transport, TransportProperties};
 
 const ATTACH_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const ATTACH_ATTEMPT_COUNT: u32 = 20;
@@ -36,12 +36,11 @@ impl RadioTransport {
 }
 
 fn attach_station(socket: &Socket, emulator: SocketAddr, station: PeerId) -> io::Result<TransportProperties> {
-    let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
     for _ in 0..ATTACH_ATTEMPT_COUNT {
         socket.send_datagram(emulator, &Message::Attach { station }.encode())?;
         let deadline = Instant::now() + ATTACH_RETRY_INTERVAL;
-        while let Some((_, datagram)) = socket.receive_datagram(&mut buffer, Some(deadline)) {
-            if let Some(Message::Welcome { medium, max_payload_bytes }) = Message::decode(datagram) {
+        for (_, datagram) in std::iter::from_fn(|| socket.receive_datagrams(Some(deadline))).flatten() {
+            if let Some(Message::Welcome { medium, max_payload_bytes }) = Message::decode(&datagram) {
                 return Ok(TransportProperties { medium, max_payload_bytes });
             }
         }
@@ -61,18 +60,19 @@ impl Transport for RadioTransport {
         self.socket.send_datagram(self.emulator, &message.encode())
     }
 
-    fn receive_frames(&self, handle_frame: &mut dyn FnMut(PeerId, &[u8])) {
-        let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
+    fn receive_frames(&self, handle_frames: &mut FrameHandler) {
         let keepalive = Message::Attach { station: self.station }.encode();
         while self.socket.is_open() {
             if let Err(error) = self.socket.send_datagram(self.emulator, &keepalive) {
                 tracing::debug!(%error, "failed to send a keepalive to the radio emulator");
             }
             let deadline = Instant::now() + KEEPALIVE_INTERVAL;
-            while let Some((_, datagram)) = self.socket.receive_datagram(&mut buffer, Some(deadline)) {
-                if let Some(Message::Deliver { source, payload }) = Message::decode(datagram) {
-                    handle_frame(source, payload);
-                }
+            while let Some(datagrams) = self.socket.receive_datagrams(Some(deadline)) {
+                let frames = datagrams.iter().filter_map(|(_, datagram)| match Message::decode(datagram)? {
+                    Message::Deliver { source, payload } => Some((source, payload)),
+                    _ => None,
+                });
+                handle_frames(&frames.collect::<Vec<_>>());
             }
         }
     }

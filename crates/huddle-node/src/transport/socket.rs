@@ -12,14 +12,24 @@ use parking_lot::Mutex;
 use socket2::{Domain, Type};
 
 /// A buffer of this size holds any UDP datagram.
-pub(super) const MAX_DATAGRAM_BYTES: usize = u16::MAX as usize;
+const MAX_DATAGRAM_BYTES: usize = u16::MAX as usize;
+/// A batch ends once it has this many bytes, counting one per datagram, so a flood cannot prolong it indefinitely.
+const MAX_BATCH_BYTES: usize = 32 * 1024;
 
 pub(super) struct Socket {
     socket: mio::net::UdpSocket,
-    poll: Mutex<(Poll, Events)>,
+    reader: Mutex<Reader>,
     waker: Waker,
     is_closed: AtomicBool,
     address_hasher: RandomState,
+}
+
+struct Reader {
+    poll: Poll,
+    events: Events,
+    buffer: Vec<u8>,
+    /// Whether the last read would have blocked. Readiness is edge-triggered, so only then is it safe to wait.
+    is_drained: bool,
 }
 
 /// Creates an unbound UDP socket in the address family of `address`.
@@ -44,7 +54,12 @@ impl Socket {
         Ok(Self {
             socket,
             waker: Waker::new(poll.registry(), Token(1))?,
-            poll: Mutex::new((poll, Events::with_capacity(2))),
+            reader: Mutex::new(Reader {
+                poll,
+                events: Events::with_capacity(2),
+                buffer: vec![0; MAX_DATAGRAM_BYTES],
+                is_drained: false,
+            }),
             is_closed: AtomicBool::new(false),
             address_hasher: RandomState::new(),
         })
@@ -63,31 +78,44 @@ impl Socket {
         self.socket.send_to(datagram, address).map(drop)
     }
 
-    /// Waits for a datagram and returns its source and bytes. Returns `None` at `deadline` and once closed.
-    pub fn receive_datagram<'a>(
-        &self,
-        buffer: &'a mut [u8],
-        deadline: Option<Instant>,
-    ) -> Option<(SocketAddr, &'a [u8])> {
-        let (poll, events) = &mut *self.poll.lock();
+    /// Waits for datagrams and returns those that have arrived. Returns `None` at `deadline` and once closed.
+    pub fn receive_datagrams(&self, deadline: Option<Instant>) -> Option<Vec<(SocketAddr, Vec<u8>)>> {
+        let reader = &mut *self.reader.lock();
         while self.is_open() {
-            let now = Instant::now();
-            if deadline.is_some_and(|deadline| deadline <= now) {
+            let timeout = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+            if timeout.is_some_and(|timeout| timeout.is_zero()) {
                 break;
             }
-            let result = match self.socket.recv_from(buffer) {
-                Ok((length, source)) => return Some((source, &buffer[..length])),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    poll.poll(events, deadline.map(|deadline| deadline - now))
-                }
-                Err(error) => Err(error),
-            };
-            // The remaining errors are signals and reports about earlier datagrams.
-            if let Err(error) = result {
-                tracing::debug!(%error, "failed to receive a datagram");
+            if reader.is_drained
+                && let Err(error) = reader.poll.poll(&mut reader.events, timeout)
+            {
+                tracing::debug!(%error, "the wait for a datagram was interrupted");
+            }
+            let batch = self.read_batch(reader);
+            if !batch.is_empty() {
+                return Some(batch);
             }
         }
         None
+    }
+
+    fn read_batch(&self, reader: &mut Reader) -> Vec<(SocketAddr, Vec<u8>)> {
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        reader.is_drained = false;
+        while batch_bytes < MAX_BATCH_BYTES {
+            match self.socket.recv_from(&mut reader.buffer) {
+                Ok((length, source)) => {
+                    batch.push((source, reader.buffer[..length].to_vec()));
+                    batch_bytes += length + 1;
+                }
+                // Any other error is a signal or a report about an earlier datagram.
+                Err(error) => {
+                    reader.is_drained = error.kind() == io::ErrorKind::WouldBlock;
+                    break;
+                }
+            }
+        }
+        batch
     }
 
     pub fn is_open(&self) -> bool {

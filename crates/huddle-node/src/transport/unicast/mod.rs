@@ -14,8 +14,8 @@ use rand::seq::IteratorRandom;
 
 use self::network::Network;
 use self::peers::PROBE_INTERVAL;
-use super::socket::{MAX_DATAGRAM_BYTES, Socket};
-use super::{Discovery, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
+use super::socket::Socket;
+use super::{Discovery, FrameHandler, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
 
 /// First byte of a datagram that carries a frame.
 const FRAME_PREFIX: u8 = 1;
@@ -45,6 +45,21 @@ impl UnicastTransport {
         Ok(addresses.filter(|address| address.is_ipv4() == bound.is_ipv4()).collect())
     }
 
+    /// Updates the peer tables, and returns the frame that `datagram` carries, if any.
+    fn handle_datagram<'a>(&self, source: SocketAddr, datagram: &'a [u8]) -> Option<(PeerId, &'a [u8])> {
+        match datagram {
+            [FRAME_PREFIX, frame @ ..] => {
+                self.update_networks(|network| network.peers.record_frame(Instant::now(), source));
+                return Some((self.socket.compute_peer_id(source), frame));
+            }
+            [DISCOVERY_PREFIX, message @ ..] => {
+                self.update_networks(|network| network.handle_discovery(&self.socket, source, message));
+            }
+            _ => tracing::debug!(%source, "dropped a datagram with an unknown prefix"),
+        }
+        None
+    }
+
     fn update_networks(&self, update: impl FnMut(&mut Network)) {
         self.networks.lock().values_mut().for_each(update);
     }
@@ -69,21 +84,12 @@ impl Transport for UnicastTransport {
         result
     }
 
-    fn receive_frames(&self, handle_frame: &mut dyn FnMut(PeerId, &[u8])) {
-        let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
+    fn receive_frames(&self, handle_frames: &mut FrameHandler) {
         while self.socket.is_open() {
             let deadline = Instant::now() + PROBE_INTERVAL;
-            while let Some((source, datagram)) = self.socket.receive_datagram(&mut buffer, Some(deadline)) {
-                match datagram {
-                    [DISCOVERY_PREFIX, message @ ..] => {
-                        self.update_networks(|network| network.handle_discovery(&self.socket, source, message));
-                    }
-                    [FRAME_PREFIX, frame @ ..] => {
-                        self.update_networks(|network| network.peers.record_frame(Instant::now(), source));
-                        handle_frame(self.socket.compute_peer_id(source), frame);
-                    }
-                    _ => tracing::debug!(%source, "dropped a datagram with an unknown prefix"),
-                }
+            while let Some(datagrams) = self.socket.receive_datagrams(Some(deadline)) {
+                let frames = datagrams.iter().filter_map(|(source, datagram)| self.handle_datagram(*source, datagram));
+                handle_frames(&frames.collect::<Vec<_>>());
             }
             self.update_networks(|network| {
                 network.peers.handle_tick(Instant::now());
