@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 use super::table::{Record, Table, VectorClock};
 use crate::wire::{EpochTable, Reader, WireError, Writer};
 
-/// How many ordered events per voter are described at most.
-const MAX_DEPTH: Sequence = 3;
+/// Returns how many ordered events per voter are described at most. A small group has more in flight.
+fn get_max_depth(voter_count: usize) -> usize {
+    (240 / voter_count.max(1)).clamp(3, 16)
+}
 
 #[derive(Serialize, Deserialize)]
 struct Anchors {
@@ -49,7 +51,8 @@ impl Table {
     fn list_citable_events(&self, tip: EventId, tips: &[EventId]) -> impl Iterator<Item = EventId> + use<> {
         let records = tips.iter().filter_map(|&other| self.get_records(other).first());
         let uncited = records.map(|record| self.get_next_sequence(Some(record), tip.voter));
-        let recent = uncited.filter(|sequence| sequence.saturating_add(MAX_DEPTH) > tip.sequence);
+        let recent =
+            uncited.filter(|sequence| sequence.saturating_add(get_max_depth(tips.len()) as Sequence) > tip.sequence);
         let first = recent.fold(tip.sequence, Sequence::min);
         (first..=tip.sequence).map(move |sequence| EventId { voter: tip.voter, sequence })
     }
@@ -57,7 +60,9 @@ impl Table {
     /// Loads `bytes` into a table that holds only the checkpoint's roster and `frontier`.
     pub fn import_anchors(&mut self, bytes: &[u8], frontier: &Frontier) -> Result<(), WireError> {
         let anchors: Anchors = codec::decode(bytes)?;
-        if anchors.tips.len() > 2 * MAX_VOTERS || anchors.events.len() > anchors.tips.len() * MAX_DEPTH as usize {
+        if anchors.tips.len() > 2 * MAX_VOTERS
+            || anchors.events.len() > anchors.tips.len() * get_max_depth(anchors.tips.len())
+        {
             return Err(WireError::Malformed);
         }
         // A voter of an earlier epoch that is not in the roster counts as retired, so it must not be a future voter.

@@ -1,0 +1,177 @@
+//! A group of gossip and consensus instances with a fixed roster, on the radio model in virtual time.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use huddle_consensus::{Consensus, Output};
+use huddle_gossip::wire::Frame;
+use huddle_gossip::{Gossip, GossipConfig, GossipStatistics};
+use huddle_radio::{Delivery, Placement, Radio, RadioConfig};
+use huddle_types::{
+    AccountId, ChannelEstimate, DirectVerifier, Event, EventBody, EventId, EventRef, ForkProof, GroupId, Hash, Instant,
+    OrderingState, Payload, PeerId, PublicKey, Roster, SecretKey, Signature, Transmit, Verifier, Voter, VoterId,
+};
+
+pub const GROUP: GroupId = GroupId([7; 32]);
+
+#[derive(Default)]
+struct CachingVerifier(Mutex<HashSet<(Hash, Signature, PublicKey)>>);
+
+impl Verifier for CachingVerifier {
+    fn verify(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
+        let (mut valid, entry) = (self.0.lock().unwrap(), (*digest, *signature, *key));
+        valid.contains(&entry) || DirectVerifier.verify(key, digest, signature) && valid.insert(entry)
+    }
+}
+
+pub struct Member {
+    pub voter: VoterId,
+    pub key: SecretKey,
+    pub gossip: Gossip,
+    pub consensus: Consensus,
+    pub is_creating: bool,
+    /// Alters each frame that this member sends.
+    pub tamper: Option<fn(&mut Frame)>,
+    pub last_event: Option<Arc<Event>>,
+    pub ordered: Vec<(EventRef, Instant)>,
+    pub fork_proofs: Vec<ForkProof>,
+    timeout: Option<Instant>,
+}
+
+pub struct Network {
+    pub now: Instant,
+    pub radio: Radio,
+    pub roster: Roster,
+    pub members: Vec<Member>,
+    pub created_at: BTreeMap<EventId, Instant>,
+    transmits: Vec<(Instant, PeerId, Transmit)>,
+}
+
+impl Network {
+    pub fn new(member_count: u32, config: RadioConfig, seed: u64) -> Self {
+        let now = Instant(0);
+        let keys: Vec<SecretKey> = (0..member_count).map(|index| SecretKey::from_seed([index as u8; 32])).collect();
+        let voters = keys.iter().zip(0..).map(|(key, id)| Voter {
+            id: VoterId(id),
+            account: AccountId(id),
+            key: key.get_public_key(),
+        });
+        let roster = Roster { epoch: 0, voters: voters.collect() };
+        let channel = ChannelEstimate {
+            bytes_per_s: config.bitrate_bps as f64 / 8.0,
+            frame_overhead_bytes: config.frame_overhead_bytes as f64,
+            airtime_share: 0.67,
+        };
+        let (medium, max_frame_bytes) = (config.medium, config.max_payload_bytes);
+        let verifier = Arc::new(CachingVerifier::default());
+        let mut radio = Radio::new(config, seed).unwrap();
+        let members = keys.into_iter().zip(0_u32..).map(|(key, index)| {
+            let position = f64::from(index) / f64::from(member_count);
+            radio.add_station(now, PeerId(index.into()), Placement { position, ..Placement::default() });
+            let config = GossipConfig { group: GROUP, medium, max_frame_bytes, seed: seed * 1000 + u64::from(index) };
+            let mut gossip = Gossip::new(config, verifier.clone(), channel, now);
+            gossip.restore(now, &roster, &BTreeMap::new(), &[]);
+            gossip.set_roster(now, &roster, Some(VoterId(index)));
+            Member {
+                voter: VoterId(index),
+                key,
+                gossip,
+                consensus: Consensus::new(GROUP, roster.clone(), VoterId(member_count), OrderingState::default()),
+                is_creating: true,
+                tamper: None,
+                last_event: None,
+                ordered: Vec::new(),
+                fork_proofs: Vec::new(),
+                timeout: Some(now),
+            }
+        });
+        let members = members.collect();
+        Self { now, radio, roster, members, created_at: BTreeMap::new(), transmits: Vec::new() }
+    }
+
+    /// Steps each member through one link latency at a time, in which no member can affect another.
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            let step_end = end.min(self.now + Duration::from_secs_f64(self.radio.get_config().latency_ms / 1e3));
+            self.radio.handle_timeout(self.now);
+            let deliveries: Vec<Delivery> = std::iter::from_fn(|| self.radio.poll_delivery(step_end)).collect();
+            for index in 0..self.members.len() {
+                self.poll_member(index, self.now);
+                for delivery in deliveries.iter().filter(|delivery| delivery.receiver == PeerId(index as u64)) {
+                    self.fire_timers(index, delivery.time);
+                    self.members[index].gossip.handle_frame(delivery.time, delivery.source, &delivery.payload);
+                    self.poll_member(index, delivery.time);
+                }
+                self.fire_timers(index, step_end);
+            }
+            self.transmits.sort_by_key(|&(time, ..)| time);
+            for (time, source, Transmit { destination, payload }) in self.transmits.drain(..) {
+                self.radio.handle_transmit(time, source, destination, &payload);
+            }
+            self.now = step_end;
+        }
+    }
+
+    fn fire_timers(&mut self, index: usize, end: Instant) {
+        while let Some(timeout) = self.members[index].timeout.filter(|&timeout| timeout <= end) {
+            self.poll_member(index, timeout);
+        }
+    }
+
+    fn poll_member(&mut self, index: usize, now: Instant) {
+        let member = &mut self.members[index];
+        while let Some(event) = member.gossip.poll_event() {
+            member.consensus.insert_event(event);
+        }
+        member.fork_proofs.extend(member.gossip.poll_fork_proof());
+        member.gossip.set_active(now, member.is_creating && member.consensus.can_advance_agreement(member.voter));
+        member.gossip.set_waiting(now, member.is_creating);
+        if member.gossip.is_turn_due(now) {
+            self.created_at.insert(member.create_event(now), now);
+        }
+        while let Some(output) = member.consensus.poll_output() {
+            match output {
+                Output::Ordered(events) => member.ordered.extend(events.iter().map(|event| (event.to_ref(), now))),
+                Output::BlockEnd(state) => {
+                    member.gossip.set_frontier(now, &state.frontier);
+                    member.consensus.start_block(self.roster.clone(), VoterId(self.roster.voters.len() as u32));
+                }
+            }
+        }
+        while let Some((destination, mut bytes)) = member.gossip.poll_frame(now) {
+            if let Some(tamper) = member.tamper {
+                let mut frame = Frame::parse(&bytes, member.gossip.get_epochs()).unwrap();
+                tamper(&mut frame);
+                bytes = frame.encode(member.gossip.get_epochs());
+            }
+            self.transmits.push((now, PeerId(index as u64), Transmit { destination, payload: bytes }));
+        }
+        member.timeout = member.gossip.poll_timeout();
+        assert!(member.timeout.is_none_or(|timeout| timeout > now), "a timeout in the past makes the host spin");
+    }
+
+    pub fn sum_statistic(&self, select: impl Fn(GossipStatistics) -> u64) -> u64 {
+        self.members.iter().map(|member| select(member.gossip.get_statistics())).sum()
+    }
+}
+
+impl Member {
+    fn create_event(&mut self, now: Instant) -> EventId {
+        let self_parent = self.last_event.as_ref().map(|event| event.to_ref());
+        let id = EventId { voter: self.voter, sequence: self_parent.map_or(1, |parent| parent.id.sequence + 1) };
+        let body = EventBody {
+            id,
+            timestamp_ms: now.0 / 1000 / EventBody::TIMESTAMP_STEP_MS * EventBody::TIMESTAMP_STEP_MS,
+            coin: now.0.is_multiple_of(2),
+            parents: self.consensus.select_parents(self.voter, self_parent),
+            payload: Payload::default(),
+        };
+        let event = Arc::new(Event::sign(&GROUP, body, &self.key));
+        self.consensus.insert_trusted_event(event.clone());
+        self.gossip.publish_event(now, event.clone());
+        self.last_event = Some(event);
+        id
+    }
+}
