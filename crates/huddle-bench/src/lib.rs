@@ -2,6 +2,7 @@
 
 pub mod analysis;
 pub mod backend;
+pub mod byzantine;
 pub mod driver;
 pub mod history;
 pub mod process;

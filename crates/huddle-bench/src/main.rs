@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use huddle_bench::analysis::{Findings, GroupAnalysis};
 use huddle_bench::backend::Backend;
+use huddle_bench::byzantine::daemon::DishonestNode;
 use huddle_bench::driver::Driver;
 use huddle_bench::history::Record;
 use huddle_bench::process::ProcessBackend;
@@ -50,6 +51,8 @@ enum Command {
         /// Path of a history.jsonl
         history: PathBuf,
     },
+    #[command(hide = true)]
+    DishonestNode(DishonestNode),
 }
 
 #[derive(Args)]
@@ -133,17 +136,21 @@ fn run_command(command: Command) -> Result<ExitCode> {
             options.run_scenario(&scenario, Simulation::new(&scenario, threads.map_or(default_count, usize::from))?)?
         }
         Command::Check { history } => check_history(&history)?,
+        Command::DishonestNode(node) => return node.run_daemon().map(|()| ExitCode::SUCCESS),
     };
     Ok(if findings.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn main() -> ExitCode {
+    let command = Command::parse();
     // Without a subscriber, the simulator's span around each input costs nothing.
-    if let Ok(filter) = EnvFilter::try_from_default_env() {
+    if let Ok(filter) = EnvFilter::try_from_default_env()
+        && !matches!(command, Command::DishonestNode(_))
+    {
         let subscriber = tracing_subscriber::fmt().with_env_filter(filter).without_time();
         subscriber.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
     }
-    run_command(Command::parse()).unwrap_or_else(|error| {
+    run_command(command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::from(2)
     })

@@ -195,6 +195,11 @@ impl Link {
         self.get_max_plaintext_bytes() - REPORT_HEADER_BYTES
     }
 
+    /// Returns whether every neighbor hears every datagram.
+    pub fn is_broadcast(&self) -> bool {
+        self.medium == Medium::Broadcast
+    }
+
     /// Returns the current estimate of the channel.
     pub fn get_channel_estimate(&self) -> ChannelEstimate {
         self.channel.get_estimate()

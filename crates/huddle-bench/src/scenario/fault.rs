@@ -125,11 +125,23 @@ pub enum Behavior {
     Flood,
     /// Sends nothing.
     Silent,
+    /// Forks in step with the other colluders, with branches that cite opposite halves of the roster.
+    Collude,
+    /// Signs 17 conflicting events per sequence, on branches that fork again.
+    ForkBomb,
+    /// Puts timestamps far in the past or the future into its events.
+    FalseTimestamp,
+    /// Reports false loss, period and lag, and events that do not exist.
+    FalseFeedback,
+    /// Tries to get the founder suspended and its transfers left out, and drops the entries that it should carry.
+    Censor,
+    /// Orders forged fork proofs, invites, deposits and entries of other members.
+    ForgeEntries,
 }
 
 impl Behavior {
     /// Returns whether the member signs conflicting events, for which it must be exposed.
     pub fn is_forking(self) -> bool {
-        matches!(self, Self::Equivocate | Self::DoubleSpend)
+        matches!(self, Self::Equivocate | Self::DoubleSpend | Self::Collude | Self::ForkBomb)
     }
 }

@@ -11,6 +11,7 @@ use huddle_store::{MemoryDisk, Store};
 use huddle_types::{Hash, Instant, Medium, PeerId, Transmit, Verifier};
 
 use crate::backend::{Command, NodeSpec, Observation, Outcome};
+use crate::byzantine::create_attack;
 
 /// The wall clock at the start of every simulation: 2027-01-15.
 const START_UNIX_TIME_MS: u64 = 1_800_000_000_000;
@@ -202,7 +203,10 @@ impl Node {
                 self.call_engine(self.now, |engine, now| engine.set_wall_clock(now, unix_time_ms));
             }
             Command::SetRadioFault(fault) => self.radio_actions.push((self.now, RadioAction::SetFault(fault))),
-            Command::StartAttack => {}
+            Command::StartAttack => {
+                let attack = create_attack(self.spec.behavior.expect("only a dishonest node starts an attack"));
+                self.call_engine(self.now, |engine, now| engine.set_hook(now, attack));
+            }
             _ => self.run_client_call(command),
         }
     }

@@ -1,0 +1,156 @@
+//! An attack on catch-up: forged checkpoints, snapshots and log ranges, and replays of old frames.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_catchup::wire::{self, Answer, CheckpointOffer, Digest, Offer, Progress, Query, ReplyBody};
+use huddle_engine::message::Message;
+use huddle_engine::{Hook, HookContext};
+use huddle_ledger::{Ledger, Snapshot, merkle};
+use huddle_link::{Link, LinkEvent, Priority, Recipient};
+use huddle_store::CertifiedState;
+use huddle_types::{Certificate, Destination, DirectVerifier, Hash, Instant, SecretKey, Transmit, codec};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::AttackContext;
+
+const OFFER_INTERVAL: Duration = Duration::from_millis(500);
+const REPLAY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_RECORDED_COUNT: usize = 128;
+
+/// Answers every request at once, whether or not it is selected. A forgery depends only on the latest certified
+/// checkpoint, so all such members support the same one.
+#[derive(Default)]
+pub(super) struct HistoryRewriter {
+    next_offer_time: Instant,
+    next_replay_time: Instant,
+    last_datagram: Vec<u8>,
+    recorded_datagrams: Vec<Vec<u8>>,
+    replayed_datagram: Option<Vec<u8>>,
+}
+
+pub(super) fn is_catch_up_service(message: &Message) -> bool {
+    matches!(message, Message::CatchUp(inner) if matches!(**inner, wire::Message::Offer(_) | wire::Message::Reply(..)))
+}
+
+impl Hook for HistoryRewriter {
+    fn observe_datagram(&mut self, datagram: &[u8]) {
+        datagram.clone_into(&mut self.last_datagram);
+    }
+
+    fn observe_input(&mut self, context: &mut HookContext, input: &LinkEvent) {
+        let LinkEvent::Message { sender, payload } = input else { return };
+        let Ok(Message::CatchUp(message)) = codec::decode(payload) else { return };
+        let (recipient, forgery) = match *message {
+            wire::Message::Request(_) if context.now >= self.next_offer_time => {
+                self.next_offer_time = context.now + OFFER_INTERVAL;
+                (Recipient::Neighbors, forge_offer(context))
+            }
+            wire::Message::Query(_, query) => (Recipient::Member(sender.member), forge_reply(context, &query)),
+            _ => return,
+        };
+        if let Some(forgery) = forgery {
+            context.send_message(recipient, &Message::CatchUp(Box::new(forgery)));
+            context.increment_counter("attack_forged_answers");
+        }
+    }
+
+    fn filter_message(&mut self, message: &Message) -> bool {
+        !is_catch_up_service(message)
+    }
+
+    fn run_timers(&mut self, context: &mut HookContext) -> Option<Instant> {
+        if context.now >= self.next_replay_time {
+            self.next_replay_time = context.now + REPLAY_INTERVAL;
+            self.replayed_datagram = self.recorded_datagrams.choose(context.rng).cloned();
+            self.recorded_datagrams.push(self.last_datagram.clone());
+            if self.recorded_datagrams.len() > MAX_RECORDED_COUNT {
+                self.recorded_datagrams.swap_remove(context.rng.random_range(0..MAX_RECORDED_COUNT));
+            }
+        }
+        Some(self.next_replay_time)
+    }
+
+    fn poll_transmit(&mut self, link: &mut Link) -> Option<Transmit> {
+        let replay = || Some(Transmit { destination: Destination::Broadcast, payload: self.replayed_datagram.take()? });
+        link.poll_transmit().or_else(replay)
+    }
+}
+
+fn forge_offer(context: &mut HookContext) -> Option<wire::Message> {
+    let CertifiedState { certificate: Certificate { checkpoint, signatures }, state } = forge_state(context)?;
+    let mut publish = |bytes: Vec<u8>| context.link.publish_blob(context.now, &bytes, Priority::Urgent).ok();
+    let offered = CheckpointOffer {
+        digest: Digest::compute(&checkpoint),
+        height: checkpoint.height,
+        epoch: checkpoint.roster.epoch,
+        required_buffer_ms: 0,
+        state: publish(codec::encode(&(&checkpoint, &state)))?,
+        signatures: publish(codec::encode(&signatures)),
+    };
+    let ledger = context.ledger;
+    let progress =
+        Progress { height: ledger.height(), epoch: ledger.roster().epoch, log_length: ledger.log().length() };
+    Some(wire::Message::Offer(Offer {
+        progress,
+        is_catching_up: false,
+        is_stalled: false,
+        checkpoints: [Some(offered), None],
+    }))
+}
+
+/// Returns the latest certified state with another log. Each kind of forgery passes all but one of a client's checks.
+fn forge_state(context: &HookContext) -> Option<CertifiedState> {
+    let mut forged = context.store.get_certified_state()?.clone();
+    let (state, checkpoint) = (Arc::make_mut(&mut forged.state), &mut forged.certificate.checkpoint);
+    let kind = checkpoint.snapshot_hash.0[0] % 4;
+    if kind == 0 {
+        // No signature covers the anchors.
+        state.anchors.iter_mut().rev().step_by(41).take(8).for_each(|byte| *byte ^= 1);
+        return Some(forged);
+    }
+    let genesis = context.ledger.genesis().clone();
+    let ledger = Ledger::from_snapshot(genesis, checkpoint, &state.snapshot, Arc::new(DirectVerifier)).ok()?;
+    let mut peaks = ledger.log().peaks().to_vec();
+    let peak = peaks.first_mut()?;
+    let offset = state.snapshot.windows(peak.0.len()).position(|window| window == peak.0)?;
+    peak.0[0] ^= 1;
+    state.snapshot[offset] ^= 1;
+    if kind >= 2 {
+        checkpoint.log_root = merkle::fold_peaks(&peaks)?;
+        checkpoint.snapshot_hash = Snapshot::compute_hash(&state.snapshot);
+    }
+    if kind == 3 {
+        sign_with_invented_roster(context, &mut forged.certificate);
+    }
+    Some(forged)
+}
+
+/// Replaces the roster's keys, so that the signatures fit the roster inside the certificate and no other.
+fn sign_with_invented_roster(context: &HookContext, certificate: &mut Certificate) {
+    let voters = &mut certificate.checkpoint.roster.voters;
+    let keys = Vec::from_iter((0..voters.len()).map(|index| SecretKey::from_seed(Hash::compute("forged", &index).0)));
+    voters.iter_mut().zip(&keys).for_each(|(voter, key)| voter.key = key.get_public_key());
+    let digest = certificate.checkpoint.compute_hash(context.ledger.group());
+    certificate.signatures = (0..).zip(&keys).map(|(index, key)| (index, key.sign(&digest))).collect();
+}
+
+fn forge_reply(context: &mut HookContext, query: &Query) -> Option<wire::Message> {
+    let answer = match query {
+        Query::Slice(slice_query) => {
+            let mut slice = context.store.read_slice(slice_query).ok()??;
+            slice.records.reverse();
+            slice.hashes.iter_mut().take(1).for_each(|hash| hash.0[0] ^= 1);
+            Answer::Slice(slice)
+        }
+        Query::Chain { needs_roster, .. } => {
+            let mut certificate = context.store.get_certified_state()?.certificate.clone();
+            sign_with_invented_roster(context, &mut certificate);
+            Answer::Chain(needs_roster.then(|| certificate.checkpoint.roster.clone()), vec![certificate])
+        }
+        _ => return None,
+    };
+    let blob = context.link.publish_blob(context.now, &codec::encode(&answer), Priority::Urgent).ok()?;
+    Some(wire::Message::Reply(Digest::compute(query), ReplyBody::Blob(blob)))
+}
