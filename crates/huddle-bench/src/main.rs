@@ -52,7 +52,7 @@ enum Command {
         history: PathBuf,
     },
     #[command(hide = true)]
-    DishonestNode(DishonestNode),
+    DishonestNode(Box<DishonestNode>),
 }
 
 #[derive(Args)]
