@@ -4,6 +4,7 @@
 
 mod codec;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use huddle_types::{Event, EventId, Frontier, GroupId, VoterId};
@@ -121,7 +122,7 @@ impl Store {
         })
     }
 
-    fn list_segments(&self) -> Result<Vec<(std::ops::Range<u64>, Option<Frontier>)>> {
+    fn list_segments(&self) -> Result<Vec<(Range<u64>, Option<Frontier>)>> {
         let mut segments = Vec::new();
         let mut end_row = self.journal.next_row;
         for row in self.database.scan_rows(&SEGMENTS, .., Direction::Descending)? {
@@ -133,7 +134,7 @@ impl Store {
         Ok(segments)
     }
 
-    fn read_segment(&self, rows: std::ops::Range<u64>) -> Result<Vec<u8>> {
+    fn read_segment(&self, rows: Range<u64>) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         for row in self.database.scan_rows(&ROWS, rows, Direction::Ascending)? {
             bytes.extend_from_slice(&row?.1);
@@ -150,15 +151,28 @@ impl Store {
             }
             let highest_sequences = highest_sequences.map_or_else(|| self.close_abandoned_segment(&rows), Ok)?;
             if highest_sequences.into_iter().all(|(voter, sequence)| cutoff.is_obsolete(EventId { voter, sequence })) {
-                self.database.delete_row(&SEGMENTS, &rows.start);
-                rows.for_each(|row| self.database.delete_row(&ROWS, &row));
+                self.delete_segment(rows);
             }
         }
         Ok(())
     }
 
+    /// Writes the journal again without its obsolete events.
+    pub(crate) fn compact_journal(&mut self) -> Result<()> {
+        let events = self.read_journal()?.collect::<Result<Vec<_>>>()?;
+        self.journal.close_segment(&mut self.database);
+        self.list_segments()?.into_iter().for_each(|(rows, _)| self.delete_segment(rows));
+        events.iter().for_each(|event| self.append_event(event));
+        Ok(())
+    }
+
+    fn delete_segment(&mut self, rows: Range<u64>) {
+        self.database.delete_row(&SEGMENTS, &rows.start);
+        rows.for_each(|row| self.database.delete_row(&ROWS, &row));
+    }
+
     /// Records and returns the highest sequences of a segment that was open when the process stopped.
-    fn close_abandoned_segment(&mut self, rows: &std::ops::Range<u64>) -> Result<Frontier> {
+    fn close_abandoned_segment(&mut self, rows: &Range<u64>) -> Result<Frontier> {
         let mut highest_sequences = Frontier::new();
         for event in self.create_reader(vec![self.read_segment(rows.clone())?])? {
             raise_sequence(&mut highest_sequences, event?.id());

@@ -24,6 +24,7 @@ impl Store {
     pub fn discard_foreign_records(&mut self) -> Result<()> {
         self.log.state.are_foreign_records_discarded = true;
         self.save_log_state();
+        self.compact_journal()?;
         let mut next_index = 0;
         loop {
             let rows = self.read_rows(&CHUNKS, next_index.., Direction::Ascending, BATCH_CHUNK_COUNT)?;

@@ -1,0 +1,143 @@
+use huddle_catchup::Output;
+use huddle_store::testing::{create_group, pay_accounts, replace_voters};
+use huddle_types::{AccountId, Item, Operation};
+
+use crate::network::Network;
+
+/// The node and the account that is absent.
+pub const RETURNER: usize = 3;
+
+/// Returns a network in which [`RETURNER`] missed 6,000 transfers, 60 of them to itself, and two epochs.
+pub fn create_absence(voter_count: usize, seed: u64) -> Network {
+    let mut network = Network::new(create_group(voter_count), seed);
+    network.disconnect_node(RETURNER);
+    pay_accounts(&mut network.groups[0], 0, (0..6000).map(|index| if index % 100 == 7 { RETURNER as u32 } else { 1 }));
+    replace_voters(&mut network.groups[0], 1..2);
+    network
+}
+
+#[test]
+fn returner_fetches_a_checkpoint_then_its_records_then_the_log_and_becomes_idle() {
+    for seed in 0..8 {
+        let mut network = create_absence(8, seed);
+        let returning_height = network.groups[0].ledger.height();
+        (0..20).for_each(|_| drop(network.groups[0].run_block()));
+        network.start_catch_up(&[RETURNER]);
+        network.wait_for_history(RETURNER, 4);
+        let store = network.get_store(RETURNER);
+        assert!(store.get_certified_state().unwrap().certificate.checkpoint.height > returning_height + 20);
+        assert_eq!(store.get_log_gaps().len(), 1);
+        network.wait_for_backfill(RETURNER, 30);
+        assert!(network.nodes.iter().all(|node| node.catch_up.poll_timeout().is_none()));
+        assert_eq!(network.nodes[RETURNER].catch_up.get_statistics().rejected_count, 0);
+    }
+}
+
+#[test]
+fn member_that_is_close_causes_no_checkpoint() {
+    let mut network = Network::new(create_group(5), 0);
+    network.disconnect_node(RETURNER);
+    pay_accounts(&mut network.groups[0], 0, [1, 2]);
+    let snapshot_count = network.groups[0].snapshots.len();
+    network.start_catch_up(&[0, 1, 2, 3, 4]);
+    network.run_until(2, |network| network.nodes.iter().all(|node| !node.catch_up.is_catching_up()));
+    let expected = network.groups[0].log.len() as u64;
+    assert!(matches!(network.nodes[RETURNER].results[..], [Output::Close { log_length }] if log_length == expected));
+    assert_eq!(network.groups[0].snapshots.len(), snapshot_count);
+}
+
+#[test]
+fn simultaneous_newcomers_share_one_transfer() {
+    let measure_sent_bytes = |newcomer_count: u32| {
+        let mut network = Network::new(create_group(20), 0);
+        let newcomers: Vec<_> = (0..newcomer_count).map(|index| network.add_newcomer(AccountId(100 + index))).collect();
+        network.start_catch_up(&newcomers);
+        network.run_until(3, |network| network.nodes.iter().all(|node| node.is_following));
+        network.nodes.iter().map(|node| node.link.get_statistics().sent_urgent_bytes).sum::<u64>()
+    };
+    let (single_bytes, crowd_bytes) = (measure_sent_bytes(1), measure_sent_bytes(79));
+    assert!(crowd_bytes < 10 * single_bytes, "79 newcomers cost {crowd_bytes} bytes, and one costs {single_bytes}");
+}
+
+#[test]
+fn returner_and_holder_of_an_old_invite_step_through_a_whole_turnover() {
+    for seed in 0..4 {
+        let mut network = Network::new(create_group(7), seed);
+        replace_voters(&mut network.groups[0], 0..1);
+        network.disconnect_node(RETURNER);
+        let newcomer = network.add_newcomer(AccountId(100));
+        replace_voters(&mut network.groups[0], 1..20);
+        network.start_catch_up(&[RETURNER, newcomer]);
+        network.wait_for_history(RETURNER, 15);
+        network.run_until(10, |network| network.nodes[newcomer].is_following);
+        network.wait_for_backfill(newcomer, 60);
+    }
+}
+
+#[test]
+fn newcomer_gets_a_checkpoint_of_its_pinned_epoch_although_the_previous_one_is_fresh() {
+    let mut network = Network::new(create_group(4), 0);
+    network.groups[0].resume_account(AccountId(1));
+    network.run_for(3.0);
+    assert!(network.groups[0].certificates.last().unwrap().checkpoint.ends_epoch());
+    let newcomer = network.add_newcomer(AccountId(100));
+    network.start_catch_up(&[newcomer]);
+    network.run_until(4, |network| network.nodes[newcomer].is_following);
+}
+
+#[test]
+fn stalled_group_serves_its_old_checkpoint() {
+    let mut network = create_absence(8, 0);
+    (0..20).for_each(|_| drop(network.groups[0].run_block()));
+    network.is_stalled = true;
+    network.start_catch_up(&[RETURNER]);
+    network.wait_for_history(RETURNER, 6);
+}
+
+#[test]
+fn dissolved_group_serves_its_closing_checkpoint() {
+    let mut network = create_absence(5, 0);
+    network.groups[0].submit_operation(AccountId(0), Operation::Dissolve).unwrap();
+    network.run_for(60.0);
+    network.start_catch_up(&[RETURNER]);
+    network.wait_for_history(RETURNER, 3);
+    assert!(network.nodes[RETURNER].replica.ledger.is_closed());
+}
+
+#[test]
+fn transfer_continues_from_another_peer_when_its_source_vanishes() {
+    let mut network = create_absence(8, 0);
+    (0..100).for_each(|_| _ = network.groups[0].join_by_invite());
+    network.start_catch_up(&[RETURNER]);
+    let find_source =
+        |network: &Network| network.nodes.iter().position(|node| node.link.get_statistics().sent_urgent_bytes > 3000);
+    network.run_until(3, |network| find_source(network).is_some());
+    network.disconnect_node(find_source(&network).unwrap());
+    network.run_for(0.3);
+    assert!(!network.nodes[RETURNER].is_following);
+    network.wait_for_history(RETURNER, 5);
+}
+
+#[test]
+fn archived_member_with_an_empty_disk_gets_its_history_and_revival_proofs() {
+    let mut group = create_group(4);
+    let accounts: Vec<_> = (0..150).map(|_| group.join_by_invite()).collect();
+    pay_accounts(&mut group, 0, accounts.iter().map(|account| account.0));
+    (0..100).for_each(|_| drop(group.run_block()));
+    let (own, other) = (accounts[0], accounts[1]);
+    assert!(group.ledger.is_archived(own) && group.ledger.is_archived(other));
+
+    let mut network = Network::new(group, 0);
+    let index = network.add_newcomer(own);
+    network.start_catch_up(&[index]);
+    network.wait_for_history(index, 4);
+    let now = network.now;
+    network.nodes[index].catch_up.request_revival_proof(now, other);
+    network.run_for(2.0);
+    for result in std::mem::take(&mut network.nodes[index].results) {
+        if let Output::RevivalProof(archived) = result {
+            network.groups[0].carry_item(Item::Revive(archived));
+        }
+    }
+    assert!(!network.groups[0].ledger.is_archived(own) && !network.groups[0].ledger.is_archived(other));
+}

@@ -1,0 +1,237 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_catchup::{CatchUp, CatchUpConfig, Context, Message, Output};
+use huddle_ledger::testing::{Input, TestGroup, derive_key};
+use huddle_link::{Link, LinkConfig, LinkEvent, MemberId};
+use huddle_radio::{Placement, Radio, RadioConfig};
+use huddle_store::testing::Replica;
+use huddle_store::{Direction, Store};
+use huddle_types::{AccountId, DirectVerifier, GroupKey, Instant, Item, Medium, PeerId, RosterPin, codec};
+
+const STEP: Duration = Duration::from_millis(2);
+const BLOCK_INTERVAL_US: u64 = 250_000;
+
+pub struct Node {
+    pub replica: Replica,
+    pub link: Link,
+    pub catch_up: CatchUp,
+    /// The index in [`Network::groups`] of the history that this node belongs to.
+    group_index: usize,
+    pub has_ledger: bool,
+    /// Whether the node executes each block of its group at once.
+    pub is_following: bool,
+    pub is_online: bool,
+    /// Alters the messages that the node receives and sends.
+    pub alter_message: Box<dyn FnMut(&mut Message)>,
+    /// The outputs other than messages and requests for a checkpoint.
+    pub results: Vec<Output>,
+}
+
+pub struct Network {
+    /// The true history, then any forged ones.
+    pub groups: Vec<TestGroup>,
+    pub nodes: Vec<Node>,
+    pub now: Instant,
+    /// Whether the groups order nothing.
+    pub is_stalled: bool,
+    radio: Radio,
+    seed: u64,
+}
+
+impl Node {
+    fn call_catch_up<T>(&mut self, now: Instant, call: impl FnOnce(&mut CatchUp, &mut Context) -> T) -> T {
+        let Replica { ledger, store, .. } = &mut self.replica;
+        let ledger = self.has_ledger.then_some(&*ledger);
+        call(&mut self.catch_up, &mut Context { now, link: &mut self.link, store, ledger })
+    }
+
+    fn follow_group(&mut self, now: Instant, group: &TestGroup) {
+        if !self.is_following || self.replica.next_input == group.inputs.len() {
+            return;
+        }
+        for input in &group.inputs[self.replica.next_input..] {
+            if let Input::Event(event) = input {
+                self.catch_up.handle_event(now, event);
+            }
+        }
+        self.replica.follow_group(group);
+        self.call_catch_up(now, CatchUp::handle_block);
+    }
+
+    fn handle_inputs(&mut self, now: Instant) {
+        if self.link.poll_timeout().is_some_and(|time| time <= now) {
+            self.link.handle_timeout(now);
+        }
+        match self.link.poll_event() {
+            Some(LinkEvent::Message { sender, payload }) => {
+                let mut message = codec::decode(&payload).unwrap();
+                (self.alter_message)(&mut message);
+                self.call_catch_up(now, |catch_up, context| catch_up.handle_message(context, sender, message)).unwrap();
+            }
+            Some(LinkEvent::Blob { id, result, .. }) => {
+                self.call_catch_up(now, |catch_up, context| catch_up.handle_blob(context, id, result)).unwrap();
+            }
+            _ if self.catch_up.poll_timeout().is_some_and(|time| time <= now) => {
+                self.call_catch_up(now, CatchUp::handle_timeout).unwrap();
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_outputs(&mut self, now: Instant, group: &mut TestGroup, is_stalled: bool) {
+        while let Some(output) = self.catch_up.poll_output() {
+            match output {
+                Output::Message(recipient, mut message) => {
+                    (self.alter_message)(&mut message);
+                    self.link.send_message(now, recipient, &codec::encode(&message)).unwrap();
+                }
+                Output::CheckpointNeeded if is_stalled => {}
+                Output::CheckpointNeeded => drop(group.carry_item(Item::RequestCheckpoint)),
+                Output::Restored(_, ref certified) => {
+                    let checkpoint = &certified.certificate.checkpoint;
+                    let is_authentic = group.snapshots.iter().any(|snapshot| snapshot.checkpoint == *checkpoint);
+                    assert!(is_authentic, "a forged checkpoint was restored");
+                    self.replica.install_checkpoint(group, certified);
+                    (self.has_ledger, self.is_following) = (true, true);
+                    self.results.push(output);
+                }
+                _ => self.results.push(output),
+            }
+        }
+    }
+}
+
+impl Network {
+    /// Starts one server for each voter of `group`, on a 1 Mbit/s broadcast channel with 20% loss.
+    pub fn new(group: TestGroup, seed: u64) -> Self {
+        let radio = Radio::new(RadioConfig::default(), seed).unwrap();
+        let mut network =
+            Self { groups: Vec::new(), nodes: Vec::new(), now: Instant(0), is_stalled: false, radio, seed };
+        network.add_group(group);
+        network
+    }
+
+    /// Starts one server for each voter of `group`, and returns their indices.
+    pub fn add_group(&mut self, group: TestGroup) -> Vec<usize> {
+        let voters = group.ledger.roster().voters.clone();
+        self.groups.push(group);
+        voters.iter().map(|voter| self.add_node(self.groups.len() - 1, voter.account, true)).collect()
+    }
+
+    /// Adds an offline node whose invite pins the present roster.
+    pub fn add_newcomer(&mut self, account: AccountId) -> usize {
+        self.add_node(0, account, false)
+    }
+
+    fn add_node(&mut self, group_index: usize, account: AccountId, is_member: bool) -> usize {
+        let (index, group) = (self.nodes.len(), &self.groups[group_index]);
+        let (key, medium, seed) =
+            (derive_key(account).get_public_key(), Medium::Broadcast, self.seed << 16 | index as u64);
+        let member = MemberId::from(&key);
+        let link_config = LinkConfig { group_key: GroupKey([1; 32]), member, medium, max_payload_bytes: 1400, seed };
+        let (genesis, pin) = (group.ledger.genesis().clone(), RosterPin::new(group.ledger.roster()));
+        let config = CatchUpConfig { genesis, key, pin, medium, verifier: Arc::new(DirectVerifier), seed };
+        let mut node = Node {
+            replica: Replica::new(group, account),
+            link: Link::new(link_config, self.now).unwrap(),
+            catch_up: CatchUp::new(config, self.now),
+            group_index,
+            has_ledger: is_member,
+            is_following: is_member,
+            is_online: is_member,
+            alter_message: Box::new(|_| {}),
+            results: Vec::new(),
+        };
+        node.follow_group(self.now, group);
+        self.nodes.push(node);
+        self.radio.add_station(self.now, PeerId(index as u64), Placement::default());
+        index
+    }
+
+    pub fn disconnect_node(&mut self, index: usize) {
+        (self.nodes[index].is_online, self.nodes[index].is_following) = (false, false);
+    }
+
+    /// Lets the scripted events age, and then brings the nodes `indices` online to catch up.
+    pub fn start_catch_up(&mut self, indices: &[usize]) {
+        self.run_for(1.0);
+        for &index in indices {
+            self.nodes[index].is_online = true;
+            self.nodes[index].catch_up.start(self.now, self.now);
+        }
+    }
+
+    pub fn get_store(&self, index: usize) -> &Store {
+        &self.nodes[index].replica.store
+    }
+
+    pub fn run_for(&mut self, duration_s: f64) {
+        let end = self.now + Duration::from_secs_f64(duration_s);
+        while self.now < end {
+            self.run_step();
+        }
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, timeout_s: u64, condition: impl Fn(&Self) -> bool) {
+        let deadline = self.now + Duration::from_secs(timeout_s);
+        while !condition(self) {
+            assert!(self.now < deadline, "timed out after {timeout_s} s of virtual time with seed {}", self.seed);
+            self.run_step();
+        }
+    }
+
+    /// Runs until node `index` has a checkpoint and all its own records, and compares those with the group's log.
+    #[track_caller]
+    pub fn wait_for_history(&mut self, index: usize, timeout_s: u64) {
+        self.run_until(timeout_s, |network| {
+            network.get_store(index).get_history_length() == network.groups[0].log.len() as u64
+                && network.nodes[index].is_following
+        });
+        let store = self.get_store(index);
+        let mut expected: Vec<_> = (0..).zip(self.groups[0].log.iter().cloned()).collect();
+        expected.retain(|(_, record)| record.get_involved_accounts().contains(&store.get_own_account().unwrap()));
+        assert_eq!(store.read_history(0, Direction::Ascending, usize::MAX).unwrap(), expected);
+    }
+
+    /// Runs until node `index` has no gaps, and compares its log with the group's.
+    #[track_caller]
+    pub fn wait_for_backfill(&mut self, index: usize, timeout_s: u64) {
+        self.run_until(timeout_s, |network| {
+            network.get_store(index).get_log_gaps().is_empty()
+                && network.get_store(index).get_missing_epochs().is_empty()
+        });
+        let (store, group) = (self.get_store(index), &self.groups[0]);
+        let records = store.read_log(0, Direction::Ascending, usize::MAX).unwrap();
+        assert!(records.iter().map(|(_, record)| record).eq(&group.log));
+        assert!(store.read_chain(&group.ledger.genesis().get_initial_roster()).unwrap().is_some());
+    }
+
+    fn run_step(&mut self) {
+        self.now += STEP;
+        let now = self.now;
+        if now.0.is_multiple_of(BLOCK_INTERVAL_US) && !self.is_stalled {
+            self.groups
+                .iter_mut()
+                .filter(|group| group.ledger.needs_blocks())
+                .for_each(|group| drop(group.run_block()));
+        }
+        self.radio.handle_timeout(now);
+        while let Some(delivery) = self.radio.poll_delivery(now) {
+            let node = &mut self.nodes[delivery.receiver.0 as usize];
+            if node.is_online {
+                node.link.handle_datagram(now, delivery.source, &delivery.payload);
+            }
+        }
+        for (station, node) in (0..).zip(&mut self.nodes).filter(|(_, node)| node.is_online) {
+            let group = &mut self.groups[node.group_index];
+            node.handle_inputs(now);
+            node.handle_outputs(now, group, self.is_stalled);
+            node.follow_group(now, group);
+            while let Some(transmit) = node.link.poll_transmit() {
+                self.radio.handle_transmit(now, PeerId(station), transmit.destination, &transmit.payload);
+            }
+        }
+    }
+}
