@@ -43,7 +43,7 @@ impl Engine {
             self.record_stored_event(&event);
             self.record_latest_header(&event);
             self.catch_up.handle_event(self.now, &event);
-            self.gossip.insert_stored_event(event.clone());
+            self.gossip.insert_stored_event(self.now, event.clone());
             self.consensus.insert_trusted_event(event);
             self.execute_ordered_events()?;
         }

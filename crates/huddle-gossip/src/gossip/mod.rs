@@ -177,10 +177,10 @@ impl Gossip {
     }
 
     /// Adds an event from this node's own store, after its parents.
-    pub fn insert_stored_event(&mut self, event: Arc<Event>) {
-        if self.pool.table.find_record(&event.to_ref()).is_none() {
-            self.pool.missing.remove_verified(event.id(), &event.hash().0);
-            self.pool.table.insert_event(event, None);
+    pub fn insert_stored_event(&mut self, now: Instant, event: Arc<Event>) {
+        if self.pool.table.find_record(&event.to_ref()).is_none_or(|record| record.event.is_none()) {
+            self.pool.insert_trusted(now, event, None);
+            self.drain_outputs(now);
         }
     }
 

@@ -166,7 +166,7 @@ impl Gossip {
     }
 
     /// Passes events between the pool and the decoder until neither makes progress.
-    fn drain_outputs(&mut self, now: Instant) {
+    pub(super) fn drain_outputs(&mut self, now: Instant) {
         loop {
             if let Some(output) = self.pool.outputs.pop_front() {
                 self.process_output(now, output);

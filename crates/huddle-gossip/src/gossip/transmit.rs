@@ -56,8 +56,7 @@ impl Gossip {
             self.add_coded_event(now, event.id(), bytes.clone(), true);
         }
         self.statistics.sent_events += 1;
-        self.pool.missing.remove_verified(event.id(), &event.hash().0);
-        self.pool.table.insert_event(event, shared);
+        self.pool.insert_trusted(now, event, shared);
         frame.event = compact;
         self.turn_frame = Some(frame);
         self.last_event_at = Some(now);

@@ -135,7 +135,18 @@ impl Pool {
         if !self.is_in_window(id) || self.is_duplicate(&orphan) {
             return;
         }
-        let mut ready = vec![orphan];
+        self.resolve_orphans(now, vec![orphan]);
+    }
+
+    /// Adds an event that this node created or verified earlier.
+    pub fn insert_trusted(&mut self, now: Instant, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
+        let children = self.orphans.take_children(event.id());
+        self.missing.remove_verified(event.id(), &event.hash().0);
+        self.table.insert_event(event, compact);
+        self.resolve_orphans(now, children);
+    }
+
+    fn resolve_orphans(&mut self, now: Instant, mut ready: Vec<Orphan>) {
         while let Some(orphan) = ready.pop() {
             match orphan.event.resolve(orphan.id, &self.table, &self.group, &*self.verifier) {
                 Ok(event) => {

@@ -185,7 +185,7 @@ impl Table {
         let Some(chain) = self.get_chain(id.voter) else { return };
         record.clock.raise(chain.column, id.sequence);
         let records = self.records.entry(id).or_insert_with(|| Vec::with_capacity(1));
-        records.retain(|held| held.hash != record.hash);
+        records.extract_if(.., |held| held.hash == record.hash).for_each(|anchor| record.clock.merge(&anchor.clock));
         records.push(record);
         self.advance_chain(id);
     }

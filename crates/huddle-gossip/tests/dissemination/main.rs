@@ -7,7 +7,7 @@ use std::time::Duration;
 use huddle_gossip::wire::{Detail, ExplicitEvent, Frame, Request, RequestedRange, Section};
 use huddle_radio::{RadioConfig, RadioFault};
 use huddle_types::{Event, EventBody, EventId, PeerId, SecretKey, VoterId};
-use network::{GROUP, Network};
+use network::{GROUP, Member, Network};
 use proptest::prelude::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -129,15 +129,19 @@ fn a_returning_member_continues_from_anchors_and_overheard_frames() {
     let anchors = network.members[1].gossip.export_anchors(&frontier);
     network.run_for(SECOND);
 
-    let gossip = &mut network.members[0].gossip;
+    let Member { gossip, consensus, voter, .. } = &mut network.members[0];
     assert!(gossip.is_behind(network.now));
     gossip.restore(network.now, &network.roster, &frontier, &anchors);
     assert!(!gossip.is_behind(network.now));
+    let own_events = consensus.iter_live_events().filter(|event| event.id().voter == *voter);
+    own_events.for_each(|event| gossip.insert_stored_event(network.now, event.clone()));
     let verified: Vec<_> = std::iter::from_fn(|| gossip.poll_event()).map(|event| event.to_ref()).collect();
-    let ordered = network.members[1].ordered.iter().map(|(event, _)| event);
+    let ordered =
+        network.members[1].ordered.iter().map(|(event, _)| event).filter(|event| event.id.voter != VoterId(0));
     let expected: Vec<_> = ordered.filter(|event| event.id.sequence > frontier[&event.id.voter]).collect();
     assert!(expected.len() > 100);
-    assert!(expected.iter().all(|event| event.id.voter == VoterId(0) || verified.contains(event)));
+    let unverified: Vec<_> = expected.iter().filter(|event| !verified.contains(event)).map(|event| event.id).collect();
+    assert_eq!(unverified, [], "restored from {frontier:?}");
 }
 
 #[test]
