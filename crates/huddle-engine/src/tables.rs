@@ -6,14 +6,13 @@ use huddle_store::Table;
 use huddle_types::{CertificateConflict, EventRef, ForkProof, GroupKey, Join, Position, PublicKey, RosterPin, VoterId};
 use serde::{Deserialize, Serialize};
 
+use crate::Request;
 use crate::outbox::{Submission, SubmissionIndex};
-use crate::{Request, SubmissionId};
 
 pub(crate) const LOCAL_STATE: Table<(), LocalState> = Table::new("engine.local_state");
 pub(crate) const OUTBOX: Table<SubmissionIndex, Submission> = Table::new("engine.outbox");
-/// By submission id.
+/// By submission id. A final submission's position has the id as its label in the store.
 pub(crate) const OUTCOMES: Table<String, Outcome> = Table::new("engine.outcomes");
-pub(crate) const SUBMISSION_IDS: Table<Position, SubmissionId> = Table::new("engine.submission_ids");
 /// By accused key.
 pub(crate) const FORK_PROOFS: Table<PublicKey, ForkProof> = Table::new("engine.fork_proofs");
 pub(crate) const CERTIFICATE_CONFLICT: Table<(), CertificateConflict> = Table::new("engine.certificate_conflict");
@@ -39,10 +38,9 @@ pub(crate) struct LocalState {
 /// How a submission ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Outcome {
+    /// Not stored for [`Request::Transfer`], which the log record restates.
     Final {
-        position: Position,
-        /// `None` for [`Request::Transfer`], which the log record restates in a fifth of the space.
-        request: Option<Request>,
+        request: Request,
     },
     Failed {
         request: Request,

@@ -11,6 +11,9 @@ use rand::{RngExt, SeedableRng};
 
 const VOTER_COUNT: u32 = 80;
 const TRANSFER_COUNT: u64 = 6 * 3600 * 150;
+const TRANSFERS_PER_COMMIT: u64 = 30;
+/// The share of the busiest of 80 payers at a Zipf exponent of 0.8. Each of its transfers has a 36-byte id.
+const OWN_SHARE: f64 = 0.13;
 
 fn measure_calls<T>(name: &str, call_count: u32, mut call: impl FnMut() -> T) {
     let start = Instant::now();
@@ -37,7 +40,14 @@ fn build_large_store(store: Store, rng: &mut ChaCha8Rng) -> Store {
     let mut replica = Replica::open(&group, FOUNDER, store);
     while group.ledger.log().length() < TRANSFER_COUNT {
         for _ in 0..10_000 {
-            let payer = rng.random_range(0..VOTER_COUNT);
+            let payer = if rng.random_bool(OWN_SHARE) { FOUNDER.0 } else { rng.random_range(1..VOTER_COUNT) };
+            if payer == FOUNDER.0 {
+                let label = format!("{:036x}", rng.random::<u128>());
+                replica.store.put_label(group.ledger.log().length(), &label).unwrap();
+            }
+            if group.ledger.log().length().is_multiple_of(TRANSFERS_PER_COMMIT) {
+                replica.store.commit().unwrap();
+            }
             pay_accounts(&mut group, payer, [(payer + rng.random_range(1..VOTER_COUNT)) % VOTER_COUNT]);
         }
         group.block_interval_ms = 20_000;

@@ -9,6 +9,7 @@ mod database;
 mod epochs;
 mod error;
 mod journal;
+mod labels;
 mod log;
 mod memory_disk;
 mod store;

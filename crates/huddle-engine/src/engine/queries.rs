@@ -8,7 +8,6 @@ use huddle_types::{Amount, Event, GroupId, GroupKey, Instant, Item, LogRecord, O
 use serde_json::{Value, json};
 
 use super::Engine;
-use crate::tables::SUBMISSION_IDS;
 use crate::{
     AccountLabel, Balance, EntryPage, Error, EventView, LogHead, MemberView, Metrics, PageQuery, Phase, Result, Status,
 };
@@ -118,7 +117,8 @@ impl Engine {
         let mut page = EntryPage { entries: Vec::new(), next_cursor: query.cursor };
         for (position, record) in records.iter().filter(|(position, _)| *position < self.report.head.length) {
             let is_own = record.as_entry().is_some_and(|entry| Some(entry.account) == self.order.own_account);
-            let submission_id = if is_own { self.store.get_row(&SUBMISSION_IDS, position)? } else { None };
+            let label = if is_own { self.store.get_label(*position)? } else { None };
+            let submission_id = label.and_then(|label| label.parse().ok());
             page.entries.push(self.build_entry_view(*position, record, submission_id)?);
             page.next_cursor = position + u64::from(!query.is_descending);
         }

@@ -6,7 +6,7 @@ use huddle_types::{AccountId, EntryRecord, Instant, Item, LogRecord, Nonce, Oper
 use super::Engine;
 use super::requests::Unprepared;
 use crate::outbox::{ClientRequest, Submission, SubmissionIndex};
-use crate::tables::{OUTCOMES, Outcome, SUBMISSION_IDS};
+use crate::tables::{OUTCOMES, Outcome};
 use crate::{Error, Request, Result, SubmissionId, SubmissionState, SubmissionView};
 
 /// Bounds memory without a quorum, and the queueing delay under overload.
@@ -70,22 +70,22 @@ impl Engine {
             return Ok(Some(client.to_pending_view()));
         }
         let to_client = |request| ClientRequest { id: id.clone(), request };
-        Ok(Some(match self.store.get_row(&OUTCOMES, &id.to_string())? {
-            None => return Ok(None),
+        let request = match self.store.get_row(&OUTCOMES, &id.to_string())? {
             Some(Outcome::Failed { request, reason }) => {
-                to_client(request).into_view(SubmissionState::Failed, None, Some(&reason))
+                return Ok(Some(to_client(request).into_view(SubmissionState::Failed, None, Some(&reason))));
             }
-            Some(Outcome::Final { position, request }) => {
-                let record = self.store.get_record(position)?;
-                let entry = record.as_ref().and_then(LogRecord::as_entry).ok_or(Error::LogUnavailable { position })?;
-                let request = request.or(self.restate_request(&entry.operation)?);
-                let client = to_client(request.ok_or(Error::LogUnavailable { position })?);
-                if position < self.report.head.length {
-                    client.into_final_view(position, entry)
-                } else {
-                    client.to_pending_view()
-                }
-            }
+            Some(Outcome::Final { request }) => Some(request),
+            None => None,
+        };
+        let Some(position) = self.store.find_labeled_position(id.as_str())? else { return Ok(None) };
+        let record = self.store.get_record(position)?;
+        let entry = record.as_ref().and_then(LogRecord::as_entry).ok_or(Error::LogUnavailable { position })?;
+        let request = request.or(self.restate_request(&entry.operation)?);
+        let client = to_client(request.ok_or(Error::LogUnavailable { position })?);
+        Ok(Some(if position < self.report.head.length {
+            client.into_final_view(position, entry)
+        } else {
+            client.to_pending_view()
         }))
     }
 
@@ -203,10 +203,11 @@ impl Engine {
             self.record_ordered_operation(&entry.operation);
             self.assign_lost_submission(entry.nonce, &entry.operation)?;
             if let Some(client) = self.outbox.complete_nonce(entry.nonce, &entry.operation) {
-                let request =
-                    Some(client.request.clone()).filter(|request| !matches!(request, Request::Transfer { .. }));
-                self.store.put_row(&OUTCOMES, &client.id.to_string(), &Outcome::Final { position, request });
-                self.store.put_row(&SUBMISSION_IDS, &position, &client.id);
+                if !matches!(client.request, Request::Transfer { .. }) {
+                    let outcome = Outcome::Final { request: client.request.clone() };
+                    self.store.put_row(&OUTCOMES, &client.id.to_string(), &outcome);
+                }
+                self.store.put_label(position, client.id.as_str())?;
                 resolved = Some(client.into_final_view(position, entry));
             }
         }

@@ -63,3 +63,18 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn labels_resolve_in_both_directions_despite_hash_collisions() {
+    let mut store = Store::open_memory(&MemoryDisk::new()).unwrap();
+    // About 100 pairs of these 40,000 labels share all 23 indexed bits.
+    let list_labels = || (0..40_000).map(|position| (position, format!("id-{position}"), position % 2 == 0));
+    for (position, label, _) in list_labels().filter(|(.., is_stored)| *is_stored) {
+        store.put_label(position, &label).unwrap();
+    }
+    store.commit().unwrap();
+    for (position, label, is_stored) in list_labels() {
+        assert_eq!(store.find_labeled_position(&label).unwrap(), is_stored.then_some(position));
+        assert_eq!(store.get_label(position).unwrap(), is_stored.then_some(label));
+    }
+}
