@@ -67,6 +67,8 @@ impl CommandOutput {
 pub struct Network {
     _radio: Child,
     pub radio_address: SocketAddr,
+    /// If set, nodes use this transport and not the radio.
+    pub direct_transport: Option<String>,
     pub directory: TempDir,
 }
 
@@ -77,11 +79,11 @@ impl Network {
         let mut lines = BufReader::new(radio.stdout.take().unwrap()).lines();
         let banner: Value = serde_json::from_str(&run_with_timeout(lines.next_line()).await.unwrap().unwrap()).unwrap();
         let radio_address = banner["address"].as_str().unwrap().parse().unwrap();
-        Self { _radio: radio, radio_address, directory: TempDir::new().unwrap() }
+        Self { _radio: radio, radio_address, direct_transport: None, directory: TempDir::new().unwrap() }
     }
 
     pub fn get_transport(&self) -> String {
-        format!("radio:{}", self.radio_address)
+        self.direct_transport.clone().unwrap_or_else(|| format!("radio:{}", self.radio_address))
     }
 
     /// Starts, or restarts, the node whose data directory is `name`.
