@@ -108,5 +108,5 @@ pub(crate) fn address_request(
     let last_heard_at = others.iter().filter_map(|&voter| pool.peers.get_heard_at(voter)).max().unwrap_or_default();
     let is_in_range = |voter| pool.peers.get_heard_at(voter).is_some_and(|at| last_heard_at - at < IN_RANGE_WINDOW);
     let relay = *others.choose_weighted(rng, |&voter| if is_in_range(voter) { IN_RANGE_WEIGHT } else { 1 }).ok()?;
-    Some(Request { relay, relay_limit, ranges })
+    Some(Request { epoch: pool.table.epoch, relay, relay_limit, ranges })
 }

@@ -137,7 +137,7 @@ fn request_events(context: &mut HookContext, relay: Voter) {
         let first = EventId { voter, sequence: sequence.saturating_sub(8).max(1) };
         RequestedRange { first: first.into(), length: 16, detail: Detail::Hashes }
     });
-    let request = Request { relay: relay.id, relay_limit: u8::MAX, ranges: ranges.collect() };
+    let request = Request { epoch: 0, relay: relay.id, relay_limit: u8::MAX, ranges: ranges.collect() };
     context
         .send_frame(Destination::Broadcast, &Frame { sections: vec![Section::Request(request)], ..Frame::default() });
 }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_types::{
-    ChannelEstimate, Event, EventId, EventRef, ForkProof, Frontier, GroupId, Instant, Medium, Roster, Verifier, VoterId,
+    ChannelEstimate, Epoch, Event, EventId, EventRef, ForkProof, Frontier, GroupId, Instant, Medium, Roster, Verifier,
+    VoterId,
 };
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -78,6 +79,8 @@ pub struct Gossip {
     behind_since: Option<Instant>,
     next_summary_at: Instant,
     summary_sent_at: Instant,
+    /// The earlier epoch that the next summary covers, because its requester has not finished it.
+    summary_epoch: Option<Epoch>,
     /// When this node last received a new event or probed for one, and how many probes found nothing since.
     probe: (Instant, u32),
     statistics: GossipStatistics,
@@ -112,6 +115,7 @@ impl Gossip {
             behind_since: None,
             next_summary_at: now,
             summary_sent_at: now,
+            summary_epoch: None,
             probe: (now, 0),
             statistics: GossipStatistics::default(),
             rng,

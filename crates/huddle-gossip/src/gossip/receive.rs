@@ -147,6 +147,7 @@ impl Gossip {
         let Some(own_voter) = self.serving_voter else { return };
         let round_trip = self.pacer.get_round_trip();
         if request.ranges.is_empty() && request.relay == own_voter {
+            self.summary_epoch = Some(request.epoch).filter(|&epoch| epoch < self.pool.table.epoch);
             self.next_summary_at = self.next_summary_at.min(self.summary_sent_at + 2 * round_trip);
         }
         self.responder.handle_request(now, peer, request, own_voter, &self.pool.table, round_trip);

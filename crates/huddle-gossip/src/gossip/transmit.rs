@@ -167,12 +167,15 @@ impl Gossip {
             return;
         }
         let table = &self.pool.table;
-        let chains = table.get_voters().iter().filter_map(|&voter| table.get_chain(voter));
+        let requested_epoch = self.summary_epoch.take();
+        let requested = table.epochs.iter().find(|&(epoch, _)| Some(epoch) == requested_epoch);
+        let (epoch, voters) = requested.unwrap_or((table.epoch, table.get_voters()));
+        let chains = voters.iter().filter_map(|&voter| table.get_chain(voter));
         let sequences: Vec<_> = chains.map(|chain| chain.complete).collect();
         let interval = SUMMARY_INTERVAL * sequences.len() as u32;
         self.next_summary_at = now + SUMMARY_INTERVAL + interval.mul_f64(self.rng.random_range(0.0..2.0));
         self.summary_sent_at = now;
-        frame.sections.push(Section::Summary(Summary { epoch: table.epoch, sequences }));
+        frame.sections.push(Section::Summary(Summary { epoch, sequences }));
     }
 
     fn add_repair(&mut self, now: Instant, frame: &mut Frame) {

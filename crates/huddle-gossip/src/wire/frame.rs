@@ -53,6 +53,8 @@ pub struct RequestedRange {
 /// Asks for events. Each creator answers for its own events, so that equal requests share one answer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
+    /// The sender's epoch. A requested [`Summary`] covers that roster, since the sender may know no later one.
+    pub epoch: Epoch,
     /// The voter that answers too, in case a creator is out of range, gone or dishonest.
     pub relay: VoterId,
     /// How many events `relay` sends at most.

@@ -152,6 +152,7 @@ fn a_flood_of_requests_gets_bounded_service() {
         let first_events = (1..7).map(|voter| EventId { voter: VoterId(voter), sequence: 1 });
         let ranges = first_events.map(|id| RequestedRange { first: id.into(), length: 255, detail: Detail::Hashes });
         frame.sections.push(Section::Request(Request {
+            epoch: 0,
             relay: VoterId(1),
             relay_limit: 255,
             ranges: ranges.collect(),
