@@ -76,6 +76,8 @@ pub(crate) struct CarrySchedule {
     sent_end: Nonce,
     carried_end: Nonce,
     attempt_count: u32,
+    /// Once a request is due, the random time at which it is sent.
+    pub access_time: Option<Instant>,
 }
 
 impl CarrySchedule {
@@ -93,7 +95,7 @@ impl CarrySchedule {
     }
 
     pub fn record_sent(&mut self, now: Instant, end: Nonce) {
-        (self.sent_at, self.sent_end) = (now, end);
+        (self.sent_at, self.sent_end, self.access_time) = (now, end, None);
         self.attempt_count = self.attempt_count.saturating_add(1);
     }
 

@@ -1,7 +1,10 @@
 //! Gets the entries of an account outside the roster into one voter's event.
 
+use std::time::Duration;
+
 use huddle_link::{MemberId, Recipient};
-use huddle_types::{Event, Item, PeerId, SignedEntries};
+use huddle_types::{ChannelEstimate, Event, Item, PeerId, SignedEntries, codec};
+use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::Engine;
@@ -10,6 +13,10 @@ use crate::message::{CarryRequest, Message};
 
 /// A second copy is cheaper than the timeout that a lost request costs.
 const COPY_COUNT: usize = 2;
+/// The fraction of the channel for the requests of all non-voters together.
+const AIRTIME_SHARE: f64 = 0.2;
+/// The key, the signature and the link's header.
+const REQUEST_OVERHEAD_BYTES: usize = 112;
 /// How much likelier a voter that was just heard is to be asked than another.
 const PRESENT_WEIGHT: u32 = 64;
 
@@ -31,6 +38,12 @@ impl Engine {
         if !self.check_timer(self.carry_schedule.get_send_time(end_nonce, echo_timeout)) {
             return;
         }
+        let byte_count = REQUEST_OVERHEAD_BYTES + codec::get_encoded_size(&(&revival, &entries));
+        let (copy_count, delay) = self.plan_channel_access(byte_count);
+        let access_time = *self.carry_schedule.access_time.get_or_insert(self.now + delay);
+        if !self.check_timer(access_time) {
+            return;
+        }
         self.carry_schedule.record_sent(self.now, end_nonce);
         self.check_timer(self.carry_schedule.get_send_time(end_nonce, echo_timeout));
         let entries =
@@ -38,8 +51,18 @@ impl Engine {
         let message = Message::Carry(CarryRequest { revival, entries });
         if let Some(carrier) = self.choose_carrier() {
             self.increment_counter("sent_carry_requests");
-            (0..COPY_COUNT).for_each(|_| self.send_message(Recipient::Member(carrier), &message));
+            (0..copy_count).for_each(|_| self.send_message(Recipient::Member(carrier), &message));
         }
+    }
+
+    /// Returns how many copies of a request to send, and a random delay that keeps simultaneous joiners within
+    /// [`AIRTIME_SHARE`]. Without it, 79 joiners leave the founder 1/80 of the channel.
+    fn plan_channel_access(&mut self, byte_count: usize) -> (usize, Duration) {
+        let other_count = self.count_other_non_voters();
+        let channel = ChannelEstimate { airtime_share: AIRTIME_SHARE, ..self.link.get_channel_estimate() };
+        let mean_delay = channel.get_frame_interval(byte_count as f64) * other_count as u32;
+        let copy_count = if mean_delay < self.gossip.get_round_trip() { COPY_COUNT } else { 1 };
+        (copy_count, mean_delay.mul_f64(self.rng.random_range(0.0..2.0)))
     }
 
     fn choose_carrier(&mut self) -> Option<MemberId> {

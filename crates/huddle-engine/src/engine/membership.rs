@@ -205,7 +205,9 @@ impl Engine {
             return Phase::Halted;
         }
         if let Some(phase) = self.find_terminal_phase() {
-            let deadline = *self.lifecycle.handover_deadline.get_or_insert(self.now + HANDOVER_TIME);
+            // A node that is not current has restarted, and so has handed over already.
+            let handover_time = if self.recovery.is_current { HANDOVER_TIME } else { Duration::ZERO };
+            let deadline = *self.lifecycle.handover_deadline.get_or_insert(self.now + handover_time);
             let is_finished = self.check_timer(deadline) && self.local.missed_ranges.is_empty();
             return if is_finished || phase != Phase::Left { phase } else { Phase::Leaving };
         }

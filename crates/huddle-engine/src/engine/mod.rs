@@ -193,7 +193,7 @@ impl Engine {
     }
 
     fn handle_message(&mut self, sender: Sender, payload: &[u8]) -> StoreResult<()> {
-        self.record_heard_member(sender.member);
+        self.record_heard_member(sender);
         match codec::decode(payload) {
             Ok(Message::CatchUp(message)) => {
                 self.call_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message))?

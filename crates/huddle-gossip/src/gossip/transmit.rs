@@ -14,6 +14,8 @@ use crate::wire::{Detail, ExplicitEvent, Frame, Section, Summary};
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(1);
 /// The mean interval between two probes of the whole group, once a stall has lasted.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A non-voter cannot tell from the roster how many others probe with it.
+const ASSUMED_JOINER_COUNT: u32 = 32;
 /// How long a node that is far behind leaves the channel to catch-up before it requests events as well.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(4);
 /// How many extra copies are sent of an event that is too long for coded repair.
@@ -140,7 +142,8 @@ impl Gossip {
         let (since, probe_count) = self.probe;
         let voter_count = self.pool.table.get_voters().len() as u32;
         let first_timeout = self.pacer.get_round_trip() + self.pacer.get_period();
-        let timeout = (first_timeout * (1 << probe_count.min(8))).min(first_timeout.max(PROBE_INTERVAL * voter_count));
+        let prober_count = if self.own_voter.is_some() { voter_count } else { voter_count.max(ASSUMED_JOINER_COUNT) };
+        let timeout = (first_timeout * (1 << probe_count.min(8))).min(first_timeout.max(PROBE_INTERVAL * prober_count));
         (self.is_waiting && voter_count > 0).then_some(since + timeout)
     }
 
