@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use huddle_types::Instant;
+use huddle_link::{PeerTable, RateLimit, TokenBucket};
+use huddle_types::{Instant, PeerId};
 
 /// The group's budget, as a fraction of the airtime of its turns.
 const GROUP_SHARE: f64 = 0.3;
@@ -15,6 +16,8 @@ const GUARANTEED_SHARE: f64 = 0.15;
 const GROUP_BURST: Duration = Duration::from_millis(100);
 /// The most debt that others' traffic can cause.
 const MAX_GROUP_DEBT: Duration = Duration::from_secs(2);
+/// How much of the group's budget one peer's frames can take, in seconds of the airtime of the group's turns.
+const PEER_LIMIT: RateLimit = RateLimit { tokens_per_s: GROUP_SHARE / 40.0, burst_tokens: 0.1 };
 
 /// Two leaky buckets, each kept as the time at which it is empty.
 #[derive(Default)]
@@ -22,11 +25,21 @@ pub(crate) struct RecoveryBudget {
     own_drained_at: Instant,
     group_drained_at: Instant,
     jitter: Duration,
+    peer_buckets: PeerTable<TokenBucket>,
 }
 
 impl RecoveryBudget {
-    /// Charges an overheard frame. `cost` is the interval at which such frames would use the group's whole airtime.
-    pub fn charge_group(&mut self, now: Instant, cost: Duration) {
+    /// Charges traffic that `peer` sent or caused, unless it is over its limit. Returns whether it was charged. `cost`
+    /// is the interval at which such traffic would use the group's whole airtime.
+    pub fn charge_peer(&mut self, now: Instant, peer: PeerId, cost: Duration) -> bool {
+        let is_charged = self.peer_buckets.get_or_insert(now, peer).try_consume(now, PEER_LIMIT, cost.as_secs_f64());
+        if is_charged {
+            self.charge_group(now, cost);
+        }
+        is_charged
+    }
+
+    fn charge_group(&mut self, now: Instant, cost: Duration) {
         self.group_drained_at = (self.group_drained_at.max(now) + cost.div_f64(GROUP_SHARE)).min(now + MAX_GROUP_DEBT);
     }
 

@@ -75,6 +75,12 @@ impl Peers {
         self.peers.get(&peer).is_none_or(|peer| !peer.is_suspect)
     }
 
+    pub fn is_proven(&self, peer: PeerId) -> bool {
+        self.peers
+            .get(&peer)
+            .is_some_and(|peer| !peer.is_suspect && peer.strike_count == 0 && peer.passed_audit_count > 0)
+    }
+
     /// Records whether data from `peer` proved correct. A fork makes honest peers fail once, so a first failure is
     /// soon forgiven; each further one doubles the passes that restore trust.
     pub fn record_audit(&mut self, peer: PeerId, is_correct: bool) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_types::{EventId, Instant, VoterId};
+use huddle_types::{EventId, Instant, Sequence, VoterId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rustc_hash::FxHashSet;
@@ -16,6 +16,7 @@ use crate::wire::{Detail, Frame, ParentHint, Request, RequestedRange};
 const MAX_REQUESTS_PER_GAP: u32 = 6;
 /// With more gaps than this, reporting the lag and waiting for wider repair data is much cheaper than a request.
 const MAX_PROMPT_GAPS: usize = 16;
+const MAX_REQUESTED_EVENTS: usize = 256;
 /// An upper bound on the encoded size of a range without a hash prefix.
 const RANGE_BYTES: usize = 12;
 
@@ -62,6 +63,13 @@ pub(crate) fn build_request(
     let mut abandoned: Vec<ParentHint> = Vec::new();
     let mut max_request_count = 0;
     let gap_count = pool.missing.gaps.len();
+    let mut response_bytes = 0;
+    // Events verify in order, so each voter's earliest gaps matter first.
+    let is_early = |id: EventId| {
+        let depth = (MAX_REQUESTED_EVENTS / pool.table.get_voters().len().max(1)) as Sequence;
+        gap_count <= MAX_REQUESTED_EVENTS
+            || pool.table.get_chain(id.voter).is_none_or(|chain| id.sequence <= chain.complete.saturating_add(depth))
+    };
     for (hint, gap) in pool.missing.gaps.iter_mut().filter(|(_, gap)| get_due_time(gap, gap_count, pacer) <= now) {
         if gap.request_count >= MAX_REQUESTS_PER_GAP {
             abandoned.push(hint.clone());
@@ -69,7 +77,11 @@ pub(crate) fn build_request(
         }
         // An event with an equation is solved by the arrival of the others, so the first request leaves it out.
         if gap.request_count > 0 || !pivots.contains(&hint.id) {
-            if ranges.len() * RANGE_BYTES >= max_bytes {
+            if !is_early(hint.id) {
+                continue;
+            }
+            response_bytes += gap.detail.estimate_bytes(pool.table.get_voters().len());
+            if ranges.len() * RANGE_BYTES >= max_bytes || response_bytes > Request::MAX_RESPONSE_BYTES {
                 break;
             }
             append_event(&mut ranges, hint, gap.detail);

@@ -3,26 +3,25 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use huddle_link::{PeerTable, RateLimit, TokenBucket};
 use huddle_types::{EventId, Hash, Instant, PeerId, VoterId, codec};
 use rustc_hash::FxHashMap;
 
 use crate::pool::Table;
-use crate::wire::{Detail, ExplicitEvent, ParentHint, Request, Section};
+use crate::wire::{Detail, ExplicitEvent, ParentHint, Request, RequestedRange, Section};
 
 const MAX_QUEUED_SECTIONS: usize = 256;
 const MAX_SIDES_PER_EVENT: usize = 4;
-/// Each requester gets at most [`BUDGET_BYTES`] per interval from this node.
-const BUDGET_INTERVAL: Duration = Duration::from_secs(4);
-/// The budget of one requester with all voters together.
-const BUDGET_BYTES: usize = 192 * 1024;
+/// The bytes that one requester gets from all voters together.
+const REQUESTER_LIMIT: RateLimit = RateLimit { tokens_per_s: 4096.0, burst_tokens: 128.0 * 1024.0 };
 
 #[derive(Default)]
 pub(crate) struct Responder {
     queue: VecDeque<Section>,
     /// Until when a request for an event may have crossed its last retransmission.
     suppressed_until: FxHashMap<(Hash, Detail), Instant>,
-    spent_bytes: FxHashMap<PeerId, usize>,
-    budget_reset_at: Instant,
+    /// Every voter overhears the requests to others too, so each can apply [`REQUESTER_LIMIT`] by itself.
+    buckets: PeerTable<TokenBucket>,
 }
 
 impl Responder {
@@ -30,8 +29,9 @@ impl Responder {
         self.queue.is_empty()
     }
 
-    pub fn push_section(&mut self, section: Section) {
-        if self.queue.len() < MAX_QUEUED_SECTIONS {
+    /// Queues every side of the event `id`.
+    pub fn push_unrequested(&mut self, now: Instant, table: &Table, id: EventId) {
+        for (_, section) in self.list_sections(now, table, &id.into(), Detail::Compact) {
             self.queue.push_back(section);
         }
     }
@@ -46,55 +46,48 @@ impl Responder {
         table: &Table,
         round_trip: Duration,
     ) {
-        if now >= self.budget_reset_at {
-            self.budget_reset_at = now + BUDGET_INTERVAL;
-            self.spent_bytes.clear();
-            self.suppressed_until.retain(|_, until| *until > now);
+        let get_bytes =
+            |range: &RequestedRange| usize::from(range.length) * range.detail.estimate_bytes(table.get_voters().len());
+        let byte_count: usize = request.ranges.iter().map(get_bytes).sum();
+        if !self.buckets.get_or_insert(now, peer).try_consume(
+            now,
+            REQUESTER_LIMIT,
+            byte_count.min(Request::MAX_RESPONSE_BYTES) as f64,
+        ) || byte_count > Request::MAX_RESPONSE_BYTES
+        {
+            return;
         }
-        let budget_bytes = BUDGET_BYTES / table.get_voters().len().max(1);
-        let mut spent_bytes = self.spent_bytes.get(&peer).copied().unwrap_or(0);
+        self.suppressed_until.retain(|_, until| *until > now);
         let mut relay_limit = if request.relay == own_voter { request.relay_limit } else { 0 };
         for range in &request.ranges {
             let first = range.first.id;
-            let is_own = first.voter == own_voter;
+            let is_relayed = first.voter != own_voter;
             for sequence in first.sequence..first.sequence.saturating_add(range.length.into()) {
-                if spent_bytes >= budget_bytes || !is_own && relay_limit == 0 {
+                if is_relayed && relay_limit == 0 {
                     break;
                 }
                 let hint = ParentHint { id: EventId { sequence, ..first }, ..range.first.clone() };
-                let byte_count = self.push_event(now, now + round_trip, table, &hint, range.detail);
-                spent_bytes += byte_count;
-                relay_limit -= u8::from(byte_count > 0 && !is_own);
+                for (hash, section) in self.list_sections(now, table, &hint, range.detail) {
+                    self.suppressed_until.insert((hash, range.detail), now + round_trip);
+                    self.queue.push_back(section);
+                    relay_limit = relay_limit.saturating_sub(is_relayed.into());
+                }
             }
         }
-        self.spent_bytes.insert(peer, spent_bytes);
     }
 
-    /// Queues the events that match `hint`, unless they were just sent. Returns the bytes queued.
-    pub fn push_event(
-        &mut self,
-        now: Instant,
-        until: Instant,
-        table: &Table,
-        hint: &ParentHint,
-        detail: Detail,
-    ) -> usize {
-        let mut byte_count = 0;
-        for record in table.find_records(hint).take(MAX_SIDES_PER_EVENT) {
-            let Some(event) = &record.event else { continue };
-            let suppressed_until = self.suppressed_until.entry((record.hash, detail)).or_default();
-            if now < *suppressed_until {
-                continue;
-            }
-            *suppressed_until = until;
+    /// Encodes the events that match `hint`, unless they were just sent or the queue is full.
+    fn list_sections(&self, now: Instant, table: &Table, hint: &ParentHint, detail: Detail) -> Vec<(Hash, Section)> {
+        let is_due = |hash| self.suppressed_until.get(&(hash, detail)).is_none_or(|&until| until <= now);
+        let records = table.find_records(hint).filter(|record| is_due(record.hash));
+        let sections = records.filter_map(|record| {
             let section = match &record.compact {
                 Some(bytes) if detail == Detail::Compact => Section::CompactEvent(bytes.to_vec()),
-                _ => Section::ExplicitEvent(Box::new(ExplicitEvent::new(event, detail))),
+                _ => Section::ExplicitEvent(Box::new(ExplicitEvent::new(record.event.as_ref()?, detail))),
             };
-            byte_count += codec::get_encoded_size(&section);
-            self.push_section(section);
-        }
-        byte_count
+            Some((record.hash, section))
+        });
+        sections.take(MAX_SIDES_PER_EVENT.min(MAX_QUEUED_SECTIONS.saturating_sub(self.queue.len()))).collect()
     }
 
     /// Takes queued sections of up to `max_bytes` in all, or one section if it is longer.

@@ -179,26 +179,41 @@ impl Coder {
                 }
             }
         }
-        self.audit_backlog.push_back(repair);
-        self.audit_repairs(now, pool);
+        // A peer's first symbols are checked before any harm is done, if this node holds all that they cover.
+        let is_audit_due = now < self.audit_until || !pool.peers.is_proven(peer);
+        if !(is_audit_due && self.audit_repair(&repair, pool)) {
+            self.audit_backlog.push_back(repair);
+        }
+        self.drain_audit_backlog(now, pool);
         true
     }
 
-    /// Checks the oldest repair data whose events have all verified: that of suspects, and after a failure all of it.
-    fn audit_repairs(&mut self, now: Instant, pool: &mut Pool) {
+    /// Checks earlier repair data: after a failure all of it, as soon as possible; otherwise that of unproven peers.
+    fn drain_audit_backlog(&mut self, now: Instant, pool: &mut Pool) {
         let is_auditing = now < self.audit_until;
         while let Some(repair) = self.audit_backlog.front() {
-            let is_due = self.audit_backlog.len() > MAX_AUDIT_BACKLOG;
-            let is_verified = |&id: &EventId| matches!(pool.table.get_records(id), [record] if record.compact.is_some() && record.compact.as_ref() == self.window.get(id));
-            let is_settled = |id: &EventId| !pool.table.get_records(*id).is_empty();
-            if !(is_due || is_auditing && repair.ids.iter().all(is_settled)) {
+            let is_settled = |&id: &EventId| !pool.table.get_records(id).is_empty();
+            if self.audit_backlog.len() <= MAX_AUDIT_BACKLOG && !(is_auditing && repair.ids.iter().all(is_settled)) {
                 return;
             }
-            if (is_auditing || !pool.peers.is_trusted(repair.peer)) && repair.ids.iter().all(is_verified) {
-                let mut residuals = self.combine_known(&repair.ids, repair.salt, repair.symbols.clone());
-                pool.peers.record_audit(repair.peer, residuals.all(|(_, residual)| is_zero(&residual)));
+            if is_auditing || !pool.peers.is_proven(repair.peer) {
+                self.audit_repair(repair, pool);
             }
             self.audit_backlog.pop_front();
         }
+    }
+
+    /// Records whether `repair` is correct, if each covered event has one verified encoding. Returns whether it has.
+    fn audit_repair(&self, repair: &ReceivedRepair, pool: &mut Pool) -> bool {
+        let is_verified = |&id: &EventId| match pool.table.get_records(id) {
+            [record] => record.compact.is_some() && record.compact.as_ref() == self.window.get(id),
+            _ => false,
+        };
+        let is_auditable = repair.ids.iter().all(is_verified);
+        if is_auditable {
+            let mut residuals = self.combine_known(&repair.ids, repair.salt, repair.symbols.clone());
+            pool.peers.record_audit(repair.peer, residuals.all(|(_, residual)| is_zero(&residual)));
+        }
+        is_auditable
     }
 }

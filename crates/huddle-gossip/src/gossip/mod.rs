@@ -64,8 +64,6 @@ pub struct Gossip {
     exposed_voters: BTreeSet<VoterId>,
     /// The frame of the own event that was just published.
     turn_frame: Option<Frame>,
-    /// Extra copies of that event, if repair data will not cover it.
-    repeats: Vec<Frame>,
     /// The last own event that was sent again because nobody cited it.
     repeated_event: Option<EventId>,
     is_active: bool,
@@ -104,7 +102,6 @@ impl Gossip {
             fork_proofs: VecDeque::new(),
             exposed_voters: BTreeSet::new(),
             turn_frame: None,
-            repeats: Vec::new(),
             repeated_event: None,
             is_active: false,
             is_waiting: false,

@@ -9,12 +9,14 @@ use rand::RngExt;
 
 use super::Gossip;
 use crate::pool::{Origin, PoolOutput};
-use crate::wire::{Detail, Frame, Request, Section, Summary, WireError};
+use crate::wire::{Frame, Request, Section, Summary, WireError};
 
 const HISTORY_DURATION: Duration = Duration::from_secs(8);
 const MAX_HISTORY_BYTES: usize = 512 * 1024;
 /// How many of the members that find a fork send both sides unasked, on average.
 const FORK_ANNOUNCER_COUNT: f64 = 6.0;
+/// How many voters repeat an event that coded repair leaves out. Its creator may be dishonest and send it only once.
+const RELAY_COUNT: usize = 3;
 const SYMBOLS_PER_LAG_REPORT: f64 = 1.0;
 
 struct HeardFrame {
@@ -65,8 +67,10 @@ impl Gossip {
             self.pacer.skip_past_turns(now);
         }
         let result = Frame::parse(bytes, self.get_epochs()).and_then(|frame| {
-            self.process_lag(now, frame.lag);
-            self.budget.charge_group(now, self.get_recovery_cost(&frame));
+            self.process_lag(now, peer, frame.lag);
+            if !frame.sections.is_empty() {
+                self.budget.charge_peer(now, peer, self.get_recovery_cost(&frame));
+            }
             self.process_frame(now, peer, frame)
         });
         let is_read = result != Err(WireError::UnknownEpoch);
@@ -113,17 +117,14 @@ impl Gossip {
     }
 
     /// Widens the coding window to `lag`, and has the group send one more symbol if the recovery budget allows.
-    fn process_lag(&mut self, now: Instant, lag: Duration) {
+    fn process_lag(&mut self, now: Instant, peer: PeerId, lag: Duration) {
         if lag.is_zero() || self.own_voter.is_none() {
             return;
         }
         self.pacer.record_lag(now, lag);
-        if self.budget.get_group_available_time() <= now {
+        let cost = self.pacer.get_byte_cost(SYMBOLS_PER_LAG_REPORT * self.coder.get_mean_event_bytes());
+        if self.budget.get_group_available_time() <= now && self.budget.charge_peer(now, peer, cost) {
             self.pacer.add_symbols(SYMBOLS_PER_LAG_REPORT);
-            self.budget.charge_group(
-                now,
-                self.pacer.get_byte_cost(SYMBOLS_PER_LAG_REPORT * self.coder.get_mean_event_bytes()),
-            );
         }
     }
 
@@ -196,6 +197,9 @@ impl Gossip {
     }
 
     fn process_verified(&mut self, now: Instant, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
+        if compact.as_ref().is_some_and(|bytes| !self.coder.is_codable(bytes.len())) && self.is_relay(event.id()) {
+            self.responder.push_unrequested(now, &self.pool.table, event.id());
+        }
         if let Some(compact) = compact {
             self.add_coded_event(now, event.id(), compact, true);
         }
@@ -206,6 +210,14 @@ impl Gossip {
         self.events.push_back(event);
     }
 
+    /// Returns whether this node is one of the voters that repeat the event `id` if it is too long for coded repair.
+    fn is_relay(&self, id: EventId) -> bool {
+        let voters = self.pool.table.get_voters();
+        let first_index = id.voter.0 as usize + id.sequence as usize;
+        let mut indices = (0..RELAY_COUNT).map(|relay| first_index + relay * voters.len() / RELAY_COUNT);
+        self.own_voter.is_some_and(|own_voter| indices.any(|index| voters[index % voters.len()] == own_voter))
+    }
+
     fn process_fork(&mut self, now: Instant, proof: ForkProof) {
         let id = proof.headers[0].header.id;
         if !self.exposed_voters.insert(id.voter) {
@@ -213,7 +225,7 @@ impl Gossip {
         }
         self.fork_proofs.push_back(proof);
         if self.rng.random::<f64>() * (self.pool.table.get_voters().len() as f64) < FORK_ANNOUNCER_COUNT {
-            self.responder.push_event(now, now, &self.pool.table, &id.into(), Detail::Compact);
+            self.responder.push_unrequested(now, &self.pool.table, id);
         }
     }
 

@@ -18,8 +18,6 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const ASSUMED_JOINER_COUNT: u32 = 32;
 /// How long a node that is far behind leaves the channel to catch-up before it requests events as well.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(4);
-/// How many extra copies are sent of an event that is too long for coded repair.
-const UNCODED_REPEAT_COUNT: usize = 2;
 /// An upper bound on the frame header and the length of its section list.
 const HEADER_BYTES: usize = 3;
 
@@ -42,15 +40,8 @@ impl Gossip {
             self.repeated_event = Some(id);
         }
         self.pacer.record_own_event(now, event.id());
-        let uncoded = match &compact {
-            Some(bytes) => (!self.coder.is_codable(bytes.len())).then(|| Section::CompactEvent(bytes.clone())),
-            None => {
-                frame.sections.push(Section::ExplicitEvent(Box::new(ExplicitEvent::new(&event, Detail::HashPrefixes))));
-                frame.sections.last().cloned()
-            }
-        };
-        for section in std::iter::repeat_n(uncoded, UNCODED_REPEAT_COUNT).flatten() {
-            self.repeats.push(Frame { sections: vec![section], ..Frame::default() });
+        if compact.is_none() {
+            frame.sections.push(Section::ExplicitEvent(Box::new(ExplicitEvent::new(&event, Detail::HashPrefixes))));
         }
         let shared: Option<Arc<[u8]>> = compact.as_deref().map(Arc::from);
         if let Some(bytes) = &shared {
@@ -85,8 +76,6 @@ impl Gossip {
         let mut feedback = None;
         if is_turn {
             feedback = self.pacer.start_turn(now);
-        } else if let Some(repeat) = self.repeats.pop() {
-            frame = repeat;
         } else if self.get_response_time().is_some_and(|due| due <= now) {
             frame.sections = self.responder.take_sections(self.config.max_frame_bytes.saturating_sub(HEADER_BYTES));
             self.statistics.retransmitted_events += frame.sections.len() as u64;

@@ -26,6 +26,7 @@ use resolve::{Unresolved, WireEvent};
 const MAX_REPLAYED_EVENTS: usize = 1280;
 /// Further sides of a fork are accepted only on this node's own request.
 const MAX_UNREQUESTED_SIDES: usize = 2;
+const MAX_REORDERING: Sequence = 2;
 
 /// A result of feeding the pool.
 pub(crate) enum PoolOutput {
@@ -77,8 +78,9 @@ impl Pool {
         }
     }
 
+    /// Drops all events, and keeps what is known about peers.
     pub fn clear(&mut self) {
-        *self = Self::new(self.group, self.verifier.clone());
+        *self = Self { peers: std::mem::take(&mut self.peers), ..Self::new(self.group, self.verifier.clone()) };
     }
 
     /// Returns how many events are missing or wait for their parents.
@@ -124,7 +126,7 @@ impl Pool {
         compact: Option<Arc<[u8]>>,
     ) {
         let is_credible = match origin {
-            Origin::Creator(peer) => self.peers.may_be_voter(now, peer, id.voter),
+            Origin::Creator(peer) => self.peers.is_trusted(peer) && self.peers.may_be_voter(now, peer, id.voter),
             Origin::Retransmission(peer) => self.peers.is_trusted(peer) && self.missing.gaps.contains_key(&id.into()),
             Origin::Decoder => true,
         };
@@ -196,6 +198,10 @@ impl Pool {
             self.peers.bind_voter(now, peer, id.voter);
         }
         if let Some(chain) = self.table.get_chain_mut(id.voter) {
+            if matches!(origin, Origin::Creator(_)) {
+                // Undoes the claim of an earlier event that was far ahead and never verified.
+                chain.latest = chain.latest.min(id.sequence.saturating_add(MAX_REORDERING));
+            }
             chain.verified_at = Some(now);
         }
         let event = Arc::new(event);
@@ -229,10 +235,14 @@ impl Pool {
 
     fn reject_event(&mut self, now: Instant, orphan: &Orphan) {
         self.outputs.push_back(PoolOutput::Rejected { id: orphan.id, origin: orphan.origin });
-        if orphan.is_credible {
+        if orphan.origin == Origin::Decoder {
+            self.record_held_by_peer(now, orphan.id, Duration::ZERO);
+        } else if orphan.is_credible
+            || self.missing.gaps.get(&orphan.id.into()).is_some_and(|gap| gap.request_count > 0)
+        {
             self.request_more_detail(now, orphan);
         }
-        if let (Detail::Hashes, Some(peer)) = (orphan.event.get_detail(), orphan.origin.get_peer()) {
+        if let Some(peer) = orphan.origin.get_peer() {
             self.peers.record_audit(peer, false);
         }
     }

@@ -143,19 +143,19 @@ impl Table {
             if let Some(chain) = self.chains.get_mut(&voter) {
                 chain.ordered = chain.ordered.max(sequence);
                 chain.complete = chain.complete.max(sequence);
-                self.advance_chain(EventId { voter, sequence });
+                self.advance_chain(voter);
             }
         }
     }
 
-    fn advance_chain(&mut self, EventId { voter, sequence }: EventId) {
+    fn advance_chain(&mut self, voter: VoterId) {
         let Some(chain) = self.chains.get_mut(&voter) else { return };
-        chain.latest = chain.latest.max(sequence);
         while let Some(sequence) = chain.complete.checked_add(1)
             && self.records.contains_key(&EventId { voter, sequence })
         {
             chain.complete = sequence;
         }
+        chain.latest = chain.latest.max(chain.complete);
     }
 
     /// Drops the events that are more than `margin` below `frontier`, or below a retired voter's last event.
@@ -187,7 +187,7 @@ impl Table {
         let records = self.records.entry(id).or_insert_with(|| Vec::with_capacity(1));
         records.extract_if(.., |held| held.hash == record.hash).for_each(|anchor| record.clock.merge(&anchor.clock));
         records.push(record);
-        self.advance_chain(id);
+        self.advance_chain(id.voter);
     }
 
     /// Returns the compact form of `event`, or `None` if its parents cannot be stated relative to its self-parent.

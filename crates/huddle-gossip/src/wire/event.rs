@@ -22,6 +22,18 @@ pub enum Detail {
     Hashes,
 }
 
+impl Detail {
+    /// Returns the typical size of an event in this form, in a roster of `voter_count`.
+    pub fn estimate_bytes(self, voter_count: usize) -> usize {
+        let parent_bytes = match self {
+            Self::Compact => 0,
+            Self::HashPrefixes => 6,
+            Self::Hashes => 36,
+        };
+        80 + parent_bytes * voter_count / 2
+    }
+}
+
 /// The timestamp of a [`CompactEvent`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum CompactTimestamp {

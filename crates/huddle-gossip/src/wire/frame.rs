@@ -63,6 +63,11 @@ pub struct Request {
     pub ranges: Vec<RequestedRange>,
 }
 
+impl Request {
+    /// A request for more than this, by [`Detail::estimate_bytes`], is ignored.
+    pub const MAX_RESPONSE_BYTES: usize = 24 * 1024;
+}
+
 /// What the sender holds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
