@@ -175,6 +175,9 @@ impl fmt::Display for Findings {
         if self.exposed_count + self.unexposed_count > 0 {
             writeln!(formatter, "forkers: exposed={} unexposed={}", self.exposed_count, self.unexposed_count)?;
         }
+        if self.false_suspension_count > 0 {
+            writeln!(formatter, "note: {} suspensions of voters that were present", self.false_suspension_count)?;
+        }
         let distributions = [
             ("arrival_ms", self.arrival_ms),
             ("catch_up_ms", self.catch_up_ms),

@@ -8,6 +8,9 @@ use crate::backend::NodeId;
 use crate::history::{Content, Record};
 use crate::scenario::Behavior;
 
+/// How long after an absence or a partition a voter's suspension may still be due to it.
+const SUSPENSION_DELAY_US: u64 = 30_000_000;
+
 /// A catch-up in progress.
 struct CatchUp {
     start_us: u64,
@@ -31,6 +34,8 @@ pub(super) struct Member {
     pub has_quorum: bool,
     /// Since when its side has lacked a quorum, even with every dishonest voter, and has gained no member.
     pub isolated_since_us: Option<u64>,
+    /// From when on nothing in the scenario justifies its suspension.
+    undisturbed_from_us: u64,
     side: Option<u32>,
     catch_up: Option<CatchUp>,
 }
@@ -43,6 +48,7 @@ pub(super) struct Members {
     /// Since when some side has had a quorum.
     pub quorum_since_us: Option<u64>,
     pub is_fault_bound_exceeded: bool,
+    pub false_suspension_count: usize,
     pub catch_ups: Vec<CatchUpSample>,
     /// The newest epoch that any honest node reported.
     epoch: Option<u64>,
@@ -56,6 +62,7 @@ impl Members {
     pub fn handle_record(&mut self, record: &Record) {
         self.now_us = self.now_us.max(record.time_us);
         let node = record.node;
+        self.record_disturbance(record);
         match &record.content {
             Content::Final { transfer, .. } => self.log_length = self.log_length.max(transfer.position + 1),
             &Content::Head { position, .. } => {
@@ -65,7 +72,7 @@ impl Members {
             Content::ControlTraffic { bytes } => self.control_bytes += bytes,
             Content::Roster { epoch, voters } if Some(*epoch) > self.epoch => {
                 self.epoch = Some(*epoch);
-                self.voters = voters.iter().copied().collect();
+                self.replace_voters(voters.iter().copied().collect());
                 self.update_sides(true);
             }
             &Content::Join { key, is_honest } => {
@@ -76,6 +83,7 @@ impl Members {
                     is_present: true,
                     has_quorum: false,
                     isolated_since_us: None,
+                    undisturbed_from_us: 0,
                     side: None,
                     catch_up: is_honest.then(|| self.start_catch_up(false)),
                 };
@@ -123,6 +131,23 @@ impl Members {
     pub fn list_forkers(&self) -> impl Iterator<Item = (NodeId, &Member)> {
         let members = self.by_node.iter().map(|(&node, member)| (node, member));
         members.filter(|(_, member)| member.attack.is_some_and(|(behavior, _)| behavior.is_forking()))
+    }
+
+    fn record_disturbance(&mut self, record: &Record) {
+        let Some(member) = self.by_node.get_mut(&record.node) else { return };
+        member.undisturbed_from_us = match record.content {
+            Content::Notice => u64::MAX,
+            Content::Return { .. } => self.now_us + SUSPENSION_DELAY_US,
+            Content::Partition { .. } => member.undisturbed_from_us.max(self.now_us + SUSPENSION_DELAY_US),
+            _ => return,
+        };
+    }
+
+    fn replace_voters(&mut self, voters: BTreeSet<NodeId>) {
+        let removed = self.voters.difference(&voters).filter_map(|node| self.by_node.get(node));
+        let is_undisturbed = |voter: &&Member| voter.has_quorum && voter.undisturbed_from_us <= self.now_us;
+        self.false_suspension_count += removed.filter(|voter| voter.is_honest).filter(is_undisturbed).count();
+        self.voters = voters;
     }
 
     fn start_catch_up(&self, is_return: bool) -> CatchUp {

@@ -106,6 +106,9 @@ pub struct Findings {
     pub catch_up_bytes: Distribution,
     /// From a voter's silent departure until it is out of the roster.
     pub suspension_ms: Distribution,
+    /// Removals from the roster of an honest voter that had been on the side of a quorum, without notice or absence,
+    /// for at least 30 s or since it joined.
+    pub false_suspension_count: usize,
     /// From the return of a quorum until the next transfer is final.
     pub recovery_ms: Distribution,
     /// The longest interval in which a connected quorum had a pending transfer and nothing became final.
@@ -139,6 +142,7 @@ impl Findings {
             catch_up_ms: Distribution::from_micros(list_catch_ups().map(|sample| sample.duration_us)),
             catch_up_bytes: Distribution::from_samples(list_catch_ups().map(|sample| sample.bytes), 1.0),
             suspension_ms: Distribution::from_micros(list_timelines().flat_map(|group| &group.suspensions_us).copied()),
+            false_suspension_count: groups.iter().map(|group| group.members.false_suspension_count).sum(),
             recovery_ms: Distribution::from_micros(list_timelines().flat_map(|group| &group.recoveries_us).copied()),
             longest_stall_ms: Distribution::from_micros(list_timelines().map(|group| group.longest_stall_us)).max,
             exposed_count,

@@ -65,7 +65,10 @@ impl Forker {
                     side.coin = parity == 1;
                     sign_false_checkpoint(context, side);
                 }
-                self.extend_branch(&mut conflict, 0);
+                // Nobody retransmits a lost branch, so a new one starts now and then.
+                if context.rng.random_ratio(3, 4) {
+                    self.extend_branch(&mut conflict, 0);
+                }
             }
             ForkStrategy::Bomb => {
                 let derive_branch = |index: usize| {
@@ -134,7 +137,7 @@ impl Hook for Forker {
         let conflicts = std::mem::take(&mut self.unsent_frames);
         let Some(original) = context.parse_frame(frame).filter(|_| !conflicts.is_empty()) else { return true };
         let mut sides = [vec![original], conflicts];
-        if context.link.is_broadcast() {
+        if context.link.is_broadcast() || self.peers.is_empty() {
             sides.rotate_left(context.rng.random_range(0..2));
             sides.iter().flatten().for_each(|frame| context.send_frame(destination, frame));
         } else {

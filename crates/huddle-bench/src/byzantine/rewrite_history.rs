@@ -63,6 +63,7 @@ impl Hook for HistoryRewriter {
     fn run_timers(&mut self, context: &mut HookContext) -> Option<Instant> {
         if context.now >= self.next_replay_time {
             self.next_replay_time = context.now + REPLAY_INTERVAL;
+            context.count_ordered_events(|_| true);
             self.replayed_datagram = self.recorded_datagrams.choose(context.rng).cloned();
             self.recorded_datagrams.push(self.last_datagram.clone());
             if self.recorded_datagrams.len() > MAX_RECORDED_COUNT {

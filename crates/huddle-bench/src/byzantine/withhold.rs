@@ -59,6 +59,12 @@ impl Hook for Withholder {
 pub(super) struct Silence;
 
 impl Hook for Silence {
+    fn run_timers(&mut self, context: &mut HookContext) -> Option<Instant> {
+        let is_suspended = context.get_own_voter().is_none();
+        context.counters.insert("attack_suspensions", is_suspended.into());
+        None
+    }
+
     fn poll_transmit(&mut self, link: &mut Link) -> Option<Transmit> {
         while link.poll_transmit().is_some() {}
         None

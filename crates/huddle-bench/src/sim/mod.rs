@@ -15,7 +15,7 @@ use anyhow::Result;
 use huddle_engine::Engine;
 use huddle_radio::{Delivery, Radio, RadioStatistics};
 use huddle_store::MemoryDisk;
-use huddle_types::{Instant, PeerId};
+use huddle_types::{Instant, PeerId, SecretKey};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -85,6 +85,11 @@ impl Simulation {
     /// Calls `action` with the engine of `node` and the present time, unless the node is killed.
     pub fn call_engine<T>(&mut self, node: NodeId, action: impl FnOnce(&mut Engine, Instant) -> T) -> Option<T> {
         self.nodes[node.0 as usize].call_engine(self.now, action)
+    }
+
+    /// Returns the identity key of `node`.
+    pub fn get_secret_key(&self, node: NodeId) -> &SecretKey {
+        &self.nodes[node.0 as usize].spec.secret_key
     }
 
     /// Returns the disk of `node`, on which a test can inject faults.

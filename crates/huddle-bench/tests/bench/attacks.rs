@@ -1,0 +1,154 @@
+//! Each behavior at 1 of 5 members: no promise breaks, and the attack demonstrably reached honest nodes.
+
+use std::time::Duration;
+
+use huddle_bench::backend::NodeId;
+use huddle_bench::driver::Driver;
+use huddle_bench::report::Report;
+use huddle_bench::scenario::Behavior;
+use huddle_bench::sim::{Simulation, create_driver};
+use huddle_engine::{EntryKind, EntryResult, PageQuery, Phase};
+
+use crate::command::run_processes;
+use crate::{assert_clean, parse_scenario, simulate_scenario};
+
+/// Two newcomers catch up during the attack.
+const JOINS: &str = "fault=[{kind='join',at_s=3,count=2,spread_s=2}]";
+
+fn assert_attack_arrived(behavior: Behavior, report: &Report) {
+    let get_honest_count = |name| report.engine.counters.get(name).copied().unwrap_or(0);
+    let get_attacker_count = |name| report.attackers.counters.get(name).copied().unwrap_or(0);
+    let ordered_count = get_attacker_count("engine_attack_ordered_events");
+    let counts = match behavior {
+        Behavior::Equivocate | Behavior::DoubleSpend | Behavior::Collude | Behavior::ForkBomb => {
+            assert_eq!(report.findings.unexposed_count, 0, "{report}");
+            vec![report.findings.exposed_count as u64]
+        }
+        Behavior::RewriteHistory => vec![ordered_count, get_attacker_count("engine_attack_forged_answers")],
+        Behavior::CorruptRepair => vec![get_honest_count("gossip_decoder_resets")],
+        Behavior::Flood => {
+            vec![
+                ordered_count,
+                get_honest_count("gossip_rejected_events"),
+                get_honest_count("engine_malformed_messages"),
+            ]
+        }
+        Behavior::Silent => vec![get_attacker_count("engine_attack_suspensions")],
+        Behavior::Censor => vec![ordered_count, get_attacker_count("engine_attack_omitted_parents")],
+        Behavior::FalseFeedback => vec![ordered_count, get_attacker_count("engine_attack_false_reports")],
+        Behavior::Withhold | Behavior::FalseTimestamp | Behavior::ForgeEntries => vec![ordered_count],
+    };
+    assert!(counts.iter().all(|&count| count > 0), "expected only positive counts, found {counts:?}\n{report}");
+}
+
+fn check_attack(behavior: Behavior, run_scenario: fn(&[&str]) -> Report) {
+    let attack = format!("byzantine=[{{behavior={},at_s=1}}]", serde_json::json!(behavior));
+    let duration = if behavior == Behavior::Silent { "duration_s=20" } else { "duration_s=8" };
+    let report = run_scenario(&[duration, JOINS, &attack]);
+    assert_eq!(report.findings.transfers.applied, report.findings.transfers.submitted, "{report}");
+    assert_attack_arrived(behavior, &report);
+}
+
+macro_rules! define_attack_tests {
+    ($($name:ident: $behavior:ident,)*) => {$(
+        mod $name {
+            use super::*;
+
+            #[test]
+            fn is_tolerated_in_simulation() {
+                check_attack(Behavior::$behavior, |overrides| {
+                    let report = simulate_scenario(overrides);
+                    assert_eq!(report.findings.false_suspension_count, 0, "{report}");
+                    report
+                });
+            }
+
+            #[test]
+            fn is_tolerated_by_processes() {
+                check_attack(Behavior::$behavior, run_processes);
+            }
+        }
+    )*};
+}
+
+define_attack_tests! {
+    equivocate: Equivocate,
+    double_spend: DoubleSpend,
+    rewrite_history: RewriteHistory,
+    withhold: Withhold,
+    corrupt_repair: CorruptRepair,
+    flood: Flood,
+    silent: Silent,
+    collude: Collude,
+    fork_bomb: ForkBomb,
+    false_timestamp: FalseTimestamp,
+    false_feedback: FalseFeedback,
+    censor: Censor,
+    forge_entries: ForgeEntries,
+}
+
+#[test]
+fn exactly_one_of_the_conflicting_spends_is_applied() {
+    let scenario = parse_scenario(&["byzantine=[{behavior='double_spend',at_s=1}]"]).unwrap();
+    let mut driver = create_driver(&scenario).unwrap();
+    assert_clean(&driver.run_scenario().unwrap());
+    for node in driver.groups()[0].list_active_nodes() {
+        let query = PageQuery { cursor: 0, limit: PageQuery::MAX_LIMIT, is_descending: false };
+        let mut spends = driver.backend.get_engine(node).unwrap().read_log(query).unwrap().entries;
+        spends
+            .retain(|entry| entry.kind == EntryKind::Transfer && entry.amount == Some(scenario.group.initial_balance));
+        let applied_count = spends.iter().filter(|entry| entry.result == EntryResult::Applied).count();
+        assert!(applied_count == 1 && spends.len() > 1, "{spends:?}");
+    }
+}
+
+/// A newcomer that also hears honest members may never try a forgery.
+#[test]
+fn a_newcomer_that_hears_only_a_forger_refuses_its_checkpoints() {
+    let mut driver = create_driver(&parse_scenario(&["byzantine=[{behavior='rewrite_history'}]"]).unwrap()).unwrap();
+    driver.form_groups().unwrap();
+    let mut refusing_count = 0;
+    // Each join starts a checkpoint, which selects another kind of forgery.
+    for newcomer in (5..11).map(NodeId) {
+        let honest_peers = Vec::from_iter(driver.groups()[0].list_active_nodes().into_iter().map(NodeId::to_peer_id));
+        driver.backend.set_delivery_filter(Some(Box::new(move |delivery| {
+            (delivery.receiver != newcomer.to_peer_id() || !honest_peers.contains(&delivery.source))
+                .then_some(Duration::ZERO)
+        })));
+        driver.groups_mut()[0].add_newcomer();
+        driver.run_for(Duration::from_secs(3)).unwrap();
+        let counters = driver.backend.get_engine(newcomer).unwrap().get_metrics().counters;
+        refusing_count += u32::from(counters["catch_up_rejected_count"] > 0);
+        driver.backend.set_delivery_filter(None);
+        let is_voting =
+            |driver: &mut Driver<Simulation>| driver.backend.get_engine(newcomer).unwrap().get_phase() == Phase::Voting;
+        assert!(
+            driver.run_until(Duration::from_secs(30), is_voting).unwrap(),
+            "{}",
+            driver.groups()[0].describe_members()
+        );
+    }
+    assert_clean(&driver.finish_run().unwrap());
+    assert!(refusing_count > 0);
+}
+
+#[test]
+fn a_fork_whose_sides_reach_different_members_is_exposed() {
+    for behavior in ["equivocate", "collude"] {
+        let attack = format!("byzantine=[{{behavior='{behavior}',count=3,at_s=1}}]");
+        let report = simulate_scenario(&["group.members=10", "radio.medium=unicast", "duration_s=5", &attack]);
+        assert_eq!(report.findings.exposed_count, 3, "{report}");
+    }
+}
+
+#[test]
+fn a_scheduler_that_splits_votes_only_delays_agreement() {
+    let overrides =
+        ["group.members=7", "duration_s=20", "byzantine=[{behavior='collude',count=2,at_s=12}]", "scheduler={}"];
+    let [undisturbed, split] = [&overrides[..3], &overrides].map(|overrides| {
+        let counters = simulate_scenario(overrides).engine.counters;
+        let slots = counters.iter().filter(|(name, _)| name.starts_with("consensus_slots_"));
+        counters["consensus_slots_voted"] as f64 / slots.map(|(_, &count)| count as f64).sum::<f64>()
+    });
+    assert!(split > 2.0 * undisturbed, "contested fraction of elections: {split}, without the scheduler {undisturbed}");
+}

@@ -1,0 +1,190 @@
+//! Each check fails on a history that breaks its promise, and passes on a similar one that does not.
+
+use huddle_bench::analysis::Promise::{self, *};
+use huddle_bench::backend::{NodeId, TransferId};
+use huddle_bench::history::{Content, FinalTransfer, LogEntry, Payment};
+use huddle_bench::scenario::{Behavior, FaultKind};
+use huddle_engine::EntryKind::{self, Deposit, Join, Leave, Transfer};
+use huddle_engine::{EntryResult, Phase};
+use huddle_types::{Event, EventBody, EventId, ForkProof, GroupId, Hash, VoterId};
+
+use crate::history::{DISHONEST_NODE, History, PAYMENT, create_key, create_transfer};
+
+impl History {
+    #[track_caller]
+    fn assert_violation(&mut self, promise: Promise, text: &str) {
+        let violations = self.compute_findings().violations;
+        assert!(
+            matches!(&violations[..], [violation] if violation.promise == promise && violation.message.contains(text)),
+            "{violations:?}"
+        );
+    }
+
+    #[track_caller]
+    fn assert_no_violation(&mut self) {
+        assert_eq!(self.compute_findings().violations, []);
+    }
+
+    /// Adds a log whose transfers and deposits are the payer's, and whose other entries are the payee's.
+    fn add_log(&mut self, first_position: u64, kinds: &[EntryKind]) -> &mut Self {
+        let entries = (first_position..).zip(kinds).map(|(position, &kind)| LogEntry {
+            position,
+            kind,
+            account: Some(if matches!(kind, Transfer | Deposit) { PAYMENT.payer } else { PAYMENT.payee }),
+            counterparty: (kind == Transfer).then_some(PAYMENT.payee),
+            amount: PAYMENT.amount,
+            result: EntryResult::Applied,
+        });
+        self.add_record(2, Content::Log { entries: entries.collect() })
+    }
+
+    /// Adds a proof against `accused`, which is valid only if the two `coins` differ.
+    fn add_fork_proof(&mut self, holder: u32, accused: u32, coins: [bool; 2]) -> &mut Self {
+        let (group, key, id) =
+            (GroupId([0; 32]), create_key(accused), EventId { voter: VoterId(accused), sequence: 1 });
+        let headers = coins.map(|coin| {
+            let body = EventBody { id, timestamp_ms: 0, coin, parents: Vec::new(), payload: Default::default() };
+            *Event::sign(&group, body, &key).signed_header()
+        });
+        self.add_record(
+            holder,
+            Content::ForkProofs { proofs: vec![ForkProof::new(group, key.get_public_key(), headers)] },
+        )
+    }
+
+    fn add_restart(&mut self, node: u32, cause: FaultKind) -> &mut Self {
+        self.add_departure(node, cause).add_return(node, cause)
+    }
+
+    fn start_forking(&mut self) -> &mut Self {
+        self.add_record(DISHONEST_NODE, Content::Attack { behavior: Behavior::Equivocate }).advance_ms(60_000)
+    }
+}
+
+#[test]
+fn a_transfer_has_one_position_and_one_result() {
+    History::new().add_submit(0).add_final(0, 0, 5).add_final(1, 0, 5).add_final(1, 0, 5).assert_no_violation();
+    History::new().add_submit(0).add_final(0, 0, 5).add_final(1, 0, 6).assert_violation(P1, "at position 5");
+    let transfer = FinalTransfer { result: EntryResult::Rejected, ..create_transfer(5) };
+    let rejection = Content::Final { id: TransferId(0), transfer };
+    History::new().add_submit(0).add_final(0, 0, 5).add_record(1, rejection).assert_violation(P2, "one position");
+    History::new()
+        .add_submit(0)
+        .add_submit(1)
+        .add_final(0, 0, 5)
+        .add_final(0, 1, 5)
+        .assert_violation(P2, "one position");
+}
+
+#[test]
+fn a_final_transfer_is_what_its_payer_submitted() {
+    let transfer = FinalTransfer { payment: Payment { amount: 11, ..PAYMENT }, ..create_transfer(5) };
+    let altered = Content::Final { id: TransferId(0), transfer };
+    History::new().add_submit(0).add_record(0, altered).assert_violation(P1, "was not submitted");
+    History::new().add_record(1, Content::Unsolicited(create_transfer(5))).assert_violation(P1, "no submission");
+    let transfer = FinalTransfer { payment: Payment { payer: NodeId(DISHONEST_NODE), ..PAYMENT }, ..transfer };
+    History::new().add_record(1, Content::Unsolicited(transfer)).assert_no_violation();
+    let refusal = Content::Refusal { id: TransferId(0), code: "unknown_account".into(), is_permanent: true };
+    History::new().add_submit(0).add_record(0, refusal).add_final(0, 0, 5).assert_violation(P1, "was refused");
+}
+
+#[test]
+fn the_audited_log_must_hold_exactly_what_was_final() {
+    let log = [Join, Deposit, Transfer];
+    History::new().add_submit(0).add_final(0, 0, 2).add_log(0, &log).assert_no_violation();
+    History::new().add_submit(0).add_log(0, &log).assert_no_violation();
+    History::new().add_submit(0).add_final(0, 0, 1).add_log(0, &log[..2]).assert_violation(P1, "the log now holds");
+    let duplicated = [Join, Deposit, Deposit, Transfer, Transfer];
+    History::new().add_submit(0).add_log(0, &duplicated).assert_violation(P1, "matches no submission");
+    History::new().add_log(0, &[Join]).add_log(2, &[Deposit]).assert_violation(P2, "expected position 1");
+}
+
+#[test]
+fn money_cannot_be_spent_twice() {
+    let log = [Join, Deposit, Transfer, Transfer];
+    History::new().add_submit(0).add_submit(1).add_log(0, &log).assert_violation(P1, "overdraws");
+}
+
+#[test]
+fn heads_agree_and_never_shrink() {
+    History::new().add_head(0, 7).add_head(1, 7).advance_ms(5000).add_head(0, 7).assert_no_violation();
+    let other_root = Content::Prefix { position: 7, log_root: Hash::ZERO };
+    History::new().add_head(0, 7).add_record(1, other_root).assert_violation(P2, "the root of 7 entries");
+    History::new().advance_ms(5000).add_head(0, 7).advance_ms(5000).add_head(0, 6).assert_violation(P1, "shrank");
+}
+
+#[test]
+fn membership_changes_are_ordered_entries() {
+    History::new().add_roster(1, 1, &[0, 1, 2]).assert_violation(P3, "two rosters");
+    History::new().add_submit(0).add_log(0, &[Deposit, Transfer]).assert_violation(P3, "not open");
+    History::new().add_submit(0).add_log(0, &[Join, Deposit, Leave, Transfer]).assert_violation(P3, "not open");
+    let [voting, left] = [Phase::Voting, Phase::Left].map(|phase| Content::Phase { phase });
+    History::new().add_record(1, voting).add_log(0, &[Deposit]).assert_violation(P3, "the join of n1");
+    History::new().add_record(1, left.clone()).add_log(0, &[Join]).assert_violation(P3, "the leave of n1");
+    History::new().add_record(1, left).add_log(0, &[Join, Leave]).assert_no_violation();
+}
+
+#[test]
+fn nothing_is_confirmed_without_a_quorum() {
+    let submit_after_split = |nodes: &[u32]| {
+        let mut history = History::new();
+        nodes.iter().for_each(|&node| _ = history.set_side(node, Some(1)));
+        history.advance_ms(1000).add_submit(0);
+        history
+    };
+    submit_after_split(&[0, 1]).add_final(0, 0, 5).assert_violation(P4, "no quorum");
+    submit_after_split(&[0]).add_final(1, 0, 5).assert_violation(P4, "no quorum");
+    submit_after_split(&[2]).add_final(0, 0, 5).assert_no_violation();
+    submit_after_split(&[0]).set_side(0, None).add_final(0, 0, 5).assert_no_violation();
+    History::new().add_submit(0).set_side(0, Some(1)).advance_ms(1000).add_final(1, 0, 5).assert_no_violation();
+
+    let mut history = History::new();
+    history.add_departure(1, FaultKind::Kill).add_departure(2, FaultKind::Pause).advance_ms(1000);
+    history.add_submit(0).add_final(0, 0, 5).assert_violation(P4, "no quorum");
+}
+
+#[test]
+fn forkers_are_exposed_by_valid_proofs() {
+    History::new().start_forking().assert_violation(P5, "no honest member holds a proof");
+    History::new().add_fork_proof(0, DISHONEST_NODE, [true, true]).assert_violation(P5, "is invalid");
+    for (holder_count, expected_counts) in [(2, (0, 1)), (3, (1, 0))] {
+        let mut history = History::new();
+        history.start_forking();
+        (0..holder_count).for_each(|holder| _ = history.add_fork_proof(holder, DISHONEST_NODE, [true, false]));
+        let findings = history.compute_findings();
+        assert_eq!(findings.violations, []);
+        assert_eq!((findings.exposed_count, findings.unexposed_count), expected_counts);
+    }
+}
+
+#[test]
+fn an_honest_node_never_forks_or_crashes() {
+    History::new().add_fork_proof(0, 1, [true, false]).assert_violation(P6, "honest n1 signed a fork");
+    History::new().add_record(1, Content::Phase { phase: Phase::Expelled }).assert_violation(P6, "expelled");
+    History::new().add_record(1, Content::Crash { reason: "panicked".into() }).assert_violation(P6, "panicked");
+}
+
+#[test]
+fn a_restarted_node_catches_up_before_it_reports() {
+    let wipe_node = || {
+        let mut history = History::new();
+        history.add_head(0, 9).add_head(1, 8).add_head(2, 7).add_restart(0, FaultKind::WipeDisk);
+        history
+    };
+    wipe_node().add_head(0, 7).assert_no_violation();
+    wipe_node().add_head(0, 6).assert_violation(P6, "7 were final before the restart");
+    let mut history = History::new();
+    history.add_submit(0).add_final(0, 0, 5).add_restart(0, FaultKind::PowerLoss);
+    history.add_head(0, 5).assert_violation(P6, "6 were final before the restart");
+}
+
+#[test]
+fn an_acknowledged_submission_is_not_forgotten() {
+    let forget_submission = || {
+        let mut history = History::new();
+        history.add_submit(0).add_restart(0, FaultKind::PowerLoss).add_head(0, 1).advance_ms(20_000).add_head(0, 1);
+        history
+    };
+    forget_submission().assert_violation(P6, "neither as pending nor as final");
+    forget_submission().add_record(0, Content::Unacknowledged { id: TransferId(0) }).assert_no_violation();
+}

@@ -1,0 +1,90 @@
+//! The `huddle-bench` binary.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::sync::LazyLock;
+
+use huddle_bench::report::Report;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::{SMALL_SCENARIO, assert_clean};
+
+/// Cargo builds only this package's binaries for its tests, so a run of the whole workspace must have built this one.
+static HUDDLE_PROGRAM: LazyLock<PathBuf> =
+    LazyLock::new(|| Path::new(env!("CARGO_BIN_EXE_huddle-bench")).with_file_name("huddle"));
+
+fn create_directory() -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("test.toml"), SMALL_SCENARIO).unwrap();
+    directory
+}
+
+fn run_command(directory: &TempDir, arguments: &[&str], overrides: &[&str]) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_huddle-bench"));
+    command.current_dir(directory).args(arguments).args(overrides.iter().flat_map(|assignment| ["--set", assignment]));
+    command.output().unwrap()
+}
+
+fn read_output_file(directory: &TempDir, name: &str) -> String {
+    fs::read_to_string(directory.path().join("output").join(name)).unwrap()
+}
+
+/// Runs [`SMALL_SCENARIO`] with `overrides` on real processes, and asserts that it converges without a violation.
+pub fn run_processes(overrides: &[&str]) -> Report {
+    assert!(HUDDLE_PROGRAM.exists(), "run `cargo build -p huddle-cli` first, or use `cargo test --workspace`");
+    let directory = create_directory();
+    let output = run_command(&directory, &["run", "test.toml", "--output", "output"], overrides);
+    assert!(output.status.success(), "{output:?}");
+    let report = serde_json::from_str(&read_output_file(&directory, "report.json")).unwrap();
+    assert_clean(&report);
+    report
+}
+
+#[test]
+fn run_survives_disk_faults_and_measures_its_processes() {
+    let report = run_processes(&["fault=[{kind='power_loss',at_s=1,count=5,duration_s=0.5},\
+         {kind='rollback_disk',at_s=6,age_s=1,duration_s=0.5}]"]);
+    assert!(report.findings.transfers.applied > 100 && report.findings.recovery_ms.count == 1, "{report}");
+    let resources = &report.resources;
+    assert!(resources.rss_bytes_max > Some(0) && resources.cpu_cores_mean > Some(0.0) && resources.disk_bytes_max > 0);
+    assert!(resources.notes.iter().any(|note| note.contains("unsynced writes")), "{report}");
+}
+
+#[test]
+fn a_missed_limit_is_printed_and_does_not_change_the_exit_status() {
+    let directory = create_directory();
+    let limits = ["limits.latency_ms.p99=1", "limits.transfers.pending=0", "limits.rss_bytes_max=1"];
+    let output = run_command(&directory, &["sim", "test.toml", "--output", "output", "--seed", "9"], &limits);
+    assert!(output.status.success(), "{output:?}");
+    let summary = String::from_utf8(output.stdout).unwrap();
+    assert!(summary.contains("missed limit: latency_ms.p99") && !summary.contains("transfers.pending"), "{summary}");
+    assert!(summary.contains("no figure rss_bytes_max"), "{summary}");
+    let report: Value = serde_json::from_str(&read_output_file(&directory, "report.json")).unwrap();
+    assert_eq!(report["seed"], 9);
+    assert_eq!(report["latency_ms"]["count"], report["transfers"]["applied"]);
+}
+
+#[test]
+fn check_accepts_a_recorded_history_and_refuses_an_altered_one() {
+    let directory = create_directory();
+    assert!(run_command(&directory, &["sim", "test.toml", "--output", "output"], &[]).status.success());
+    assert_eq!(run_command(&directory, &["check", "output/history.jsonl"], &[]).status.code(), Some(0));
+    let altered = read_output_file(&directory, "history.jsonl").replacen("applied", "rejected", 1);
+    fs::write(directory.path().join("altered.jsonl"), altered).unwrap();
+    assert_eq!(run_command(&directory, &["check", "altered.jsonl"], &[]).status.code(), Some(1));
+}
+
+#[test]
+fn a_run_that_cannot_be_completed_says_why() {
+    let cases: [(&[&str], &str); 2] = [
+        (&["group.size=3"], "unknown field `size`"),
+        (&["radio.loss=1", "formation_timeout_s=5"], "group 0 has not formed after 5s"),
+    ];
+    for (overrides, expected) in cases {
+        let output = run_command(&create_directory(), &["sim", "test.toml", "--output", "output"], overrides);
+        assert_eq!(output.status.code(), Some(2));
+        assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
+    }
+}
