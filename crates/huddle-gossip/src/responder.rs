@@ -13,7 +13,7 @@ use crate::wire::{Detail, ExplicitEvent, ParentHint, Request, RequestedRange, Se
 const MAX_QUEUED_SECTIONS: usize = 256;
 const MAX_SIDES_PER_EVENT: usize = 4;
 /// The bytes that one requester gets from all voters together.
-const REQUESTER_LIMIT: RateLimit = RateLimit { tokens_per_s: 4096.0, burst_tokens: 128.0 * 1024.0 };
+const REQUESTER_LIMIT: RateLimit = RateLimit { tokens_per_s: 16.0 * 1024.0, burst_tokens: 128.0 * 1024.0 };
 
 #[derive(Default)]
 pub(crate) struct Responder {

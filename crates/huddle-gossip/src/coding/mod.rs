@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_types::{EventId, Instant, PeerId, Sequence, VoterId, codec};
+use rustc_hash::FxHashSet;
 
 use crate::pool::{Pool, Table};
 use crate::wire::{Coverage, CoverageRun, Repair};
@@ -20,9 +21,10 @@ use field::{add_scaled, is_zero};
 use window::Window;
 
 /// How many used repair sections are kept, to find the sender of wrong data once decoding has failed.
-const MAX_AUDIT_BACKLOG: usize = 256;
+const MAX_HISTORY_LENGTH: usize = 256;
 /// How long after a decoding failure all repair data is audited.
 const AUDIT_DURATION: Duration = Duration::from_secs(10);
+const MIN_REBUILD_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Which events a repair section covers, and how many symbols it has.
 pub(crate) struct RepairPlan {
@@ -47,7 +49,12 @@ struct ReceivedRepair {
 pub(crate) struct Coder {
     window: Window,
     decoder: Decoder,
-    audit_backlog: VecDeque<ReceivedRepair>,
+    unverified_solutions: FxHashSet<EventId>,
+    /// The latest repair data that covers unverified events.
+    history: VecDeque<ReceivedRepair>,
+    /// Whether the decoder has used data that proved wrong.
+    is_tainted: bool,
+    rebuilt_at: Instant,
     audit_until: Instant,
 }
 
@@ -59,7 +66,11 @@ impl Coder {
     /// Makes the encoding of an event available for coding. Returns whether it was new.
     pub fn insert_event(&mut self, now: Instant, id: EventId, bytes: Arc<[u8]>, is_verified: bool) -> bool {
         let is_new = self.window.get(id).is_none();
+        if is_verified {
+            self.unverified_solutions.remove(&id);
+        }
         if is_new || is_verified && self.window.get(id) != Some(&bytes) {
+            self.is_tainted |= !is_new;
             self.decoder.substitute(id, &bytes);
             self.window.insert(now, id, bytes);
         }
@@ -84,18 +95,33 @@ impl Coder {
     }
 
     pub fn take_solution(&mut self) -> Option<(EventId, Vec<u8>)> {
-        self.decoder.take_solution()
+        self.decoder.take_solution().inspect(|&(id, _)| {
+            self.unverified_solutions.insert(id);
+        })
     }
 
     pub fn remove_unknowns(&mut self, is_obsolete: impl Fn(EventId) -> bool) {
+        self.unverified_solutions.retain(|&id| !is_obsolete(id));
         self.decoder.remove_unknowns(is_obsolete);
     }
 
-    /// Discards all equations, and the `unverified` events derived from them, after a wrong result.
-    pub fn reset(&mut self, now: Instant, unverified: &[EventId]) {
-        self.decoder = Decoder::default();
-        unverified.iter().for_each(|&id| self.window.remove(id));
+    /// Starts checking all repair data, because a decoded event did not verify.
+    pub fn start_audit(&mut self, now: Instant) {
         self.audit_until = now + AUDIT_DURATION;
+    }
+
+    /// Decodes the recent repair data again without that of suspects, if wrong data has been found in it since.
+    pub fn rebuild_if_tainted(&mut self, now: Instant, pool: &mut Pool) -> bool {
+        if !self.is_tainted || now < self.rebuilt_at + MIN_REBUILD_INTERVAL {
+            return false;
+        }
+        (self.is_tainted, self.rebuilt_at, self.decoder) = (false, now, Decoder::default());
+        pool.discard_decoded(now);
+        self.unverified_solutions.drain().for_each(|id| self.window.remove(id));
+        let history = std::mem::take(&mut self.history);
+        history.iter().for_each(|repair| self.add_equations(now, repair, pool));
+        self.history = history;
+        true
     }
 
     fn select_coverage(&self, now: Instant, table: &Table, plan: &RepairPlan) -> Coverage {
@@ -159,61 +185,71 @@ impl Coder {
         // An event that has only just arrived here had not reached the sender yet.
         let get_reference = |voter| {
             let chain = pool.table.get_chain(voter);
-            chain.map_or(0, |chain| chain.latest.saturating_sub((now - chain.direct_at < pool.period / 2).into()))
+            chain.map_or(0, |chain| {
+                chain.latest.saturating_sub(chain.direct_at.is_some_and(|at| now - at < pool.period / 2).into())
+            })
         };
         let Some(coverage) = repair.coverage.expand(get_reference) else { return false };
         let repair =
             ReceivedRepair { peer, ids: coverage.iter_ids().collect(), salt: repair.salt, symbols: repair.symbols };
-        let is_trusted = pool.peers.is_trusted(peer);
-        if is_trusted && repair.ids.iter().any(|&id| self.window.get(id).is_none()) {
-            let equations: Vec<_> = self.combine_known(&repair.ids, repair.salt, repair.symbols.clone()).collect();
-            for (mut terms, value) in equations {
-                terms.sort_by_key(|&(id, _)| i64::from(id.sequence) - i64::from(get_latest(&pool.table, id.voter)));
-                let is_useful = self.decoder.add_equation(&terms, value);
-                for (id, _) in terms {
-                    match pool.missing.gaps.get_mut(&id.into()) {
-                        Some(gap) if is_useful && gap.request_count == 0 => gap.updated_at = now,
-                        Some(_) => {}
-                        None => pool.record_held_by_peer(now, id, Duration::ZERO),
-                    }
-                }
-            }
-        }
         // A peer's first symbols are checked before any harm is done, if this node holds all that they cover.
         let is_audit_due = now < self.audit_until || !pool.peers.is_proven(peer);
-        if !(is_audit_due && self.audit_repair(&repair, pool)) {
-            self.audit_backlog.push_back(repair);
+        match is_audit_due.then(|| self.check_repair(&repair, pool)).flatten() {
+            Some(is_correct) => pool.peers.record_audit(peer, is_correct),
+            None => {
+                self.add_equations(now, &repair, pool);
+                self.history.push_back(repair);
+            }
         }
-        self.drain_audit_backlog(now, pool);
+        self.audit_history(now, pool);
         true
     }
 
-    /// Checks earlier repair data: after a failure all of it, as soon as possible; otherwise that of unproven peers.
-    fn drain_audit_backlog(&mut self, now: Instant, pool: &mut Pool) {
-        let is_auditing = now < self.audit_until;
-        while let Some(repair) = self.audit_backlog.front() {
-            let is_settled = |&id: &EventId| !pool.table.get_records(id).is_empty();
-            if self.audit_backlog.len() <= MAX_AUDIT_BACKLOG && !(is_auditing && repair.ids.iter().all(is_settled)) {
-                return;
+    fn add_equations(&mut self, now: Instant, repair: &ReceivedRepair, pool: &mut Pool) {
+        if !pool.peers.is_trusted(repair.peer) || repair.ids.iter().all(|&id| self.window.get(id).is_some()) {
+            return;
+        }
+        let equations: Vec<_> = self.combine_known(&repair.ids, repair.salt, repair.symbols.clone()).collect();
+        for (mut terms, value) in equations {
+            terms.sort_by_key(|&(id, _)| i64::from(id.sequence) - i64::from(get_latest(&pool.table, id.voter)));
+            let is_useful = self.decoder.add_equation(&terms, value);
+            for (id, _) in terms {
+                match pool.missing.gaps.get_mut(&id.into()) {
+                    Some(gap) if is_useful && gap.request_count == 0 => gap.updated_at = now,
+                    Some(_) => {}
+                    None => pool.record_held_by_peer(now, id, Duration::ZERO),
+                }
             }
-            if is_auditing || !pool.peers.is_proven(repair.peer) {
-                self.audit_repair(repair, pool);
-            }
-            self.audit_backlog.pop_front();
         }
     }
 
-    /// Records whether `repair` is correct, if each covered event has one verified encoding. Returns whether it has.
-    fn audit_repair(&self, repair: &ReceivedRepair, pool: &mut Pool) -> bool {
+    /// Checks earlier repair data once its events have verified: after a failure all of it, else that of unproven peers.
+    fn audit_history(&mut self, now: Instant, pool: &mut Pool) {
+        while let Some(repair) = self.history.front() {
+            let is_audit_due = now < self.audit_until || !pool.peers.is_proven(repair.peer);
+            let is_settled = |&id: &EventId| !pool.table.get_records(id).is_empty() || pool.is_ordered(id);
+            if !repair.ids.iter().all(is_settled) {
+                break;
+            }
+            if let Some(is_correct) = is_audit_due.then(|| self.check_repair(repair, pool)).flatten() {
+                self.is_tainted |= !is_correct && pool.peers.is_trusted(repair.peer);
+                pool.peers.record_audit(repair.peer, is_correct);
+            }
+            self.history.pop_front();
+        }
+        if self.history.len() > MAX_HISTORY_LENGTH {
+            self.history.pop_front();
+        }
+    }
+
+    /// Returns whether `repair` is correct, or `None` unless each covered event has one verified encoding.
+    fn check_repair(&self, repair: &ReceivedRepair, pool: &Pool) -> Option<bool> {
         let is_verified = |&id: &EventId| match pool.table.get_records(id) {
             [record] => record.compact.is_some() && record.compact.as_ref() == self.window.get(id),
             _ => false,
         };
-        let is_auditable = repair.ids.iter().all(is_verified);
-        if is_auditable {
-            let mut residuals = self.combine_known(&repair.ids, repair.salt, repair.symbols.clone());
-            pool.peers.record_audit(repair.peer, residuals.all(|(_, residual)| is_zero(&residual)));
-        }
-        is_auditable
+        repair.ids.iter().all(is_verified).then(|| {
+            self.combine_known(&repair.ids, repair.salt, repair.symbols.clone()).all(|(_, residual)| is_zero(&residual))
+        })
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{Event, EventId, ForkProof, Instant, PeerId};
+use huddle_types::{Event, EventId, ForkProof, Instant, PeerId, VoterId};
 use rand::RngExt;
 
 use super::Gossip;
@@ -136,7 +136,7 @@ impl Gossip {
                     self.pacer.record_feedback(voter, feedback);
                 }
             }
-            Section::Request(request) => self.process_request(now, peer, &request),
+            Section::Request(request) => self.process_request(now, peer, request),
             Section::Summary(summary) => self.process_summary(now, &summary),
             Section::CompactEvent(bytes) => self.pool.insert_compact(now, origin, self.pool.parse_compact(&bytes)?),
             Section::ExplicitEvent(event) => self.pool.insert_explicit(now, origin, *event),
@@ -144,14 +144,28 @@ impl Gossip {
         Ok(())
     }
 
-    fn process_request(&mut self, now: Instant, peer: PeerId, request: &Request) {
+    fn process_request(&mut self, now: Instant, peer: PeerId, mut request: Request) {
         let Some(own_voter) = self.serving_voter else { return };
         let round_trip = self.pacer.get_round_trip();
         if request.ranges.is_empty() && request.relay == own_voter {
             self.summary_epoch = Some(request.epoch).filter(|&epoch| epoch < self.pool.table.epoch);
             self.next_summary_at = self.next_summary_at.min(self.summary_sent_at + 2 * round_trip);
         }
-        self.responder.handle_request(now, peer, request, own_voter, &self.pool.table, round_trip);
+        // A voter that is creating events holds what they descend from.
+        let is_creating = |&voter: &VoterId| {
+            self.pool
+                .table
+                .get_chain(voter)
+                .and_then(|chain| chain.verified_at)
+                .is_some_and(|at| now - at < 4 * round_trip)
+        };
+        if let Some(voter) = self.pool.peers.get_voter(peer).filter(is_creating) {
+            request.ranges.retain(|range| {
+                range.length == 1 && !range.first.hash_prefix.is_empty()
+                    || !self.pool.table.has_cited(voter, range.first.id)
+            });
+        }
+        self.responder.handle_request(now, peer, &request, own_voter, &self.pool.table, round_trip);
     }
 
     fn process_summary(&mut self, now: Instant, summary: &Summary) {
@@ -172,6 +186,8 @@ impl Gossip {
         loop {
             if let Some(output) = self.pool.outputs.pop_front() {
                 self.process_output(now, output);
+            } else if self.coder.rebuild_if_tainted(now, &mut self.pool) {
+                self.statistics.decoder_resets += 1;
             } else if let Some((id, bytes)) = self.coder.take_solution() {
                 self.process_solution(now, id, &bytes);
             } else {
@@ -190,7 +206,7 @@ impl Gossip {
                 tracing::debug!(?id, ?origin, "rejected an event");
                 self.statistics.rejected_events += 1;
                 if origin == Origin::Decoder {
-                    self.reset_decoder(now, id);
+                    self.coder.start_audit(now);
                 }
             }
         }
@@ -236,15 +252,8 @@ impl Gossip {
                 self.add_coded_event(now, id, parsed.2.clone(), false);
                 self.pool.insert_compact(now, Origin::Decoder, parsed);
             }
-            _ => self.reset_decoder(now, id),
+            _ => self.coder.start_audit(now),
         }
-    }
-
-    fn reset_decoder(&mut self, now: Instant, wrong_id: EventId) {
-        self.statistics.decoder_resets += 1;
-        let mut unverified = self.pool.discard_decoded(now);
-        unverified.push(wrong_id);
-        self.coder.reset(now, &unverified);
     }
 
     pub(super) fn add_coded_event(&mut self, now: Instant, id: EventId, compact: Arc<[u8]>, is_verified: bool) {

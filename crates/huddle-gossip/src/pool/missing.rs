@@ -35,6 +35,11 @@ impl Missing {
         }
     }
 
+    /// Returns whether any side of the event `id` is sought.
+    pub fn contains(&self, id: EventId) -> bool {
+        self.gaps.range(ParentHint::from(id)..).next().is_some_and(|(hint, _)| hint.id == id)
+    }
+
     /// Closes the gaps that an event with this `id` and `hash` fills.
     pub fn remove_verified(&mut self, id: EventId, hash: &[u8]) {
         let hints = ParentHint::from(id)..=ParentHint { id, hash_prefix: hash.to_vec() };

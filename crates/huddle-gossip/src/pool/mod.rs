@@ -26,11 +26,13 @@ use resolve::{Unresolved, WireEvent};
 const MAX_REPLAYED_EVENTS: usize = 1280;
 /// Further sides of a fork are accepted only on this node's own request.
 const MAX_UNREQUESTED_SIDES: usize = 2;
+const MAX_MISMATCHED_EVENTS: usize = 128;
+/// By how many events a voter's later event may overtake an earlier one.
 const MAX_REORDERING: Sequence = 2;
 
 /// A result of feeding the pool.
 pub(crate) enum PoolOutput {
-    /// A probably genuine event waits for its parents.
+    /// A probably genuine event has arrived.
     Credible {
         id: EventId,
         compact: Arc<[u8]>,
@@ -56,6 +58,8 @@ pub(crate) struct Pool {
     pub peers: Peers,
     pub missing: Missing,
     orphans: Orphans,
+    /// Credible events that did not verify. They are tried again when the second side of a fork arrives.
+    mismatched: VecDeque<Orphan>,
     /// The interval between one voter's events, from which the age of a gap is estimated.
     pub period: Duration,
     /// When a peer last named an event or epoch too far ahead to replay.
@@ -72,6 +76,7 @@ impl Pool {
             peers: Peers::default(),
             missing: Missing::default(),
             orphans: Orphans::default(),
+            mismatched: VecDeque::new(),
             period: Duration::ZERO,
             far_ahead_at: None,
             outputs: VecDeque::new(),
@@ -126,16 +131,23 @@ impl Pool {
         compact: Option<Arc<[u8]>>,
     ) {
         let is_credible = match origin {
-            Origin::Creator(peer) => self.peers.is_trusted(peer) && self.peers.may_be_voter(now, peer, id.voter),
-            Origin::Retransmission(peer) => self.peers.is_trusted(peer) && self.missing.gaps.contains_key(&id.into()),
+            Origin::Creator(peer) => self.peers.may_be_voter(now, peer, id.voter),
+            Origin::Retransmission(peer) => self.peers.is_trusted(peer) && self.missing.contains(id),
             Origin::Decoder => true,
         };
         let orphan = Orphan { id, event, compact, byte_count, origin, received_at: now, is_credible };
         if is_credible {
-            self.record_held_by_peer(now, EventId { sequence: id.sequence.saturating_sub(1), ..id }, self.period);
+            self.add_gaps(now, EventId { sequence: id.sequence.saturating_sub(1), ..id }, self.period);
         }
         if !self.is_in_window(id) || self.is_duplicate(&orphan) {
             return;
+        }
+        if is_credible {
+            self.missing.remove_received(id, orphan.event.get_detail());
+            if let Some(chain) = self.table.get_chain_mut(id.voter) {
+                chain.latest = chain.latest.max(id.sequence);
+            }
+            self.outputs.extend(orphan.compact.clone().map(|compact| PoolOutput::Credible { id, compact }));
         }
         self.resolve_orphans(now, vec![orphan]);
     }
@@ -153,10 +165,15 @@ impl Pool {
             match orphan.event.resolve(orphan.id, &self.table, &self.group, &*self.verifier) {
                 Ok(event) => {
                     ready.extend(self.orphans.take_children(orphan.id));
+                    let id = orphan.id;
+                    let side_count = self.table.get_records(id).len();
                     self.accept_event(now, event, orphan);
+                    if side_count == 1 && self.table.get_records(id).len() == 2 {
+                        ready.extend(self.mismatched.drain(..).rev());
+                    }
                 }
                 Err(Unresolved::MissingParents(parents)) => self.wait_for_parents(now, orphan, parents),
-                Err(Unresolved::Mismatch) => self.reject_event(now, &orphan),
+                Err(Unresolved::Mismatch) => self.reject_event(now, orphan),
             }
         }
     }
@@ -204,6 +221,7 @@ impl Pool {
             }
             chain.verified_at = Some(now);
         }
+        let compact = compact.or_else(|| self.table.derive_encoding(&event));
         let event = Arc::new(event);
         self.table.insert_event(event.clone(), compact.clone());
         self.outputs.push_back(PoolOutput::Verified { event, compact });
@@ -213,13 +231,6 @@ impl Pool {
         let Orphan { id, origin, is_credible, .. } = orphan;
         let first_parent = parents[0].id;
         if is_credible {
-            self.missing.remove_received(id, orphan.event.get_detail());
-            if let Some(chain) = self.table.get_chain_mut(id.voter) {
-                chain.latest = chain.latest.max(id.sequence);
-            }
-            self.outputs.extend(orphan.compact.clone().map(|compact| PoolOutput::Credible { id, compact }));
-        }
-        if is_credible || orphan.compact.is_none() {
             for parent in parents {
                 // Peers may have pruned an ordered parent, and it is not needed except for its hash.
                 if self.is_ordered(parent.id) && !self.is_ordered(id) && self.table.get_records(id).is_empty() {
@@ -233,17 +244,19 @@ impl Pool {
         }
     }
 
-    fn reject_event(&mut self, now: Instant, orphan: &Orphan) {
+    fn reject_event(&mut self, now: Instant, orphan: Orphan) {
         self.outputs.push_back(PoolOutput::Rejected { id: orphan.id, origin: orphan.origin });
-        if orphan.origin == Origin::Decoder {
-            self.record_held_by_peer(now, orphan.id, Duration::ZERO);
-        } else if orphan.is_credible
-            || self.missing.gaps.get(&orphan.id.into()).is_some_and(|gap| gap.request_count > 0)
-        {
-            self.request_more_detail(now, orphan);
-        }
-        if let Some(peer) = orphan.origin.get_peer() {
+        // A fork explains the mismatch of a compact event, but not of one with hashes.
+        if let (None, Some(peer)) = (&orphan.compact, orphan.origin.get_peer()) {
             self.peers.record_audit(peer, false);
+        }
+        if orphan.is_credible && self.table.get_records(orphan.id).is_empty() {
+            self.request_more_detail(now, &orphan);
+            self.mismatched.retain(|held| self.table.get_records(held.id).is_empty());
+            if self.mismatched.len() == MAX_MISMATCHED_EVENTS {
+                self.mismatched.pop_front();
+            }
+            self.mismatched.push_back(orphan);
         }
     }
 
@@ -255,7 +268,7 @@ impl Pool {
     }
 
     /// Returns whether ordering ignores the event: it is at or below the frontier, or its voter is retired or unknown.
-    fn is_ordered(&self, id: EventId) -> bool {
+    pub fn is_ordered(&self, id: EventId) -> bool {
         self.table.get_chain(id.voter).is_none_or(|chain| id.sequence <= chain.ordered)
     }
 
@@ -269,7 +282,18 @@ impl Pool {
     }
 
     /// Records that a peer has held `last`, and so that voter's earlier events, for `age`.
-    pub fn record_held_by_peer(&mut self, now: Instant, last: EventId, age: Duration) {
+    pub fn record_held_by_peer(&mut self, now: Instant, mut last: EventId, age: Duration) {
+        // The claim is unsigned, and a voter that was just heard cannot be much further.
+        if let Some(chain) = self.table.get_chain(last.voter)
+            && let Some(direct_at) = chain.direct_at
+        {
+            let turn_count = (now - direct_at).div_duration_f64(self.period / 2) as Sequence;
+            last.sequence = last.sequence.min(chain.latest.saturating_add(turn_count).saturating_add(MAX_REORDERING));
+        }
+        self.add_gaps(now, last, age);
+    }
+
+    fn add_gaps(&mut self, now: Instant, last: EventId, age: Duration) {
         let Some(chain) = self.table.get_chain(last.voter).filter(|chain| last.sequence > chain.ordered) else {
             return;
         };
@@ -295,10 +319,11 @@ impl Pool {
     }
 
     /// Drops every unverified event that came from the decoder, and seeks it again.
-    pub fn discard_decoded(&mut self, now: Instant) -> Vec<EventId> {
-        let ids = self.orphans.remove_matching(|orphan| orphan.origin == Origin::Decoder);
-        ids.iter().for_each(|&id| self.record_held_by_peer(now, id, Duration::ZERO));
-        ids
+    pub fn discard_decoded(&mut self, now: Instant) {
+        self.mismatched.retain(|orphan| orphan.origin != Origin::Decoder);
+        for id in self.orphans.remove_matching(|orphan| orphan.origin == Origin::Decoder) {
+            self.add_gaps(now, id, Duration::ZERO);
+        }
     }
 
     /// Drops expired orphans, and the gaps that ordering has passed.

@@ -6,7 +6,7 @@ use super::table::{Record, Table};
 use crate::wire::{CompactEvent, Detail, ExplicitEvent, ParentHint};
 
 /// Forked parents make several bodies possible. This many are tried before the explicit form is requested.
-const MAX_GUESSES: u32 = 4;
+const MAX_GUESSES: u32 = 32;
 
 pub(crate) enum WireEvent {
     Compact(CompactEvent),

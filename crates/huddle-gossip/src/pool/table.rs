@@ -55,7 +55,7 @@ pub(crate) struct Chain {
     /// The last sequence heard from the voter itself.
     direct: Sequence,
     /// When that was.
-    pub direct_at: Instant,
+    pub direct_at: Option<Instant>,
     /// When an event of this voter last verified.
     pub verified_at: Option<Instant>,
 }
@@ -99,7 +99,7 @@ impl Table {
     pub fn record_direct_event(&mut self, now: Instant, id: EventId) -> bool {
         let is_plausible = |chain: &&mut Chain| id.sequence > chain.ordered && id.sequence.abs_diff(chain.latest) < 64;
         let Some(chain) = self.chains.get_mut(&id.voter).filter(is_plausible) else { return false };
-        chain.direct_at = now;
+        chain.direct_at = Some(now);
         std::mem::replace(&mut chain.direct, id.sequence) != id.sequence
     }
 
@@ -211,6 +211,24 @@ impl Table {
             payload: body.payload.clone(),
             signature: event.signed_header().signature,
         })
+    }
+
+    /// Returns the creator's encoding of `event`, unless a nearby roster change leaves its epoch in doubt.
+    pub fn derive_encoding(&self, event: &Event) -> Option<Arc<[u8]>> {
+        let parents = &event.body().parents;
+        let self_parent = self.find_record(event.body().get_self_parent()?)?.compact.as_deref()?;
+        let is_certain = CompactEvent::parse(&mut &*self_parent, &self.epochs).ok()?.epoch == self.epoch.into()
+            && self.epochs.iter().all(|(epoch, _)| epoch <= self.epoch)
+            && parents.iter().all(|parent| self.find_record(parent).is_some());
+        self.compact_event(event).filter(|_| is_certain)?.encode(&self.epochs).map(Arc::from)
+    }
+
+    /// Returns whether the last complete event of `voter` descends from `id`.
+    pub fn has_cited(&self, voter: VoterId, id: EventId) -> bool {
+        let last = self
+            .get_chain(voter)
+            .and_then(|chain| self.get_records(EventId { voter, sequence: chain.complete }).first());
+        id.sequence < self.get_next_sequence(last, id.voter)
     }
 
     /// Returns the first sequence of `voter` that is not an ancestor of `self_parent`.

@@ -148,18 +148,17 @@ fn a_returning_member_continues_from_anchors_and_overheard_frames() {
 fn a_flood_of_requests_gets_bounded_service() {
     let mut network = start_network(7, RadioConfig::default());
     network.run_for(5 * SECOND);
-    network.members[0].tamper = Some(|frame| {
-        let first_events = (1..7).map(|voter| EventId { voter: VoterId(voter), sequence: 1 });
-        let ranges = first_events.map(|id| RequestedRange { first: id.into(), length: 255, detail: Detail::Hashes });
-        frame.sections.push(Section::Request(Request {
-            epoch: 0,
-            relay: VoterId(1),
-            relay_limit: 255,
-            ranges: ranges.collect(),
-        }));
-    });
     let before = network.radio.get_statistics(network.now);
-    network.run_for(5 * SECOND);
+    for sequence in 1..100 {
+        let ranges = (1..7).map(|voter| EventId { voter: VoterId(voter), sequence });
+        let ranges = ranges.map(|id| RequestedRange { first: id.into(), length: 16, detail: Detail::Hashes }).collect();
+        let request = Request { epoch: 0, relay: VoterId(1), relay_limit: 255, ranges };
+        let frame = Frame { sections: vec![Section::Request(request)], ..Frame::default() };
+        for member in &mut network.members {
+            member.gossip.handle_frame(network.now, PeerId(99), &frame.encode(member.gossip.get_epochs()));
+        }
+        network.run_for(SECOND / 20);
+    }
     assert_convergence(&mut network, 3 * SECOND);
     assert!(network.sum_statistic(|counters| counters.retransmitted_events) > 100);
     assert!(network.radio.get_statistics(network.now).compute_airtime_ratio(&before) < 0.85);
