@@ -37,7 +37,9 @@ export class DagView {
     const getDepth = (key) => (this.#vertices.get(key) ?? previous.get(key))?.depth ?? 0;
     for (const event of events) {
       const key = [event.voter, event.sequence].join();
-      const parentKeys = event.parents.map((parent) => parent.join()).sort((left, right) => getDepth(right) - getDepth(left));
+      const parentKeys = event.parents
+        .map((parent) => parent.join())
+        .sort((left, right) => getDepth(right) - getDepth(left));
       const depth = getDepth(key) || (getDepth(parentKeys[0] ?? "") || baseDepth) + 1;
       this.#vertices.set(key, { event, depth, parentKeys: parentKeys.slice(0, MAX_DRAWN_PARENTS) });
     }
@@ -71,7 +73,8 @@ export class DagView {
     this.#drawVertices(context, locateVertex, Math.min(6, Math.max(2, rowHeight / 2)));
     context.clearRect(0, 0, LABEL_WIDTH, height);
     this.#drawLabels(context, names, rowHeight);
-    if (Math.abs(this.#maxDepth - this.#scrollDepth) > 0.01) this.#frameId = requestAnimationFrame(() => this.#drawFrame());
+    if (Math.abs(this.#maxDepth - this.#scrollDepth) > 0.01)
+      this.#frameId = requestAnimationFrame(() => this.#drawFrame());
   }
 
   /**
@@ -98,7 +101,11 @@ export class DagView {
    * @returns {void}
    */
   #drawVertices(context, locateVertex, maxRadius) {
-    const colors = { ordered: this.#getColor("final"), live: this.#getColor("pending"), empty: this.#getColor("surface") };
+    const colors = {
+      ordered: this.#getColor("final"),
+      live: this.#getColor("pending"),
+      empty: this.#getColor("surface"),
+    };
     context.lineWidth = maxRadius / 4;
     for (const vertex of this.#vertices.values()) {
       const { is_ordered: isOrdered, entry_count: entryCount } = vertex.event;

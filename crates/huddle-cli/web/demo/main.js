@@ -79,7 +79,10 @@ function renderCondition({ phase, quorum, voter_count, needed_voter_count, toler
   if (phase === "dissolved") {
     showCondition("neutral", "The group is dissolved.");
   } else if (needed_voter_count > 0) {
-    showCondition("pending", `No quorum: ${formatCount(needed_voter_count, "more member")} needed. ${roster}, so payments stay pending.`);
+    showCondition(
+      "pending",
+      `No quorum: ${formatCount(needed_voter_count, "more member")} needed. ${roster}, so payments stay pending.`,
+    );
   } else {
     showCondition("active", `${roster}. This roster tolerates ${formatCount(tolerated_fault_count, "cheat")}.`);
   }
@@ -138,7 +141,11 @@ function renderPhone(member, index, { settings }) {
     { class: "buttons" },
     createElement("h2", {}, member.name),
     member.is_partitioned && createElement("span", { class: "badge rejected" }, "Cut off"),
-    createElement("span", { class: `badge ${member.phase === "voting" ? "active" : "neutral"}` }, formatCode(member.phase)),
+    createElement(
+      "span",
+      { class: `badge ${member.phase === "voting" ? "active" : "neutral"}` },
+      formatCode(member.phase),
+    ),
   );
   const figures = `${formatMoney(member.balance.final, settings)} · ${member.pending_count} pending · log ${member.log_length}`;
   const togglePartition = () => setPartition((other, otherIndex) => other.is_partitioned !== (otherIndex === index));
@@ -146,7 +153,11 @@ function renderPhone(member, index, { settings }) {
   updateChildren(`summary-${index}`, [heading, createElement("small", {}, figures)]);
   updateChildren(`controls-${index}`, [
     createElement("a", { href: member.wallet_url, target: "_blank" }, "Open wallet"),
-    createButton(isAsleep ? "Wake" : "Sleep", () => sendControl(isAsleep ? { wake: index } : { sleep: index }), "compact"),
+    createButton(
+      isAsleep ? "Wake" : "Sleep",
+      () => sendControl(isAsleep ? { wake: index } : { sleep: index }),
+      "compact",
+    ),
     createButton(member.is_partitioned ? "Reconnect" : "Cut off", togglePartition, "compact"),
   ]);
 }

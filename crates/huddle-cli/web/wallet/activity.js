@@ -55,7 +55,11 @@ function createSubmissionRow(group, { id, request, state, reason }) {
   return createRow({
     key: id,
     title,
-    details: [memo, state === "pending" && `${cause}. Not final, but it may still complete.`, reason && formatCode(reason)],
+    details: [
+      memo,
+      state === "pending" && `${cause}. Not final, but it may still complete.`,
+      reason && formatCode(reason),
+    ],
     aside: [createAmount(amount, state), createBadge(STATE_BADGES[state])],
   });
 }

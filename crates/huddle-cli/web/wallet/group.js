@@ -161,7 +161,11 @@ export class Group {
   formatAccount(account) {
     if (!account) return "a former member";
     /** @type {(name: string) => string} */
-    const normalizeName = (name) => name.normalize("NFKD").toLowerCase().replace(/[^\p{L}\p{N}]/gu, "");
+    const normalizeName = (name) =>
+      name
+        .normalize("NFKD")
+        .toLowerCase()
+        .replace(/[^\p{L}\p{N}]/gu, "");
     const name = normalizeName(account.name);
     const isShared = this.members.some((member) => member.id !== account.id && normalizeName(member.name) === name);
     return isShared || !name || account.name.includes("@") ? `${account.name} @${account.id}`.trim() : account.name;

@@ -71,7 +71,12 @@ function showGroupPicker({ groups, unavailable }) {
       }),
     ),
     ...unavailable.map(({ group_id: key, message }) =>
-      createRow({ key, title: key.slice(0, 8), details: [message], aside: [createBadge({ text: "Unavailable", tone: "rejected" })] }),
+      createRow({
+        key,
+        title: key.slice(0, 8),
+        details: [message],
+        aside: [createBadge({ text: "Unavailable", tone: "rejected" })],
+      }),
     ),
   ]);
   showScreen("group-picker");

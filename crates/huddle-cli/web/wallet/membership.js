@@ -26,12 +26,21 @@ export function openCreateForm(selectGroup) {
     createField("Group name", groupName),
     createField("Your name", founderName),
     createField("Currency", currency, "A three-letter code."),
-    createField("Credit limit", creditLimit, "How far below zero a balance may go. With 0, members spend only deposits."),
+    createField(
+      "Credit limit",
+      creditLimit,
+      "How far below zero a balance may go. With 0, members spend only deposits.",
+    ),
   ];
   const submit = async () => {
     const format = new Intl.NumberFormat("en", { style: "currency", currency: currency.value }).resolvedOptions();
     /** @type {Schemas["GroupSettings"]} */
-    const settings = { name: groupName.value, founder_name: founderName.value, currency: currency.value, decimal_places: format.maximumFractionDigits };
+    const settings = {
+      name: groupName.value,
+      founder_name: founderName.value,
+      currency: currency.value,
+      decimal_places: format.maximumFractionDigits,
+    };
     settings.credit_limit = await parseAmount(creditLimit.value, settings);
     selectGroup(await fetchJson("POST", "/v1/groups", settings));
   };
@@ -58,7 +67,12 @@ export function openJoinForm(selectGroup) {
   });
   openForm({
     title: "Join a group",
-    fields: [createField("Your name", name), createField("Photo of the QR code", photo), alert, createField("Invite text", invite, "Paste it, or let the photo fill it in.")],
+    fields: [
+      createField("Your name", name),
+      createField("Photo of the QR code", photo),
+      alert,
+      createField("Invite text", invite, "Paste it, or let the photo fill it in."),
+    ],
     submitLabel: "Join",
     submit: async () => selectGroup(await fetchJson("POST", "/v1/join", { invite: invite.value, name: name.value })),
   });
@@ -95,8 +109,16 @@ export function openInviteDialog(group) {
       copyButton.textContent = "Copied";
     });
     return [
-      createElement("img", { class: "qr-code", alt: "QR code of the invite", src: `data:image/svg+xml,${encodeURIComponent(svg)}` }),
-      createField("Invite text", createElement("textarea", { readonly: true, rows: 3 }, invite), "It admits one person. Whoever sees it can read the group’s payments."),
+      createElement("img", {
+        class: "qr-code",
+        alt: "QR code of the invite",
+        src: `data:image/svg+xml,${encodeURIComponent(svg)}`,
+      }),
+      createField(
+        "Invite text",
+        createElement("textarea", { readonly: true, rows: 3 }, invite),
+        "It admits one person. Whoever sees it can read the group’s payments.",
+      ),
       copyButton,
     ];
   });
@@ -108,7 +130,12 @@ export function openInviteDialog(group) {
  */
 export function openSleepForm(group) {
   const text = "This device stops voting and saves power. You keep your money and can still be paid.";
-  openForm({ title: "Go to sleep", fields: [createElement("p", {}, text)], submitLabel: "Sleep", submit: () => group.sendCommand("sleep") });
+  openForm({
+    title: "Go to sleep",
+    fields: [createElement("p", {}, text)],
+    submitLabel: "Sleep",
+    submit: () => group.sendCommand("sleep"),
+  });
 }
 
 /**
@@ -118,5 +145,10 @@ export function openSleepForm(group) {
 export function openLeaveForm(group) {
   const balance = group.formatMoney(group.balance.final);
   const text = `Your account closes after your pending payments. Its balance, now ${balance}, stays on record for settlement.`;
-  openForm({ title: "Leave the group", fields: [createElement("p", {}, text)], submitLabel: "Leave", submit: () => group.sendCommand("leave") });
+  openForm({
+    title: "Leave the group",
+    fields: [createElement("p", {}, text)],
+    submitLabel: "Leave",
+    submit: () => group.sendCommand("leave"),
+  });
 }

@@ -14,14 +14,49 @@ const MAX_LISTED_NAMES = 8;
 
 /** @type {Partial<Record<Schemas["Phase"], Notice>>} */
 const PHASE_NOTICES = {
-  joining: { tone: "active", icon: "sync", title: "Joining", text: "Stay in range of the group until it has admitted you." },
-  catching_up: { tone: "active", icon: "sync", title: "Catching up", text: "This device is verifying what it missed. What you see may be out of date." },
-  suspending: { tone: "neutral", icon: "moon", title: "Going to sleep", text: "This device is telling the group not to wait for it." },
-  asleep: { tone: "neutral", icon: "moon", title: "Asleep", text: "You can still be paid. Your own payments wait until you wake up." },
-  leaving: { tone: "pending", icon: "clock", title: "Leaving", text: "Stay in range until the group has recorded your departure." },
+  joining: {
+    tone: "active",
+    icon: "sync",
+    title: "Joining",
+    text: "Stay in range of the group until it has admitted you.",
+  },
+  catching_up: {
+    tone: "active",
+    icon: "sync",
+    title: "Catching up",
+    text: "This device is verifying what it missed. What you see may be out of date.",
+  },
+  suspending: {
+    tone: "neutral",
+    icon: "moon",
+    title: "Going to sleep",
+    text: "This device is telling the group not to wait for it.",
+  },
+  asleep: {
+    tone: "neutral",
+    icon: "moon",
+    title: "Asleep",
+    text: "You can still be paid. Your own payments wait until you wake up.",
+  },
+  leaving: {
+    tone: "pending",
+    icon: "clock",
+    title: "Leaving",
+    text: "Stay in range until the group has recorded your departure.",
+  },
   left: { tone: "neutral", icon: "lock", title: "You left this group", text: "Your closing balance stays on record." },
-  expelled: { tone: "rejected", icon: "warning", title: "Expelled", text: "This device’s key signed two conflicting events. Your balance stays on record." },
-  dissolved: { tone: "neutral", icon: "lock", title: "This group is dissolved", text: "No further payment is possible." },
+  expelled: {
+    tone: "rejected",
+    icon: "warning",
+    title: "Expelled",
+    text: "This device’s key signed two conflicting events. Your balance stays on record.",
+  },
+  dissolved: {
+    tone: "neutral",
+    icon: "lock",
+    title: "This group is dissolved",
+    text: "No further payment is possible.",
+  },
 };
 
 /**
@@ -52,9 +87,13 @@ export function describeCondition(group) {
  */
 export function createNotices(group) {
   const condition = describeCondition(group);
-  const wakeNode = () => group.sendCommand("wake").catch((error) => openDialog("Wake up", createAlert(formatError(error))));
+  const wakeNode = () =>
+    group.sendCommand("wake").catch((error) => openDialog("Wake up", createAlert(formatError(error))));
   const action = group.status.phase === "asleep" && createButton("Wake up", wakeNode, "primary");
-  return [condition && createNotice({ ...condition, action }), ...group.forkProofs.map((view) => createForkNotice(group, view))];
+  return [
+    condition && createNotice({ ...condition, action }),
+    ...group.forkProofs.map((view) => createForkNotice(group, view)),
+  ];
 }
 
 /**

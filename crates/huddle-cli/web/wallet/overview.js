@@ -29,7 +29,10 @@ export function renderGroup(group) {
   const ownMember = group.findOwnMember();
   const ownName = ownMember && group.formatAccount(ownMember);
   document.title = ownName ? `${ownName} · ${groupName}` : groupName;
-  updateChildren("title", [createElement("h1", {}, groupName), createElement("small", {}, ownName && `${ownName}’s wallet`)]);
+  updateChildren("title", [
+    createElement("h1", {}, groupName),
+    createElement("small", {}, ownName && `${ownName}’s wallet`),
+  ]);
   updateChildren("notices", createNotices(group));
   updateChildren("balance", ownMember ? createBalance(group) : []);
   updateChildren("actions", group.isOpen() ? createActions(group) : []);

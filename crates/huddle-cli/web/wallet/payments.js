@@ -30,7 +30,10 @@ export async function parseAmount(text, settings) {
 export function createAmountField(group, hint, value = "") {
   const { settings } = group.status;
   const input = createElement("input", { inputmode: "decimal", required: true, value });
-  return { field: createField(`Amount in ${settings.currency}`, input, hint), readAmount: () => parseAmount(input.value, settings) };
+  return {
+    field: createField(`Amount in ${settings.currency}`, input, hint),
+    readAmount: () => parseAmount(input.value, settings),
+  };
 }
 
 /**
@@ -69,7 +72,11 @@ export function openPayForm(group) {
   const payee = createMemberSelect(group, { includeSelf: false });
   const { field, readAmount } = createAmountField(group, `${group.formatMoney(group.balance.spendable)} spendable`);
   const memo = createElement("input");
-  const fields = [createField("Pay to", payee), field, createField("Memo", memo, "Optional. Every member can read it.")];
+  const fields = [
+    createField("Pay to", payee),
+    field,
+    createField("Memo", memo, "Optional. Every member can read it."),
+  ];
   openSubmissionForm(group, { title: "Pay", fields, submitLabel: "Send the payment" }, async () => ({
     transfer: { payee: payee.value, amount: await readAmount(), reference: memo.value },
   }));
@@ -82,6 +89,10 @@ export function openPayForm(group) {
 export function openDepositForm(group) {
   const account = createMemberSelect(group, { includeSelf: true });
   const { field, readAmount } = createAmountField(group, "New money, such as cash that this member put in the kitty.");
-  const form = { title: "Deposit", fields: [createField("Credit to", account), field], submitLabel: "Record the deposit" };
+  const form = {
+    title: "Deposit",
+    fields: [createField("Credit to", account), field],
+    submitLabel: "Record the deposit",
+  };
   openSubmissionForm(group, form, async () => ({ deposit: { account: account.value, amount: await readAmount() } }));
 }

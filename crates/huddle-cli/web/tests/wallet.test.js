@@ -1,0 +1,103 @@
+// Two new nodes go from an empty wallet to a dissolved group. Each test continues from the previous one.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import {
+  clickButton,
+  directory,
+  getIconName,
+  openPage,
+  runCommand,
+  saveScreenshot,
+  sendPayment,
+  startProcess,
+  submitForm,
+  waitForItem,
+} from "./harness.js";
+
+const radio = await startProcess(["radio", "--listen=127.0.0.1:0", "--json"], "\n");
+
+/**
+ * @param {string} name
+ * @param {"light" | "dark"} colorScheme
+ * @returns {Promise<{page: import("playwright-core").Page, node: import("node:child_process").ChildProcess}>}
+ */
+async function openNewWallet(name, colorScheme) {
+  const dataDirectory = `--data-dir=${join(directory, name)}`;
+  const transport = `--transport=radio:${JSON.parse(radio.output).address}`;
+  const { child: node } = await startProcess(["node", "--supervised", dataDirectory, transport], "ready\n");
+  return { page: await openPage(await runCommand("wallet", dataDirectory), { colorScheme }), node };
+}
+
+const { page: ann } = await openNewWallet("ann", "light");
+const { page: ben, node: benNode } = await openNewWallet("ben", "dark");
+
+test("a link without the token shows no data", async () => {
+  const page = await openPage(new URL(ann.url()).origin);
+  await page.getByText("This link is not valid").waitFor();
+  assert.equal(await page.getByRole("main").count(), 0);
+});
+
+test("one wallet creates a group, and another joins from a photo of the QR code", async () => {
+  await ann.getByText("Pay the people around you").waitFor();
+  await saveScreenshot(ann, "welcome");
+  await clickButton(ann, "Create a group");
+  await submitForm(ann, { "Group name": "Camp kitty", "Your name": "Ann" });
+  await clickButton(ann, "Invite");
+  const invite = await ann.getByLabel("Invite text").inputValue();
+
+  await clickButton(ben, "Join with an invite");
+  await ben.getByLabel("Photo of the QR code").setInputFiles(await saveScreenshot(ben, "join"));
+  await ben.getByText("no readable QR code").waitFor();
+  await ben.getByLabel("Photo of the QR code").setInputFiles(await saveScreenshot(ann, "invite"));
+  await ben.waitForFunction((expected) => document.querySelector("textarea")?.value === expected, invite);
+  await submitForm(ben, { "Your name": "Ben" });
+  await waitForItem(ben, "Activity", "Joined the group", "Final");
+  await clickButton(ann, "Close");
+  await ann.getByRole("radio", { name: "Members" }).check();
+  await waitForItem(ann, "Members", "Ben", "Voting");
+  await ann.getByRole("radio", { name: "Activity" }).check();
+});
+
+test("a payment becomes final on both pages, and only it gets a tick", async () => {
+  await clickButton(ann, "Deposit");
+  await submitForm(ann, { "Credit to": "Ann", Amount: "100" });
+  await waitForItem(ann, "Activity", "Deposit", "100.00 EUR", "Final");
+  await sendPayment(ann, { payee: "Ben", amount: "86,40", memo: "Tent" });
+  assert.equal(await getIconName(await waitForItem(ann, "Activity", "To Ben", "−86.40 EUR", "Final")), "tick");
+  assert.equal(await getIconName(await waitForItem(ben, "Activity", "From Ann", "+86.40 EUR", "Final")), "tick");
+
+  await sendPayment(ann, { payee: "Ben", amount: "500", memo: "Caravan" });
+  assert.equal(await getIconName(await waitForItem(ann, "Activity", "Rejected", "Insufficient funds")), "cross");
+  assert.equal(await ann.locator("[data-icon=tick]").count(), 1);
+  await ann.getByText("13.60 EUR spendable").waitFor();
+  await saveScreenshot(ann, "activity");
+});
+
+test("an ambiguous amount is refused with the reason, and a memo stays text", async () => {
+  const memo = `<img src=x onerror=alert(1)>${"w".repeat(90)}`;
+  await sendPayment(ben, { payee: "Ann", amount: "1,250", memo });
+  await ben.getByRole("dialog").getByRole("alert").getByText("ambiguous").waitFor();
+  await saveScreenshot(ben, "ambiguous-amount");
+  await submitForm(ben, { Amount: "1,25" });
+  const item = await waitForItem(ann, "Activity", memo, "+1.25 EUR");
+  assert.equal(await item.locator("img").count(), 0);
+  await saveScreenshot(ann, "long-memo");
+});
+
+test("a retry after a lost response pays once", async () => {
+  await ben.route("**/submissions/*", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await sendPayment(ben, { payee: "Ann", amount: "5.15", memo: "Coffee" });
+  await ben.getByRole("dialog").getByText("not reachable").waitFor();
+  await waitForItem(ann, "Activity", "Coffee", "Final");
+  await submitForm(ben);
+  await sendPayment(ben, { payee: "Ann", amount: "10", memo: "Firewood" });
+  await waitForItem(ben, "Activity", "Firewood", "Final");
+  await ben.getByText("80.00 EUR spendable").waitFor();
+});
+
+test("the page says when its node is gone", async () => {
+  benNode.kill("SIGKILL");
+  await ben.getByText("This page is not up to date").waitFor();
+});
