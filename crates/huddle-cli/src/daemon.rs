@@ -1,13 +1,12 @@
 //! Runs a node's HTTP API until the process is asked to stop.
 
 use std::io::{self, IsTerminal};
-use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::Context;
 use huddle_api::Endpoint;
 use huddle_node::Node;
-use tokio::net::unix::pipe;
+use tokio::sync::oneshot;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
@@ -26,7 +25,7 @@ pub struct DaemonOptions {
     /// Format of the log on standard error
     #[arg(long, env = "HUDDLE_LOG_FORMAT", default_value = "text", value_name = "FORMAT")]
     log_format: LogFormat,
-    /// Print `ready` once the API is up, and exit when the pipe on standard input closes
+    /// Print `ready` once the API is up, and exit when standard input closes
     #[arg(long)]
     supervised: bool,
 }
@@ -64,7 +63,7 @@ pub async fn serve_node(node: Node, data_directory: &Path, options: &DaemonOptio
         signals.run_until_signal(node.enter_background()).await;
     }
     node.close();
-    result.unwrap_or(Ok(())).context("--supervised requires a pipe on standard input")
+    result.unwrap_or(Ok(())).context("cannot read standard input")
 }
 
 fn print_banner(endpoint: &Endpoint, options: &DaemonOptions) {
@@ -80,6 +79,8 @@ async fn wait_for_supervisor_exit(options: &DaemonOptions) -> io::Result<()> {
     if !options.supervised {
         return std::future::pending().await;
     }
-    let mut input = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
-    tokio::io::copy(&mut input, &mut tokio::io::sink()).await.map(drop)
+    // Tokio's own standard input would block the runtime's shutdown after a signal.
+    let (sender, receiver) = oneshot::channel();
+    std::thread::Builder::new().spawn(|| sender.send(io::copy(&mut io::stdin(), &mut io::sink())))?;
+    receiver.await.map_err(io::Error::other)?.map(drop)
 }

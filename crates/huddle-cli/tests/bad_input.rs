@@ -7,12 +7,11 @@ use std::net::UdpSocket;
 use common::{Network, Phone, wait_until};
 use huddle_radio::emulator::wire::Message;
 use huddle_types::{Destination, PeerId};
-use reqwest::Method;
 
-async fn count_unmatched_datagrams(phone: &Phone) -> u64 {
-    let response = phone.process.client().build_request(Method::GET, "/metrics").send().await.unwrap();
-    let text = response.text().await.unwrap();
-    text.lines().find_map(|line| line.strip_prefix("huddle_unmatched_datagrams_total ")).unwrap().parse().unwrap()
+/// Sums the counters whose name starts with `prefix`.
+async fn sum_counters(phone: &Phone, prefix: &str) -> u64 {
+    let counters = phone.connect_group().await.get_metrics().await.unwrap().counters;
+    counters.iter().filter(|(name, _)| name.starts_with(prefix)).map(|(_, count)| count).sum()
 }
 
 #[tokio::test]
@@ -69,7 +68,6 @@ async fn second_node_on_a_data_directory_is_refused() {
 async fn malformed_frames_are_counted_and_dropped() {
     let network = Network::start().await;
     let [ann, ben] = network.form_group(["Ann", "Ben"]).await;
-    let initial_count = count_unmatched_datagrams(&ann).await;
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     wait_until(async || {
         for length in [0, 1, 2, 12, 13, 200, 1400] {
@@ -78,7 +76,7 @@ async fn malformed_frames_are_counted_and_dropped() {
                 Message::Transmit { station: PeerId(1), destination: Destination::Broadcast, payload: &payload };
             socket.send_to(&message.encode(), network.radio_address).unwrap();
         }
-        count_unmatched_datagrams(&ann).await > initial_count + 50
+        sum_counters(&ann, "link_drops_").await > 50
     })
     .await;
     ann.run_json(&["pay", "Ben", "1"]).await;
@@ -92,6 +90,6 @@ async fn frames_under_another_group_key_are_counted_and_dropped() {
     let expected_head = outsider.run_json(&["status"]).await["log_head"].take();
     let [ann, _ben] = network.form_group(["Ann", "Ben"]).await;
     ann.run_json(&["pay", "Ben", "1"]).await;
-    assert!(count_unmatched_datagrams(&outsider).await > 0);
+    assert!(sum_counters(&outsider, "link_drops_wrong_key").await > 0);
     assert_eq!(outsider.run_json(&["status"]).await["log_head"], expected_head);
 }

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use common::{CommandOutput, Network, build_command, run_with_timeout};
 use huddle_api::{EntryQuery, ErrorBody, Order, Scope, StreamQuery, Update, UpdateStream};
-use huddle_engine::EntryView;
+use huddle_engine::{EntryKind, EntryView};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 
@@ -16,9 +16,11 @@ async fn expect_refusal(request: RequestBuilder, expected_status: u16, expected_
     assert_eq!(response.json::<ErrorBody>().await.unwrap().error.code, expected_code);
 }
 
-async fn read_entry(stream: &mut UpdateStream) -> EntryView {
+async fn read_next_credit(stream: &mut UpdateStream) -> EntryView {
     loop {
-        if let Update::Entry(entry) = run_with_timeout(stream.read_update()).await.unwrap() {
+        if let Update::Entry(entry) = run_with_timeout(stream.read_update()).await.unwrap()
+            && entry.kind == EntryKind::Funded
+        {
             return *entry;
         }
     }
@@ -118,7 +120,7 @@ async fn stream_resumes_from_its_cursor_after_the_node_is_killed() {
     for amount in ["1", "2"] {
         ann.run_json(&["deposit", amount]).await;
     }
-    let first_entry = read_entry(&mut stream).await;
+    let first_entry = read_next_credit(&mut stream).await;
     assert_eq!(first_entry.amount, Some(100));
     ann.process.kill().await.unwrap();
 
@@ -126,8 +128,20 @@ async fn stream_resumes_from_its_cursor_after_the_node_is_killed() {
     let query = StreamQuery { scope: Scope::Own, cursor: first_entry.position + 1 };
     let mut stream = ann.connect_group().await.stream_updates(query).await.unwrap();
     ann.run_json(&["deposit", "3"]).await;
-    assert_eq!(read_entry(&mut stream).await.amount, Some(200));
-    assert_eq!(read_entry(&mut stream).await.amount, Some(300));
+    assert_eq!(read_next_credit(&mut stream).await.amount, Some(200));
+    assert_eq!(read_next_credit(&mut stream).await.amount, Some(300));
+}
+
+#[tokio::test]
+async fn prometheus_metrics_have_one_family_for_all_groups() {
+    let network = Network::start().await;
+    let [ann] = network.form_group(["Ann"]).await;
+    let group_id = ann.run_json(&["create", "Ride"]).await["group_id"].take();
+    let response = ann.process.client().build_request(Method::GET, "/metrics").send().await.unwrap();
+    let text = response.text().await.unwrap();
+    assert_eq!(text.matches("# TYPE huddle_voters gauge\n").count(), 1, "{text}");
+    assert_eq!(text.matches("huddle_voters{").count(), 2, "{text}");
+    assert!(text.contains(&format!("huddle_voters{{group={group_id}}} 1\n")), "{text}");
 }
 
 #[tokio::test]

@@ -63,7 +63,7 @@ test("one wallet creates a group, and another joins from a photo of the QR code"
 test("a payment becomes final on both pages, and only it gets a tick", async () => {
   await clickButton(ann, "Deposit");
   await submitForm(ann, { "Credit to": "Ann", Amount: "100" });
-  await waitForItem(ann, "Activity", "Deposit", "100.00 EUR", "Final");
+  await waitForItem(ann, "Activity", "Money added", "+100.00 EUR", "Final");
   await sendPayment(ann, { payee: "Ben", amount: "86,40", memo: "Tent" });
   assert.equal(await getIconName(await waitForItem(ann, "Activity", "To Ben", "−86.40 EUR", "Final")), "tick");
   assert.equal(await getIconName(await waitForItem(ben, "Activity", "From Ann", "+86.40 EUR", "Final")), "tick");

@@ -21,12 +21,14 @@ const STATE_BADGES = {
 /** @type {Partial<Record<Schemas["EntryKind"], string>>} */
 const ENTRY_TITLES = {
   join: "Joined the group",
-  resume: "Started voting",
-  suspend: "Stopped voting",
-  leave: "Left the group",
+  voter_added: "Started voting",
+  voter_removed: "Stopped voting",
+  left: "Left the group",
   expel: "Expelled",
   appoint_host: "Host appointment",
-  dissolve: "Dissolution",
+  request: "Payment request",
+  cancel_request: "Request withdrawn or declined",
+  dissolve: "Asked to dissolve the group",
 };
 
 /**
@@ -36,12 +38,24 @@ const ENTRY_TITLES = {
 export function createActivityRows(group) {
   const rows = [
     ...[...group.submissions.values()].reverse().map((submission) => createSubmissionRow(group, submission)),
-    ...group.entries.map((entry) => createEntryRow(group, entry)),
+    ...group.entries
+      .filter((entry) => !isRepeatedByLaterEntry(group, entry))
+      .map((entry) => createEntryRow(group, entry)),
   ];
   const note = group.hasOlderEntries
     ? createButton("Show older", () => group.loadOlderEntries(), "compact")
     : rows.length === 0 && "No activity yet.";
   return [...rows, note !== false && createElement("li", { class: "note" }, note)];
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["EntryView"]} entry
+ * @returns {boolean} Whether the entry only asks for an effect on this account that has an entry of its own.
+ */
+function isRepeatedByLaterEntry(group, { kind, result, counterparty }) {
+  const isOwnDeposit = kind === "deposit" && counterparty?.key === group.status.key;
+  return result === "applied" && (isOwnDeposit || ["resume", "suspend", "leave"].includes(kind));
 }
 
 /**
@@ -125,7 +139,8 @@ function summarizeRequest(group, request) {
 function summarizeEntry(group, { kind, account, counterparty, amount, reference }) {
   const money = typeof amount === "number" ? group.formatMoney(amount) : "";
   const memo = quoteMemo(reference);
-  if (kind === "deposit") return { title: `Deposit for ${group.formatAccount(account)}`, amount: money };
+  if (kind === "deposit") return { title: `Deposit for ${group.formatAccount(counterparty)}`, amount: money };
+  if (kind === "funded") return { title: "Money added", amount: `+${money}` };
   if (kind !== "transfer") return { title: ENTRY_TITLES[kind] ?? formatCode(kind), amount: money, memo };
   return account?.key === group.status.key
     ? { title: `To ${group.formatAccount(counterparty)}`, amount: `−${money}`, memo }
@@ -153,6 +168,7 @@ function openEntryDialog(group, entry) {
     Reason: entry.reason && formatCode(entry.reason),
     Amount: amount && createAmount(amount, entry.result),
     Memo: memo,
+    Time: new Date(entry.unix_time_ms).toLocaleString(),
     "Log position": String(entry.position),
   };
   openDialog(title, createDescriptionList(values));

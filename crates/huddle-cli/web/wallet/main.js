@@ -64,7 +64,7 @@ function showGroupPicker({ groups, unavailable }) {
     ...groups.map((status) =>
       createRow({
         key: status.group_id,
-        title: status.settings.name,
+        title: status.settings.name ?? "",
         details: [status.group_id.slice(0, 8)],
         aside: [createBadge({ text: formatCode(status.phase), tone: "neutral" })],
         click: () => selectGroup(status),

@@ -25,7 +25,7 @@ const MEMBER_BADGES = {
  * @returns {void}
  */
 export function renderGroup(group) {
-  const groupName = group.status.settings.name;
+  const groupName = group.status.settings.name ?? "";
   const ownMember = group.findOwnMember();
   const ownName = ownMember && group.formatAccount(ownMember);
   document.title = ownName ? `${ownName} · ${groupName}` : groupName;
