@@ -50,15 +50,10 @@ impl BlockBuilder {
         let Some(voter) = self.remaining_slots.pop_front() else { return Vec::new() };
         let timestamps = famous.iter().map(|&id| dag.get_vertex(id).event.body().timestamp_ms);
         self.famous_timestamps[voter] = timestamps.chain(self.famous_timestamps[voter]).min();
-        if self.stage == Stage::Primary {
-            if famous.is_empty() {
-                self.empty_slots.insert(voter);
-            }
-            if self.remaining_slots.is_empty() && self.famous_timestamps.iter().flatten().count() < dag.scope().quorum {
-                self.stage = Stage::Fallback;
-                self.remaining_slots = (0..dag.scope().voter_count()).collect();
-            }
+        if self.stage == Stage::Primary && famous.is_empty() {
+            self.empty_slots.insert(voter);
         }
+        self.update_stage(dag.scope());
         let events = self.sort_ancestors(dag, voter, famous);
         for (id, event) in &events {
             let frontier_event = &mut self.frontier_events[id.voter];
@@ -67,6 +62,19 @@ impl BlockBuilder {
             }
         }
         events.into_iter().map(|(_, event)| event).collect()
+    }
+
+    /// The fallback election runs after the primary one, until a majority of voters have a famous candidate.
+    fn update_stage(&mut self, scope: &Scope) {
+        let has_majority = || self.famous_timestamps.iter().flatten().count() > scope.voter_count() / 2;
+        match self.stage {
+            Stage::Primary if self.remaining_slots.is_empty() && !has_majority() => {
+                self.stage = Stage::Fallback;
+                self.remaining_slots = (0..scope.voter_count()).collect();
+            }
+            Stage::Fallback if has_majority() => self.remaining_slots.clear(),
+            _ => {}
+        }
     }
 
     /// Hashes break only the ties between one forker's events, so grinding them moves no other voter's event.
@@ -107,16 +115,18 @@ impl BlockBuilder {
 
     /// Returns the state after this block, given the `previous` state. Every slot must be released.
     ///
-    /// Returns `None` if no candidate is famous, which takes a dishonest third. The same block would repeat forever.
+    /// Returns `None` if too few candidates are famous, which takes a dishonest third. Ordering then halts.
     pub fn compute_next_state(&self, scope: &Scope, previous: &OrderingState) -> Option<OrderingState> {
         let mut timestamps: Vec<TimestampMs> = self.famous_timestamps.iter().flatten().copied().collect();
         timestamps.sort_unstable();
+        // The median, unless the dishonest voters alone could account for it and all higher timestamps.
+        let time_index = timestamps.len().checked_sub(scope.get_max_dishonest_count() + 1)?.min(timestamps.len() / 2);
         let sequences = (self.frontier_events.iter().zip(&scope.frontier))
             .map(|(event, &sequence)| event.as_ref().map_or(sequence, |event| event.id().sequence));
         Some(OrderingState {
             frontier: scope.voter_ids.iter().copied().zip(sequences).collect(),
             turn_offsets: schedule::estimate_turn_offsets(scope, previous, &self.frontier_events, self.empty_slots),
-            block_time_ms: previous.block_time_ms.max(*timestamps.get(timestamps.len() / 2)?),
+            block_time_ms: previous.block_time_ms.max(timestamps[time_index]),
         })
     }
 }

@@ -197,7 +197,7 @@ impl Consensus {
         let (tips, blocked_voters) = (self.collect_tips(), self.admission.blocked_voters());
         let mut active_voters = (0..scope.voter_count())
             .filter(|&voter| !blocked_voters.contains(voter) && tips.would_advance_election(voter));
-        active_voters.nth(scope.voter_count() - scope.quorum).is_none()
+        active_voters.nth(scope.get_max_dishonest_count()).is_none()
     }
 
     /// Stores `event` if it is live, and moves every event that it completes into the DAG.

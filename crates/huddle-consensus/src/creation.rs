@@ -6,8 +6,8 @@ use crate::voter_set::{VoterIndex, VoterSet};
 
 /// About how many uncertified events a group may create. Smaller groups create events at a shorter period, so each
 /// voter needs more of them to cover a round trip.
-const PIPELINE_EVENT_COUNT: usize = 480;
-const MIN_PIPELINE_DEPTH: usize = 6;
+const PIPELINE_EVENT_COUNT: usize = 640;
+const MIN_PIPELINE_DEPTH: usize = 8;
 const MAX_PIPELINE_DEPTH: usize = 16;
 
 /// Returns whether `creator` has few enough uncertified events to create one for the sake of later blocks.

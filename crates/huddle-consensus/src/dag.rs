@@ -50,6 +50,8 @@ pub(crate) struct Vertex {
     /// A copy of the event's hash, which saves a cache miss per resolved parent.
     hash: Hash,
     self_parent: Position,
+    /// The length of `observers`, which is slow to compute on targets without a population count instruction.
+    observer_count: u8,
 }
 
 /// One voter's complete live events.
@@ -110,7 +112,7 @@ impl Dag {
 
     /// Returns whether events of a quorum see `id`.
     pub fn is_certified(&self, id: VertexId) -> bool {
-        self.get_vertex(id).observers.len() >= self.scope.quorum
+        usize::from(self.get_vertex(id).observer_count) >= self.scope.quorum
     }
 
     /// Iterates over the events of `voter` in insertion order.
@@ -167,7 +169,14 @@ impl Dag {
             self.forkers.insert(voter);
         }
         let (hash, has_payload) = (event.hash(), !event.body().payload.is_empty());
-        events.vertices.push(Vertex { event, observers: VoterSet::default(), has_payload, hash, self_parent });
+        events.vertices.push(Vertex {
+            event,
+            observers: VoterSet::default(),
+            has_payload,
+            hash,
+            self_parent,
+            observer_count: 0,
+        });
         events.clocks.extend_from_slice(&clock[..voter_count]);
         self.record_observer(voter, &clock, certified);
         let id = VertexId { voter, position };
@@ -209,7 +218,8 @@ impl Dag {
                 if !vertex.observers.insert(observer) {
                     break;
                 }
-                if vertex.observers.len() == self.scope.quorum {
+                vertex.observer_count += 1;
+                if usize::from(vertex.observer_count) == self.scope.quorum {
                     certified.push(id);
                 }
                 position = vertex.self_parent;

@@ -58,7 +58,12 @@ impl Election<'_> {
     }
 
     fn find_seen_candidate(&self, observer: VertexId) -> Option<VertexId> {
-        self.rounds.find_witness(self.dag, self.dag.get_latest_seen(observer, self.voter)?, 0)
+        let latest_seen = self.dag.get_latest_seen(observer, self.voter)?;
+        if self.dag.forkers().contains(self.voter) {
+            self.rounds.find_witness(self.dag, latest_seen, 0)
+        } else {
+            VertexId::new(self.voter, 1)
+        }
     }
 
     /// Finds the only candidate that any self-ancestor of `witness` sees.

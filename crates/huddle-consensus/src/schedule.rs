@@ -19,7 +19,7 @@ const PERIOD: i64 = 1024;
 const MAX_SEQUENCE_DISTANCE: i64 = 8;
 
 /// Each block corrects an offset by its error divided by this.
-const SMOOTHING_DIVISOR: i64 = 2;
+const SMOOTHING_DIVISOR: i64 = 4;
 
 fn list_offsets(scope: &Scope, state: &OrderingState) -> Vec<Option<i64>> {
     scope.voter_ids.iter().map(|id| state.turn_offsets.get(id).map(|&offset| i64::from(offset))).collect()

@@ -39,6 +39,11 @@ impl Scope {
         self.voter_ids.len()
     }
 
+    /// Returns the largest count that is below one-third of the voters.
+    pub fn get_max_dishonest_count(&self) -> usize {
+        self.voter_count() - self.quorum
+    }
+
     pub fn find_voter(&self, id: VoterId) -> Option<VoterIndex> {
         self.voter_ids.binary_search(&id).ok()
     }

@@ -93,6 +93,10 @@ impl LiveDag {
         ancestors.iter().copied().filter(|&index| !forkers.contains(&self.vertices[index].voter)).collect()
     }
 
+    fn get_max_dishonest_count(&self) -> usize {
+        (self.voters.len() - 1) / 3
+    }
+
     fn count_voters(&self, indices: impl Iterator<Item = Index>) -> usize {
         indices.map(|index| self.vertices[index].voter).collect::<BTreeSet<_>>().len()
     }
@@ -200,7 +204,7 @@ impl LiveDag {
     ) -> Option<OrderingState> {
         let (mut famous, mut released) = (BTreeSet::new(), BTreeSet::new());
         for (is_fallback, slots) in [(false, self.compute_slot_order(state)), (true, self.voters.clone())] {
-            for slot in slots {
+            for &slot in &slots {
                 famous.extend(self.decide_slot(slot, is_fallback, coverage)?);
                 let ancestors = famous.iter().flat_map(|&index| &self.vertices[index].ancestors);
                 let mut part: Vec<&Vertex> =
@@ -211,14 +215,17 @@ impl LiveDag {
                 if !part.is_empty() {
                     outputs.push(Output::Ordered(part.iter().map(|vertex| Arc::clone(&vertex.event)).collect()));
                 }
-            }
-            if self.count_voters(famous.iter().copied()) >= self.quorum {
-                let ids: BTreeSet<EventId> = released.iter().map(|&index| self.vertices[index].event.id()).collect();
-                coverage.record_case("block with both sides of a fork", ids.len() < released.len());
-                return Some(self.compute_next_state(state, &famous, &ids));
+                if (is_fallback || slots.last() == Some(&slot))
+                    && self.count_voters(famous.iter().copied()) > self.voters.len() / 2
+                {
+                    let ids: BTreeSet<EventId> =
+                        released.iter().map(|&index| self.vertices[index].event.id()).collect();
+                    coverage.record_case("block with both sides of a fork", ids.len() < released.len());
+                    return Some(self.compute_next_state(state, &famous, &ids));
+                }
             }
         }
-        panic!("the fallback election made fewer than a quorum famous");
+        panic!("the fallback election made too few candidates famous");
     }
 
     fn compute_next_state(
@@ -236,7 +243,8 @@ impl LiveDag {
             timestamps.extend(candidates.map(|vertex| vertex.event.body().timestamp_ms).min());
         }
         timestamps.sort_unstable();
-        next_state.block_time_ms = timestamps[timestamps.len() / 2].max(state.block_time_ms);
+        let highest_honest_bound = timestamps[timestamps.len() - 1 - self.get_max_dishonest_count()];
+        next_state.block_time_ms = timestamps[timestamps.len() / 2].min(highest_honest_bound).max(state.block_time_ms);
         next_state
     }
 }
