@@ -13,6 +13,7 @@ mod pool;
 mod requester;
 mod responder;
 mod statistics;
+mod unicast;
 pub mod wire;
 
 pub use gossip::{Gossip, GossipConfig};

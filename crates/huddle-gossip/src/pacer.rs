@@ -19,6 +19,8 @@ const MAX_EVENTS_PER_S: f64 = 800.0;
 /// A period below this fraction of the round trip gains little latency.
 const MIN_PERIOD_PER_ROUND_TRIP: f64 = 0.2;
 const MAX_PERIOD: Duration = Duration::from_secs(10);
+/// A node that sends more than this multiple of its unicast share postpones its turn until the period has adapted.
+const MAX_UNICAST_OVERLOAD: f64 = 1.3;
 const TURNS_PER_FEEDBACK: u64 = 8;
 const INITIAL_FRAME_BYTES: f64 = 140.0;
 const INITIAL_LOSS: f64 = 0.2;
@@ -41,6 +43,9 @@ pub(crate) struct Pacer {
     period: Duration,
     next_turn: Instant,
     turn_count: u64,
+    /// When the unicast frames sent so far fit within [`MAX_UNICAST_OVERLOAD`].
+    link_drained_at: Instant,
+    last_turn_at: Instant,
     /// The airtime of what this node sent since its last event, in bytes.
     turn_bytes: f64,
     mean_turn_bytes: f64,
@@ -68,6 +73,8 @@ impl Pacer {
             period: MIN_PERIOD,
             next_turn: now + MIN_PERIOD.mul_f64(phase[0]),
             turn_count: 0,
+            link_drained_at: now,
+            last_turn_at: now,
             turn_bytes: 0.0,
             mean_turn_bytes: INITIAL_FRAME_BYTES + channel.frame_overhead_bytes,
             round_trip: INITIAL_ROUND_TRIP,
@@ -133,6 +140,16 @@ impl Pacer {
         self.turn_bytes += byte_count as f64 + self.channel.frame_overhead_bytes;
     }
 
+    /// On unicast media `channel` describes this node's own share, which the other voters' turns do not divide.
+    pub fn record_unicast_frame(&mut self, now: Instant, byte_count: usize) {
+        self.turn_bytes += (byte_count as f64 + self.channel.frame_overhead_bytes) / f64::from(self.voter_count);
+        let cost = self.channel.get_frame_interval(byte_count as f64).div_f64(MAX_UNICAST_OVERLOAD);
+        let drained_at = self.link_drained_at.max(now.saturating_sub(self.period)) + cost;
+        // Without the limit, a node with more to relay than the others would never get a turn.
+        self.link_drained_at = drained_at.min(self.last_turn_at + 3 * self.period);
+        self.next_turn = self.next_turn.max(self.link_drained_at);
+    }
+
     pub fn record_own_event(&mut self, now: Instant, id: EventId) {
         self.uncited.retain(|&(_, sent_at)| now - sent_at < MAX_ROUND_TRIP);
         self.uncited.push_back((id, now));
@@ -154,6 +171,7 @@ impl Pacer {
         self.update_rates();
         self.skip_past_turns(now);
         self.turn_count += 1;
+        self.last_turn_at = now;
         (self.turn_count % TURNS_PER_FEEDBACK == 2).then(|| self.get_own_feedback())
     }
 

@@ -29,6 +29,10 @@ impl Responder {
         self.queue.is_empty()
     }
 
+    pub fn push_section(&mut self, section: Section) {
+        self.queue.push_back(section);
+    }
+
     /// Queues every side of the event `id`.
     pub fn push_unrequested(&mut self, now: Instant, table: &Table, id: EventId) {
         for (_, section) in self.list_sections(now, table, &id.into(), Detail::Compact) {

@@ -115,14 +115,14 @@ impl Link {
         }
     }
 
-    /// Queues a gossip frame for immediate transmission. A frame longer than [`Self::get_max_frame_bytes`] can take
+    /// Queues a gossip frame for immediate transmission. A frame longer than [`Self::get_max_frame_bytes`] takes
     /// several datagrams.
     pub fn send_gossip(&mut self, now: Instant, destination: Destination, frame: &[u8]) -> Result<(), LinkError> {
         check_length(frame, MAX_GOSSIP_BYTES)?;
         self.run_maintenance(now);
         let destination = self.resolve_destination(destination);
         // A report must not be the cause of fragmentation.
-        let free_bytes = self.get_max_plaintext_bytes().checked_sub(frame.len());
+        let free_bytes = self.get_max_frame_bytes().checked_sub(frame.len());
         let has_room = free_bytes.is_none_or(|free_bytes| free_bytes >= REPORT_HEADER_BYTES);
         match has_room.then(|| self.channel.poll_report(now, destination)).flatten() {
             None if free_bytes.is_some() => {
@@ -147,7 +147,7 @@ impl Link {
     /// message. The blob is dropped after 30 s without a transfer, or when newer blobs need its memory.
     pub fn publish_blob(&mut self, now: Instant, bytes: &[u8], priority: Priority) -> Result<BlobId, LinkError> {
         check_length(bytes, MAX_BLOB_BYTES)?;
-        Ok(self.blob_server.publish_blob(now, bytes, priority, self.get_max_plaintext_bytes(), self.rng.random()))
+        Ok(self.blob_server.publish_blob(now, bytes, priority, self.get_max_frame_bytes(), self.rng.random()))
     }
 
     /// Starts fetching a blob that the neighbor `source` published, or moves a fetch of `id` to `source`. The fetch
@@ -190,9 +190,9 @@ impl Link {
         self.blob_client.poll_timeout().into_iter().chain(self.blob_server.poll_timeout()).min()
     }
 
-    /// Returns the length of the largest gossip frame that always takes one datagram.
+    /// Returns the length of the largest gossip frame that takes one datagram.
     pub fn get_max_frame_bytes(&self) -> usize {
-        self.get_max_plaintext_bytes() - REPORT_HEADER_BYTES
+        self.max_payload_bytes - SEAL_OVERHEAD_BYTES
     }
 
     /// Returns whether every neighbor hears every datagram.
@@ -208,10 +208,6 @@ impl Link {
     /// Returns the traffic and drop counters.
     pub fn get_statistics(&self) -> LinkStatistics {
         self.statistics
-    }
-
-    fn get_max_plaintext_bytes(&self) -> usize {
-        self.max_payload_bytes - SEAL_OVERHEAD_BYTES
     }
 
     /// On a broadcast medium every neighbor hears every datagram.
@@ -337,7 +333,7 @@ impl Link {
 
     fn send_packet(&mut self, destination: Destination, header: Header, body: &[u8]) {
         let (packet, class) = (encode_packet(header, body), header.get_class());
-        let max_bytes = self.get_max_plaintext_bytes();
+        let max_bytes = self.get_max_frame_bytes();
         if packet.len() <= max_bytes {
             return self.send_plaintext(destination, class, Content::Packet, &packet);
         }

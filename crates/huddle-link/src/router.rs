@@ -1,7 +1,7 @@
 //! Delivery of control messages over one hop or several.
 //!
-//! A message is relayed only if its origin does not hear every voter. It is then flooded by a few random relays in each
-//! neighborhood, and replies follow the reverse path.
+//! Few messages are relayed unless their origin has fewer neighbors than voters. A flood uses a few random relays in
+//! each neighborhood, and replies follow the reverse path.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -26,6 +26,8 @@ const NEW_RECEIVER_FRACTION: f64 = 0.4;
 const PATH_COPY_COUNT: usize = 2;
 /// The probability of flooding a message that has a path, so that retries get past a relay that drops them.
 const PATH_BYPASS_PROBABILITY: f64 = 0.05;
+/// The probability of flooding although every voter seems to be in range. Non-voters inflate the count of neighbors.
+const UNCERTAIN_FLOOD_PROBABILITY: f64 = 0.1;
 const ROUTE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_ROUTE_COUNT: usize = 512;
 const MAX_SEEN_COUNT: usize = 4096;
@@ -116,7 +118,9 @@ impl Router {
         let route = route.filter(|_| !self.rng.random_bool(PATH_BYPASS_PROBABILITY));
         if let Some(route) = route.filter(|_| is_neighbor) {
             Forwarding { header, destination: Destination::Peer(route.peer), copy_count: 1 }
-        } else if recipient == Recipient::Neighbors || !topology.has_hidden_voters() {
+        } else if recipient == Recipient::Neighbors
+            || (route.is_none() && !topology.has_hidden_voters() && !self.rng.random_bool(UNCERTAIN_FLOOD_PROBABILITY))
+        {
             Forwarding { header, destination: Destination::Broadcast, copy_count: 1 }
         } else {
             self.build_hop(header, route, 1)

@@ -20,6 +20,7 @@ use crate::coding::Coder;
 use crate::pacer::Pacer;
 use crate::pool::Pool;
 use crate::responder::Responder;
+use crate::unicast::Unicast;
 use crate::wire::{EpochTable, Frame, ParentHint};
 use receive::FrameHistory;
 
@@ -58,6 +59,8 @@ pub struct Gossip {
     pacer: Pacer,
     responder: Responder,
     budget: RecoveryBudget,
+    /// `None` on a broadcast medium.
+    unicast: Option<Unicast>,
     history: FrameHistory,
     events: VecDeque<Arc<Event>>,
     fork_proofs: VecDeque<ForkProof>,
@@ -97,6 +100,7 @@ impl Gossip {
             pacer: Pacer::new(now, channel, rng.random()),
             responder: Responder::default(),
             budget: RecoveryBudget::default(),
+            unicast: (config.medium != Medium::Broadcast).then(|| Unicast::new(config.max_frame_bytes)),
             history: FrameHistory::default(),
             events: VecDeque::new(),
             fork_proofs: VecDeque::new(),
@@ -131,6 +135,9 @@ impl Gossip {
         }
         self.set_frontier(now, frontier);
         self.history.mark_all_unread();
+        if let Some(unicast) = &mut self.unicast {
+            unicast.restart_discovery(now);
+        }
         self.set_roster(now, roster, None);
     }
 
@@ -206,6 +213,9 @@ impl Gossip {
     /// Updates the estimate from which the period is derived.
     pub fn set_channel(&mut self, channel: ChannelEstimate) {
         self.pacer.channel = channel;
+        if self.config.medium == Medium::SharedUnicast {
+            self.pacer.channel.airtime_share /= self.pool.table.get_voters().len().max(1) as f64;
+        }
     }
 
     /// Sets whether this node has a reason to create an event at its next turn.

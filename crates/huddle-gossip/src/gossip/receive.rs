@@ -66,9 +66,16 @@ impl Gossip {
         if !self.is_turn_scheduled() {
             self.pacer.skip_past_turns(now);
         }
-        let result = Frame::parse(bytes, self.get_epochs()).and_then(|frame| {
+        let frame = Frame::parse(bytes, self.get_epochs());
+        if let Some(unicast) = &mut self.unicast {
+            unicast.record_frame(now, peer, &self.pool);
+            if let Ok(frame) = &frame {
+                unicast.record_turn(now, peer, frame, bytes.len(), &self.pacer);
+            }
+        }
+        let result = frame.and_then(|frame| {
             self.process_lag(now, peer, frame.lag);
-            if !frame.sections.is_empty() {
+            if self.unicast.is_none() && !frame.sections.is_empty() {
                 self.budget.charge_peer(now, peer, self.get_recovery_cost(&frame));
             }
             self.process_frame(now, peer, frame)
@@ -104,6 +111,7 @@ impl Gossip {
                 self.pacer.record_direct_event(self.pool.count_unverified());
             }
             self.last_event_at = Some(now);
+            self.record_unicast_holder(peer, id);
             self.pool.insert_compact(now, Origin::Creator(peer), parsed);
             self.drain_outputs(now);
         }
@@ -139,12 +147,33 @@ impl Gossip {
             Section::Request(request) => self.process_request(now, peer, request),
             Section::Summary(summary) => self.process_summary(now, &summary),
             Section::CompactEvent(bytes) => self.pool.insert_compact(now, origin, self.pool.parse_compact(&bytes)?),
+            Section::CopyIndex(_) => {}
+            Section::Pull(pull) => {
+                if let Some(unicast) = &mut self.unicast {
+                    unicast.handle_pull(now, peer, &pull, &self.pool, &self.pacer);
+                }
+            }
+            Section::RelayedEvent(bytes) => {
+                let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?;
+                self.record_unicast_holder(peer, id);
+                self.pool.record_held_by_peer(now, id, Duration::ZERO);
+                self.pool.insert_compact(now, origin, parsed);
+            }
             Section::ExplicitEvent(event) => self.pool.insert_explicit(now, origin, *event),
         }
         Ok(())
     }
 
+    fn record_unicast_holder(&mut self, peer: PeerId, id: EventId) {
+        if let Some(unicast) = &mut self.unicast {
+            unicast.record_held(peer, id, &self.pool);
+        }
+    }
+
     fn process_request(&mut self, now: Instant, peer: PeerId, mut request: Request) {
+        if let Some(unicast) = &mut self.unicast {
+            return unicast.handle_request(now, peer, &request, &self.pool, &self.pacer);
+        }
         let Some(own_voter) = self.serving_voter else { return };
         let round_trip = self.pacer.get_round_trip();
         if request.ranges.is_empty() && request.relay == own_voter {
@@ -217,6 +246,9 @@ impl Gossip {
             self.responder.push_unrequested(now, &self.pool.table, event.id());
         }
         if let Some(compact) = compact {
+            if let Some(unicast) = &mut self.unicast {
+                unicast.relay_event(now, event.id(), &compact, &self.pool, &mut self.rng);
+            }
             self.add_coded_event(now, event.id(), compact, true);
         }
         let mut parents = event.body().parents.iter().map(|parent| parent.id);

@@ -8,7 +8,8 @@ use rand::RngExt;
 
 use super::Gossip;
 use crate::requester::{address_request, build_request, get_next_request_time, measure_lag};
-use crate::wire::{Detail, ExplicitEvent, Frame, Section, Summary};
+use crate::unicast::Unicast;
+use crate::wire::{Detail, ExplicitEvent, Frame, Section};
 
 /// The mean interval between two unrequested summaries of the whole group.
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,8 +19,6 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const ASSUMED_JOINER_COUNT: u32 = 32;
 /// How long a node that is far behind leaves the channel to catch-up before it requests events as well.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(4);
-/// An upper bound on the frame header and the length of its section list.
-const HEADER_BYTES: usize = 3;
 
 impl Gossip {
     /// Returns the compact encoding of `event`, if it has one relative to the events that this node holds.
@@ -47,6 +46,9 @@ impl Gossip {
         if let Some(bytes) = &shared {
             self.statistics.sent_event_bytes += bytes.len() as u64;
             self.add_coded_event(now, event.id(), bytes.clone(), true);
+            if let Some(unicast) = &mut self.unicast {
+                unicast.log_event(now, event.id(), bytes, &self.pool);
+            }
         }
         self.statistics.sent_events += 1;
         self.pool.insert_trusted(now, event, shared);
@@ -66,18 +68,48 @@ impl Gossip {
         let turn = self.is_turn_scheduled().then(|| self.pacer.get_next_turn());
         let summary = self.serving_voter.map(|_| self.next_summary_at);
         let request = self.get_request_time().map(|due| due.max(self.request_allowed_at));
-        [turn, summary, request, self.get_response_time(), self.get_probe_time()].into_iter().flatten().min()
+        let unicast = self.unicast.as_ref().map(|unicast| unicast.poll_timeout(&self.pacer));
+        [turn, summary, request, unicast, self.get_response_time(), self.get_probe_time()].into_iter().flatten().min()
     }
 
     /// Returns the next frame to send.
     pub fn poll_frame(&mut self, now: Instant) -> Option<(Destination, Vec<u8>)> {
+        let (destination, bytes) = match self.unicast {
+            Some(_) => self.poll_unicast_frame(now)?,
+            None => (Destination::Broadcast, self.build_frame(now)?.encode(self.get_epochs())),
+        };
+        match self.unicast {
+            Some(_) => self.pacer.record_unicast_frame(now, bytes.len()),
+            None => self.pacer.record_sent_frame(bytes.len()),
+        }
+        self.statistics.sent_frames += 1;
+        self.statistics.sent_bytes += bytes.len() as u64;
+        Some((destination, bytes))
+    }
+
+    fn poll_unicast_frame(&mut self, now: Instant) -> Option<(Destination, Vec<u8>)> {
+        while let Some(frame) = self.build_frame(now) {
+            self.unicast.as_mut()?.send_frame(now, frame, &self.pool, &self.pacer, &mut self.rng);
+        }
+        let unicast = self.unicast.as_mut()?;
+        if self.budget.get_available_time() <= now
+            && let Some(byte_count) = unicast.send_answer(&self.pool)
+        {
+            self.budget.charge_own(now, self.pacer.channel.get_frame_interval(byte_count as f64), 1, 0.0);
+        }
+        unicast.poll_frame(now, &self.pool, &self.pacer)
+    }
+
+    /// Returns the next frame for all members in range.
+    fn build_frame(&mut self, now: Instant) -> Option<Frame> {
         let mut frame = self.turn_frame.take().unwrap_or_default();
         let is_turn = !frame.is_empty() || self.is_turn_scheduled() && now >= self.pacer.get_next_turn();
         let mut feedback = None;
         if is_turn {
             feedback = self.pacer.start_turn(now);
         } else if self.get_response_time().is_some_and(|due| due <= now) {
-            frame.sections = self.responder.take_sections(self.config.max_frame_bytes.saturating_sub(HEADER_BYTES));
+            frame.sections =
+                self.responder.take_sections(self.config.max_frame_bytes.saturating_sub(Frame::HEADER_BYTES));
             self.statistics.retransmitted_events += frame.sections.len() as u64;
         }
         if is_turn || frame.is_empty() {
@@ -98,11 +130,7 @@ impl Gossip {
         if !cost.is_zero() {
             self.budget.charge_own(now, cost, self.pool.table.get_voters().len(), self.rng.random());
         }
-        let bytes = frame.encode(self.get_epochs());
-        self.pacer.record_sent_frame(bytes.len());
-        self.statistics.sent_frames += 1;
-        self.statistics.sent_bytes += bytes.len() as u64;
-        Some((Destination::Broadcast, bytes))
+        Some(frame)
     }
 
     /// Returns what `frame` takes from the recovery budget. A turn's frame pays its own overhead.
@@ -115,7 +143,8 @@ impl Gossip {
     }
 
     fn get_response_time(&self) -> Option<Instant> {
-        (!self.responder.is_empty()).then(|| self.budget.get_available_time())
+        let has_answers = !self.responder.is_empty() || self.unicast.as_ref().is_some_and(Unicast::has_answers);
+        has_answers.then(|| self.budget.get_available_time())
     }
 
     fn get_request_time(&self) -> Option<Instant> {
@@ -158,20 +187,19 @@ impl Gossip {
         if self.serving_voter.is_none() || now < self.next_summary_at {
             return;
         }
-        let table = &self.pool.table;
-        let requested_epoch = self.summary_epoch.take();
-        let requested = table.epochs.iter().find(|&(epoch, _)| Some(epoch) == requested_epoch);
-        let (epoch, voters) = requested.unwrap_or((table.epoch, table.get_voters()));
-        let chains = voters.iter().filter_map(|&voter| table.get_chain(voter));
-        let sequences: Vec<_> = chains.map(|chain| chain.complete).collect();
-        let interval = SUMMARY_INTERVAL * sequences.len() as u32;
+        let summary = self.pool.table.build_summary(self.summary_epoch.take());
+        let interval = SUMMARY_INTERVAL * summary.sequences.len() as u32;
         self.next_summary_at = now + SUMMARY_INTERVAL + interval.mul_f64(self.rng.random_range(0.0..2.0));
         self.summary_sent_at = now;
-        frame.sections.push(Section::Summary(Summary { epoch, sequences }));
+        frame.sections.push(Section::Summary(summary));
     }
 
     fn add_repair(&mut self, now: Instant, frame: &mut Frame) {
         let Some(plan) = self.pacer.plan_repair(now, self.rng.random()) else { return };
+        // In a mesh the neighbors lag too far behind each other for one coding window. Redundant relays cover the loss.
+        if self.unicast.as_ref().is_some_and(|unicast| unicast.is_mesh(&self.pool)) {
+            return;
+        }
         // The coverage takes up to 2 bytes per voter.
         let used_bytes = frame.encode(self.get_epochs()).len() + 2 * self.pool.table.get_voters().len();
         let free_bytes = self.config.max_frame_bytes.saturating_sub(used_bytes);

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{Event, EventId, ForkProof, GroupId, Instant, Sequence, Verifier, codec};
+use huddle_types::{Event, EventId, ForkProof, GroupId, Instant, Sequence, Verifier, VoterId, codec};
 
 pub(crate) use missing::Gap;
 pub(crate) use orphans::Origin;
@@ -279,6 +279,13 @@ impl Pool {
         } else if self.table.find_records(&hint).next().is_none() {
             self.missing.insert(now, now, hint, Detail::HashPrefixes);
         }
+    }
+
+    /// Returns the sequence up to which every event of `voter` is ordered, verified, or waits for its parents.
+    pub fn get_received_sequence(&self, voter: VoterId) -> Sequence {
+        let complete = self.table.get_chain(voter).map_or(0, |chain| chain.complete);
+        let later_ids = (complete..Sequence::MAX).map(|previous| EventId { voter, sequence: previous + 1 });
+        complete + later_ids.take_while(|&id| !self.orphans.get(id).is_empty()).count() as Sequence
     }
 
     /// Records that a peer has held `last`, and so that voter's earlier events, for `age`.

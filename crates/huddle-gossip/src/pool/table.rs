@@ -8,7 +8,7 @@ use huddle_types::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::wire::{CompactEvent, CompactTimestamp, EpochTable, ParentHint};
+use crate::wire::{CompactEvent, CompactTimestamp, EpochTable, ParentHint, Summary};
 
 /// The highest sequence of each voter among an event's ancestors, indexed by [`Chain::column`].
 #[derive(Default)]
@@ -73,6 +73,14 @@ impl Table {
     /// Returns the voters of the present epoch.
     pub fn get_voters(&self) -> &[VoterId] {
         self.epochs.get_voters(self.epoch.into()).unwrap_or_default()
+    }
+
+    /// Summarizes the voters of `requested_epoch` if it is a known earlier one, and otherwise those of the present one.
+    pub fn build_summary(&self, requested_epoch: Option<Epoch>) -> Summary {
+        let requested = self.epochs.iter().find(|&(epoch, _)| Some(epoch) == requested_epoch && epoch < self.epoch);
+        let (epoch, voters) = requested.unwrap_or((self.epoch, self.get_voters()));
+        let chains = voters.iter().filter_map(|&voter| self.get_chain(voter));
+        Summary { epoch, sequences: chains.map(|chain| chain.complete).collect() }
     }
 
     pub fn get_chain(&self, voter: VoterId) -> Option<&Chain> {

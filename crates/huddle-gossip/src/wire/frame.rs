@@ -77,6 +77,15 @@ pub struct Summary {
     pub sequences: Vec<Sequence>,
 }
 
+/// Asks a neighbor in a unicast mesh for the recent events that the sender has not received.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pull {
+    /// The sender's epoch.
+    pub epoch: Epoch,
+    /// For each voter in roster order, the low byte of the last sequence up to which the sender received every event.
+    pub sequences: Vec<u8>,
+}
+
 /// An occasional part of a frame.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Section {
@@ -90,6 +99,12 @@ pub enum Section {
     CompactEvent(Vec<u8>),
     /// A retransmitted event with explicit parents.
     ExplicitEvent(Box<ExplicitEvent>),
+    /// A [`CompactEvent`] that the sender has verified and passes on unasked, in a unicast mesh.
+    RelayedEvent(Vec<u8>),
+    /// How many unicast copies of this turn's frame were queued before this one.
+    CopyIndex(u8),
+    /// See [`Pull`].
+    Pull(Pull),
 }
 
 /// The plaintext of one gossip datagram.
@@ -106,6 +121,8 @@ pub struct Frame {
 }
 
 impl Frame {
+    /// An upper bound on the header and the length of the section list.
+    pub(crate) const HEADER_BYTES: usize = 3;
     /// The largest `lag` that a frame can state.
     pub const MAX_LAG: Duration = LAG_UNIT.saturating_mul((LAG_MASK as u32).pow(2));
 

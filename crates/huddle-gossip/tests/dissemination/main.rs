@@ -1,6 +1,7 @@
 //! Dissemination under loss, outages and dishonest senders.
 
 mod network;
+mod unicast;
 
 use std::time::Duration;
 

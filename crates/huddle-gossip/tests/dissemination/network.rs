@@ -73,6 +73,7 @@ impl Network {
             let mut gossip = Gossip::new(config, verifier.clone(), channel, now);
             gossip.restore(now, &roster, &BTreeMap::new(), &[]);
             gossip.set_roster(now, &roster, Some(VoterId(index)));
+            gossip.set_channel(channel);
             Member {
                 voter: VoterId(index),
                 key,

@@ -5,6 +5,9 @@ use huddle_types::{Destination, Medium};
 /// The most that hidden senders are assumed to multiply the traffic in range by.
 const MAX_HIDDEN_FACTOR: f64 = 4.0;
 
+/// So few neighbors can all be non-voters, and flooding among them costs little.
+const MAX_SPARSE_NEIGHBOR_COUNT: usize = 3;
+
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Topology {
     pub medium: Medium,
@@ -14,8 +17,9 @@ pub(crate) struct Topology {
 }
 
 impl Topology {
+    /// Returns whether some voter may well be out of range.
     pub fn has_hidden_voters(self) -> bool {
-        self.neighbor_count + 1 < self.voter_count
+        self.neighbor_count + 1 < self.voter_count || self.neighbor_count <= MAX_SPARSE_NEIGHBOR_COUNT
     }
 
     /// Returns how many voters divide the capacity that this node sends on.

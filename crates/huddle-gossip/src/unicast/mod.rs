@@ -1,0 +1,241 @@
+//! Dissemination on media with one receiver per frame.
+//!
+//! A turn's frame is copied to every neighbor, first to those that speak next. A request and its answer involve one
+//! neighbor only. A node that has no link to many of the voters also relays their events in batches.
+
+mod neighbors;
+mod relay;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_types::{Destination, EventId, Instant, PeerId};
+use rand::seq::IteratorRandom;
+use rand::{Rng, RngExt};
+
+use crate::pacer::Pacer;
+use crate::pool::Pool;
+use crate::wire::{Frame, Pull, Request, Section};
+use neighbors::{Neighbor, Neighbors};
+use relay::{RelayLog, RelayedEvent};
+
+/// The first copy goes to the neighbor whose turn is heard this many round trips later. Earlier turns cannot cite the
+/// event. The measured round trip includes this offset, so a value near 1 would make it grow without bound.
+const FIRST_TURN_OFFSET: f64 = 0.55;
+/// With links to at least this fraction of the voters, coded repair supplies the events of the others.
+const MIN_DIRECT_FRACTION: f64 = 0.6;
+/// The mean number of neighbors to which an event is relayed, counting those that are skipped because they hold it.
+const RELAY_FANOUT: f64 = 6.0;
+/// The fraction of a node's airtime that the frame overhead of relayed batches takes, which sets their interval.
+const RELAY_OVERHEAD_SHARE: f64 = 0.25;
+
+/// The fraction of a node's airtime that its pulls take, which sets their interval.
+const PULL_SHARE: f64 = 0.08;
+const MIN_PULL_INTERVAL: Duration = Duration::from_millis(20);
+/// A node pulls for this many round trips after its last new event. Probes and requests take over from there.
+const PULL_ROUND_TRIPS: u32 = 8;
+
+pub(crate) struct Unicast {
+    max_frame_bytes: usize,
+    neighbors: Neighbors,
+    log: RelayLog,
+    next_pull_at: Instant,
+    pull_count: usize,
+    frames: VecDeque<(Destination, Vec<u8>)>,
+    /// The neighbor that was answered last. Answers rotate among the neighbors.
+    answered_peer: PeerId,
+}
+
+impl Unicast {
+    pub fn new(max_frame_bytes: usize) -> Self {
+        Self {
+            max_frame_bytes,
+            neighbors: Neighbors::default(),
+            log: RelayLog::default(),
+            next_pull_at: Instant::default(),
+            pull_count: 0,
+            frames: VecDeque::new(),
+            answered_peer: PeerId(0),
+        }
+    }
+
+    pub fn restart_discovery(&mut self, now: Instant) {
+        self.neighbors.restart_hellos(now);
+    }
+
+    /// Returns whether this node relays events.
+    pub fn is_mesh(&self, pool: &Pool) -> bool {
+        (self.neighbors.peers.len() as f64) < MIN_DIRECT_FRACTION * (pool.table.get_voters().len() as f64 - 1.0)
+    }
+
+    /// Records a frame from `peer`, and greets a new neighbor.
+    pub fn record_frame(&mut self, now: Instant, peer: PeerId, pool: &Pool) {
+        let is_new = !self.neighbors.peers.contains_key(&peer);
+        if self.neighbors.record_frame(now, peer).is_some() && is_new {
+            self.send_sections(Destination::Peer(peer), Vec::new(), pool);
+        }
+    }
+
+    /// Learns the phase of `peer` if `frame`, of `byte_count` bytes, is a copy of its turn's frame.
+    pub fn record_turn(&mut self, now: Instant, peer: PeerId, frame: &Frame, byte_count: usize, pacer: &Pacer) {
+        if let Some(&Section::CopyIndex(index)) = frame.sections.last()
+            && let Some(neighbor) = self.neighbors.peers.get_mut(&peer)
+        {
+            let airtime_s = (byte_count as f64 + pacer.channel.frame_overhead_bytes) / pacer.channel.bytes_per_s;
+            neighbor.turn_at = Some(now.saturating_sub(Duration::from_secs_f64(airtime_s * f64::from(index))));
+        }
+    }
+
+    /// Records that `peer` sent the event `id`.
+    pub fn record_held(&mut self, peer: PeerId, id: EventId, pool: &Pool) {
+        if self.is_mesh(pool)
+            && let Some(neighbor) = self.neighbors.peers.get_mut(&peer)
+        {
+            neighbor.relay_queue.record_held(id);
+        }
+    }
+
+    /// Lets neighbors pull a verified event, if this node is in a mesh.
+    pub fn log_event(&mut self, now: Instant, id: EventId, compact: &Arc<[u8]>, pool: &Pool) -> Option<RelayedEvent> {
+        let event = self.is_mesh(pool).then(|| RelayedEvent { id, compact: compact.clone(), verified_at: now })?;
+        if let Some(displaced_id) = self.log.push_event(event.clone()) {
+            self.neighbors.peers.values_mut().for_each(|neighbor| neighbor.relay_queue.remove_event(displaced_id));
+        }
+        Some(event)
+    }
+
+    /// Queues the events that `peer` lacks.
+    pub fn handle_pull(&mut self, now: Instant, peer: PeerId, pull: &Pull, pool: &Pool, pacer: &Pacer) {
+        let Some(neighbor) = self.neighbors.peers.get_mut(&peer) else { return };
+
+        neighbor.relay_queue.push_missing(now, pacer.get_round_trip(), self.log.iter_missing(pull, pool));
+    }
+
+    /// Queues another voter's verified event for some neighbors, if this node is in a mesh.
+    pub fn relay_event(&mut self, now: Instant, id: EventId, compact: &Arc<[u8]>, pool: &Pool, rng: &mut impl Rng) {
+        let Some(event) = self.log_event(now, id, compact, pool) else { return };
+        let probability = (RELAY_FANOUT / self.neighbors.peers.len() as f64).min(1.0);
+        for neighbor in self.neighbors.peers.values_mut().filter(|_| rng.random_bool(probability)) {
+            neighbor.relay_queue.push_event(&event);
+        }
+    }
+
+    /// Queues the answer to `request`. Nobody else hears it, so this node answers for every creator.
+    pub fn handle_request(&mut self, now: Instant, peer: PeerId, request: &Request, pool: &Pool, pacer: &Pacer) {
+        let Some(Neighbor { responder, .. }) = self.neighbors.peers.get_mut(&peer) else { return };
+        responder.handle_request(now, peer, request, request.relay, &pool.table, pacer.get_round_trip() / 2);
+        if request.ranges.is_empty() && responder.is_empty() {
+            responder.push_section(Section::Summary(pool.table.build_summary(Some(request.epoch))));
+        }
+    }
+
+    /// Sends the request in `frame` to one neighbor, and the rest of it to all of them.
+    pub fn send_frame(&mut self, now: Instant, mut frame: Frame, pool: &Pool, pacer: &Pacer, rng: &mut impl Rng) {
+        for mut section in frame.sections.extract_if(.., |section| matches!(section, Section::Request(_))) {
+            let Section::Request(request) = &mut section else { continue };
+            request.relay_limit = u8::MAX;
+            let peers = || self.neighbors.peers.keys().copied();
+            let relay_peer = peers().find(|&peer| pool.peers.get_voter(peer) == Some(request.relay));
+            if let Some(peer) = relay_peer.or_else(|| peers().choose(rng)) {
+                self.send_sections(Destination::Peer(peer), vec![section], pool);
+            }
+        }
+        if frame.is_empty() {
+            return;
+        }
+
+        let peers = self
+            .neighbors
+            .list_by_next_turn(now + pacer.get_round_trip().mul_f64(FIRST_TURN_OFFSET), pacer.get_period());
+
+        let section_count = frame.sections.len();
+        for (peer, index) in peers.into_iter().zip(0..=u8::MAX) {
+            frame.sections.truncate(section_count);
+            frame.sections.extend(frame.event.is_some().then_some(Section::CopyIndex(index)));
+            self.frames.push_back((Destination::Peer(peer), frame.encode(&pool.table.epochs)));
+        }
+    }
+
+    pub fn has_answers(&self) -> bool {
+        self.neighbors.peers.values().any(|neighbor| !neighbor.responder.is_empty())
+    }
+
+    /// Sends one frame of answers, and returns its length.
+    pub fn send_answer(&mut self, pool: &Pool) -> Option<usize> {
+        let waiting = self.neighbors.peers.iter_mut().filter(|(_, neighbor)| !neighbor.responder.is_empty());
+        let (&peer, neighbor) = waiting.min_by_key(|(peer, _)| **peer <= self.answered_peer)?;
+        let sections = neighbor.responder.take_sections(self.max_frame_bytes.saturating_sub(Frame::HEADER_BYTES));
+        self.answered_peer = peer;
+        Some(self.send_sections(Destination::Peer(peer), sections, pool))
+    }
+
+    /// Returns when the next hello, batch or pull is due.
+    pub fn poll_timeout(&self, pacer: &Pacer) -> Instant {
+        let max_delay = self.get_batch_delay(pacer);
+        let queues = self.neighbors.peers.values().map(|neighbor| &neighbor.relay_queue);
+        queues
+            .filter_map(|queue| queue.get_due_time(self.max_frame_bytes, max_delay))
+            .chain(self.get_pull_time(pacer))
+            .fold(self.neighbors.next_hello_at, Instant::min)
+    }
+
+    pub fn poll_frame(&mut self, now: Instant, pool: &Pool, pacer: &Pacer) -> Option<(Destination, Vec<u8>)> {
+        if now >= self.neighbors.next_hello_at {
+            let is_voter = |peer| pool.peers.get_voter(peer).is_some_and(|id| pool.table.get_voters().contains(&id));
+            self.neighbors.record_hello(now, self.get_overhead_cost(pacer), is_voter);
+            self.send_sections(Destination::Broadcast, Vec::new(), pool);
+        }
+        if self.get_pull_time(pacer).is_some_and(|due| due <= now) {
+            self.send_pull(now, pool, pacer);
+        }
+        if self.frames.is_empty() {
+            self.send_batch(now, pool, pacer);
+        }
+        self.frames.pop_front()
+    }
+
+    fn get_pull_time(&self, pacer: &Pacer) -> Option<Instant> {
+        let end = self.log.get_last_verified()? + PULL_ROUND_TRIPS * pacer.get_round_trip();
+        (self.next_pull_at <= end && !self.neighbors.peers.is_empty()).then_some(self.next_pull_at)
+    }
+
+    /// Sends a pull to the next neighbor in rotation.
+    fn send_pull(&mut self, now: Instant, pool: &Pool, pacer: &Pacer) {
+        self.pull_count += 1;
+        let Some(&peer) = self.neighbors.peers.keys().nth(self.pull_count % self.neighbors.peers.len()) else { return };
+        let sequences = pool.table.get_voters().iter().map(|&voter| pool.get_received_sequence(voter) as u8).collect();
+        let pull = Section::Pull(Pull { epoch: pool.table.epoch, sequences });
+        let byte_count = self.send_sections(Destination::Peer(peer), vec![pull], pool);
+        let interval = pacer.channel.get_frame_interval(byte_count as f64).div_f64(PULL_SHARE);
+        self.next_pull_at = now + interval.max(MIN_PULL_INTERVAL);
+    }
+
+    fn send_batch(&mut self, now: Instant, pool: &Pool, pacer: &Pacer) {
+        let (max_bytes, max_delay) = (self.max_frame_bytes, self.get_batch_delay(pacer));
+        let mut queues = self.neighbors.peers.iter_mut().map(|(&peer, neighbor)| (peer, &mut neighbor.relay_queue));
+        if let Some((peer, queue)) =
+            queues.find(|(_, queue)| queue.get_due_time(max_bytes, max_delay).is_some_and(|due| due <= now))
+        {
+            let sections = queue.take_batch(max_bytes);
+            self.send_sections(Destination::Peer(peer), sections, pool);
+        }
+    }
+
+    /// Returns the interval at which an empty frame to each neighbor would use all of this node's airtime.
+    fn get_overhead_cost(&self, pacer: &Pacer) -> Duration {
+        pacer.channel.get_frame_interval(0.0) * self.neighbors.peers.len() as u32
+    }
+
+    fn get_batch_delay(&self, pacer: &Pacer) -> Duration {
+        self.get_overhead_cost(pacer).div_f64(RELAY_OVERHEAD_SHARE)
+    }
+
+    /// Queues a frame, and returns its length. A frame without sections is a hello.
+    fn send_sections(&mut self, destination: Destination, sections: Vec<Section>, pool: &Pool) -> usize {
+        let bytes = Frame { sections, ..Frame::default() }.encode(&pool.table.epochs);
+        let byte_count = bytes.len();
+        self.frames.push_back((destination, bytes));
+        byte_count
+    }
+}

@@ -1,0 +1,69 @@
+//! The peers to which this node has a unicast link, and their discovery.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_types::{Instant, PeerId};
+
+use super::relay::RelayQueue;
+use crate::responder::Responder;
+
+const MAX_NEIGHBORS: usize = 256;
+const MIN_HELLO_INTERVAL: Duration = Duration::from_millis(200);
+/// The interval between hellos doubles this many times.
+const MAX_HELLO_BACKOFF: u32 = 6;
+/// A neighbor that is not a voter is dropped after this many of the longest hello intervals without a frame.
+const MISSED_HELLO_LIMIT: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Neighbor {
+    pub heard_at: Instant,
+    /// When its last turn's frame would have arrived as the first copy.
+    pub turn_at: Option<Instant>,
+    pub responder: Responder,
+    pub relay_queue: RelayQueue,
+}
+
+#[derive(Default)]
+pub(super) struct Neighbors {
+    pub peers: BTreeMap<PeerId, Neighbor>,
+    pub next_hello_at: Instant,
+    hello_count: u32,
+}
+
+impl Neighbors {
+    /// Returns the state of `peer`, unless the table is full.
+    pub fn record_frame(&mut self, now: Instant, peer: PeerId) -> Option<&mut Neighbor> {
+        if self.peers.len() >= MAX_NEIGHBORS && !self.peers.contains_key(&peer) {
+            return None;
+        }
+        let neighbor = self.peers.entry(peer).or_default();
+        neighbor.heard_at = now;
+        Some(neighbor)
+    }
+
+    /// Makes the next hellos frequent, for peers that may have dropped this node.
+    pub fn restart_hellos(&mut self, now: Instant) {
+        (self.next_hello_at, self.hello_count) = (now, 0);
+    }
+
+    /// Schedules the next hello after one that costs `cost` of this node's airtime, and drops silent non-voters.
+    pub fn record_hello(&mut self, now: Instant, cost: Duration, is_voter: impl Fn(PeerId) -> bool) {
+        let min_interval = MIN_HELLO_INTERVAL.max(cost);
+        self.next_hello_at = now + min_interval * (1 << self.hello_count);
+        self.hello_count = MAX_HELLO_BACKOFF.min(self.hello_count + 1);
+        let timeout = min_interval * (MISSED_HELLO_LIMIT << MAX_HELLO_BACKOFF);
+        self.peers.retain(|&peer, neighbor| now - neighbor.heard_at < timeout || is_voter(peer));
+    }
+
+    /// Lists the neighbors in the order of their next turns after `start`, and then those that take no turns.
+    pub fn list_by_next_turn(&self, start: Instant, period: Duration) -> Vec<PeerId> {
+        let mut peers: Vec<PeerId> = self.peers.keys().copied().collect();
+        peers.sort_by_cached_key(|peer| {
+            std::cmp::Reverse(
+                self.peers[peer].turn_at.map(|turn_at| (start - turn_at).as_micros() % period.as_micros()),
+            )
+        });
+        peers
+    }
+}
