@@ -82,6 +82,13 @@ async fn member_sleeps_is_paid_wakes_and_leaves() {
 }
 
 #[tokio::test]
+async fn newly_admitted_voter_is_not_reported_missing() {
+    let network = Network::start().await;
+    let [ann, _ben] = network.form_group(["Ann", "Ben"]).await;
+    assert_eq!(ann.run_json(&["status"]).await["missing_voters"], json!([]));
+}
+
+#[tokio::test]
 async fn only_a_host_invites() {
     let network = Network::start().await;
     let [ann, ben] = network.form_group(["Ann", "Ben"]).await;

@@ -33,7 +33,9 @@ pub(super) struct Monitor {
 impl Monitor {
     pub fn set_roster(&mut self, now: Instant, roster: &Roster, own_voter: Option<VoterId>) {
         let members = roster.voters.iter().map(|voter| MemberId::from(&voter.key));
-        self.heard_at = members.map(|member| (member, self.heard_at.get(&member).copied().flatten())).collect();
+        // An added voter has just asked for admission, and in an idle group it has no reason to send anything soon.
+        let added_at = (!self.heard_at.is_empty()).then_some(now);
+        self.heard_at = members.map(|member| (member, *self.heard_at.get(&member).unwrap_or(&added_at))).collect();
         let own_index = own_voter.and_then(|id| roster.find_index(id)).filter(|_| roster.voters.len() > 1);
         self.successor = own_index.map(|index| roster.voters[(index + 1) % roster.voters.len()]);
         (self.silent_since, self.ping_count) = (now, 0);
