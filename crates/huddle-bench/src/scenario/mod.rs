@@ -181,7 +181,7 @@ fn get_default_drain_s() -> f64 {
 }
 
 fn get_default_formation_timeout_s() -> f64 {
-    600.0
+    180.0
 }
 
 fn get_default_initial_balance() -> u64 {
