@@ -17,8 +17,12 @@ use socket2::SockRef;
 use self::relay::Relay;
 use crate::{Placement, Radio, RadioConfig, RadioFault, RadioStatistics};
 
-/// The delivery thread sleeps at least this long, so that one wake-up serves several deliveries on a busy channel.
-const MIN_SLEEP: Duration = Duration::from_micros(200);
+/// A delivery thread sleeps at least this long, so that one wake-up serves several deliveries on a busy channel.
+const MIN_SLEEP: Duration = Duration::from_micros(500);
+/// On loopback the sender pays for waking the receiver, up to 40 µs in a virtual machine. One thread cannot then keep
+/// up with the 25,000 deliveries per second of a full group.
+const MAX_DELIVERY_THREADS: usize = 8;
+const CORES_PER_DELIVERY_THREAD: usize = 2;
 /// How often an idle receive thread checks for shutdown.
 const RECEIVE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Requested size of the socket's receive buffer, which absorbs the bursts of all stations.
@@ -43,7 +47,7 @@ pub struct EmulatorStatistics {
     pub lateness_max: Duration,
 }
 
-/// A running emulator: one radio, one UDP socket and two threads. Dropping it stops them.
+/// A running emulator: one radio, one UDP socket and a few threads. Dropping it stops them.
 ///
 /// Stations speak the protocol in [`wire`], from any machine. A station that was not added beforehand is added to
 /// network 0 by its first datagram. Faults and statistics are available only through this handle, so no datagram can
@@ -72,16 +76,20 @@ impl Emulator {
         socket.set_read_timeout(Some(RECEIVE_TIMEOUT))?;
         SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         let address = socket.local_addr()?;
+        let core_count = thread::available_parallelism()?.get();
+        let shard_count = (core_count / CORES_PER_DELIVERY_THREAD).clamp(1, MAX_DELIVERY_THREADS);
         let shared = Arc::new(Shared {
             socket,
             started_at: std::time::Instant::now(),
-            relay: Mutex::new(Relay::new(radio)),
+            relay: Mutex::new(Relay::new(radio, shard_count)),
             deadline_changed: Condvar::new(),
             is_stopping: AtomicBool::new(false),
         });
         let mut emulator = Self { shared, address, threads: Vec::new() };
         emulator.spawn_thread("radio-receive", Shared::receive_datagrams)?;
-        emulator.spawn_thread("radio-deliver", Shared::deliver_frames)?;
+        for shard_index in 0..shard_count {
+            emulator.spawn_thread("radio-deliver", move |shared| shared.deliver_frames(shard_index))?;
+        }
         Ok(emulator)
     }
 
@@ -115,7 +123,7 @@ impl Emulator {
         self.shared.update_relay(Relay::get_statistics)
     }
 
-    fn spawn_thread(&mut self, name: &str, run: fn(&Shared)) -> io::Result<()> {
+    fn spawn_thread(&mut self, name: &str, run: impl FnOnce(&Shared) + Send + 'static) -> io::Result<()> {
         let shared = self.shared.clone();
         self.threads.push(thread::Builder::new().name(name.into()).spawn(move || run(&shared))?);
         Ok(())
@@ -124,9 +132,9 @@ impl Emulator {
 
 impl Drop for Emulator {
     fn drop(&mut self) {
-        // Under the lock, so that the delivery thread cannot miss the notification between its check and its wait.
+        // Under the lock, so that no delivery thread can miss the notification between its check and its wait.
         self.shared.update_relay(|_, _| self.shared.is_stopping.store(true, Ordering::Relaxed));
-        self.shared.deadline_changed.notify_one();
+        self.shared.deadline_changed.notify_all();
         for thread in self.threads.drain(..) {
             if thread.join().is_err() {
                 tracing::error!("an emulator thread panicked");
@@ -145,8 +153,9 @@ impl Shared {
         let mut relay = self.relay.lock();
         let previous_deadline = relay.radio.poll_timeout();
         let result = update(&mut relay, self.read_clock());
-        if relay.radio.poll_timeout() != previous_deadline {
-            self.deadline_changed.notify_one();
+        let is_earlier = |deadline| previous_deadline.is_none_or(|previous| deadline < previous);
+        if relay.radio.poll_timeout().is_some_and(is_earlier) {
+            self.deadline_changed.notify_all();
         }
         result
     }
@@ -163,13 +172,13 @@ impl Shared {
         }
     }
 
-    fn deliver_frames(&self) {
+    fn deliver_frames(&self, shard_index: usize) {
         let mut relay = self.relay.lock();
         while !self.is_stopping.load(Ordering::Relaxed) {
             let now = self.read_clock();
-            if let Some((address, datagram)) = relay.poll_datagram(now) {
+            if let Some((address, datagram)) = relay.poll_datagram(now, shard_index) {
                 MutexGuard::unlocked(&mut relay, || self.send_datagram(address, &datagram));
-            } else if let Some(deadline) = relay.radio.poll_timeout() {
+            } else if let Some(deadline) = relay.poll_timeout(shard_index) {
                 self.deadline_changed.wait_for(&mut relay, (deadline - now).max(MIN_SLEEP));
             } else {
                 self.deadline_changed.wait(&mut relay);
