@@ -9,10 +9,13 @@ use std::time::Duration;
 use huddle_types::{ChannelEstimate, EventId, Instant, VoterId};
 
 use crate::coding::RepairPlan;
-use crate::wire::{Feedback, Frame};
+use crate::wire::{Feedback, Frame, Repair};
 
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(150);
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(3);
+const ROUND_TRIP_SAMPLE_COUNT: usize = 64;
+/// Allows for the jitter that the shortest sample lacks.
+const ROUND_TRIP_MARGIN: f64 = 1.2;
 /// Each turn costs a disk sync and a wake-up of every member, however fast the channel is.
 const MIN_PERIOD: Duration = Duration::from_millis(20);
 const MAX_EVENTS_PER_S: f64 = 800.0;
@@ -50,6 +53,7 @@ pub(crate) struct Pacer {
     turn_bytes: f64,
     mean_turn_bytes: f64,
     round_trip: Duration,
+    round_trip_samples: VecDeque<Duration>,
     /// The own events that no other voter has cited yet.
     uncited: VecDeque<(EventId, Instant)>,
     /// Decaying counts of other voters' events: all of them, and those heard from their creator.
@@ -78,6 +82,7 @@ impl Pacer {
             turn_bytes: 0.0,
             mean_turn_bytes: INITIAL_FRAME_BYTES + channel.frame_overhead_bytes,
             round_trip: INITIAL_ROUND_TRIP,
+            round_trip_samples: VecDeque::new(),
             uncited: VecDeque::new(),
             event_count: 32.0,
             direct_count: 32.0 * (1.0 - INITIAL_LOSS),
@@ -180,10 +185,11 @@ impl Pacer {
         self.event_count += 1.0;
         while let Some((id, sent_at)) = self.uncited.pop_front_if(|&mut (id, _)| Some(id) <= cited) {
             if Some(id) == cited {
-                // Loss only ever lengthens a sample, so short samples weigh more.
-                let sample = (now - sent_at).clamp(MIN_PERIOD / 2, MAX_ROUND_TRIP).min(2 * self.round_trip);
-                let weight = if sample < self.round_trip { 0.25 } else { 0.0625 };
-                self.round_trip = self.round_trip.mul_f64(1.0 - weight) + sample.mul_f64(weight);
+                self.round_trip_samples.push_front(now - sent_at);
+                self.round_trip_samples.truncate(ROUND_TRIP_SAMPLE_COUNT);
+                // Loss lengthens samples. With their mean, timeouts would grow just when they are needed.
+                let shortest = self.round_trip_samples.iter().fold(MAX_ROUND_TRIP, |min, &sample| min.min(sample));
+                self.round_trip = shortest.mul_f64(ROUND_TRIP_MARGIN).max(MIN_PERIOD);
             }
         }
     }
@@ -228,15 +234,15 @@ impl Pacer {
         self.repair_ratio = (REPAIR_FACTOR * needed_ratio + surplus).clamp(MIN_REPAIR_RATIO, MAX_REPAIR_RATIO);
     }
 
-    /// Adds this voter's share of the repair data for one more event.
-    pub fn add_repair_credit(&mut self) {
-        self.add_symbols(self.repair_ratio);
+    /// Adds this voter's share of the repair data for `chunk_count` more chunks.
+    pub fn add_repair_credit(&mut self, chunk_count: usize) {
+        self.add_symbols(self.repair_ratio * chunk_count as f64);
     }
 
     /// Adds this voter's share of `group_symbol_count` symbols.
     pub fn add_symbols(&mut self, group_symbol_count: f64) {
         let credit = self.repair_credit + group_symbol_count / f64::from(self.voter_count);
-        self.repair_credit = credit.min(2.0 + 2.0 * self.repair_ratio);
+        self.repair_credit = credit.min(Repair::MAX_SYMBOLS as f64);
     }
 
     pub fn has_repair_credit(&self) -> bool {

@@ -67,6 +67,10 @@ impl Peers {
         Some(self.peers.get(&self.bindings.get(&voter)?.0)?.heard_at)
     }
 
+    pub fn is_voter_trusted(&self, voter: VoterId) -> bool {
+        self.bindings.get(&voter).is_none_or(|&(peer, _)| self.is_trusted(peer))
+    }
+
     pub fn retain_voters(&mut self, is_retained: impl Fn(VoterId) -> bool) {
         self.bindings.retain(|&voter, _| is_retained(voter));
     }

@@ -119,6 +119,6 @@ pub(crate) fn address_request(
     let others: Vec<VoterId> = pool.table.get_voters().iter().copied().filter(|&id| Some(id) != own_voter).collect();
     let last_heard_at = others.iter().filter_map(|&voter| pool.peers.get_heard_at(voter)).max().unwrap_or_default();
     let is_in_range = |voter| pool.peers.get_heard_at(voter).is_some_and(|at| last_heard_at - at < IN_RANGE_WINDOW);
-    let relay = *others.choose_weighted(rng, |&voter| if is_in_range(voter) { IN_RANGE_WEIGHT } else { 1 }).ok()?;
+    let relay = *others.choose_weighted(rng, |&voter| if is_in_range(voter) && pool.peers.is_voter_trusted(voter) { IN_RANGE_WEIGHT } else { 1 }).ok()?;
     Some(Request { epoch: pool.table.epoch, relay, relay_limit, ranges })
 }

@@ -1,8 +1,9 @@
-//! Incremental Gaussian elimination in which each unknown is one missing event.
+//! Incremental Gaussian elimination in which each unknown is one chunk of a missing event.
 
 use huddle_types::EventId;
 
 use super::field::{add_scaled, divide, is_zero};
+use crate::wire::Repair;
 
 /// Bounds the work per equation. A node that lacks more events requests them.
 const MAX_UNKNOWNS: usize = 768;
@@ -28,8 +29,23 @@ impl Row {
     }
 }
 
+/// One of the `count` chunks of an event.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize)]
+pub(super) struct Chunk {
+    pub id: EventId,
+    pub index: u8,
+    pub count: u8,
+}
+
+impl Chunk {
+    /// Returns this chunk of the event's encoding.
+    pub fn slice(self, bytes: &[u8]) -> &[u8] {
+        bytes.chunks(Repair::CHUNK_BYTES).nth(self.index.into()).unwrap_or_default()
+    }
+}
+
 struct Unknown {
-    id: EventId,
+    chunk: Chunk,
     /// The row that has its pivot in this column.
     row: Option<Row>,
 }
@@ -42,24 +58,29 @@ pub(super) struct Decoder {
 }
 
 impl Decoder {
-    fn find_column(&self, id: EventId) -> Option<usize> {
-        self.unknowns.iter().position(|unknown| unknown.id == id)
+    fn find_column(&self, predicate: impl Fn(Chunk) -> bool) -> Option<usize> {
+        self.unknowns.iter().position(|unknown| predicate(unknown.chunk))
     }
 
-    /// Lists the unknowns that have an equation. Each is solved once the other unknowns are.
+    /// Lists the events whose chunks have equations. Each is solved once the other unknowns are.
     pub fn iter_pivots(&self) -> impl Iterator<Item = EventId> {
-        self.unknowns.iter().filter(|unknown| unknown.row.is_some()).map(|unknown| unknown.id)
+        self.unknowns
+            .iter()
+            .filter(|unknown| unknown.row.is_some())
+            .map(|unknown| unknown.chunk)
+            .filter(|chunk| chunk.index + 1 == chunk.count)
+            .map(|chunk| chunk.id)
     }
 
-    /// Adds the equation `sum(coefficient * event) = value`. Returns whether it raised the rank.
-    pub fn add_equation(&mut self, terms: &[(EventId, u8)], value: Vec<u8>) -> bool {
+    /// Adds the equation `sum(coefficient * chunk) = value`. Returns whether it raised the rank.
+    pub fn add_equation(&mut self, terms: &[(Chunk, u8)], value: Vec<u8>) -> bool {
         let mut row = Row { coefficients: vec![0; self.unknowns.len()], value };
         let known_count = self.unknowns.len();
-        for &(id, coefficient) in terms {
-            if let Some(column) = self.find_column(id) {
+        for &(chunk, coefficient) in terms {
+            if let Some(column) = self.find_column(|other| other == chunk) {
                 row.coefficients[column] = coefficient;
             } else {
-                self.unknowns.push(Unknown { id, row: None });
+                self.unknowns.push(Unknown { chunk, row: None });
                 row.coefficients.push(coefficient);
             }
         }
@@ -89,9 +110,14 @@ impl Decoder {
         self.unknowns.iter_mut().filter_map(|unknown| unknown.row.as_mut())
     }
 
-    /// Replaces the unknown `id`, if it is one, by `bytes`.
+    /// Replaces the unknown chunks of the event `id` by those of `bytes`.
     pub fn substitute(&mut self, id: EventId, bytes: &[u8]) {
-        let Some(column) = self.find_column(id) else { return };
+        while let Some(column) = self.find_column(|chunk| chunk.id == id) {
+            self.substitute_column(column, self.unknowns[column].chunk.slice(bytes));
+        }
+    }
+
+    fn substitute_column(&mut self, column: usize, bytes: &[u8]) {
         for row in self.iter_rows().filter(|row| column < row.coefficients.len()) {
             let factor = row.coefficients.remove(column);
             if factor != 0 {
@@ -105,7 +131,7 @@ impl Decoder {
 
     /// Drops the unknowns for which `is_obsolete` holds, at the cost of one equation each.
     pub fn remove_unknowns(&mut self, is_obsolete: impl Fn(EventId) -> bool) {
-        while let Some(column) = self.unknowns.iter().position(|unknown| is_obsolete(unknown.id)) {
+        while let Some(column) = self.find_column(|chunk| is_obsolete(chunk.id)) {
             let mut rows = self.unknowns.iter_mut().rev().map(|unknown| &mut unknown.row);
             if let Some(mut row) = rows.find_map(|row| row.take_if(|row| row.get_coefficient(column) != 0)) {
                 let leading = row.coefficients[column];
@@ -113,16 +139,27 @@ impl Decoder {
                 divide(&mut row.value, leading);
                 self.iter_rows().for_each(|other| other.eliminate(column, &row));
             }
-            self.substitute(self.unknowns[column].id, &[]);
+            self.substitute_column(column, &[]);
         }
     }
 
-    /// Removes and returns a solved unknown. Its bytes may end in zero padding.
+    /// Removes and returns an event whose chunks are all solved. Its bytes may end in zero padding.
     pub fn take_solution(&mut self) -> Option<(EventId, Vec<u8>)> {
-        let (id, row) = self.unknowns.iter_mut().enumerate().find_map(|(column, unknown)| {
-            Some((unknown.id, unknown.row.take_if(|row| is_zero(&row.coefficients[column + 1..]))?))
+        let get_solution = |column: usize| {
+            let row = self.unknowns.get(column)?.row.as_ref()?;
+            is_zero(&row.coefficients[column + 1..]).then_some(&row.value)
+        };
+        // An event's chunks enter together, so they are adjacent.
+        let mut first_chunks = self.unknowns.iter().enumerate().filter(|(_, unknown)| unknown.chunk.index == 0);
+        let (id, bytes) = first_chunks.find_map(|(first_column, Unknown { chunk, .. })| {
+            let mut bytes = Vec::new();
+            for index in 0..usize::from(chunk.count) {
+                bytes.resize(index * Repair::CHUNK_BYTES, 0);
+                bytes.extend(get_solution(first_column + index)?);
+            }
+            Some((chunk.id, bytes))
         })?;
-        self.substitute(id, &[]);
-        Some((id, row.value))
+        self.substitute(id, &bytes);
+        Some((id, bytes))
     }
 }

@@ -1,6 +1,6 @@
 //! Sliding-window random linear coding across all voters' events.
 //!
-//! A symbol is a combination over GF(256) of whole compact events, padded with zeros. Repair data is not signed, so
+//! A symbol is a combination over GF(256) of the chunks of compact events, padded with zeros. Repair data is not signed, so
 //! what it yields is verified like any other event, and its senders are audited against events that verified.
 
 mod decoder;
@@ -12,19 +12,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_types::{EventId, Instant, PeerId, Sequence, VoterId, codec};
-use rustc_hash::FxHashSet;
 
 use crate::pool::{Pool, Table};
 use crate::wire::{Coverage, CoverageRun, Repair};
-use decoder::Decoder;
+use decoder::{Chunk, Decoder};
 use field::{add_scaled, is_zero};
+pub(crate) use window::Confidence;
 use window::Window;
 
 /// How many used repair sections are kept, to find the sender of wrong data once decoding has failed.
-const MAX_HISTORY_LENGTH: usize = 256;
+const MAX_HISTORY_LENGTH: usize = 768;
 /// How long after a decoding failure all repair data is audited.
 const AUDIT_DURATION: Duration = Duration::from_secs(10);
-const MIN_REBUILD_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds the work and memory per repair section. Sender and receiver both ignore further chunks.
+const MAX_COVERED_CHUNKS: usize = 1024;
+/// How long this node sends more bits per sequence after it could not read a coverage, as peers may have that trouble too.
+const IRREGULAR_DURATION: Duration = Duration::from_secs(2);
+const MIN_REBUILD_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Which events a repair section covers, and how many symbols it has.
 pub(crate) struct RepairPlan {
@@ -40,7 +44,7 @@ pub(crate) struct RepairPlan {
 
 struct ReceivedRepair {
     peer: PeerId,
-    ids: Vec<EventId>,
+    chunks: Vec<Chunk>,
     salt: u8,
     symbols: Vec<Vec<u8>>,
 }
@@ -49,13 +53,27 @@ struct ReceivedRepair {
 pub(crate) struct Coder {
     window: Window,
     decoder: Decoder,
-    unverified_solutions: FxHashSet<EventId>,
     /// The latest repair data that covers unverified events.
     history: VecDeque<ReceivedRepair>,
     /// Whether the decoder has used data that proved wrong.
     is_tainted: bool,
     rebuilt_at: Instant,
+    irregular_until: Instant,
     audit_until: Instant,
+}
+
+fn list_chunks(coverage: &Coverage, chunk_counts: &[u8]) -> Vec<Chunk> {
+    let events = coverage.iter_ids().zip(chunk_counts);
+    events
+        .flat_map(|(id, &count)| (0..count).map(move |index| Chunk { id, index, count }))
+        .take(MAX_COVERED_CHUNKS)
+        .collect()
+}
+
+impl ReceivedRepair {
+    fn iter_ids(&self) -> impl Iterator<Item = EventId> {
+        self.chunks.iter().map(|chunk| chunk.id)
+    }
 }
 
 fn get_latest(table: &Table, voter: VoterId) -> Sequence {
@@ -63,31 +81,21 @@ fn get_latest(table: &Table, voter: VoterId) -> Sequence {
 }
 
 impl Coder {
-    /// Makes the encoding of an event available for coding. Returns whether it was new.
-    pub fn insert_event(&mut self, now: Instant, id: EventId, bytes: Arc<[u8]>, is_verified: bool) -> bool {
-        let is_new = self.window.get(id).is_none();
-        if is_verified {
-            self.unverified_solutions.remove(&id);
-        }
-        if is_new || is_verified && self.window.get(id) != Some(&bytes) {
-            self.is_tainted |= !is_new;
-            self.decoder.substitute(id, &bytes);
-            self.window.insert(now, id, bytes);
-        }
-        is_new
-    }
-
-    pub fn exclude_voter(&mut self, now: Instant, voter: VoterId) {
-        self.window.exclude_voter(now, voter);
-    }
-
-    /// Returns whether peers will cover an event of `byte_count` bytes.
-    pub fn is_codable(&self, byte_count: usize) -> bool {
-        byte_count <= self.window.get_max_event_bytes()
-    }
-
-    pub fn get_mean_event_bytes(&self) -> f64 {
-        self.window.mean_event_bytes
+    /// Makes the encoding of an event available for coding. Returns its number of chunks if it is new.
+    pub fn insert_event(
+        &mut self,
+        now: Instant,
+        id: EventId,
+        bytes: Arc<[u8]>,
+        confidence: Confidence,
+    ) -> Option<usize> {
+        let held = self.window.get(id);
+        let is_new = held.is_none();
+        self.is_tainted |=
+            held.is_some_and(|held| !held.is_ambiguous && held.bytes != bytes && confidence >= Confidence::FromCreator);
+        self.decoder.substitute(id, &bytes);
+        self.window.insert(now, id, bytes, confidence);
+        self.window.get(id).filter(|_| is_new).map(|encoding| encoding.count_chunks())
     }
 
     pub fn iter_pivots(&self) -> impl Iterator<Item = EventId> {
@@ -95,18 +103,16 @@ impl Coder {
     }
 
     pub fn take_solution(&mut self) -> Option<(EventId, Vec<u8>)> {
-        self.decoder.take_solution().inspect(|&(id, _)| {
-            self.unverified_solutions.insert(id);
-        })
+        self.decoder.take_solution()
     }
 
     pub fn remove_unknowns(&mut self, is_obsolete: impl Fn(EventId) -> bool) {
-        self.unverified_solutions.retain(|&id| !is_obsolete(id));
         self.decoder.remove_unknowns(is_obsolete);
     }
 
     /// Starts checking all repair data, because a decoded event did not verify.
-    pub fn start_audit(&mut self, now: Instant) {
+    pub fn start_audit(&mut self, now: Instant, pool: &mut Pool) {
+        pool.doubt_decoded(now);
         self.audit_until = now + AUDIT_DURATION;
     }
 
@@ -117,7 +123,7 @@ impl Coder {
         }
         (self.is_tainted, self.rebuilt_at, self.decoder) = (false, now, Decoder::default());
         pool.discard_decoded(now);
-        self.unverified_solutions.drain().for_each(|id| self.window.remove(id));
+        self.window.remove_decoded();
         let history = std::mem::take(&mut self.history);
         history.iter().for_each(|repair| self.add_equations(now, repair, pool));
         self.history = history;
@@ -143,36 +149,43 @@ impl Coder {
             max_lead = max_lead.max(known_lead + 1).max(expected_lead as u32);
             runs.push(run);
         }
-        Coverage::new(table.epoch.into(), (max_lead.ilog2() + 2).min(u8::BITS), runs)
+        Coverage::new(
+            table.epoch.into(),
+            (max_lead.ilog2() + if now < self.irregular_until { 4 } else { 2 }).min(u8::BITS),
+            runs,
+        )
     }
 
     /// Builds repair symbols that together take at most `max_bytes`, or one symbol if none fits.
     pub fn build_repair(&self, now: Instant, table: &Table, plan: &RepairPlan, max_bytes: usize) -> Option<Repair> {
         let coverage = self.select_coverage(now, table, plan);
-        let ids: Vec<EventId> = coverage.iter_ids().collect();
-        let symbol_bytes = ids.iter().filter_map(|&id| self.window.get(id)).map(|bytes| bytes.len()).max()?;
+        let encodings: Vec<_> = coverage.iter_ids().filter_map(|id| self.window.get(id)).collect();
+        let chunk_counts: Vec<u8> = encodings.iter().map(|encoding| encoding.count_chunks() as u8).collect();
+        let symbol_bytes = encodings.iter().map(|encoding| encoding.bytes.len()).max()?.min(Repair::CHUNK_BYTES);
         let symbol_count = plan.symbol_count.min(max_bytes / symbol_bytes).clamp(1, Repair::MAX_SYMBOLS);
-        let symbols = self.combine_known(&ids, plan.salt, vec![Vec::new(); symbol_count]).map(|(_, sum)| sum).collect();
-        Some(Repair { coverage, salt: plan.salt, symbols })
+        let chunks = list_chunks(&coverage, &chunk_counts);
+        let symbols =
+            self.combine_known(&chunks, plan.salt, vec![Vec::new(); symbol_count]).map(|(_, sum)| sum).collect();
+        Some(Repair { coverage, chunk_counts, salt: plan.salt, symbols })
     }
 
-    /// Adds to each of `symbols` its combination of the held events among `ids`. Yields the terms that are left, and
+    /// Adds to each of `symbols` its combination of the held ones among `chunks`. Yields the terms that are left, and
     /// the sum. Starting from empty symbols this encodes; starting from received ones it cancels what is known.
     fn combine_known(
         &self,
-        ids: &[EventId],
+        chunks: &[Chunk],
         salt: u8,
         symbols: Vec<Vec<u8>>,
-    ) -> impl Iterator<Item = (Vec<(EventId, u8)>, Vec<u8>)> {
-        let mut generator = blake3::Hasher::new().update(&codec::encode(&(salt, ids))).finalize_xof();
+    ) -> impl Iterator<Item = (Vec<(Chunk, u8)>, Vec<u8>)> {
+        let mut generator = blake3::Hasher::new().update(&codec::encode(&(salt, chunks))).finalize_xof();
         symbols.into_iter().map(move |mut sum| {
-            let mut coefficients = vec![0; ids.len()];
+            let mut coefficients = vec![0; chunks.len()];
             generator.fill(&mut coefficients);
             let mut unknown_terms = Vec::new();
-            for (&id, coefficient) in ids.iter().zip(coefficients) {
-                match self.window.get(id) {
-                    Some(bytes) => add_scaled(&mut sum, bytes, coefficient.max(1)),
-                    None => unknown_terms.push((id, coefficient.max(1))),
+            for (&chunk, coefficient) in chunks.iter().zip(coefficients) {
+                match self.window.get(chunk.id) {
+                    Some(encoding) => add_scaled(&mut sum, chunk.slice(&encoding.bytes), coefficient.max(1)),
+                    None => unknown_terms.push((chunk, coefficient.max(1))),
                 }
             }
             (unknown_terms, sum)
@@ -189,12 +202,19 @@ impl Coder {
                 chain.latest.saturating_sub(chain.direct_at.is_some_and(|at| now - at < pool.period / 2).into())
             })
         };
-        let Some(coverage) = repair.coverage.expand(get_reference) else { return false };
-        let repair =
-            ReceivedRepair { peer, ids: coverage.iter_ids().collect(), salt: repair.salt, symbols: repair.symbols };
+        let Some(coverage) = repair.coverage.expand(get_reference) else {
+            self.irregular_until = now + IRREGULAR_DURATION;
+            return false;
+        };
+        let repair = ReceivedRepair {
+            peer,
+            chunks: list_chunks(&coverage, &repair.chunk_counts),
+            salt: repair.salt,
+            symbols: repair.symbols,
+        };
         // A peer's first symbols are checked before any harm is done, if this node holds all that they cover.
         let is_audit_due = now < self.audit_until || !pool.peers.is_proven(peer);
-        match is_audit_due.then(|| self.check_repair(&repair, pool)).flatten() {
+        match is_audit_due.then(|| self.check_repair(&repair)).flatten() {
             Some(is_correct) => pool.peers.record_audit(peer, is_correct),
             None => {
                 self.add_equations(now, &repair, pool);
@@ -206,14 +226,20 @@ impl Coder {
     }
 
     fn add_equations(&mut self, now: Instant, repair: &ReceivedRepair, pool: &mut Pool) {
-        if !pool.peers.is_trusted(repair.peer) || repair.ids.iter().all(|&id| self.window.get(id).is_some()) {
+        let unknown_count = repair.iter_ids().try_fold(0, |count, id| match self.window.get(id) {
+            Some(encoding) => (!encoding.is_ambiguous).then_some(count),
+            None => Some(count + 1),
+        });
+        if matches!(unknown_count, None | Some(0)) || !pool.peers.is_trusted(repair.peer) {
             return;
         }
-        let equations: Vec<_> = self.combine_known(&repair.ids, repair.salt, repair.symbols.clone()).collect();
+        let equations: Vec<_> = self.combine_known(&repair.chunks, repair.salt, repair.symbols.clone()).collect();
         for (mut terms, value) in equations {
-            terms.sort_by_key(|&(id, _)| i64::from(id.sequence) - i64::from(get_latest(&pool.table, id.voter)));
+            terms.sort_by_key(|&(Chunk { id, .. }, _)| {
+                i64::from(id.sequence) - i64::from(get_latest(&pool.table, id.voter))
+            });
             let is_useful = self.decoder.add_equation(&terms, value);
-            for (id, _) in terms {
+            for (Chunk { id, .. }, _) in terms {
                 match pool.missing.gaps.get_mut(&id.into()) {
                     Some(gap) if is_useful && gap.request_count == 0 => gap.updated_at = now,
                     Some(_) => {}
@@ -227,11 +253,11 @@ impl Coder {
     fn audit_history(&mut self, now: Instant, pool: &mut Pool) {
         while let Some(repair) = self.history.front() {
             let is_audit_due = now < self.audit_until || !pool.peers.is_proven(repair.peer);
-            let is_settled = |&id: &EventId| !pool.table.get_records(id).is_empty() || pool.is_ordered(id);
-            if !repair.ids.iter().all(is_settled) {
+            let is_settled = |id| !pool.table.get_records(id).is_empty() || pool.is_ordered(id);
+            if !repair.iter_ids().all(is_settled) {
                 break;
             }
-            if let Some(is_correct) = is_audit_due.then(|| self.check_repair(repair, pool)).flatten() {
+            if let Some(is_correct) = is_audit_due.then(|| self.check_repair(repair)).flatten() {
                 self.is_tainted |= !is_correct && pool.peers.is_trusted(repair.peer);
                 pool.peers.record_audit(repair.peer, is_correct);
             }
@@ -243,13 +269,12 @@ impl Coder {
     }
 
     /// Returns whether `repair` is correct, or `None` unless each covered event has one verified encoding.
-    fn check_repair(&self, repair: &ReceivedRepair, pool: &Pool) -> Option<bool> {
-        let is_verified = |&id: &EventId| match pool.table.get_records(id) {
-            [record] => record.compact.is_some() && record.compact.as_ref() == self.window.get(id),
-            _ => false,
-        };
-        repair.ids.iter().all(is_verified).then(|| {
-            self.combine_known(&repair.ids, repair.salt, repair.symbols.clone()).all(|(_, residual)| is_zero(&residual))
+    fn check_repair(&self, repair: &ReceivedRepair) -> Option<bool> {
+        let is_verified =
+            |id| self.window.get(id).is_some_and(|held| held.confidence == Confidence::Verified && !held.is_ambiguous);
+        repair.iter_ids().all(is_verified).then(|| {
+            self.combine_known(&repair.chunks, repair.salt, repair.symbols.clone())
+                .all(|(_, residual)| is_zero(&residual))
         })
     }
 }

@@ -7,34 +7,65 @@ use std::time::Duration;
 use huddle_types::{EventId, Instant, VoterId};
 use rustc_hash::FxHashMap;
 
-use crate::wire::{CoverageRun, Frame};
+use crate::wire::{CoverageRun, Frame, Repair};
 
 /// Peers cover events up to [`Frame::MAX_LAG`] old, plus their delay.
 const RETENTION: Duration = Frame::MAX_LAG.saturating_mul(2);
-const MAX_EVENTS: usize = 8192;
+const MAX_EVENTS: usize = 2048;
 /// How long a voter's events stay out of repair symbols after it made two encodings circulate.
 const EXCLUSION: Duration = Duration::from_secs(60);
-const MEAN_WEIGHT: f64 = 1.0 / 64.0;
+
+/// How sure this node is of an event's encoding, in increasing order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Confidence {
+    Decoded,
+    Retransmitted,
+    /// From here on this node passes the encoding on in its own symbols: if it is wrong, only its creator is to blame.
+    FromCreator,
+    Verified,
+}
+
+pub(super) struct Encoding {
+    pub bytes: Arc<[u8]>,
+    pub confidence: Confidence,
+    /// Whether the creator also sent other bytes for this id, which peers may have combined instead.
+    pub is_ambiguous: bool,
+}
+
+impl Encoding {
+    pub fn count_chunks(&self) -> usize {
+        self.bytes.len().div_ceil(Repair::CHUNK_BYTES)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Window {
-    encodings: FxHashMap<EventId, Arc<[u8]>>,
+    encodings: FxHashMap<EventId, Encoding>,
     arrivals: VecDeque<(Instant, EventId)>,
     excluded_until: FxHashMap<VoterId, Instant>,
-    pub mean_event_bytes: f64,
 }
 
 impl Window {
-    pub fn get(&self, id: EventId) -> Option<&Arc<[u8]>> {
+    pub fn get(&self, id: EventId) -> Option<&Encoding> {
         self.encodings.get(&id)
     }
 
-    pub fn insert(&mut self, now: Instant, id: EventId, bytes: Arc<[u8]>) {
-        let weight = MEAN_WEIGHT.max(1.0 / (self.arrivals.len() + 1) as f64);
-        self.mean_event_bytes +=
-            weight * (bytes.len().min(2 * self.get_max_event_bytes()) as f64 - self.mean_event_bytes);
-        self.encodings.insert(id, bytes);
-        self.arrivals.push_back((now, id));
+    /// Keeps `bytes`, unless a surer encoding of `id` is held.
+    pub fn insert(&mut self, now: Instant, id: EventId, bytes: Arc<[u8]>, confidence: Confidence) {
+        let held = self.get(id).map(|held| (held.confidence, held.is_ambiguous, held.bytes != bytes));
+        let (held_confidence, was_ambiguous, is_different) = held.unwrap_or((Confidence::Decoded, false, false));
+        let is_ambiguous = was_ambiguous || is_different && held_confidence.min(confidence) >= Confidence::FromCreator;
+        if is_ambiguous {
+            self.excluded_until.retain(|_, until| *until > now);
+            self.excluded_until.insert(id.voter, now + EXCLUSION);
+            self.encodings.entry(id).and_modify(|held| held.is_ambiguous = true);
+        }
+        if held.is_none() || confidence > held_confidence {
+            self.encodings.insert(id, Encoding { bytes, confidence, is_ambiguous });
+        }
+        if held.is_none() || held_confidence < Confidence::FromCreator && confidence >= Confidence::FromCreator {
+            self.arrivals.push_back((now, id));
+        }
         while let Some(&(arrived_at, oldest)) = self.arrivals.front()
             && (now - arrived_at > RETENTION || self.arrivals.len() > MAX_EVENTS)
         {
@@ -43,18 +74,8 @@ impl Window {
         }
     }
 
-    pub fn remove(&mut self, id: EventId) {
-        self.encodings.remove(&id);
-    }
-
-    pub fn exclude_voter(&mut self, now: Instant, voter: VoterId) {
-        self.excluded_until.retain(|_, until| *until > now);
-        self.excluded_until.insert(voter, now + EXCLUSION);
-    }
-
-    /// Returns the length above which an event is left out, because it would lengthen every symbol that covers it.
-    pub fn get_max_event_bytes(&self) -> usize {
-        2 * self.mean_event_bytes as usize + 64
+    pub fn remove_decoded(&mut self) {
+        self.encodings.retain(|_, encoding| encoding.confidence > Confidence::Decoded);
     }
 
     /// Returns a run of up to `max_length` events for each of `voters` that had an event arrive since `start`, and
@@ -68,7 +89,9 @@ impl Window {
     ) -> Vec<(CoverageRun, Instant)> {
         let mut latest = vec![None; voters.len()];
         for &(arrived_at, id) in self.arrivals.iter().rev().take_while(|&&(arrived_at, _)| arrived_at >= start) {
-            if let Ok(index) = voters.binary_search(&id.voter) {
+            if let Ok(index) = voters.binary_search(&id.voter)
+                && self.is_codable(id)
+            {
                 latest[index] = latest[index].max(Some((id, arrived_at)));
             }
         }
@@ -78,11 +101,15 @@ impl Window {
 
     /// Returns the longest run of up to `max_length` codable events that ends at `last`.
     pub fn find_run(&self, now: Instant, last: EventId, max_length: u32) -> Option<CoverageRun> {
-        let is_codable = |&sequence: &u32| {
-            self.get(EventId { sequence, ..last }).is_some_and(|bytes| bytes.len() <= self.get_max_event_bytes())
-        };
-        let length = (1..=last.sequence).rev().take(max_length as usize).take_while(is_codable).count() as u32;
+        let ids = (1..=last.sequence).rev().map(|sequence| EventId { sequence, ..last });
+        let length = ids.take(max_length as usize).take_while(|&id| self.is_codable(id)).count() as u32;
         let is_excluded = self.excluded_until.get(&last.voter).is_some_and(|&until| until > now);
         (length > 0 && !is_excluded).then_some(CoverageRun { voter: last.voter, last_sequence: last.sequence, length })
+    }
+
+    fn is_codable(&self, id: EventId) -> bool {
+        self.get(id).is_some_and(|encoding| {
+            encoding.confidence >= Confidence::FromCreator && encoding.count_chunks() <= Repair::MAX_CHUNKS.into()
+        })
     }
 }

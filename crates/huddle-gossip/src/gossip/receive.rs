@@ -8,15 +8,14 @@ use huddle_types::{Event, EventId, ForkProof, Instant, PeerId, VoterId};
 use rand::RngExt;
 
 use super::Gossip;
+use crate::coding::Confidence;
 use crate::pool::{Origin, PoolOutput};
-use crate::wire::{Frame, Request, Section, Summary, WireError};
+use crate::wire::{Frame, Repair, Request, Section, Summary, WireError};
 
 const HISTORY_DURATION: Duration = Duration::from_secs(8);
 const MAX_HISTORY_BYTES: usize = 512 * 1024;
 /// How many of the members that find a fork send both sides unasked, on average.
 const FORK_ANNOUNCER_COUNT: f64 = 6.0;
-/// How many voters repeat an event that coded repair leaves out. Its creator may be dishonest and send it only once.
-const RELAY_COUNT: usize = 3;
 const SYMBOLS_PER_LAG_REPORT: f64 = 1.0;
 
 struct HeardFrame {
@@ -105,8 +104,11 @@ impl Gossip {
     fn process_frame(&mut self, now: Instant, peer: PeerId, frame: Frame) -> Result<(), WireError> {
         self.pool.peers.record_frame(now, peer);
         self.pool.period = self.pacer.get_period();
-        if let Some(bytes) = frame.event {
-            let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?;
+        // Nobody cites an exposed forker any more, and those of its events that were cited are requested.
+        if let Some(bytes) = frame.event
+            && let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?
+            && !self.exposed_voters.contains(&id.voter)
+        {
             if self.pool.table.record_direct_event(now, id) {
                 self.pacer.record_direct_event(self.pool.count_unverified());
             }
@@ -130,7 +132,7 @@ impl Gossip {
             return;
         }
         self.pacer.record_lag(now, lag);
-        let cost = self.pacer.get_byte_cost(SYMBOLS_PER_LAG_REPORT * self.coder.get_mean_event_bytes());
+        let cost = self.pacer.get_byte_cost(SYMBOLS_PER_LAG_REPORT * Repair::CHUNK_BYTES as f64);
         if self.budget.get_group_available_time() <= now && self.budget.charge_peer(now, peer, cost) {
             self.pacer.add_symbols(SYMBOLS_PER_LAG_REPORT);
         }
@@ -227,43 +229,38 @@ impl Gossip {
 
     fn process_output(&mut self, now: Instant, output: PoolOutput) {
         match output {
-            PoolOutput::Credible { id, compact } => self.add_coded_event(now, id, compact, false),
+            PoolOutput::Credible { id, compact, origin } => {
+                let confidence = match origin {
+                    Origin::Creator(_) => Confidence::FromCreator,
+                    Origin::Retransmission(_) => Confidence::Retransmitted,
+                    Origin::Decoder => Confidence::Decoded,
+                };
+                self.add_coded_event(now, id, compact, confidence);
+            }
             PoolOutput::Verified { event, compact } => self.process_verified(now, event, compact),
             PoolOutput::Fork(proof) => self.process_fork(now, *proof),
-            PoolOutput::Ambiguous(id) => self.coder.exclude_voter(now, id.voter),
             PoolOutput::Rejected { id, origin } => {
                 tracing::debug!(?id, ?origin, "rejected an event");
                 self.statistics.rejected_events += 1;
                 if origin == Origin::Decoder {
-                    self.coder.start_audit(now);
+                    self.coder.start_audit(now, &mut self.pool);
                 }
             }
         }
     }
 
     fn process_verified(&mut self, now: Instant, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
-        if compact.as_ref().is_some_and(|bytes| !self.coder.is_codable(bytes.len())) && self.is_relay(event.id()) {
-            self.responder.push_unrequested(now, &self.pool.table, event.id());
-        }
         if let Some(compact) = compact {
             if let Some(unicast) = &mut self.unicast {
                 unicast.relay_event(now, event.id(), &compact, &self.pool, &mut self.rng);
             }
-            self.add_coded_event(now, event.id(), compact, true);
+            self.add_coded_event(now, event.id(), compact, Confidence::Verified);
         }
         let mut parents = event.body().parents.iter().map(|parent| parent.id);
         self.pacer.record_foreign_event(now, parents.find(|parent| Some(parent.voter) == self.own_voter));
         self.last_event_at = Some(now);
         self.probe = (now, 0);
         self.events.push_back(event);
-    }
-
-    /// Returns whether this node is one of the voters that repeat the event `id` if it is too long for coded repair.
-    fn is_relay(&self, id: EventId) -> bool {
-        let voters = self.pool.table.get_voters();
-        let first_index = id.voter.0 as usize + id.sequence as usize;
-        let mut indices = (0..RELAY_COUNT).map(|relay| first_index + relay * voters.len() / RELAY_COUNT);
-        self.own_voter.is_some_and(|own_voter| indices.any(|index| voters[index % voters.len()] == own_voter))
     }
 
     fn process_fork(&mut self, now: Instant, proof: ForkProof) {
@@ -281,16 +278,18 @@ impl Gossip {
         match self.pool.parse_compact(bytes) {
             Ok(parsed) if parsed.0 == id => {
                 self.statistics.decoded_events += 1;
-                self.add_coded_event(now, id, parsed.2.clone(), false);
+                self.add_coded_event(now, id, parsed.2.clone(), Confidence::Decoded);
                 self.pool.insert_compact(now, Origin::Decoder, parsed);
             }
-            _ => self.coder.start_audit(now),
+            _ => self.coder.start_audit(now, &mut self.pool),
         }
     }
 
-    pub(super) fn add_coded_event(&mut self, now: Instant, id: EventId, compact: Arc<[u8]>, is_verified: bool) {
-        if self.coder.insert_event(now, id, compact, is_verified) && self.own_voter.is_some() {
-            self.pacer.add_repair_credit();
+    pub(super) fn add_coded_event(&mut self, now: Instant, id: EventId, compact: Arc<[u8]>, confidence: Confidence) {
+        if let Some(chunk_count) = self.coder.insert_event(now, id, compact, confidence)
+            && self.own_voter.is_some()
+        {
+            self.pacer.add_repair_credit(chunk_count);
         }
     }
 }

@@ -7,6 +7,7 @@ use huddle_types::{Destination, Event, Instant};
 use rand::RngExt;
 
 use super::Gossip;
+use crate::coding::Confidence;
 use crate::requester::{address_request, build_request, get_next_request_time, measure_lag};
 use crate::unicast::Unicast;
 use crate::wire::{Detail, ExplicitEvent, Frame, Section};
@@ -45,7 +46,7 @@ impl Gossip {
         let shared: Option<Arc<[u8]>> = compact.as_deref().map(Arc::from);
         if let Some(bytes) = &shared {
             self.statistics.sent_event_bytes += bytes.len() as u64;
-            self.add_coded_event(now, event.id(), bytes.clone(), true);
+            self.add_coded_event(now, event.id(), bytes.clone(), Confidence::Verified);
             if let Some(unicast) = &mut self.unicast {
                 unicast.log_event(now, event.id(), bytes, &self.pool);
             }
@@ -172,7 +173,10 @@ impl Gossip {
             let max_bytes = self.config.max_frame_bytes * 3 / 4;
             content = build_request(now, &mut self.pool, &self.coder, &self.pacer, max_bytes, &mut self.rng);
             self.request_allowed_at = now + self.pacer.get_round_trip() / 2;
-        } else if let Some(due) = self.get_probe_time().filter(|&due| due <= now) {
+        }
+        if content.is_none()
+            && let Some(due) = self.get_probe_time().filter(|&due| due <= now)
+        {
             // The random offset spreads the probes of members that stalled at the same moment.
             let (since, probe_count) = self.probe;
             self.probe = (now + (due - since).mul_f64(self.rng.random()), probe_count + 1);

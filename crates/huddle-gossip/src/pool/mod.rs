@@ -17,7 +17,7 @@ pub(crate) use orphans::Origin;
 pub(crate) use table::Table;
 
 use crate::peers::Peers;
-use crate::wire::{CompactEvent, Detail, ExplicitEvent, ParentHint, WireError, expand_sequence};
+use crate::wire::{CompactEvent, Detail, ExplicitEvent, Frame, ParentHint, WireError, expand_sequence};
 use missing::Missing;
 use orphans::{Orphan, Orphans};
 use resolve::{Unresolved, WireEvent};
@@ -36,14 +36,13 @@ pub(crate) enum PoolOutput {
     Credible {
         id: EventId,
         compact: Arc<[u8]>,
+        origin: Origin,
     },
     Verified {
         event: Arc<Event>,
         compact: Option<Arc<[u8]>>,
     },
     Fork(Box<ForkProof>),
-    /// Two different encodings with this id circulate, so repair data that covers it is ambiguous.
-    Ambiguous(EventId),
     /// An event does not verify, or its sender exceeded a limit.
     Rejected {
         id: EventId,
@@ -139,7 +138,7 @@ impl Pool {
         if is_credible {
             self.add_gaps(now, EventId { sequence: id.sequence.saturating_sub(1), ..id }, self.period);
         }
-        if !self.is_in_window(id) || self.is_duplicate(&orphan) {
+        if !self.is_in_window(id) {
             return;
         }
         if is_credible {
@@ -147,9 +146,11 @@ impl Pool {
             if let Some(chain) = self.table.get_chain_mut(id.voter) {
                 chain.latest = chain.latest.max(id.sequence);
             }
-            self.outputs.extend(orphan.compact.clone().map(|compact| PoolOutput::Credible { id, compact }));
+            self.outputs.extend(orphan.compact.clone().map(|compact| PoolOutput::Credible { id, compact, origin }));
         }
-        self.resolve_orphans(now, vec![orphan]);
+        if !self.is_duplicate(&orphan) {
+            self.resolve_orphans(now, vec![orphan]);
+        }
     }
 
     /// Adds an event that this node created or verified earlier.
@@ -201,7 +202,6 @@ impl Pool {
         let is_requested = self.missing.gaps.len() < gap_count;
         let records = self.table.get_records(id);
         if let Some(first) = records.iter().find_map(|record| record.event.as_ref()) {
-            self.outputs.push_back(PoolOutput::Ambiguous(id));
             let is_held = self.table.find_record(&event.to_ref()).is_some();
             if is_held || records.len() >= MAX_UNREQUESTED_SIDES && !is_requested {
                 return;
@@ -246,8 +246,8 @@ impl Pool {
 
     fn reject_event(&mut self, now: Instant, orphan: Orphan) {
         self.outputs.push_back(PoolOutput::Rejected { id: orphan.id, origin: orphan.origin });
-        // A fork explains the mismatch of a compact event, but not of one with hashes.
-        if let (None, Some(peer)) = (&orphan.compact, orphan.origin.get_peer()) {
+        // A fork among the parents explains why a creator's own event does not verify.
+        if let Origin::Retransmission(peer) = orphan.origin {
             self.peers.record_audit(peer, false);
         }
         if orphan.is_credible && self.table.get_records(orphan.id).is_empty() {
@@ -322,6 +322,15 @@ impl Pool {
         self.missing.gaps.remove(hint);
         for child in self.orphans.take_children(hint.id) {
             self.request_more_detail(now, &child);
+        }
+    }
+
+    /// Requests the oldest unverified events that came from the decoder, to find out which repair data was wrong.
+    pub fn doubt_decoded(&mut self, now: Instant) {
+        let is_early =
+            |id: EventId| self.table.get_chain(id.voter).is_some_and(|chain| id.sequence - 1 <= chain.complete);
+        for orphan in self.orphans.iter().filter(|orphan| orphan.origin == Origin::Decoder && is_early(orphan.id)) {
+            self.missing.insert(now, now.saturating_sub(Frame::MAX_LAG), orphan.id.into(), Detail::Compact);
         }
     }
 

@@ -47,6 +47,10 @@ impl Coverage {
         (compute_checksum(&self.runs) == self.checksum).then_some(self)
     }
 
+    pub(super) fn count_events(&self) -> usize {
+        self.runs.iter().map(|run| run.length as usize).sum()
+    }
+
     /// Iterates over the covered events.
     pub fn iter_ids(&self) -> impl Iterator<Item = EventId> {
         self.runs.iter().flat_map(|run| {

@@ -19,15 +19,21 @@ const LAG_UNIT: Duration = Duration::from_millis(5);
 pub struct Repair {
     /// The combined events.
     pub coverage: Coverage,
+    /// The number of chunks of each covered event, from 1 to [`Repair::MAX_CHUNKS`].
+    pub chunk_counts: Vec<u8>,
     /// Seeds the coefficients.
     pub salt: u8,
-    /// From 1 to [`Repair::MAX_SYMBOLS`] combinations, each as long as the longest covered event.
+    /// From 1 to [`Repair::MAX_SYMBOLS`] combinations, each as long as the longest covered chunk.
     pub symbols: Vec<Vec<u8>>,
 }
 
 impl Repair {
     /// The most symbols in one frame.
     pub const MAX_SYMBOLS: usize = 16;
+    /// Events are coded in chunks of this length, so that a long event does not lengthen every symbol that covers it.
+    pub const CHUNK_BYTES: usize = 104;
+    /// Enough for the longest valid event.
+    pub const MAX_CHUNKS: u8 = 32;
 }
 
 /// What a voter measured, from which all voters derive the same rates.
@@ -152,6 +158,11 @@ impl Frame {
             bytes[0] |= HAS_REPAIR;
             let mut writer = Writer::new();
             repair.coverage.write(&mut writer, epochs);
+            let is_chunked = repair.chunk_counts.iter().any(|&count| count > 1);
+            writer.write_flag(is_chunked);
+            if is_chunked {
+                repair.chunk_counts.iter().for_each(|&count| writer.write_gamma(u32::from(count) - 1));
+            }
             writer.write_bits(u8::BITS, repair.salt.into());
             writer.write_gamma(repair.symbols.len().saturating_sub(1) as u32);
             bytes.extend(writer.finish());
@@ -184,11 +195,22 @@ impl Frame {
 fn parse_repair(bytes: &[u8], epochs: &EpochTable) -> Result<Repair, WireError> {
     let mut reader = Reader::new(bytes);
     let coverage = Coverage::read(&mut reader, epochs)?;
+    let mut chunk_counts = vec![1; coverage.count_events()];
+    if reader.read_flag()? {
+        for count in &mut chunk_counts {
+            *count += reader.read_gamma()?.min(u32::from(Repair::MAX_CHUNKS) - 1) as u8;
+        }
+    }
     let salt = reader.read_bits(u8::BITS)? as u8;
     let symbol_count = (reader.read_gamma()? as usize).saturating_add(1);
     let data = reader.finish();
     if symbol_count > Repair::MAX_SYMBOLS || data.is_empty() || !data.len().is_multiple_of(symbol_count) {
         return Err(WireError::Malformed);
     }
-    Ok(Repair { coverage, salt, symbols: data.chunks(data.len() / symbol_count).map(<[u8]>::to_vec).collect() })
+    Ok(Repair {
+        coverage,
+        chunk_counts,
+        salt,
+        symbols: data.chunks(data.len() / symbol_count).map(<[u8]>::to_vec).collect(),
+    })
 }
