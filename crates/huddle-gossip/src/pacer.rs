@@ -14,8 +14,8 @@ use crate::wire::{Feedback, Frame, Repair};
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(150);
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(3);
 const ROUND_TRIP_SAMPLE_COUNT: usize = 64;
-/// Allows for the jitter that the shortest sample lacks.
-const ROUND_TRIP_MARGIN: f64 = 1.2;
+/// How far the round trip can be above its shortest sample.
+const MAX_JITTER_FACTOR: f64 = 1.5;
 /// Each turn costs a disk sync and a wake-up of every member, however fast the channel is.
 const MIN_PERIOD: Duration = Duration::from_millis(20);
 const MAX_EVENTS_PER_S: f64 = 800.0;
@@ -36,6 +36,7 @@ const MIN_REPAIR_RATIO: f64 = 0.02;
 const MAX_REPAIR_RATIO: f64 = 8.0;
 /// A repair symbol covers about this many events unless a receiver reports a longer lag.
 const WINDOW_EVENTS: f64 = 32.0;
+const MAX_WINDOW_EVENTS: u32 = 720;
 /// How fast a widened window shrinks, in seconds per second.
 const WINDOW_DECAY: f64 = 0.1;
 
@@ -187,9 +188,10 @@ impl Pacer {
             if Some(id) == cited {
                 self.round_trip_samples.push_front(now - sent_at);
                 self.round_trip_samples.truncate(ROUND_TRIP_SAMPLE_COUNT);
-                // Loss lengthens samples. With their mean, timeouts would grow just when they are needed.
-                let shortest = self.round_trip_samples.iter().fold(MAX_ROUND_TRIP, |min, &sample| min.min(sample));
-                self.round_trip = shortest.mul_f64(ROUND_TRIP_MARGIN).max(MIN_PERIOD);
+                // Loss lengthens samples. Without the cap, timeouts would grow just when they are needed.
+                let mut samples = Vec::from(self.round_trip_samples.clone());
+                samples.sort_unstable();
+                self.round_trip = samples[samples.len() / 2].min(samples[0].mul_f64(MAX_JITTER_FACTOR)).max(MIN_PERIOD);
             }
         }
     }
@@ -221,7 +223,7 @@ impl Pacer {
         let reports = || self.feedback.values().chain([&own]);
         let periods = sort_and_clamp(reports().map(|feedback| f64::from(feedback.period_ms) / 1e3));
         let busy_period = Duration::from_secs_f64(periods.iter().sum::<f64>() / periods.len() as f64);
-        let min_period = (self.round_trip.mul_f64(MIN_PERIOD_PER_ROUND_TRIP))
+        let min_period = (self.round_trip.mul_f64(MIN_PERIOD_PER_ROUND_TRIP).min(5 * MIN_PERIOD))
             .max(Duration::from_secs_f64(f64::from(self.voter_count) / MAX_EVENTS_PER_S));
         self.period = busy_period.max(min_period).clamp(MIN_PERIOD, MAX_PERIOD);
 
@@ -250,7 +252,9 @@ impl Pacer {
     }
 
     pub fn record_lag(&mut self, now: Instant, lag: Duration) {
-        let window = (lag + self.round_trip + self.period).min(Frame::MAX_LAG);
+        let window = (lag + self.round_trip + self.period)
+            .min(Frame::MAX_LAG)
+            .min(MAX_WINDOW_EVENTS * self.get_event_interval());
         if window > self.get_reported_window(now) {
             self.reported_window = (now, window);
         }

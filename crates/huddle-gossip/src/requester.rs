@@ -30,7 +30,7 @@ fn get_due_time(gap: &Gap, gap_count: usize, pacer: &Pacer) -> Instant {
                 if gap_count > MAX_PROMPT_GAPS { pacer.get_period() + 2 * round_trip } else { round_trip / 2 };
             (gap.updated_at + timeout + 8 * pacer.get_event_interval()).min(gap.expected_at + Frame::MAX_LAG)
         }
-        (0, _) => gap.updated_at,
+        (0, _) => gap.updated_at + round_trip / 2,
         (count, _) => gap.updated_at + round_trip.mul_f64(1.0 + 0.25 * f64::from(count * count)),
     }
 }
@@ -119,6 +119,10 @@ pub(crate) fn address_request(
     let others: Vec<VoterId> = pool.table.get_voters().iter().copied().filter(|&id| Some(id) != own_voter).collect();
     let last_heard_at = others.iter().filter_map(|&voter| pool.peers.get_heard_at(voter)).max().unwrap_or_default();
     let is_in_range = |voter| pool.peers.get_heard_at(voter).is_some_and(|at| last_heard_at - at < IN_RANGE_WINDOW);
-    let relay = *others.choose_weighted(rng, |&voter| if is_in_range(voter) && pool.peers.is_voter_trusted(voter) { IN_RANGE_WEIGHT } else { 1 }).ok()?;
+    let relay = *others
+        .choose_weighted(rng, |&voter| {
+            if is_in_range(voter) && pool.peers.is_voter_trusted(voter) { IN_RANGE_WEIGHT } else { 1 }
+        })
+        .ok()?;
     Some(Request { epoch: pool.table.epoch, relay, relay_limit, ranges })
 }

@@ -8,7 +8,11 @@ use crate::wire::Repair;
 /// Bounds the work per equation. A node that lacks more events requests them.
 const MAX_UNKNOWNS: usize = 768;
 
+/// A set of repair sections, by their serial numbers modulo its width.
+pub(super) type Sources = u128;
+
 struct Row {
+    sources: Sources,
     /// One per unknown; zeros at the end may be omitted.
     coefficients: Vec<u8>,
     value: Vec<u8>,
@@ -25,6 +29,7 @@ impl Row {
         if factor != 0 {
             add_scaled(&mut self.coefficients, &pivot_row.coefficients, factor);
             add_scaled(&mut self.value, &pivot_row.value, factor);
+            self.sources |= pivot_row.sources;
         }
     }
 }
@@ -73,8 +78,8 @@ impl Decoder {
     }
 
     /// Adds the equation `sum(coefficient * chunk) = value`. Returns whether it raised the rank.
-    pub fn add_equation(&mut self, terms: &[(Chunk, u8)], value: Vec<u8>) -> bool {
-        let mut row = Row { coefficients: vec![0; self.unknowns.len()], value };
+    pub fn add_equation(&mut self, terms: &[(Chunk, u8)], value: Vec<u8>, sources: Sources) -> bool {
+        let mut row = Row { sources, coefficients: vec![0; self.unknowns.len()], value };
         let known_count = self.unknowns.len();
         for &(chunk, coefficient) in terms {
             if let Some(column) = self.find_column(|other| other == chunk) {
@@ -144,22 +149,24 @@ impl Decoder {
     }
 
     /// Removes and returns an event whose chunks are all solved. Its bytes may end in zero padding.
-    pub fn take_solution(&mut self) -> Option<(EventId, Vec<u8>)> {
+    pub fn take_solution(&mut self) -> Option<(EventId, Vec<u8>, Sources)> {
         let get_solution = |column: usize| {
             let row = self.unknowns.get(column)?.row.as_ref()?;
-            is_zero(&row.coefficients[column + 1..]).then_some(&row.value)
+            is_zero(&row.coefficients[column + 1..]).then_some(row)
         };
         // An event's chunks enter together, so they are adjacent.
         let mut first_chunks = self.unknowns.iter().enumerate().filter(|(_, unknown)| unknown.chunk.index == 0);
-        let (id, bytes) = first_chunks.find_map(|(first_column, Unknown { chunk, .. })| {
-            let mut bytes = Vec::new();
+        let (id, bytes, sources) = first_chunks.find_map(|(first_column, Unknown { chunk, .. })| {
+            let (mut bytes, mut sources) = (Vec::new(), 0);
             for index in 0..usize::from(chunk.count) {
                 bytes.resize(index * Repair::CHUNK_BYTES, 0);
-                bytes.extend(get_solution(first_column + index)?);
+                let row = get_solution(first_column + index)?;
+                bytes.extend(&row.value);
+                sources |= row.sources;
             }
-            Some((chunk.id, bytes))
+            Some((chunk.id, bytes, sources))
         })?;
         self.substitute(id, &bytes);
-        Some((id, bytes))
+        Some((id, bytes, sources))
     }
 }

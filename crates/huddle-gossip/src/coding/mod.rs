@@ -15,7 +15,7 @@ use huddle_types::{EventId, Instant, PeerId, Sequence, VoterId, codec};
 
 use crate::pool::{Pool, Table};
 use crate::wire::{Coverage, CoverageRun, Repair};
-use decoder::{Chunk, Decoder};
+use decoder::{Chunk, Decoder, Sources};
 use field::{add_scaled, is_zero};
 pub(crate) use window::Confidence;
 use window::Window;
@@ -28,7 +28,9 @@ const AUDIT_DURATION: Duration = Duration::from_secs(10);
 const MAX_COVERED_CHUNKS: usize = 1024;
 /// How long this node sends more bits per sequence after it could not read a coverage, as peers may have that trouble too.
 const IRREGULAR_DURATION: Duration = Duration::from_secs(2);
-const MIN_REBUILD_INTERVAL: Duration = Duration::from_millis(100);
+/// Keeps rebuilding the decoder to a few percent of a core.
+const REBUILD_DELAY_PER_CHUNK: Duration = Duration::from_micros(3);
+const MAX_REJECTED_SOLUTIONS: usize = 64;
 
 /// Which events a repair section covers, and how many symbols it has.
 pub(crate) struct RepairPlan {
@@ -47,6 +49,13 @@ struct ReceivedRepair {
     chunks: Vec<Chunk>,
     salt: u8,
     symbols: Vec<Vec<u8>>,
+    /// Whether a symbol raised the decoder's rank.
+    is_used: bool,
+    source: Sources,
+    /// The events that were solved with it.
+    solutions: Vec<EventId>,
+    /// The event whose wrong solution keeps it out of the decoder until that event verifies.
+    set_aside_for: Option<EventId>,
 }
 
 #[derive(Default)]
@@ -57,7 +66,9 @@ pub(crate) struct Coder {
     history: VecDeque<ReceivedRepair>,
     /// Whether the decoder has used data that proved wrong.
     is_tainted: bool,
-    rebuilt_at: Instant,
+    repair_count: u64,
+    rejected_solutions: VecDeque<Arc<[u8]>>,
+    rebuild_allowed_at: Instant,
     irregular_until: Instant,
     audit_until: Instant,
 }
@@ -89,6 +100,9 @@ impl Coder {
         bytes: Arc<[u8]>,
         confidence: Confidence,
     ) -> Option<usize> {
+        if confidence == Confidence::Retransmitted && now < self.audit_until {
+            return None;
+        }
         let held = self.window.get(id);
         let is_new = held.is_none();
         self.is_tainted |=
@@ -103,29 +117,59 @@ impl Coder {
     }
 
     pub fn take_solution(&mut self) -> Option<(EventId, Vec<u8>)> {
-        self.decoder.take_solution()
+        let (id, bytes, sources) = self.decoder.take_solution()?;
+        for repair in self.history.iter_mut().filter(|repair| repair.is_used && repair.source & sources != 0) {
+            repair.solutions.push(id);
+        }
+        Some((id, bytes))
     }
 
     pub fn remove_unknowns(&mut self, is_obsolete: impl Fn(EventId) -> bool) {
         self.decoder.remove_unknowns(is_obsolete);
     }
 
-    /// Starts checking all repair data, because a decoded event did not verify.
-    pub fn start_audit(&mut self, now: Instant, pool: &mut Pool) {
-        pool.doubt_decoded(now);
+    /// Handles a solution for `id` that does not parse or verify. The symbols that gave it are set aside: the surplus
+    /// ones then yield the true event without a round trip, and the audit finds whose symbol was wrong.
+    pub fn reject_solution(&mut self, now: Instant, id: EventId) {
         self.audit_until = now + AUDIT_DURATION;
+        if self.is_tainted {
+            return;
+        }
+        // If other symbols give the same bytes, the cause is a forked parent or the event's creator.
+        if let Some(solution) = self.window.get(id).map(|encoding| encoding.bytes.clone()) {
+            if self.rejected_solutions.contains(&solution) {
+                return;
+            }
+            self.rejected_solutions.push_front(solution);
+            self.rejected_solutions.truncate(MAX_REJECTED_SOLUTIONS);
+        }
+        for repair in self.history.iter_mut().filter(|repair| repair.solutions.contains(&id)) {
+            repair.set_aside_for = Some(id);
+        }
+        self.is_tainted = true;
     }
 
-    /// Decodes the recent repair data again without that of suspects, if wrong data has been found in it since.
+    /// Audits the symbols that were set aside for the event `id`, which has verified, or uses them again.
+    pub fn release_symbols(&mut self, now: Instant, id: EventId, pool: &mut Pool) {
+        while let Some(index) = self.history.iter().position(|repair| repair.set_aside_for == Some(id))
+            && let Some(repair) = self.history.remove(index)
+        {
+            self.admit_repair(now, ReceivedRepair { set_aside_for: None, ..repair }, pool);
+        }
+    }
+
+    /// Decodes the recent repair data again without what is suspect, if wrong data has been found in it.
     pub fn rebuild_if_tainted(&mut self, now: Instant, pool: &mut Pool) -> bool {
-        if !self.is_tainted || now < self.rebuilt_at + MIN_REBUILD_INTERVAL {
+        if !self.is_tainted || now < self.rebuild_allowed_at {
             return false;
         }
-        (self.is_tainted, self.rebuilt_at, self.decoder) = (false, now, Decoder::default());
+        let chunk_count: usize = self.history.iter().map(|repair| repair.chunks.len() * repair.symbols.len()).sum();
+        self.rebuild_allowed_at = now + REBUILD_DELAY_PER_CHUNK * chunk_count as u32;
+        (self.is_tainted, self.decoder) = (false, Decoder::default());
         pool.discard_decoded(now);
-        self.window.remove_decoded();
-        let history = std::mem::take(&mut self.history);
-        history.iter().for_each(|repair| self.add_equations(now, repair, pool));
+        self.window.remove_second_hand();
+        let mut history = std::mem::take(&mut self.history);
+        history.iter_mut().for_each(|repair| self.add_equations(now, repair, pool));
         self.history = history;
         true
     }
@@ -206,31 +250,46 @@ impl Coder {
             self.irregular_until = now + IRREGULAR_DURATION;
             return false;
         };
+        self.repair_count += 1;
         let repair = ReceivedRepair {
             peer,
             chunks: list_chunks(&coverage, &repair.chunk_counts),
             salt: repair.salt,
             symbols: repair.symbols,
+            is_used: false,
+            source: 1 << (self.repair_count % u64::from(Sources::BITS)),
+            solutions: Vec::new(),
+            set_aside_for: None,
         };
-        // A peer's first symbols are checked before any harm is done, if this node holds all that they cover.
-        let is_audit_due = now < self.audit_until || !pool.peers.is_proven(peer);
-        match is_audit_due.then(|| self.check_repair(&repair)).flatten() {
-            Some(is_correct) => pool.peers.record_audit(peer, is_correct),
-            None => {
-                self.add_equations(now, &repair, pool);
-                self.history.push_back(repair);
-            }
-        }
+        self.admit_repair(now, repair, pool);
         self.audit_history(now, pool);
         true
     }
 
-    fn add_equations(&mut self, now: Instant, repair: &ReceivedRepair, pool: &mut Pool) {
+    fn admit_repair(&mut self, now: Instant, mut repair: ReceivedRepair, pool: &mut Pool) {
+        let peer = repair.peer;
+        // A peer's first symbols are checked before any harm is done, if this node holds all that they cover.
+        let is_audit_due = now < self.audit_until || !pool.peers.is_proven(peer);
+        match is_audit_due.then(|| self.check_repair(&repair)).flatten() {
+            Some(is_correct) => self.record_audit(peer, is_correct, pool),
+            None => {
+                self.add_equations(now, &mut repair, pool);
+                self.history.push_back(repair);
+            }
+        }
+    }
+
+    fn add_equations(&mut self, now: Instant, repair: &mut ReceivedRepair, pool: &mut Pool) {
+        repair.is_used = false;
+        repair.solutions.clear();
         let unknown_count = repair.iter_ids().try_fold(0, |count, id| match self.window.get(id) {
             Some(encoding) => (!encoding.is_ambiguous).then_some(count),
             None => Some(count + 1),
         });
-        if matches!(unknown_count, None | Some(0)) || !pool.peers.is_trusted(repair.peer) {
+        if matches!(unknown_count, None | Some(0))
+            || repair.set_aside_for.is_some()
+            || !pool.peers.is_trusted(repair.peer)
+        {
             return;
         }
         let equations: Vec<_> = self.combine_known(&repair.chunks, repair.salt, repair.symbols.clone()).collect();
@@ -238,7 +297,8 @@ impl Coder {
             terms.sort_by_key(|&(Chunk { id, .. }, _)| {
                 i64::from(id.sequence) - i64::from(get_latest(&pool.table, id.voter))
             });
-            let is_useful = self.decoder.add_equation(&terms, value);
+            let is_useful = self.decoder.add_equation(&terms, value, repair.source);
+            repair.is_used |= is_useful;
             for (Chunk { id, .. }, _) in terms {
                 match pool.missing.gaps.get_mut(&id.into()) {
                     Some(gap) if is_useful && gap.request_count == 0 => gap.updated_at = now,
@@ -258,14 +318,18 @@ impl Coder {
                 break;
             }
             if let Some(is_correct) = is_audit_due.then(|| self.check_repair(repair)).flatten() {
-                self.is_tainted |= !is_correct && pool.peers.is_trusted(repair.peer);
-                pool.peers.record_audit(repair.peer, is_correct);
+                self.record_audit(repair.peer, is_correct, pool);
             }
             self.history.pop_front();
         }
         if self.history.len() > MAX_HISTORY_LENGTH {
             self.history.pop_front();
         }
+    }
+
+    fn record_audit(&mut self, peer: PeerId, is_correct: bool, pool: &mut Pool) {
+        self.is_tainted |= !is_correct && self.history.iter().any(|repair| repair.peer == peer && repair.is_used);
+        pool.peers.record_audit(peer, is_correct);
     }
 
     /// Returns whether `repair` is correct, or `None` unless each covered event has one verified encoding.

@@ -74,8 +74,8 @@ impl Window {
         }
     }
 
-    pub fn remove_decoded(&mut self) {
-        self.encodings.retain(|_, encoding| encoding.confidence > Confidence::Decoded);
+    pub fn remove_second_hand(&mut self) {
+        self.encodings.retain(|_, encoding| encoding.confidence >= Confidence::FromCreator);
     }
 
     /// Returns a run of up to `max_length` events for each of `voters` that had an event arrive since `start`, and

@@ -243,7 +243,7 @@ impl Gossip {
                 tracing::debug!(?id, ?origin, "rejected an event");
                 self.statistics.rejected_events += 1;
                 if origin == Origin::Decoder {
-                    self.coder.start_audit(now, &mut self.pool);
+                    self.coder.reject_solution(now, id);
                 }
             }
         }
@@ -256,6 +256,7 @@ impl Gossip {
             }
             self.add_coded_event(now, event.id(), compact, Confidence::Verified);
         }
+        self.coder.release_symbols(now, event.id(), &mut self.pool);
         let mut parents = event.body().parents.iter().map(|parent| parent.id);
         self.pacer.record_foreign_event(now, parents.find(|parent| Some(parent.voter) == self.own_voter));
         self.last_event_at = Some(now);
@@ -281,7 +282,7 @@ impl Gossip {
                 self.add_coded_event(now, id, parsed.2.clone(), Confidence::Decoded);
                 self.pool.insert_compact(now, Origin::Decoder, parsed);
             }
-            _ => self.coder.start_audit(now, &mut self.pool),
+            _ => self.coder.reject_solution(now, id),
         }
     }
 

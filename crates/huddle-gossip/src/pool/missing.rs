@@ -31,7 +31,7 @@ impl Missing {
         }
         let gap = self.gaps.entry(hint).or_insert(Gap { detail, expected_at, updated_at: now, request_count: 0 });
         if detail > gap.detail {
-            (gap.detail, gap.request_count) = (detail, 0);
+            (gap.detail, gap.request_count, gap.updated_at) = (detail, 0, now);
         }
     }
 

@@ -17,7 +17,7 @@ pub(crate) use orphans::Origin;
 pub(crate) use table::Table;
 
 use crate::peers::Peers;
-use crate::wire::{CompactEvent, Detail, ExplicitEvent, Frame, ParentHint, WireError, expand_sequence};
+use crate::wire::{CompactEvent, Detail, ExplicitEvent, ParentHint, WireError, expand_sequence};
 use missing::Missing;
 use orphans::{Orphan, Orphans};
 use resolve::{Unresolved, WireEvent};
@@ -221,7 +221,9 @@ impl Pool {
             }
             chain.verified_at = Some(now);
         }
-        let compact = compact.or_else(|| self.table.derive_encoding(&event));
+        // The signature does not cover the encoding, and a relay can alter it in ways that still verify.
+        let derived = (!matches!(origin, Origin::Creator(_))).then(|| self.table.derive_encoding(&event));
+        let compact = derived.flatten().or(compact);
         let event = Arc::new(event);
         self.table.insert_event(event.clone(), compact.clone());
         self.outputs.push_back(PoolOutput::Verified { event, compact });
@@ -322,15 +324,6 @@ impl Pool {
         self.missing.gaps.remove(hint);
         for child in self.orphans.take_children(hint.id) {
             self.request_more_detail(now, &child);
-        }
-    }
-
-    /// Requests the oldest unverified events that came from the decoder, to find out which repair data was wrong.
-    pub fn doubt_decoded(&mut self, now: Instant) {
-        let is_early =
-            |id: EventId| self.table.get_chain(id.voter).is_some_and(|chain| id.sequence - 1 <= chain.complete);
-        for orphan in self.orphans.iter().filter(|orphan| orphan.origin == Origin::Decoder && is_early(orphan.id)) {
-            self.missing.insert(now, now.saturating_sub(Frame::MAX_LAG), orphan.id.into(), Detail::Compact);
         }
     }
 

@@ -66,10 +66,6 @@ impl Orphans {
         true
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Orphan> {
-        self.orphans.values().flatten()
-    }
-
     pub fn count_ids(&self) -> usize {
         self.orphans.len()
     }
