@@ -349,6 +349,7 @@ impl Link {
         let destination = self.resolve_destination(destination);
         let payload = self.cipher.seal_datagram(content, plaintext);
         self.channel.record_sent(destination, class, payload.len());
+        tracing::trace!(?class, byte_count = payload.len(), "sending a datagram");
         self.statistics.sent_count += 1;
         self.statistics.sent_bytes += payload.len() as u64;
         self.transmits.push_back(Transmit { destination, payload });

@@ -104,6 +104,7 @@ impl Engine {
 
     fn finish_block(&mut self, ordering: OrderingState) -> StoreResult<()> {
         let outcome = self.ledger.finish_block(ordering);
+        tracing::trace!(height = self.ledger.height(), period = ?self.gossip.get_period(), round_trip = ?self.gossip.get_round_trip(), channel = ?self.link.get_channel_estimate(), "finished a block");
         let frontier = &self.ledger.ordering().frontier;
         self.gossip.set_frontier(self.now, frontier);
         if let (Some(_), Some((_, _, certified_frontier))) = (&outcome.certificate, self.store.get_pending_state()) {
