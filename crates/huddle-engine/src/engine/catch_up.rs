@@ -54,6 +54,7 @@ impl Engine {
             }
         }
         self.gossip.handle_frame(self.now, peer, frame);
+        self.creator.is_rule_stale = true;
     }
 
     pub(super) fn run_catch_up(&mut self) -> StoreResult<()> {

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{Event, EventBody, EventId, EventRef, Height, Item, Nonce, Payload, VoterId};
+use huddle_types::{Event, EventBody, EventId, EventRef, Height, Item, Nonce, Payload, Sequence, VoterId};
 use rand::RngExt;
 
 use super::Engine;
 
 /// Leaves half of [`Payload::MAX_BYTES`] to checkpoint signatures, proofs and other accounts' entries.
 pub(super) const MAX_ENTRY_BYTES: usize = 1024;
+/// Bounds the events that a voter creates while it lags.
+const MAX_LAGGING_EVENT_COUNT: Sequence = 40;
 
 #[derive(Default)]
 pub(super) struct Creator {
@@ -49,6 +51,7 @@ impl Engine {
         let voter = self.get_signing_voter().filter(|_| !self.ledger.is_closed()).filter(|&voter| {
             self.consensus.should_create_event(voter, has_payload)
                 || self.order.needs_blocks && self.consensus.can_advance_agreement(voter)
+                || self.is_lagging_behind_quorum(voter)
         });
         (self.creator.is_active, self.creator.is_rule_stale) = (voter.is_some(), false);
         let is_waiting = voter.is_some()
@@ -64,6 +67,16 @@ impl Engine {
             Some(voter) if self.gossip.is_turn_due(self.now) => self.create_event(voter),
             _ => Ok(()),
         }
+    }
+
+    /// Returns whether a quorum keeps creating events that this node cannot verify yet. It then takes its turns with
+    /// old parents, because silence would delay every block and get a present, honest voter suspended.
+    fn is_lagging_behind_quorum(&self, voter: VoterId) -> bool {
+        let unordered_count = self.get_last_event_id(voter).sequence.saturating_sub(self.get_ordered_sequence(voter));
+        let cutoff = self.now.saturating_sub(3 * self.gossip.get_period());
+        unordered_count < MAX_LAGGING_EVENT_COUNT
+            && self.gossip.count_active_voters(cutoff) >= self.ledger.roster().get_quorum()
+            && (self.order.needs_blocks || self.consensus.has_unordered_payload())
     }
 
     fn create_event(&mut self, voter: VoterId) -> StoreResult<()> {

@@ -7,12 +7,13 @@ use std::time::Duration;
 use huddle_catchup::CatchUp;
 use huddle_consensus::{Insertion, Output};
 use huddle_store::Result as StoreResult;
-use huddle_types::{AccountId, Event, Instant, LogRecord, OrderingState, Sequence, SignedHeader, VoterId};
+use huddle_types::{AccountId, Event, EventId, Instant, LogRecord, OrderingState, Sequence, SignedHeader, VoterId};
 
 use super::Engine;
 use super::start::create_consensus;
 
 const MISSING_EVENT_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_EARLY_SEQUENCE: Sequence = 64;
 const RECENT_EVENT_COUNT: usize = 512;
 
 /// What the engine derives from the events and blocks so far.
@@ -24,6 +25,8 @@ pub(super) struct OrderState {
     /// The highest event held from each voter, with which restart challenges are answered.
     pub latest_headers: BTreeMap<VoterId, SignedHeader>,
     pub recently_ordered: VecDeque<Arc<Event>>,
+    /// Events of voters whose admission this node has not executed yet.
+    early_events: BTreeMap<EventId, Arc<Event>>,
     missing_requested_at: Instant,
 }
 
@@ -51,7 +54,17 @@ impl Engine {
     }
 
     pub(super) fn order_received_events(&mut self) -> StoreResult<()> {
-        while let Some(event) = self.gossip.poll_event() {
+        if self.now - self.order.missing_requested_at >= MISSING_EVENT_INTERVAL {
+            self.order.missing_requested_at = self.now;
+            for event in self.consensus.list_missing_events() {
+                self.gossip.request_event(self.now, event);
+            }
+        }
+        while let Some(event) = self.take_admitted_event().or_else(|| self.gossip.poll_event()) {
+            if event.id().voter >= self.ledger.next_voter_id() && event.id().sequence <= MAX_EARLY_SEQUENCE {
+                self.order.early_events.insert(event.id(), event);
+                continue;
+            }
             self.check_for_unknown_own_event(event.id());
             self.record_latest_header(&event);
             match self.consensus.insert_event(event.clone()) {
@@ -63,13 +76,13 @@ impl Engine {
             self.record_carried_entries(&event);
             self.execute_ordered_events()?;
         }
-        if self.now - self.order.missing_requested_at >= MISSING_EVENT_INTERVAL {
-            self.order.missing_requested_at = self.now;
-            for event in self.consensus.list_missing_events() {
-                self.gossip.request_event(self.now, event);
-            }
-        }
         Ok(())
+    }
+
+    /// Takes the next early event whose voter id has been assigned since it arrived.
+    fn take_admitted_event(&mut self) -> Option<Arc<Event>> {
+        let first = self.order.early_events.first_entry()?;
+        (first.key().voter < self.ledger.next_voter_id()).then(|| first.remove())
     }
 
     fn record_latest_header(&mut self, event: &Event) {
@@ -161,7 +174,7 @@ impl Engine {
 
     fn announce_next_roster(&mut self) {
         if let Some(checkpoint) = self.ledger.get_pending_checkpoint().filter(|checkpoint| checkpoint.ends_epoch()) {
-            self.gossip.add_next_roster(self.now, &checkpoint.get_next_roster());
+            self.gossip.add_next_roster(&checkpoint.get_next_roster());
         }
     }
 

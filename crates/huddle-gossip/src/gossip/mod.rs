@@ -152,13 +152,13 @@ impl Gossip {
         }
         self.own_voter = own_voter;
         self.serving_voter = own_voter.or(self.serving_voter);
-        self.replay_unread_frames(now);
+        self.replay_unread_frames();
     }
 
     /// Announces the next epoch's roster, so that frames of members who reach it first can be read.
-    pub fn add_next_roster(&mut self, now: Instant, roster: &Roster) {
+    pub fn add_next_roster(&mut self, roster: &Roster) {
         self.pool.table.add_roster(roster);
-        self.replay_unread_frames(now);
+        self.replay_unread_frames();
     }
 
     /// Records the frontier after a block. Events up to it are no longer sought.
@@ -250,6 +250,12 @@ impl Gossip {
     /// Returns when `voter` last had an event verified or was heard directly.
     pub fn get_last_heard(&self, voter: VoterId) -> Option<Instant> {
         self.pool.table.get_chain(voter)?.verified_at.max(self.pool.peers.get_heard_at(voter))
+    }
+
+    /// Returns how many other voters have sent this node a new event, verified or not, after `time`.
+    pub fn count_active_voters(&self, time: Instant) -> usize {
+        let chains = self.pool.table.get_voters().iter().filter_map(|&voter| self.pool.table.get_chain(voter));
+        chains.filter(|chain| chain.direct_at > Some(time)).count()
     }
 
     /// Returns the interval between this node's turns.

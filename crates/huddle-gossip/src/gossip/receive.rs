@@ -90,12 +90,13 @@ impl Gossip {
         }
     }
 
-    pub(super) fn replay_unread_frames(&mut self, now: Instant) {
+    pub(super) fn replay_unread_frames(&mut self) {
         let mut history = std::mem::take(&mut self.history);
         for heard in history.frames.iter_mut().filter(|heard| !heard.is_read) {
             if let Ok(mut frame) = Frame::parse(&heard.bytes, self.get_epochs()) {
                 frame.sections.retain(|section| !matches!(section, Section::Request(_)));
-                heard.is_read = self.process_frame(now, heard.peer, frame) != Err(WireError::UnknownEpoch);
+                // Coverage expands relative to what had arrived by then, so each frame keeps its own time.
+                heard.is_read = self.process_frame(heard.heard_at, heard.peer, frame) != Err(WireError::UnknownEpoch);
             }
         }
         self.history = history;
