@@ -1,0 +1,64 @@
+# Repairing loss on a shared channel
+
+## Problem
+
+At 20% loss, 16 of 80 receivers miss each frame, and each misses different ones. An event cannot be cited until all its
+ancestors are held, so every loss stalls its receiver. A sizing model gave p99 8.6 s with retransmission on request, and
+1.5 s with random linear coding, but it assumed that receivers know the length of what they lost and that nobody lies.
+
+Unless noted, figures are p50/p99 in ms from gossip and ordering alone on the radio model: 80 voters, no entries,
+1 Mbit/s, 20% loss, 67% airtime, one seed, 20 s.
+
+## Symbol size
+
+| Option | Outcome |
+| --- | --- |
+| 16- or 32-byte symbols, as in the model | Not built. Every frame then needs a coverage list with lengths, which costs about what the padding of larger symbols does (9 bytes per frame, by arithmetic). |
+| One symbol per whole event; events over twice the mean are sent three times | First version. Fine for honest load. One flooder of 5 that sent 600-byte events once each gave p99 14 s in the full simulator, because every loss needed a request. |
+| That, with three other voters repeating a long event | p99 754 ms with 1 flooder of 5, but four times the bytes for each long event. |
+| Chunks of 104 bytes, with counts in the coverage list only if some event has more than one | Chosen. p99 459 ms in that test, and no special case for long events. |
+
+## Repair rate
+
+With symbols per event = surplus × loss / (1 − loss):
+
+| Surplus | 1.5 | 1.9 | 2.4 | 3.0 | 3.6 |
+| --- | --- | --- | --- | --- | --- |
+| Latency | 830/1222 | 713/972 | 676/861 | 666/829 | 691/863 |
+| Period, ms | 257 | 249 | 253 | 268 | 284 |
+
+The first guess of 1.9 was too low: decoding ends only when a receiver's whole backlog clears, so the tail behaves like
+a queue's busy period. One factor did not fit other losses either. At 5% loss 2.4 gave p99 904 and 5.0 gave 750; at 50%
+loss 1.6 gave 1620 and 2.2 gave 1349. Five voters wanted more still (2.4: 439, 4: 301, 8: 270), since a stall costs a
+round trip and bytes cost little. Hence a linear term plus a square-root term that grows with round trip over period.
+
+Windows of 20, 32 and 48 events gave p99 971, 972 and 1037 at surplus 1.9.
+
+## Failures
+
+- **Congestion collapse.** The first version had no budget for requests. At 80 voters it filled the channel within
+  seconds and ordered nothing: 104 requests and 324 retransmissions per event. A group-wide bucket, charged by overheard
+  traffic, with a guaranteed share each, fixed it.
+- **Unreadable coverage.** Two bits per sequence fail when sender and receiver are two events apart. At 50% loss nearly
+  every repair section became unreadable and the group stopped. The sender now derives the width from its own view.
+- **Loss measured from verified events** read 0% on three hops, because verification stalls exactly when loss is high.
+  The repair rate fell to its minimum. Missing and waiting events now count.
+- **A mean round trip** grew to 2.4 s during stalls and slowed every retry. It is now a median, capped at 1.5 times the
+  shortest sample.
+- **Collisions** (5% of frames lost by all, 250 ms links): 2276/4006. Covering the sender's previous event instead of the
+  one in the same frame, together with a window that stays wide after a lag report, gave 2072/2728.
+
+## Wrong repair data
+
+Four of 80 voters start to corrupt one byte of each symbol and retransmission; the run covers the next 10 to 15 s.
+
+| Response to a decoded event that does not verify | Latency |
+| --- | --- |
+| Request the doubtful events, audit the symbols, decode again without the culprits | 1894/14391 |
+| Set aside every used symbol that covers the event, and decode again from the surplus | 1040/9855 |
+| Track which symbols produced each solution and set aside only those; keep unverified retransmissions out of the decoder meanwhile | 721/924 |
+
+Restarting the decoder and requesting everything, the first version, gave p99 7.7 s with 1 cheat of 5. Two mistakes made
+honest senders look guilty: they passed on decoded events before verifying them, and a relay could flip a padding bit
+without breaking the signature. Now only first-hand or verified encodings are passed on, and a second-hand encoding is
+derived again locally.
