@@ -8,6 +8,7 @@ mod endpoint;
 mod error;
 mod group_client;
 mod message;
+mod money;
 mod process;
 mod stream;
 
@@ -16,5 +17,6 @@ pub use endpoint::{Endpoint, PublishedEndpoint};
 pub use error::{Error, Result};
 pub use group_client::GroupClient;
 pub use message::*;
+pub use money::*;
 pub use process::{NodeLaunch, NodeProcess};
 pub use stream::UpdateStream;

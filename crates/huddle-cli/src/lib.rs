@@ -7,5 +7,6 @@ pub mod daemon;
 mod demo;
 mod server;
 mod signal;
+mod spreadsheet;
 
 pub use command::run_command_line;

@@ -1,5 +1,6 @@
 //! Errors of client calls, with stable codes.
 
+use huddle_ledger::PrepareError;
 use huddle_store::StoreError;
 use huddle_types::PublicKey;
 
@@ -30,6 +31,12 @@ pub enum Error {
     NotCaughtUp,
     #[error("log position {position} has not been fetched from the group yet; retry later")]
     LogUnavailable { position: u64 },
+    #[error("the group has not certified a checkpoint that covers this yet; retry later")]
+    NotCertified,
+    #[error("the group's earlier certificates have not been fetched yet; retry later, or ask another member")]
+    ChainUnavailable,
+    #[error(transparent)]
+    Refused(#[from] PrepareError),
     #[error("this account is no longer a member of the group")]
     NotMember,
     #[error("the group is dissolved")]
@@ -90,6 +97,9 @@ impl Error {
             Self::Overloaded { .. } => ("overloaded", ErrorClass::Retryable),
             Self::NotCaughtUp => ("not_caught_up", ErrorClass::Retryable),
             Self::LogUnavailable { .. } => ("log_unavailable", ErrorClass::Retryable),
+            Self::NotCertified => ("not_certified", ErrorClass::Retryable),
+            Self::ChainUnavailable => ("chain_unavailable", ErrorClass::Retryable),
+            Self::Refused(error) => (error.get_code(), ErrorClass::Conflict),
             Self::NotMember => ("not_member", ErrorClass::Conflict),
             Self::Dissolved => ("dissolved", ErrorClass::Conflict),
             Self::Halted(_) => ("halted", ErrorClass::Internal),

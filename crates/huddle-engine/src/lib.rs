@@ -14,10 +14,12 @@ mod outbox;
 mod presence;
 mod request;
 mod tables;
+mod ticket_store;
 mod view;
 
 pub use config::{Config, GroupSettings, NewGroup};
 pub use engine::{Engine, Hook, HookContext};
 pub use error::{Error, ErrorClass, Result};
-pub use request::{Request, SubmissionId};
+pub use request::{Participant, Request, SubmissionId};
+pub use ticket_store::{HeldTicket, TicketStore};
 pub use view::*;

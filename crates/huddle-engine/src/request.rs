@@ -95,4 +95,64 @@ pub enum Request {
         #[cfg_attr(feature = "openapi", schema(value_type = Object))]
         top_up: TopUp,
     },
+    /// Asks another account for a payment. It debits nobody.
+    RequestPayment {
+        /// Key of the account that is asked to pay.
+        #[cfg_attr(feature = "openapi", schema(value_type = String))]
+        payer: PublicKey,
+        /// Must be positive.
+        amount: u64,
+        /// Short text that every member can read; may be empty.
+        #[serde(default)]
+        reference: String,
+    },
+    /// Divides an expense that this account paid into shares that sum to it exactly, and asks for the others' shares.
+    Split {
+        /// The expense. Leftover minor units go to the largest remainders, and on a tie to the earlier participant.
+        total: u64,
+        /// Up to 128 accounts. This account bears a share only if it is listed.
+        participants: Vec<Participant>,
+        /// Short text that every member can read; may be empty.
+        #[serde(default)]
+        reference: String,
+    },
+    /// Pays this account's share of a payment request.
+    PayRequest {
+        /// The request's position in the log.
+        position: u64,
+    },
+    /// Withdraws this account's payment request, or declines its share of another's.
+    CancelRequest {
+        /// The request's position in the log.
+        position: u64,
+    },
+    /// Returns all or part of a payment to this account. The refunds of a payment never sum to more than it.
+    Refund {
+        /// The payment's position in the log.
+        position: u64,
+        /// Defaults to all that is not refunded yet.
+        amount: Option<u64>,
+        /// Short text that every member can read; may be empty.
+        #[serde(default)]
+        reference: String,
+    },
+    /// From a host, ends the group. From another voter, counts toward a quorum that ends it.
+    Dissolve {},
+}
+
+/// One account of a [`Request::Split`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Participant {
+    /// The account's key.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub account: PublicKey,
+    /// The relative size of its share. Defaults to 1.
+    #[serde(default = "get_default_weight")]
+    pub weight: u32,
+}
+
+fn get_default_weight() -> u32 {
+    1
 }

@@ -10,8 +10,10 @@ use crate::{Ledger, merkle};
 const SEGMENT_LENGTH: usize = 32;
 /// Nothing is archived up to this many active accounts, so a group of 80 with some turnover never needs a revival.
 const RETAINED_ACTIVE_COUNT: usize = 112;
+/// Beyond this many accounts in all, the archive needs that room in the snapshot, and the exemption ends.
+const SMALL_GROUP_ACCOUNT_COUNT: u32 = 512;
 /// This many of the most recently active dormant accounts are never archived.
-const RETAINED_DORMANT_COUNT: usize = 16;
+const RETAINED_DORMANT_COUNT: usize = 4;
 /// An account outside the roster is dormant once no record has involved it for this many blocks.
 const DORMANCY_BLOCK_COUNT: u64 = 32;
 /// Revivals are refused from this many active accounts on, so that they cannot take the capacity that joins need.
@@ -25,52 +27,61 @@ pub(crate) struct Archive {
     pub net_transfers: i128,
 }
 
-/// Accounts that were archived together.
+/// Accounts that were archived together: enough of them to refuse a second use of a key, an invite or a ticket.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Segment {
     root: Hash,
-    /// By leaf index; `None` once revived.
-    summaries: Vec<Option<Summary>>,
+    /// By leaf index: the account id less the previous leaf's, and the key's fingerprint.
+    leaves: Vec<(u32, Fingerprint)>,
+    /// One bit per leaf index.
+    revived_mask: u32,
+    credentials: Vec<Fingerprint>,
 }
 
-/// Enough of an archived account to refuse a second use of its key, invite or tickets.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct Summary {
-    id: AccountId,
-    key: Fingerprint,
-    credentials: Vec<Fingerprint>,
+impl Segment {
+    /// Returns the leaf index, id and key fingerprint of each account that is not revived.
+    fn iter_accounts(&self) -> impl Iterator<Item = (u8, AccountId, Fingerprint)> {
+        let accounts = (0..SEGMENT_LENGTH as u8).zip(&self.leaves).scan(0u32, |id, (index, &(id_delta, key))| {
+            *id = id.saturating_add(id_delta);
+            Some((index, AccountId(*id), key))
+        });
+        accounts.filter(|(index, ..)| self.revived_mask >> index & 1 == 0)
+    }
 }
 
 fn hash_account(account: &Account) -> Hash {
     Hash::compute("huddle/archived-account", account)
 }
 
+/// Returns whether the proof of `archived` leads to its `segment_root`.
+pub(crate) fn is_in_segment(archived: &ArchivedAccount) -> bool {
+    let ArchivedAccount { account, segment_root, index, proof } = archived;
+    merkle::verify_proof(proof, hash_account(account), (*index).into(), SEGMENT_LENGTH as u64, segment_root)
+}
+
 impl Archive {
-    fn iter_summaries(&self) -> impl Iterator<Item = &Summary> {
-        self.segments.iter().flat_map(|segment| &segment.summaries).flatten()
+    pub fn iter_segment_roots(&self) -> impl Iterator<Item = Hash> {
+        self.segments.iter().map(|segment| segment.root)
     }
 
     pub fn iter_account_ids(&self) -> impl Iterator<Item = AccountId> {
-        self.iter_summaries().map(|summary| summary.id)
+        self.segments.iter().flat_map(Segment::iter_accounts).map(|(_, id, _)| id)
     }
 
     pub fn find_account_id(&self, key: Fingerprint) -> Option<AccountId> {
-        self.iter_summaries().find(|summary| summary.key == key).map(|summary| summary.id)
+        self.segments.iter().flat_map(Segment::iter_accounts).find_map(|(_, id, other)| (other == key).then_some(id))
     }
 
     pub fn contains_credential(&self, credential: Fingerprint) -> bool {
-        self.iter_summaries().any(|summary| summary.credentials.contains(&credential))
+        self.segments.iter().any(|segment| segment.credentials.contains(&credential))
     }
 
     /// Returns the index of the segment that proves `archived` to be the current state of an archived account.
     pub fn find_segment(&self, archived: &ArchivedAccount) -> Option<usize> {
         let segment_index = self.segments.iter().position(|segment| segment.root == archived.segment_root)?;
-        let Segment { root, summaries } = &self.segments[segment_index];
-        let summary = summaries.get(usize::from(archived.index))?.as_ref()?;
-        let leaf = hash_account(&archived.account);
-        let is_included =
-            merkle::verify_proof(&archived.proof, leaf, archived.index.into(), SEGMENT_LENGTH as u64, root);
-        (summary.id == archived.account.id && is_included).then_some(segment_index)
+        let mut accounts = self.segments[segment_index].iter_accounts();
+        let is_listed = accounts.any(|(index, id, _)| (index, id) == (archived.index, archived.account.id));
+        (is_listed && is_in_segment(archived)).then_some(segment_index)
     }
 }
 
@@ -86,9 +97,11 @@ impl Ledger {
         // Hosts go last: in a stall they are the payees.
         dormant.sort_by_key(|account| (self.is_host(account.id), account.last_active_height));
         dormant.truncate(dormant.len().saturating_sub(RETAINED_DORMANT_COUNT));
-        let ids: Vec<AccountId> = dormant.iter().map(|account| account.id).collect();
-        for segment_ids in ids.chunks_exact(SEGMENT_LENGTH) {
-            if self.state.accounts.len() > RETAINED_ACTIVE_COUNT {
+        let mut ids: Vec<AccountId> = dormant.iter().map(|account| account.id).collect();
+        for segment_ids in ids.chunks_exact_mut(SEGMENT_LENGTH) {
+            if self.state.accounts.len() > RETAINED_ACTIVE_COUNT || self.state.account_count > SMALL_GROUP_ACCOUNT_COUNT
+            {
+                segment_ids.sort_unstable();
                 self.archive_segment(segment_ids);
             }
         }
@@ -102,10 +115,12 @@ impl Ledger {
         }
         let leaves: Vec<Hash> = accounts.iter().map(hash_account).collect();
         let root = leaves.iter().copied().collect::<Accumulator>().compute_root();
-        let mut summaries = Vec::new();
+        let mut segment = Segment { root, leaves: Vec::new(), revived_mask: 0, credentials: Vec::new() };
+        let mut previous_id = 0;
         for (index, account) in (0u8..).zip(accounts) {
-            let key = self.compute_fingerprint(&account.key);
-            summaries.push(Some(Summary { id: account.id, key, credentials: account.credentials.clone() }));
+            let id_delta = account.id.0 - std::mem::replace(&mut previous_id, account.id.0);
+            segment.leaves.push((id_delta, self.compute_fingerprint(&account.key)));
+            segment.credentials.extend(&account.credentials);
             self.state.archive.net_transfers += account.get_net_transfers();
             self.state.requests.remove_payee(account.id);
             let proof = merkle::build_proof_from_leaves(index.into(), &leaves).expect("index is below leaves.len()");
@@ -116,7 +131,7 @@ impl Ledger {
                 proof,
             })));
         }
-        self.state.archive.segments.push(Segment { root, summaries });
+        self.state.archive.segments.push(segment);
     }
 
     /// Returns whether `archived` proves the present state of an archived account.
@@ -134,8 +149,10 @@ impl Ledger {
     pub(crate) fn revive_account(&mut self, archived: &ArchivedAccount) {
         let archive = &mut self.state.archive;
         let Some(segment_index) = archive.find_segment(archived) else { return };
-        archive.segments[segment_index].summaries[usize::from(archived.index)] = None;
-        archive.segments.retain(|segment| segment.summaries.iter().any(Option::is_some));
+        let segment = &mut archive.segments[segment_index];
+        segment.revived_mask |= 1 << archived.index;
+        segment.credentials.retain(|credential| !archived.account.credentials.contains(credential));
+        archive.segments.retain(|segment| segment.iter_accounts().next().is_some());
         archive.net_transfers -= archived.account.get_net_transfers();
         self.state.accounts.insert(archived.account.id, archived.account.clone());
         self.append_record(RecordBody::Revived(archived.account.id));

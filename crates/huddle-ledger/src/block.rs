@@ -57,6 +57,7 @@ impl Ledger {
         let step_ms = elapsed_ms.clamp(STEP_RANGE_MS.0, STEP_RANGE_MS.1);
         self.update_silences(&ordering.frontier, step_ms);
         self.schedule.active_time_ms += step_ms;
+        self.state.planner.drain_resume_buckets(elapsed_ms.max(step_ms));
         self.set_record_time(ordering.block_time_ms);
         self.state.ordering = ordering;
         self.state.height += 1;
@@ -178,6 +179,7 @@ impl Ledger {
             self.state.planner.cancel_addition(voter.account);
         }
         self.schedule = CheckpointSchedule::default();
+        self.record_log_root();
         let snapshot = Snapshot::new(&self.state, self.roster.clone(), change);
         self.pending = Some(Certificate::new_unsigned(snapshot.checkpoint.clone()));
         snapshot

@@ -32,6 +32,11 @@ impl DrawIndex {
         }
     }
 
+    /// Returns the number of tickets with a draw.
+    pub fn get_ticket_count(&self) -> usize {
+        self.draws.len()
+    }
+
     /// Returns each ticket with its draws, by increasing `range.start`.
     pub fn iter_tickets(&self) -> impl Iterator<Item = (&Ticket, &[GroupDraw])> {
         self.draws.iter().map(|(ticket, draws)| (ticket, draws.as_slice()))

@@ -55,7 +55,7 @@ impl Ledger {
             Item::Carried(signed) => self.is_executable(signed) && signed.verify(&self.group, &*self.verifier),
             Item::RequestCheckpoint => !self.schedule.is_requested,
             Item::Expel(proof) => self.can_expel(proof),
-            Item::BlockTicket(proof) => self.can_block_ticket(proof),
+            Item::BlockTicket(proof) => self.check_double_draw_proof(proof).is_ok(),
             Item::Revive(archived) => self.can_revive(archived),
         }
     }
@@ -106,7 +106,7 @@ impl Ledger {
             Operation::Transfer(transfer) => self.check_transfer(account, transfer),
             Operation::Join(join) => self.check_join(&account.key, &join.admission),
             Operation::Deposit(deposit) => is_open.and_then(|()| self.check_deposit(account, deposit)),
-            Operation::Resume { checkpoint, .. } => is_open.and(self.check_resume(checkpoint)),
+            Operation::Resume { checkpoint, .. } => is_open.and(self.check_resume(sender, checkpoint)),
             Operation::Suspend | Operation::Leave => is_open,
             Operation::AppointHost(host) => is_open.and(self.check_appointment(sender, *host)),
             Operation::Request(request) => is_open.and(self.check_request(sender, request)),

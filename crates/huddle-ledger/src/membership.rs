@@ -38,10 +38,11 @@ impl Ledger {
         self.get_membership(account).voter.is_some()
     }
 
-    pub(crate) fn check_resume(&self, checkpoint: &Fingerprint) -> Result<(), Rejection> {
+    pub(crate) fn check_resume(&self, account: AccountId, checkpoint: &Fingerprint) -> Result<(), Rejection> {
         let is_recent =
             self.state.recent_checkpoints.contains(checkpoint) || *checkpoint == self.get_latest_fingerprint();
         ensure(is_recent, Rejection::StaleResume)?;
+        ensure(self.state.planner.is_resume_allowed(account), Rejection::ResumeRateExceeded)?;
         ensure(self.state.planner.waiting.len() < MAX_WAITING_ACCOUNTS, Rejection::GroupFull)
     }
 

@@ -7,6 +7,7 @@ use huddle_types::{
 
 use crate::Ledger;
 use crate::execution::ensure;
+use crate::refund::record_refund;
 
 const MAX_DEPOSIT_SERIES: usize = 64;
 const MAX_TICKETS_PER_ACCOUNT: usize = 8;
@@ -35,6 +36,7 @@ impl Ledger {
         ensure(payer.is_open(), Rejection::SenderClosed)?;
         ensure(payee.is_open() || matches!(transfer.get_purpose(), Purpose::Refund(_)), Rejection::RecipientClosed)?;
         check_amount(transfer.amount)?;
+        self.check_refund(payer.id, payee, transfer)?;
         if let Purpose::Request(position) = transfer.get_purpose() {
             let expected = self.state.requests.find_share(position, payer.id);
             ensure(expected == Some((payee.id, transfer.amount)), Rejection::UnknownRequest)?;
@@ -49,8 +51,12 @@ impl Ledger {
         if let Some(draw) = transfer.get_draw() {
             self.apply_draw(payer, draw);
         }
-        if let Purpose::Request(position) = transfer.get_purpose() {
-            self.state.requests.remove_party(position, payer);
+        match transfer.get_purpose() {
+            Purpose::Payment => {}
+            Purpose::Request(position) => self.state.requests.remove_party(position, payer),
+            Purpose::Refund(position) => {
+                record_refund(self.state.get_account_mut(transfer.payee), position, transfer.amount)
+            }
         }
         let payer = self.state.get_account_mut(payer);
         payer.balance -= transfer.amount as Balance;
@@ -139,11 +145,12 @@ impl Ledger {
         self.append_record(RecordBody::Funded { account, amount, source });
     }
 
-    pub(crate) fn can_block_ticket(&self, proof: &DoubleDrawProof) -> bool {
-        self.state.blocked_tickets.len() < MAX_BLOCKED_TICKETS
-            && self.genesis.accepts_ticket(&proof.ticket)
-            && !self.is_ticket_blocked(&proof.ticket.key)
-            && proof.verify(&*self.verifier)
+    /// Checks that ordering `proof` would block its ticket.
+    pub fn check_double_draw_proof(&self, proof: &DoubleDrawProof) -> Result<(), Rejection> {
+        ensure(self.genesis.accepts_ticket(&proof.ticket), Rejection::InvalidTicket)?;
+        ensure(!self.is_ticket_blocked(&proof.ticket.key), Rejection::TicketBlocked)?;
+        ensure(self.state.blocked_tickets.len() < MAX_BLOCKED_TICKETS, Rejection::LimitReached)?;
+        ensure(proof.verify(&*self.verifier), Rejection::InvalidTicket)
     }
 
     pub(crate) fn block_ticket(&mut self, proof: &DoubleDrawProof) {

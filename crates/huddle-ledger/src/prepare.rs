@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_types::{
-    Account, AccountId, Amount, BearerTicket, Deposit, DepositTotal, Draw, LogRecord, Memo, Name, Operation,
-    PaymentRequest, Position, PublicKey, Purpose, Rejection, SecretKey, Share, Transfer, TransferDetails,
+    Account, AccountId, Amount, BearerTicket, Deposit, DepositTotal, Draw, Memo, Name, Operation, PaymentRequest,
+    Position, PublicKey, Purpose, Rejection, SecretKey, Share, Transfer, TransferDetails,
 };
 
 use crate::Ledger;
@@ -12,7 +12,7 @@ use crate::execution::ensure;
 use crate::money::check_amount;
 
 /// Why an operation cannot be built. Nothing has been submitted.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum PrepareError {
     /// The ledger would reject it.
     #[error(transparent)]
@@ -21,23 +21,45 @@ pub enum PrepareError {
     #[error("only the group's issuer can sign a deposit")]
     NotIssuer,
     /// The ticket has too little value left.
-    #[error("the ticket has only {remaining} minor units left")]
+    #[error("the ticket has only {remaining} left")]
     TicketExhausted {
-        /// The value that no draw has covered.
-        remaining: Amount,
+        /// The value that no draw has covered, formatted for people.
+        remaining: String,
     },
     /// The record cannot be refunded by this account.
     #[error("position {0} is not an applied payment to this account")]
     NotRefundable(Position),
     /// The refunds would sum to more than the original.
-    #[error("the refund exceeds the {remaining} minor units of the original transfer that are not yet refunded")]
+    #[error("the refund exceeds the {remaining} of the original payment that is not yet refunded")]
     RefundTooLarge {
-        /// The original amount less its earlier refunds.
-        remaining: Amount,
+        /// The original amount less its earlier refunds, formatted for people.
+        remaining: String,
     },
+    /// The payer of a refunded payment must be revived first.
+    #[error("account {} is archived", .0.0)]
+    Archived(AccountId),
+    /// The original of a refund has no inclusion proof yet.
+    #[error("no checkpoint covers position {0} yet")]
+    ProofNeeded(Position),
     /// The participants of a split are unusable.
     #[error("a split needs distinct participants with positive weights, and a share for someone other than the payee")]
     InvalidSplit,
+}
+
+impl PrepareError {
+    /// Returns the stable code, such as `ticket_exhausted`.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::Rejected(rejection) => rejection.get_code(),
+            Self::NotIssuer => "permission_denied",
+            Self::TicketExhausted { .. } => "ticket_exhausted",
+            Self::NotRefundable(_) => Rejection::InvalidRefund.get_code(),
+            Self::RefundTooLarge { .. } => Rejection::RefundTooLarge.get_code(),
+            Self::Archived(_) => Rejection::AccountArchived.get_code(),
+            Self::ProofNeeded(_) => "not_certified",
+            Self::InvalidSplit => "invalid_split",
+        }
+    }
 }
 
 impl Ledger {
@@ -71,9 +93,9 @@ impl Ledger {
 
     /// Signs the next `amount` of `bearer` over to `account_key`, which may still be joining.
     ///
-    /// `cursor` is the highest `range.end` that this device has signed on the ticket in any group. The caller must
-    /// durably advance it to the result's `range.end` before the draw leaves the device. `pending` holds the account's
-    /// operations that have no result yet.
+    /// No part of the ticket from `cursor` on may have been signed for another group, and the caller must durably
+    /// record the result's range before the draw leaves the device. `pending` holds the account's operations that have
+    /// no result yet.
     pub fn prepare_draw<'a>(
         &self,
         bearer: &BearerTicket,
@@ -93,10 +115,41 @@ impl Ledger {
         let (start, cursor) =
             last_range.filter(|range| range.end >= cursor).map_or((cursor, cursor), |range| (range.start, range.end));
         let remaining = bearer.ticket.value.saturating_sub(cursor);
-        ensure(amount <= remaining, PrepareError::TicketExhausted { remaining })?;
+        ensure(
+            amount <= remaining,
+            PrepareError::TicketExhausted { remaining: self.genesis.currency.format_money(remaining) },
+        )?;
         let draw = bearer.sign_draw(&self.group, account_key, start..cursor + amount);
         self.check_draw(account, &draw)?;
         Ok(draw)
+    }
+
+    /// Returns the balance of `account_key`, which may still be joining, after its `pending` operations that have funds.
+    pub fn predict_balance<'a>(
+        &self,
+        account_key: &PublicKey,
+        pending: impl IntoIterator<Item = &'a Operation>,
+    ) -> i128 {
+        let account = self.find_account(account_key);
+        let mut balance = account.map_or(0, |account| i128::from(account.balance));
+        let mut range_ends: BTreeMap<_, _> = (account.into_iter().flat_map(|account| &account.draws))
+            .flat_map(|drawn| drawn.ranges.iter().map(|range| ((drawn.ticket.key, range.start), range.end)))
+            .collect();
+        for operation in pending {
+            let credit = match (operation, operation.as_transfer().and_then(Transfer::get_draw)) {
+                (Operation::Deposit(deposit), _) if deposit.payee == *account_key => deposit.amount,
+                (_, Some(Draw { ticket, range })) => {
+                    let previous_end = range_ends.insert((ticket.key, range.start), range.end);
+                    range.end.saturating_sub(previous_end.unwrap_or(range.start))
+                }
+                _ => 0,
+            };
+            let next_balance = balance + i128::from(credit) - i128::from(operation.get_debit());
+            if next_balance >= -i128::from(self.genesis.credit_limit) {
+                balance = next_balance;
+            }
+        }
+        balance
     }
 
     /// Returns the transfer with which `debtor` pays its share of the request at `position`.
@@ -104,28 +157,6 @@ impl Ledger {
         let (payee, amount) = self.state.requests.find_share(position, debtor).ok_or(Rejection::UnknownRequest)?;
         Ok(Transfer::new(payee, amount, TransferDetails { purpose: Purpose::Request(position), ..Default::default() }))
     }
-}
-
-/// Returns the transfer with which `refunder` refunds `amount`, or all that remains, of the `original` record at
-/// `position`. `earlier` must hold every applied and pending operation of `refunder` after `position`.
-pub fn prepare_refund<'a>(
-    refunder: AccountId,
-    (position, original): (Position, &LogRecord),
-    amount: Option<Amount>,
-    memo: Memo,
-    earlier: impl IntoIterator<Item = &'a Operation>,
-) -> Result<Transfer, PrepareError> {
-    let (payer, transfer) = (original.as_applied_transfer())
-        .filter(|(_, transfer)| transfer.payee == refunder && !matches!(transfer.get_purpose(), Purpose::Refund(_)))
-        .ok_or(PrepareError::NotRefundable(position))?;
-    let purpose = Purpose::Refund(position);
-    let remaining = (earlier.into_iter().filter_map(Operation::as_transfer))
-        .filter(|refund| refund.get_purpose() == purpose)
-        .fold(transfer.amount, |remaining, refund| remaining.saturating_sub(refund.amount));
-    let amount = amount.unwrap_or(remaining);
-    ensure(remaining > 0 && amount <= remaining, PrepareError::RefundTooLarge { remaining })?;
-    check_amount(amount)?;
-    Ok(Transfer::new(payer, amount, TransferDetails { memo, purpose, draw: None }))
 }
 
 /// Splits `total` in proportion to the `(account, weight)` pairs of `participants`, so that the parts sum to `total`

@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use huddle_types::{CertificateConflict, DoubleDrawProof, ForkProof, GroupId, Verifier};
+use huddle_types::{CertificateConflict, DoubleDrawProof, ForkProof, GroupId, Purpose, Verifier};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::execution::ensure;
-use crate::{AuditError, ChainError, Receipt, SnapshotError, Statement, VerifiedStatement};
+use crate::{AuditError, ChainError, Identity, Receipt, SnapshotError, Statement, VerifiedStatement};
 
 const VERSION: u32 = 1;
 
@@ -113,10 +113,17 @@ fn describe_record(receipt: &Receipt) -> String {
     else {
         return "a record that is not a transfer".to_owned();
     };
-    let currency = &receipt.genesis.currency;
     let result = entry.rejection.map_or("applied".to_owned(), |rejection| format!("REJECTED ({rejection})"));
-    let (amount, payer, payee) = (currency.format_amount(transfer.amount), entry.account.0, transfer.payee.0);
-    format!("transfer of {amount} {} from account {payer} to account {payee}, {result}", currency.code())
+    let [payer, payee] = [entry.account, transfer.payee].map(|id| {
+        let describe = |party: Identity| format!("{} ({:?})", party.key, party.name.as_str());
+        receipt.find_party(id).map_or_else(|| format!("account {}", id.0), describe)
+    });
+    let kind = match transfer.get_purpose() {
+        Purpose::Refund(position) => format!("refund for position {position}"),
+        Purpose::Payment | Purpose::Request(_) => "transfer".to_owned(),
+    };
+    let amount = receipt.genesis.currency.format_money(transfer.amount);
+    format!("{kind} of {amount} from {payer} to {payee}, {result}")
 }
 
 fn describe_statement(statement: &VerifiedStatement) -> String {
@@ -141,11 +148,8 @@ impl fmt::Display for VerifiedProof {
             }
             Self::DoubleDraw(proof) => {
                 let DoubleDrawProof { ticket, draws: [first, second] } = &**proof;
-                let amount = ticket.currency.format_amount(first.range.get_overlap(&second.range));
-                (
-                    "double draw",
-                    format!("ticket {} was drawn twice for {amount} {}", ticket.key, ticket.currency.code()),
-                )
+                let amount = ticket.currency.format_money(first.range.get_overlap(&second.range));
+                ("double draw", format!("ticket {} was drawn twice for {amount}", ticket.key))
             }
             Self::CertificateConflict(conflict) => {
                 let keys: Vec<_> = conflict.get_accused_keys().iter().map(ToString::to_string).collect();

@@ -15,6 +15,9 @@ const SUSPENSION: Silence = Silence { block_count: 8, duration_ms: 4000 };
 const NEWCOMER_SUSPENSION: Silence = Silence { block_count: 12, duration_ms: 6000 };
 /// From here on a voter no longer counts as live when additions are sized.
 const UNRESPONSIVE: Silence = Silence { block_count: 3, duration_ms: 1500 };
+/// Each `Resume` costs the group an epoch, so an account gets one per interval of block time after an initial burst.
+const RESUME_INTERVAL_MS: u64 = 10_000;
+const RESUME_BURST_COUNT: u64 = 8;
 
 /// How long a voter's frontier has not moved.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,10 +42,25 @@ pub(crate) struct RosterPlanner {
     pub suspending: BTreeSet<AccountId>,
     /// The voters whose frontier did not move in the last block.
     silences: BTreeMap<VoterId, Silence>,
+    /// A leaky bucket for each account with a recent `Resume`: the block time until it is empty.
+    resume_buckets_ms: BTreeMap<AccountId, u64>,
 }
 
 impl RosterPlanner {
+    pub fn is_resume_allowed(&self, account: AccountId) -> bool {
+        let max_level_ms = (RESUME_BURST_COUNT - 1) * RESUME_INTERVAL_MS;
+        self.resume_buckets_ms.get(&account).is_none_or(|&level_ms| level_ms <= max_level_ms)
+    }
+
+    pub fn drain_resume_buckets(&mut self, elapsed_ms: u64) {
+        self.resume_buckets_ms.retain(|_, level_ms| {
+            *level_ms = level_ms.saturating_sub(elapsed_ms);
+            *level_ms > 0
+        });
+    }
+
     pub fn request_addition(&mut self, account: AccountId) {
+        *self.resume_buckets_ms.entry(account).or_default() += RESUME_INTERVAL_MS;
         self.suspending.remove(&account);
         if !self.waiting.contains(&account) {
             self.waiting.push(account);

@@ -52,6 +52,7 @@ impl Snapshot {
             log_length: state.log.length(),
             log_root: state.log.compute_root(),
             snapshot_hash: Self::compute_hash(&bytes),
+            identity_root: state.compute_identity_root(),
             roster,
             change,
             is_closing: state.is_dissolved,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use huddle_types::{Account, AccountId, Fingerprint, Height, OrderingState, PublicKey, Rejection};
+use huddle_types::{Account, AccountId, Fingerprint, Hash, Height, OrderingState, PublicKey, Rejection};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Archive;
@@ -16,6 +16,8 @@ pub(crate) struct State {
     pub height: Height,
     pub ordering: OrderingState,
     pub log: Accumulator,
+    /// The log's root at the latest checkpoints, by length. A refund proves its original against one of them.
+    pub recent_log_roots: BTreeMap<u64, Hash>,
     /// The active accounts: all that are not archived.
     #[serde(with = "serde_with::rust::maps_duplicate_key_is_error")]
     pub accounts: BTreeMap<AccountId, Account>,

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use huddle_types::codec::{self, DecodeError};
-use huddle_types::{
-    Account, AccountId, ArchivedAccount, Certificate, Genesis, GroupId, LogRecord, RecordBody, Verifier,
-};
+use huddle_types::{Account, AccountId, ArchivedAccount, Certificate, Genesis, GroupId, LogRecord, Verifier};
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{Auditor, check_conservation};
@@ -28,28 +26,44 @@ pub struct Statement {
     chain: Vec<Certificate>,
 }
 
+fn list_accounts<'a>(state: &'a State, archived: &'a BTreeMap<AccountId, ArchivedAccount>) -> Vec<&'a Account> {
+    let mut accounts: Vec<_> = state.accounts.values().chain(archived.values().map(|each| &each.account)).collect();
+    accounts.sort_by_key(|account| account.id);
+    accounts
+}
+
+fn count_missing_accounts(state: &State, archived: &BTreeMap<AccountId, ArchivedAccount>) -> usize {
+    (state.account_count as usize).saturating_sub(state.accounts.len() + archived.len())
+}
+
 impl Statement {
     /// Assembles the statement at the last certificate of `chain`, which starts from [`Genesis::get_initial_roster`].
     ///
-    /// `snapshot_bytes` belong to that certificate. `archive_records` should include every [`RecordBody::Archived`]
-    /// record that the node holds; other and superseded records are skipped. `uncertified_records` are the final
-    /// records from the checkpoint's `log_length` on.
-    pub fn new<'a>(
+    /// `snapshot_bytes` belong to that certificate. `archived_accounts` should include every one that the node holds;
+    /// superseded ones are skipped. `uncertified_records` are the final records from the checkpoint's `log_length` on.
+    pub fn new(
         genesis: Genesis,
         chain: Vec<Certificate>,
         snapshot_bytes: &[u8],
-        archive_records: impl IntoIterator<Item = &'a LogRecord>,
+        archived_accounts: &[ArchivedAccount],
         uncertified_records: Vec<LogRecord>,
     ) -> Result<Self, DecodeError> {
         let state: State = codec::decode(snapshot_bytes)?;
-        let archived = (archive_records.into_iter())
-            .filter_map(
-                |record| if let RecordBody::Archived(archived) = &record.body { Some(&**archived) } else { None },
-            )
+        let archived = (archived_accounts.iter())
             .filter(|archived| state.archive.find_segment(archived).is_some())
             .map(|archived| (archived.account.id, archived.clone()))
             .collect();
         Ok(Self { is_closed: state.is_dissolved, genesis, state, archived, uncertified_records, chain })
+    }
+
+    /// Returns the active and the included archived accounts, by increasing id.
+    pub fn list_accounts(&self) -> Vec<&Account> {
+        list_accounts(&self.state, &self.archived)
+    }
+
+    /// Returns the number of archived accounts that are not included.
+    pub fn get_missing_account_count(&self) -> usize {
+        count_missing_accounts(&self.state, &self.archived)
     }
 
     /// Checks the chain, the snapshot, and the signature behind every credit and debit.
@@ -117,15 +131,12 @@ impl VerifiedStatement {
 
     /// Returns the active and the included archived accounts, by increasing id.
     pub fn list_accounts(&self) -> Vec<&Account> {
-        let archived = self.archived.values().map(|archived| &archived.account);
-        let mut accounts: Vec<_> = self.state.accounts.values().chain(archived).collect();
-        accounts.sort_by_key(|account| account.id);
-        accounts
+        list_accounts(&self.state, &self.archived)
     }
 
     /// Returns the number of archived accounts whose records the exporting device had not fetched.
     pub fn get_missing_account_count(&self) -> usize {
-        self.state.account_count as usize - self.state.accounts.len() - self.archived.len()
+        count_missing_accounts(&self.state, &self.archived)
     }
 
     /// Takes missing archived accounts from `other`, which may be at any checkpoint of the same group.

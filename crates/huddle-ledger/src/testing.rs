@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use huddle_types::{
-    Account, AccountId, Admission, Amount, BearerTicket, Certificate, Currency, DirectVerifier, Entries, Event,
-    EventBody, EventId, EventRef, Frontier, Genesis, Hash, InviteSecret, Item, Join, KeySeed, LogRecord, Operation,
-    OrderingState, Payload, Rejection, Roster, SecretKey, SignedEntries, TimestampMs, Transfer, TransferDetails,
-    Verifier, Voter,
+    Account, AccountId, Admission, Amount, ArchivedAccount, BearerTicket, Certificate, Currency, DirectVerifier,
+    Entries, Event, EventBody, EventId, EventRef, Frontier, Genesis, Hash, InclusionProof, InviteSecret, Item, Join,
+    KeySeed, LogRecord, Operation, OrderingState, Payload, RecordBody, Rejection, Roster, SecretKey, SignedEntries,
+    TimestampMs, Transfer, TransferDetails, Verifier, Voter,
 };
 
 use crate::{BlockOutcome, Ledger, Receipt, Snapshot, Statement, merkle, select_chain};
@@ -259,22 +259,36 @@ impl TestGroup {
         select_chain(trusted, self.certificates.last().unwrap(), get_certificate).unwrap()
     }
 
+    /// Returns the content of every [`RecordBody::Archived`] record.
+    pub fn list_archived_accounts(&self) -> Vec<ArchivedAccount> {
+        let bodies = self.log.iter().map(|record| &record.body);
+        bodies
+            .filter_map(|body| if let RecordBody::Archived(each) = body { Some((**each).clone()) } else { None })
+            .collect()
+    }
+
     /// Returns the statement at the latest certificate.
     pub fn export_statement(&self) -> Statement {
         let genesis = self.ledger.genesis().clone();
         let snapshot = &self.snapshots[self.certificates.len() - 1];
-        let (certified, later) = self.log.split_at(snapshot.checkpoint.log_length as usize);
+        let later = self.log[snapshot.checkpoint.log_length as usize..].to_vec();
         let chain = self.select_chain(&genesis.get_initial_roster());
-        Statement::new(genesis, chain, &snapshot.bytes, certified, later.to_vec()).unwrap()
+        Statement::new(genesis, chain, &snapshot.bytes, &self.list_archived_accounts(), later).unwrap()
+    }
+
+    /// Returns the proof for `position` in the first `length` records, if they include it.
+    pub fn build_proof(&self, position: u64, length: u64) -> Option<InclusionProof> {
+        let leaves: Vec<_> = self.log[..length as usize].iter().map(merkle::hash_record).collect();
+        merkle::build_proof_from_leaves(position, &leaves)
     }
 
     /// Returns the receipt for `position`, which the latest certificate must cover.
     pub fn export_receipt(&self, position: u64) -> Receipt {
         let genesis = self.ledger.genesis().clone();
+        let snapshot = &self.snapshots[self.certificates.len() - 1];
         let chain = self.select_chain(&genesis.get_initial_roster());
-        let certified = &self.log[..chain.last().unwrap().checkpoint.log_length as usize];
-        let leaves: Vec<_> = certified.iter().map(merkle::hash_record).collect();
-        let proof = merkle::build_proof_from_leaves(position, &leaves).unwrap();
-        Receipt { position, record: certified[position as usize].clone(), genesis, proof, chain }
+        let proof = self.build_proof(position, snapshot.checkpoint.log_length).unwrap();
+        let proven_record = (position, self.log[position as usize].clone(), proof);
+        Receipt::new(genesis, chain, &snapshot.bytes, &self.list_archived_accounts(), proven_record).unwrap()
     }
 }

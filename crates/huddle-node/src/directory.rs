@@ -85,12 +85,15 @@ impl DataDirectory {
 }
 
 /// Reads the secret key at `path`, or generates one and stores it there if the file does not exist.
-///
-/// The file holds 64 hexadecimal digits. One that other users can access is refused.
 pub fn load_or_create_key(path: &Path) -> Result<SecretKey> {
     if !path.try_exists().with_path(path)? {
         store_key(path, &SecretKey::from_seed(rand::random()))?;
     }
+    load_key(path)
+}
+
+/// Reads the secret key at `path`, which holds 64 hexadecimal digits. A file that other users can access is refused.
+pub fn load_key(path: &Path) -> Result<SecretKey> {
     let refuse_file = |reason| Error::InvalidKeyFile { path: path.to_owned(), reason };
     if fs::metadata(path).with_path(path)?.permissions().mode() & 0o077 != 0 {
         return Err(refuse_file("other users can access it; set its mode to 600"));

@@ -34,7 +34,10 @@ struct Shared {
 
 impl Group {
     /// Starts driving `engine`.
-    pub(crate) fn start(id: GroupId, runtime: Arc<Runtime>, engine: Result<Engine, String>) -> Self {
+    pub(crate) fn start(id: GroupId, runtime: Arc<Runtime>, mut engine: Result<Engine, String>) -> Self {
+        if let Ok(engine) = &mut engine {
+            engine.set_ticket_store(runtime.tickets.clone());
+        }
         let (changes, own_changes) = Default::default();
         let group = Self(Arc::new(Shared { id, runtime, engine: Mutex::new(engine), changes, own_changes }));
         if let Err(error) = group.add_addresses(&[]) {
@@ -73,9 +76,16 @@ impl Group {
 
     /// Signs a single-use invite, and adds the addresses at which the transport reaches the group.
     pub fn create_invite(&self) -> Result<Invite> {
-        let mut invite = self.update(|engine, now| engine.create_invite(now))?;
-        invite.addresses = self.0.runtime.transport.list_invite_addresses(self.0.id);
-        Ok(invite)
+        Ok(self.add_invite_addresses(self.update(Engine::create_invite)?))
+    }
+
+    /// Like [`Self::create_invite`], but the code is reusable and admits only holders of the issuer's tickets.
+    pub fn create_stall_code(&self) -> Result<Invite> {
+        Ok(self.add_invite_addresses(self.update(Engine::create_stall_code)?))
+    }
+
+    fn add_invite_addresses(&self, invite: Invite) -> Invite {
+        Invite { addresses: self.0.runtime.transport.list_invite_addresses(self.0.id), ..invite }
     }
 
     /// Returns a receiver that is marked as changed by each new final entry and each change of status.

@@ -15,13 +15,15 @@ mod directory;
 mod error;
 mod group;
 mod node;
+mod proof_carrier;
 mod quota;
 mod runtime;
 mod subscription;
+mod ticket_file;
 mod timer;
 pub mod transport;
 
-pub use directory::{KEY_FILE_NAME, load_or_create_key, store_key, write_private_file};
+pub use directory::{KEY_FILE_NAME, load_key, load_or_create_key, store_key, write_private_file};
 pub use error::{Error, Result};
 pub use group::Group;
 pub use huddle_engine as engine;

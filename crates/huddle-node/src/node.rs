@@ -1,5 +1,7 @@
 //! One device: its groups and the threads that drive them.
 
+mod tickets;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,8 +19,10 @@ use crate::directory::{
 };
 use crate::error::{Error, PathContext, Result};
 use crate::group::Group;
+use crate::proof_carrier::ProofCarrier;
 use crate::quota::enforce_quota;
 use crate::runtime::Runtime;
+use crate::ticket_file::TicketFile;
 use crate::transport::Transport;
 
 /// Minimum time between periodic quota checks. They run after an engine's timer, so they cause no wake-up.
@@ -56,6 +60,7 @@ struct Device {
     runtime: Arc<Runtime>,
     quota_bytes: u64,
     groups: RwLock<BTreeMap<GroupId, Group>>,
+    proof_carrier: Mutex<ProofCarrier>,
 }
 
 struct Workers {
@@ -72,10 +77,13 @@ impl Node {
         let directory = DataDirectory::open(&config.data_directory)?;
         let secret_key = load_or_create_key(&config.data_directory.join(KEY_FILE_NAME))?;
         let (timer, counters) = Default::default();
-        let runtime = Arc::new(Runtime { secret_key, directory, transport, clock: Clock::new(), timer, counters });
+        let tickets = Arc::new(TicketFile::open(&config.data_directory)?);
+        let runtime =
+            Arc::new(Runtime { secret_key, directory, tickets, transport, clock: Clock::new(), timer, counters });
         let groups = runtime.directory.list_group_ids()?.into_iter().map(|id| (id, restart_group(&runtime, id)));
         let groups = RwLock::new(groups.collect());
-        let device = Arc::new(Device { runtime, quota_bytes: config.quota_bytes, groups });
+        let device =
+            Arc::new(Device { runtime, quota_bytes: config.quota_bytes, groups, proof_carrier: Mutex::default() });
         let workers = Arc::new(Workers { device: device.clone(), threads: Mutex::default() });
         workers.spawn_thread("huddle-receive", Device::receive_datagrams)?;
         workers.spawn_thread("huddle-timer", Device::run_timers)?;
@@ -96,13 +104,20 @@ impl Node {
     }
 
     /// Starts joining the group of `invite` under the display name `name`, and returns without waiting for the group.
+    /// A stall's code needs a ticket from [`Self::add_ticket`]. An account that has left is reopened.
     ///
     /// If the node is already in that group, this returns it. If the group's store is unusable or an earlier join was
     /// rejected, the store is renamed to `GROUP_ID.failed` and the node catches up from the other members.
     pub fn join_group(&self, invite: &Invite, name: &str) -> Result<Group> {
         let config = self.device.runtime.create_engine_config();
-        let start_engine = |config, store, now| Engine::join(config, store, invite, name, now);
+        let start_engine = |config, store, now| {
+            Engine::join_with_admission(config, store, invite, name, self.create_admission(invite)?, now)
+        };
         let group = self.add_group(invite.genesis.compute_group_id(), config, start_engine)?;
+        if group.read(|engine, _| Ok(engine.get_phase()))? == Phase::Left {
+            let admission = self.create_admission(invite)?;
+            group.update(|engine, now| engine.rejoin(now, name, admission))?;
+        }
         group.add_addresses(&invite.addresses)?;
         Ok(group)
     }
@@ -218,6 +233,10 @@ impl Device {
         let mut next_quota_check = Instant::default();
         while timer.wait_for_deadline(clock) {
             self.groups.read().values().for_each(Group::handle_timeout);
+            let groups = self.list_groups();
+            if let Some(deadline) = self.proof_carrier.lock().carry_proofs(clock.read_monotonic(), &groups) {
+                timer.schedule_deadline(deadline);
+            }
             if clock.read_monotonic() >= next_quota_check {
                 next_quota_check = clock.read_monotonic() + QUOTA_CHECK_INTERVAL;
                 if let Err(error) = self.enforce_quota() {

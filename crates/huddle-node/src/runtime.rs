@@ -8,6 +8,7 @@ use huddle_types::{DirectVerifier, GroupId, SecretKey, Transmit};
 
 use crate::clock::Clock;
 use crate::directory::DataDirectory;
+use crate::ticket_file::TicketFile;
 use crate::timer::Timer;
 use crate::transport::Transport;
 
@@ -42,6 +43,7 @@ impl Counters {
 pub(crate) struct Runtime {
     pub secret_key: SecretKey,
     pub directory: DataDirectory,
+    pub tickets: Arc<TicketFile>,
     pub transport: Arc<dyn Transport>,
     pub clock: Clock,
     pub timer: Timer,

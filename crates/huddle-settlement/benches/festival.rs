@@ -1,11 +1,13 @@
 //! Times the settlement of 2,000 stalls, each with 100 customers who pay 5 times from one of 60,000 tickets.
+//!
+//! With `HUDDLE_STATEMENT_DIRECTORY` set, the statements are kept there for timing `huddle settle`.
 
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use huddle_ledger::Proof;
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, issue_ticket};
-use huddle_settlement::{read_statements, settle};
+use huddle_settlement::{Terms, read_statements, settle};
 use huddle_types::Operation;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
@@ -40,21 +42,23 @@ fn write_statement(directory: &Path, group_index: u64) -> PathBuf {
 }
 
 fn main() {
-    let directory = tempfile::tempdir().unwrap();
-    let paths: Vec<_> =
-        (0..GROUP_COUNT).into_par_iter().map(|index| write_statement(directory.path(), index)).collect();
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = std::env::var_os("HUDDLE_STATEMENT_DIRECTORY").map_or(temporary.path().to_owned(), PathBuf::from);
+    let issuer = create_genesis(0).issuer;
+    let terms = Terms { issuer: Some(issuer), ..Terms::default() };
+    let paths: Vec<_> = (0..GROUP_COUNT).into_par_iter().map(|index| write_statement(&directory, index)).collect();
     let byte_count: u64 = paths.iter().map(|path| path.metadata().unwrap().len()).sum();
     let payment_count = GROUP_COUNT * CUSTOMERS_PER_GROUP * PAYMENTS_PER_CUSTOMER;
-    println!("{GROUP_COUNT} statements, {payment_count} payments, {byte_count} bytes");
+    println!("{GROUP_COUNT} statements, {payment_count} payments, {byte_count} bytes, issuer {issuer}");
 
     let pool = rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
     for _ in 0..3 {
         let start = Instant::now();
         let (statements, refused) = pool.install(|| read_statements(&paths, || {}));
         let verification_time = start.elapsed();
-        let settlement = settle(statements, &[]);
+        let settlement = settle(statements, &terms);
         println!("2 threads: {:.1?}, of which verification {verification_time:.1?}", start.elapsed());
         assert!(refused.is_empty());
-        assert_eq!(settlement.issuers[0].totals.owed, i128::from(payment_count * PRICE));
+        assert_eq!(settlement.currencies[0].totals.owed, i128::from(payment_count * PRICE));
     }
 }

@@ -9,7 +9,10 @@ use huddle_types::{
 };
 use serde::Serialize;
 
-use crate::GroupSettlement;
+use crate::{GroupSettlement, Terms};
+
+/// How much each account drew that its holder also drew in another settled group.
+pub(crate) type DoubleDrawn = BTreeMap<(GroupId, PublicKey), i128>;
 
 /// What one issuer owes in one currency.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -26,11 +29,13 @@ pub struct IssuerSettlement {
     pub tickets: Vec<TicketSettlement>,
 }
 
-/// The sums of an [`IssuerSettlement`]. They reconcile exactly: `owed == deposited + tickets.drawn`.
+/// The sums of an [`IssuerSettlement`]. They reconcile exactly: `owed + disputed == deposited + tickets.drawn`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct Totals {
     /// The sum of the payouts.
     pub owed: i128,
+    /// The value that was drawn twice in groups that are not registered.
+    pub disputed: i128,
     /// The sum of the deposits and top-ups that groups credited.
     pub deposited: i128,
     /// The sums over all tickets.
@@ -48,6 +53,8 @@ pub struct Payout {
     pub amount: i128,
     /// The part of `amount` that comes from groups that are not closed.
     pub unclosed_amount: i128,
+    /// A further claim, which is not owed: see [`Terms::registered_groups`].
+    pub disputed: i128,
 }
 
 /// The use of ticket value: `value + overdraft == drawn + reserved + leftover`.
@@ -149,37 +156,43 @@ impl IssuerBooks {
         }
     }
 
-    pub fn add_settled_group(&mut self, statement: &VerifiedStatement, group: &GroupSettlement) {
+    pub fn add_settled_draws(&mut self, statement: &VerifiedStatement) {
         for account in statement.list_accounts() {
-            self.settled_draws.add_account(&group.group, account);
-        }
-        let book = self.by_issuer.entry((group.issuer, group.currency.clone())).or_default();
-        book.totals.deposited += group.deposited;
-        for account in group.accounts.iter().filter(|account| account.owed_by_issuer > 0) {
-            let amount = i128::from(account.owed_by_issuer);
-            let new_payout = || Payout { key: account.key, name: account.name.clone(), amount: 0, unclosed_amount: 0 };
-            let payout = book.payouts.entry(account.key).or_insert_with(new_payout);
-            payout.amount += amount;
-            payout.unclosed_amount += if group.is_closed { 0 } else { amount };
-            book.totals.owed += amount;
+            self.settled_draws.add_account(statement.group(), account);
         }
     }
 
-    pub fn sum_double_drawn_by_group(&self) -> BTreeMap<GroupId, i128> {
-        let mut sums: BTreeMap<GroupId, i128> = BTreeMap::new();
+    pub fn add_payouts(&mut self, group: &GroupSettlement) {
+        let book = self.by_issuer.entry((group.issuer, group.currency.clone())).or_default();
+        book.totals.deposited += group.deposited;
+        for account in group.accounts.iter().filter(|account| account.owed_by_issuer + account.disputed > 0) {
+            let amount = i128::from(account.owed_by_issuer);
+            let new_payout =
+                || Payout { key: account.key, name: account.name.clone(), amount: 0, unclosed_amount: 0, disputed: 0 };
+            let payout = book.payouts.entry(account.key).or_insert_with(new_payout);
+            payout.amount += amount;
+            payout.unclosed_amount += if group.is_closed { 0 } else { amount };
+            payout.disputed += i128::from(account.disputed);
+            book.totals.owed += amount;
+            book.totals.disputed += i128::from(account.disputed);
+        }
+    }
+
+    pub fn sum_double_drawn(&self) -> DoubleDrawn {
+        let mut sums = DoubleDrawn::new();
         for (_, draws) in self.settled_draws.iter_tickets() {
             for draw in draws {
-                *sums.entry(draw.group).or_default() += i128::from(measure_conflict(draw, draws));
+                *sums.entry((draw.group, draw.account_key)).or_default() += i128::from(measure_conflict(draw, draws));
             }
         }
         sums
     }
 
-    pub fn into_settlements(mut self, issued_tickets: &[Ticket]) -> Vec<IssuerSettlement> {
+    pub fn into_settlements(mut self, terms: &Terms) -> Vec<IssuerSettlement> {
         let mut proofs: BTreeMap<_, _> =
             self.signed_draws.iter_proofs().map(|proof| (proof.ticket.clone(), Box::new(proof))).collect();
         let drawn = sum_draws(&self.settled_draws);
-        let mut signed: BTreeMap<_, _> = issued_tickets.iter().map(|ticket| (ticket, 0)).collect();
+        let mut signed: BTreeMap<_, _> = terms.issued_tickets.iter().map(|ticket| (ticket, 0)).collect();
         signed.extend(sum_draws(&self.signed_draws));
         for (ticket, signed) in signed {
             let amounts = TicketAmounts::new(ticket.value, drawn.get(ticket).copied().unwrap_or(0), signed);
@@ -188,6 +201,7 @@ impl IssuerBooks {
             book.tickets.push(TicketSettlement { key: ticket.key, amounts, proof: proofs.remove(ticket) });
         }
         (self.by_issuer.into_iter())
+            .filter(|((issuer, _), _)| Some(*issuer) == terms.issuer)
             .map(|((issuer, currency), IssuerBook { totals, payouts, tickets })| IssuerSettlement {
                 issuer,
                 currency,

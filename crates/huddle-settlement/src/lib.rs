@@ -8,10 +8,10 @@ mod group;
 mod issuer;
 mod selection;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::VerifiedStatement;
-use huddle_types::{GroupId, Ticket};
+use huddle_types::{GroupId, PublicKey, Ticket};
 use serde::Serialize;
 
 pub use files::{FileError, RefusedFile, read_statements};
@@ -19,41 +19,49 @@ pub use group::{AccountSettlement, GroupSettlement, Payment};
 pub use issuer::{IssuerSettlement, Payout, TicketAmounts, TicketSettlement, Totals};
 pub use selection::{WithheldGroup, WithholdingReason};
 
+/// What the operator contributes to a settlement. Friends who settle a kitty use the default.
+#[derive(Debug, Clone, Default)]
+pub struct Terms {
+    /// The operator's key. Anyone can be an issuer, so only the groups that name this one get payouts.
+    pub issuer: Option<PublicKey>,
+    /// The operator's own stalls, which are paid for ticket value that was drawn twice. Anyone can found a group and
+    /// draw a spent ticket again there, so in every other group that value is disputed and not paid.
+    pub registered_groups: BTreeSet<GroupId>,
+    /// Tickets that may appear in no statement, so that their whole value is listed as leftover.
+    pub issued_tickets: Vec<Ticket>,
+}
+
 /// The outcome of all groups.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 pub struct Settlement {
-    /// What each issuer owes in each currency. Anyone can be an issuer: an operator pays only the entries with its key.
-    pub issuers: Vec<IssuerSettlement>,
+    /// What [`Terms::issuer`] owes in each currency.
+    pub currencies: Vec<IssuerSettlement>,
     /// The settled groups, by id.
     pub groups: Vec<GroupSettlement>,
     /// The groups whose statements do not determine the balances. Nothing is paid for them.
     pub withheld_groups: Vec<WithheldGroup>,
 }
 
-/// Settles each group at its latest statement. `issued_tickets` adds tickets that may appear in no statement, so that
-/// their whole value is listed as leftover.
-pub fn settle(statements: Vec<VerifiedStatement>, issued_tickets: &[Ticket]) -> Settlement {
+/// Settles each group at its latest statement.
+pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
     let mut books = issuer::IssuerBooks::default();
     let mut copies_by_group: BTreeMap<GroupId, Vec<VerifiedStatement>> = BTreeMap::new();
     for statement in statements {
         books.add_signed_draws(&statement);
         copies_by_group.entry(*statement.group()).or_default().push(statement);
     }
-    let mut settlement = Settlement::default();
+    let (mut settlement, mut selected) = (Settlement::default(), Vec::new());
     for copies in copies_by_group.into_values() {
         match selection::select_statement(copies) {
-            Ok(statement) => {
-                let group = GroupSettlement::new(&statement);
-                books.add_settled_group(&statement, &group);
-                settlement.groups.push(group);
-            }
+            Ok(statement) => selected.push(statement),
             Err(withheld) => settlement.withheld_groups.push(withheld),
         }
     }
-    let double_drawn = books.sum_double_drawn_by_group();
-    for group in &mut settlement.groups {
-        group.double_drawn = double_drawn.get(&group.group).copied().unwrap_or(0);
-    }
-    settlement.issuers = books.into_settlements(issued_tickets);
+    selected.iter().for_each(|statement| books.add_settled_draws(statement));
+    let double_drawn = books.sum_double_drawn();
+    settlement.groups =
+        selected.iter().map(|statement| GroupSettlement::new(statement, &double_drawn, terms)).collect();
+    settlement.groups.iter().for_each(|group| books.add_payouts(group));
+    settlement.currencies = books.into_settlements(terms);
     settlement
 }

@@ -2,9 +2,14 @@
 
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, issue_ticket};
 use huddle_ledger::{Proof, Statement, VerifiedStatement};
-use huddle_settlement::{Payment, TicketAmounts, WithholdingReason, read_statements, settle};
-use huddle_types::{AccountId, BearerTicket, DirectVerifier, Genesis, LogRecord, Operation, TopUp};
+use huddle_settlement::{Payment, Terms, TicketAmounts, WithholdingReason, read_statements, settle};
+use huddle_types::{AccountId, BearerTicket, DirectVerifier, Genesis, Operation, TopUp};
 use proptest::prelude::*;
+
+/// The founder of every test group is also the operator.
+fn create_terms() -> Terms {
+    Terms { issuer: Some(derive_key(FOUNDER).get_public_key()), ..Terms::default() }
+}
 
 fn verify_statement(group: &TestGroup) -> VerifiedStatement {
     group.export_statement().verify(&DirectVerifier).unwrap()
@@ -47,13 +52,14 @@ fn festival_reconciles_with_duplicates_a_cheat_and_an_unclosed_group() {
 
     let [first, second] = [&mut first, &mut second].map(close_group);
     let mut statements = vec![older_copy, first.clone(), second, first, verify_statement(&unclosed)];
-    let issued = [unused.ticket, honest.ticket];
-    let settlement = settle(statements.clone(), &issued);
+    let registered_groups = statements.iter().map(|statement| *statement.group()).collect();
+    let terms = Terms { registered_groups, issued_tickets: vec![unused.ticket, honest.ticket], ..create_terms() };
+    let settlement = settle(statements.clone(), &terms);
     statements.reverse();
-    assert_eq!(settle(statements, &issued), settlement);
+    assert_eq!(settle(statements, &terms), settlement);
     assert!(serde_json::to_string(&settlement).is_ok());
 
-    let [issuer] = &settlement.issuers[..] else { panic!("expected one issuer") };
+    let [issuer] = &settlement.currencies[..] else { panic!("expected one issuer") };
     let expected = TicketAmounts { value: 4000, drawn: 1850, reserved: 70, leftover: 550 + 930 + 1000, overdraft: 400 };
     assert_eq!((issuer.totals.owed, issuer.totals.deposited, issuer.totals.tickets), (1875, 25, expected));
     let mut payouts: Vec<_> = issuer.payouts.iter().map(|each| (each.amount, each.unclosed_amount, each.key)).collect();
@@ -77,11 +83,30 @@ fn money_of_a_self_appointed_issuer_stays_separate() {
     let top_up = TopUp::issue(*fake.ledger.group(), fake.get_account(FOUNDER).key, 9999, 1, &impostor);
     fake.submit_operation(FOUNDER, Operation::Deposit(Box::new(top_up.deposit))).unwrap();
     let colluders = close_group(&mut create_kitty(&[(1, 2, 50_000)]));
-    let settlement = settle(vec![close_group(&mut fake), colluders], &[]);
-    assert_eq!(settlement.issuers.len(), 2);
-    for issuer in settlement.issuers {
-        assert_eq!(issuer.totals.owed, if issuer.issuer == impostor.get_public_key() { 9999 } else { 0 });
+    let settlement = settle(vec![close_group(&mut fake), colluders], &create_terms());
+    let [book] = &settlement.currencies[..] else { panic!("expected one currency") };
+    assert_eq!((Some(book.issuer), book.totals.owed, book.payouts.len()), (create_terms().issuer, 0, 0));
+}
+
+#[test]
+fn colluders_gain_nothing_by_drawing_one_ticket_in_groups_of_their_own() {
+    let (cheat, mut stall) = (issue_ticket(0, 1000), TestGroup::new(create_genesis(0)));
+    serve_customer(&mut stall, &cheat, 0..1000);
+    let terms = Terms { registered_groups: [*stall.ledger.group()].into(), ..create_terms() };
+    let mut statements = vec![close_group(&mut stall)];
+    for index in 1..=5 {
+        let mut group = TestGroup::new(create_genesis(index));
+        let bystander = group.join_by_invite();
+        group.deposit_amount(bystander, 7).unwrap();
+        let customer = group.join_by_ticket(&cheat).unwrap();
+        group.pay_from_ticket(customer, &cheat, 0..1000, 600).unwrap();
+        statements.push(close_group(&mut group));
     }
+    let book = &settle(statements, &terms).currencies[0];
+    assert_eq!((book.totals.owed, book.totals.disputed, book.totals.tickets.drawn), (1035, 5000, 6000));
+    let mut payouts: Vec<_> = book.payouts.iter().map(|payout| (payout.amount, payout.disputed)).collect();
+    payouts.sort();
+    assert_eq!(payouts, [(0, 2000), (35, 0), (1000, 3000)]);
 }
 
 #[test]
@@ -89,11 +114,11 @@ fn withholds_a_group_with_two_histories_and_reserves_its_draws() {
     let mut group = TestGroup::new(create_genesis(0));
     let mut fork = group.clone();
     serve_customer(&mut group, &issue_ticket(0, 100), 0..60);
-    let settlement = settle(vec![close_group(&mut group), close_group(&mut fork)], &[]);
+    let settlement = settle(vec![close_group(&mut group), close_group(&mut fork)], &create_terms());
     assert!(
         matches!(&settlement.withheld_groups[0].reason, WithholdingReason::Conflict(each) if each.verify(&DirectVerifier))
     );
-    let totals = settlement.issuers[0].totals;
+    let totals = settlement.currencies[0].totals;
     assert_eq!(
         (settlement.groups.len(), totals.owed, totals.tickets.reserved, totals.tickets.leftover),
         (0, 0, 60, 40)
@@ -110,12 +135,15 @@ fn copies_with_partial_archives_complete_each_other() {
     close_group(&mut stall);
     let [even, odd] = [0, 1].map(|parity| {
         let (genesis, bytes) = (stall.ledger.genesis(), &stall.snapshots.last().unwrap().bytes);
-        let records: Vec<&LogRecord> = stall.log.iter().skip(parity).step_by(2).collect();
+        let archived: Vec<_> = stall.list_archived_accounts().into_iter().skip(parity).step_by(2).collect();
         let chain = stall.select_chain(&genesis.get_initial_roster());
-        Statement::new(genesis.clone(), chain, bytes, records, Vec::new()).unwrap().verify(&DirectVerifier).unwrap()
+        Statement::new(genesis.clone(), chain, bytes, &archived, Vec::new()).unwrap().verify(&DirectVerifier).unwrap()
     });
-    assert_eq!(settle(vec![even.clone()], &[]).withheld_groups[0].reason, WithholdingReason::MissingAccounts(16));
-    assert_eq!(settle(vec![even, odd], &[]).issuers[0].totals.owed, 1300);
+    assert_eq!(
+        settle(vec![even.clone()], &create_terms()).withheld_groups[0].reason,
+        WithholdingReason::MissingAccounts(16)
+    );
+    assert_eq!(settle(vec![even, odd], &create_terms()).currencies[0].totals.owed, 1300);
 }
 
 #[test]
@@ -126,7 +154,7 @@ fn equal_debts_and_claims_are_paired() {
         payee: AccountId(payee),
         amount,
     });
-    assert_eq!(settle(vec![close_group(&mut kitty)], &[]).groups[0].payments, expected);
+    assert_eq!(settle(vec![close_group(&mut kitty)], &create_terms()).groups[0].payments, expected);
 }
 
 #[test]
@@ -153,13 +181,17 @@ proptest! {
     fn payouts_and_payments_clear_every_balance(
         transfers in prop::collection::vec((0..6u32, 0..6u32, 1..20u64), 0..20),
         deposits in prop::collection::vec((0..6u32, 1..20u64), 0..4),
+        has_operator in any::<bool>(),
     ) {
         let mut kitty = create_kitty(&transfers);
         deposits.iter().for_each(|&(payee, amount)| kitty.deposit_amount(AccountId(payee), amount).unwrap());
-        let settlement = settle(vec![close_group(&mut kitty)], &[]);
-        let group = &settlement.groups[0];
-        prop_assert_eq!(settlement.issuers[0].totals.owed, deposits.iter().map(|&(_, amount)| i128::from(amount)).sum::<i128>());
+        let terms = if has_operator { create_terms() } else { Terms::default() };
+        let settlement = settle(vec![close_group(&mut kitty)], &terms);
+        let (group, deposited) = (&settlement.groups[0], deposits.iter().map(|&(_, amount)| amount as i64).sum::<i64>());
+        let owed = settlement.currencies.iter().map(|book| book.totals.owed as i64).sum::<i64>();
+        prop_assert_eq!(owed, if has_operator { deposited } else { 0 });
         let mut remaining: Vec<i64> = group.accounts.iter().map(|each| each.balance - each.owed_by_issuer as i64).collect();
+        remaining[0] -= deposited - owed;
         for payment in &group.payments {
             remaining[payment.payer.0 as usize] += payment.amount as i64;
             remaining[payment.payee.0 as usize] -= payment.amount as i64;

@@ -1,10 +1,12 @@
 //! The state of one account, with the signatures that justify its balance.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Balance, DebitEvidence, DepositTotal, ForkProof, GroupId, Hash, Height, Name, Nonce, PublicKey,
-    SignedRange, Ticket,
+    AccountId, Amount, Balance, DebitEvidence, DepositTotal, ForkProof, GroupId, Hash, Height, Name, Nonce, Position,
+    PublicKey, SignedRange, Ticket,
 };
 
 define_byte_array!(
@@ -44,6 +46,9 @@ pub struct Account {
     pub deposits: Vec<DepositTotal>,
     /// What it drew from each ticket.
     pub draws: Vec<TicketDraws>,
+    /// How much of each of its latest refunded payments came back, by the payment's position.
+    #[serde(with = "serde_with::rust::maps_duplicate_key_is_error")]
+    pub refunds: BTreeMap<Position, Amount>,
     /// The fingerprints of the invite and the tickets that it used. No other account can use them.
     pub credentials: Vec<Fingerprint>,
     /// The number of log records that involve it, with which a returning member checks that it fetched them all.
@@ -66,6 +71,7 @@ impl Account {
             debit_evidence: None,
             deposits: Vec::new(),
             draws: Vec::new(),
+            refunds: BTreeMap::new(),
             credentials: Vec::new(),
             record_count: 0,
             last_active_height: 0,

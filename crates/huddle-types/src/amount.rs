@@ -104,6 +104,11 @@ impl Currency {
         }
     }
 
+    /// Like [`Self::format_amount`], followed by the code, such as `12.50 EUR`.
+    pub fn format_money(&self, minor_units: impl Into<i128>) -> String {
+        format!("{} {}", self.format_amount(minor_units), self.code)
+    }
+
     /// Parses major units as a person or a spreadsheet writes them: `12.50`, `12,50`, `1.250,00`, `EUR 12`.
     /// Zero is accepted. `1,250` is refused, because locales disagree about its value.
     pub fn parse_amount(&self, text: &str) -> Result<Amount, InvalidAmount> {

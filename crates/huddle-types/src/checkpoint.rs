@@ -22,6 +22,8 @@ pub struct Checkpoint {
     pub log_root: Hash,
     /// The hash of the snapshot, which holds everything that ordering and execution read.
     pub snapshot_hash: Hash,
+    /// The Merkle root of each account's id, key and name, with which a receipt names its parties.
+    pub identity_root: Hash,
     /// The voters of the next block, who sign this checkpoint.
     pub roster: Roster,
     /// What changes in the roster after the block that orders a quorum of their signatures.

@@ -33,7 +33,7 @@ pub use deposit::{Deposit, DepositTotal, TopUp};
 pub use event::{Event, EventBody, EventHeader, EventId, EventRef, ForkProof, InvalidEvent, SignedHeader};
 pub use genesis::{Genesis, InvalidGenesis};
 pub use invite::{Admission, Credential, Invite, InviteGrant, InviteSecret, KeySeed, RosterPin};
-pub use operation::{Join, Operation, PaymentRequest, Purpose, Share, Transfer, TransferDetails};
+pub use operation::{Join, Operation, OriginalPayment, PaymentRequest, Purpose, Share, Transfer, TransferDetails};
 pub use payload::{DebitEvidence, Entries, Item, Nonce, Payload, SignedEntries};
 pub use record::{EntryRecord, FundingSource, LogRecord, Position, RecordBody};
 pub use rejection::Rejection;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Admission, Amount, Deposit, Draw, Fingerprint, Memo, Name, Position};
+use crate::{AccountId, Admission, Amount, Deposit, Draw, Fingerprint, InclusionProof, Memo, Name, Nonce, Position};
 
 /// The content of an account entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +83,11 @@ impl Transfer {
     pub fn get_draw(&self) -> Option<&Draw> {
         self.details.as_ref()?.draw.as_ref()
     }
+
+    /// Returns the payment that the transfer refunds.
+    pub fn get_original(&self) -> Option<&OriginalPayment> {
+        self.details.as_ref()?.original.as_deref()
+    }
 }
 
 /// The optional fields of a [`Transfer`].
@@ -94,6 +99,30 @@ pub struct TransferDetails {
     pub purpose: Purpose,
     /// Ticket value to credit to the payer first. The draw and the transfer apply together or not at all.
     pub draw: Option<Draw>,
+    /// Present exactly if `purpose` is [`Purpose::Refund`].
+    pub original: Option<Box<OriginalPayment>>,
+}
+
+/// What a refund adds to its own parties to rebuild and prove the log record that it refunds. Embedding the record
+/// itself would let a peer nest refunds without bound.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginalPayment {
+    /// The record's time.
+    pub elapsed_s: u32,
+    /// The payment's nonce.
+    pub nonce: Nonce,
+    /// Its amount, which caps the sum of its refunds.
+    pub amount: Amount,
+    /// Its memo.
+    pub memo: Memo,
+    /// The position of the request that it paid.
+    pub request: Option<Position>,
+    /// The draw that funded it.
+    pub draw: Option<Draw>,
+    /// The log's length at a recent checkpoint.
+    pub log_length: u64,
+    /// The path from the record to the root of that log.
+    pub proof: InclusionProof,
 }
 
 /// Why a transfer is made.

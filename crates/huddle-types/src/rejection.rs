@@ -68,10 +68,18 @@ pub enum Rejection {
     InvalidRequest,
     /// no open request matches the position, accounts and amount
     UnknownRequest,
-    /// the limit of hosts, open requests, top-ups, tickets or drawn ranges is reached
+    /// the limit of hosts, open requests, top-ups, tickets, drawn ranges or refunded payments is reached
     LimitReached,
     /// the group was dissolved before the entry was ordered
     Dissolved,
+    /// the refund does not name an applied payment from its payee to its sender
+    InvalidRefund,
+    /// the refund waited too long for its proof to be checked; submit it again
+    StaleRefund,
+    /// the refunds of the payment would exceed its amount
+    RefundTooLarge,
+    /// the account has asked for a new voter id too often; it can still pay
+    ResumeRateExceeded,
 }
 
 impl Rejection {

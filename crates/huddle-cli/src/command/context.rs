@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context as _, Result};
 use huddle_api::{Client, GroupClient, GroupList};
 use huddle_engine::{MemberView, Phase, Status};
-use huddle_types::{Currency, PublicKey};
+use huddle_types::{Currency, GroupId, PublicKey};
 
 use super::format::format_account;
 use super::output::{Output, build_error};
@@ -38,6 +38,12 @@ impl Context {
     pub fn get_data_directory(&self) -> Result<PathBuf> {
         let directory = self.data_directory.clone().or_else(|| Some(dirs::data_local_dir()?.join("huddle")));
         directory.context("this user has no home directory; pass --data-dir")
+    }
+
+    /// Returns `--group` for a command that has no node to resolve a name or a prefix.
+    pub fn parse_group_id(&self) -> Result<Option<GroupId>> {
+        let group_id = self.group.as_deref().map(str::parse).transpose();
+        group_id.map_err(|_| build_error("invalid_argument", "--group must be a whole group id here"))
     }
 
     pub fn connect_node(&self) -> Result<Client> {

@@ -15,7 +15,7 @@ pub fn format_label(label: &AccountLabel) -> String {
 }
 
 pub fn format_money(currency: &Currency, minor_units: impl Into<i128>) -> String {
-    format!("{} {}", currency.format_amount(minor_units), currency.code())
+    currency.format_money(minor_units)
 }
 
 /// Formats a unit enum variant or a `snake_case` code as words.

@@ -1,6 +1,6 @@
 //! Commands that create a group or change who takes part in it.
 
-use std::io::{self, IsTerminal, Read};
+use std::io::{self, IsTerminal};
 
 use anyhow::Result;
 use huddle_api::JoinRequest;
@@ -10,10 +10,9 @@ use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
 
 use super::context::{Context, GroupContext};
+use super::files::read_secret_argument;
 use super::output::build_error;
 use super::submission::{SubmitOptions, WaitOptions};
-
-const MAX_INVITE_BYTES: u64 = 16 * 1024;
 
 /// Found a group
 #[derive(clap::Args)]
@@ -75,11 +74,15 @@ pub struct InviteCommand {
     /// Also draw the invite as a QR code
     #[arg(long)]
     qr: bool,
+    /// Print a stall's reusable code instead, which admits anyone who holds a ticket from the group's issuer
+    #[arg(long)]
+    stall: bool,
 }
 
 impl InviteCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let view = context.connect_group().await?.client.create_invite().await?;
+        let client = context.connect_group().await?.client;
+        let view = if self.stall { client.create_stall_code().await? } else { client.create_invite().await? };
         let image = if self.qr { render_qr_code(&view.invite)? } else { String::new() };
         context.output.print_value(&view, image + &view.invite)
     }
@@ -110,8 +113,7 @@ pub struct JoinCommand {
 impl JoinCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.connect_node()?;
-        let invite =
-            if self.invite == "-" { io::read_to_string(io::stdin().take(MAX_INVITE_BYTES))? } else { self.invite };
+        let invite = read_secret_argument(self.invite)?;
         let status = client.join_group(&JoinRequest { invite, name: self.name }).await?;
         let text = format!("Joined \"{}\".", status.settings.name);
         let group = GroupContext::new(context, &client, status)?;
@@ -137,7 +139,7 @@ impl AppointHostCommand {
     }
 }
 
-fn is_participating(status: &Status) -> bool {
+pub fn is_participating(status: &Status) -> bool {
     matches!(status.phase, Phase::Resuming | Phase::Voting)
 }
 

@@ -1,14 +1,20 @@
 //! The command line. Each subcommand is a struct of its arguments with a `run` method.
 
 mod context;
+mod files;
 mod format;
 mod history;
+mod issuer;
+mod kitty;
 mod membership;
 mod output;
 mod payment;
 mod query;
 mod service;
+mod settle;
+mod statement;
 mod submission;
+mod ticket;
 mod verify;
 
 use std::process::ExitCode;
@@ -56,6 +62,22 @@ enum Command {
     AppointHost(membership::AppointHostCommand),
     Deposit(payment::DepositCommand),
     Pay(payment::PayCommand),
+    Buy(ticket::BuyCommand),
+    #[command(subcommand)]
+    Ticket(ticket::TicketCommand),
+    TopUp(ticket::TopUpCommand),
+    Request(kitty::RequestCommand),
+    Split(kitty::SplitCommand),
+    /// List the open payment requests to or from you
+    #[command(after_help = "Example:\n  huddle requests --json")]
+    Requests,
+    /// Pay your share of a payment request
+    #[command(after_help = "Example:\n  huddle pay-request 42")]
+    PayRequest(kitty::AnswerOptions),
+    /// Withdraw your payment request, or decline your share of another's
+    #[command(after_help = "Example:\n  huddle cancel-request 42")]
+    CancelRequest(kitty::AnswerOptions),
+    Refund(kitty::RefundCommand),
     Wait(submission::WaitCommand),
     /// Show the final and the spendable balance
     #[command(after_help = "Example:\n  huddle balance --json")]
@@ -82,6 +104,15 @@ enum Command {
     /// Close this node's account in the group
     #[command(after_help = "Example:\n  huddle leave --group \"Camp kitty\"")]
     Leave(submission::WaitOptions),
+    /// End the group for good, as a host; from another member, this is a vote that needs a quorum
+    #[command(after_help = "Example:\n  huddle dissolve --group \"Camp kitty\"")]
+    Dissolve(submission::SubmitOptions),
+    Statement(statement::StatementCommand),
+    Receipt(statement::ReceiptCommand),
+    Export(statement::ExportCommand),
+    #[command(subcommand)]
+    Issuer(issuer::IssuerCommand),
+    Settle(settle::SettleCommand),
     Proofs(verify::ProofsCommand),
     Verify(verify::VerifyCommand),
     /// Print the OpenAPI document of the HTTP API
@@ -129,6 +160,21 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::Sleep(wait) => membership::start_sleep(context, wait).await,
         Command::Wake(wait) => membership::end_sleep(context, wait).await,
         Command::Leave(wait) => membership::leave_group(context, wait).await,
+        Command::Buy(command) => command.run(context).await,
+        Command::Ticket(command) => command.run(context).await,
+        Command::TopUp(command) => command.run(context).await,
+        Command::Request(command) => command.run(context).await,
+        Command::Split(command) => command.run(context).await,
+        Command::Refund(command) => command.run(context).await,
+        Command::Statement(command) => command.run(context).await,
+        Command::Receipt(command) => command.run(context).await,
+        Command::Export(command) => command.run(context).await,
+        Command::Requests => kitty::list_requests(context).await,
+        Command::PayRequest(options) => options.pay_request(context).await,
+        Command::CancelRequest(options) => options.cancel_request(context).await,
+        Command::Dissolve(submit) => statement::dissolve_group(context, submit).await,
+        Command::Issuer(command) => command.run(context),
+        Command::Settle(command) => command.run(context),
         Command::Proofs(command) => command.run(context).await,
         Command::Verify(command) => command.run(context),
         Command::Openapi => output::print_line(crate::server::build_openapi_document().to_pretty_json()?),

@@ -10,6 +10,8 @@ use super::context::{Context, GroupContext};
 use super::format::{describe_wait_reason, format_account, format_code, format_money, format_table};
 use super::output::Unsuccessful;
 
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
 #[derive(Clone, Copy, clap::Args)]
 pub struct WaitOptions {
     /// How long to wait for the group; the operation continues after the timeout
@@ -98,18 +100,50 @@ pub struct SubmitOptions {
     #[arg(long)]
     id: Option<SubmissionId>,
     #[command(flatten)]
-    wait: WaitOptions,
+    pub wait: WaitOptions,
 }
 
 impl SubmitOptions {
     /// Submits `request` and reports its outcome. `description` is a noun phrase, such as `5.00 EUR to Ben`.
     pub async fn submit_request(self, group: &GroupContext, request: &Request, description: &str) -> Result<()> {
-        let id = self.id.map_or_else(|| hex::encode(rand::random::<[u8; 8]>()).parse(), Ok)?;
-        let submission = match group.client.submit(&id, request).await {
-            Err(error @ huddle_api::Error::Refused(_)) => return Err(error.into()),
-            result => result.with_context(|| describe_unknown_outcome(&id))?,
-        };
+        let submission = self.send_with_id(async |id| group.client.submit(&id, request).await).await?;
         self.wait.report_outcome(group, submission, description).await
+    }
+
+    /// Calls `send` with the submission's id. An error that leaves the outcome unknown says how to retry.
+    pub async fn send_with_id<T>(&self, send: impl AsyncFnOnce(SubmissionId) -> huddle_api::Result<T>) -> Result<T> {
+        let id = self.id.clone().map_or_else(|| hex::encode(rand::random::<[u8; 8]>()).parse(), Ok)?;
+        match send(id.clone()).await {
+            Err(error @ huddle_api::Error::Refused(_)) => Err(error.into()),
+            result => result.with_context(|| describe_unknown_outcome(&id)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct TimeoutOption {
+    /// How long to wait for the group
+    #[arg(long = "timeout", default_value_t = 30, value_name = "SECONDS")]
+    timeout_s: u32,
+}
+
+impl TimeoutOption {
+    /// Repeats `send` after a retryable error or a response that is not complete. Returns the last result at the timeout.
+    pub async fn poll_request<T>(
+        self,
+        send: impl AsyncFn() -> huddle_api::Result<T>,
+        is_complete: impl Fn(&T) -> bool,
+    ) -> Result<T> {
+        let deadline = tokio::time::Instant::now() + Duration::from_secs(self.timeout_s.into());
+        loop {
+            let result = send().await;
+            if result.as_ref().map_or_else(|error| !error.is_retryable(), &is_complete)
+                || tokio::time::Instant::now() >= deadline
+            {
+                return Ok(result?);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 }
 

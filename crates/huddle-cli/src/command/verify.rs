@@ -1,7 +1,6 @@
 //! Lists fork proofs, and checks any proof file offline.
 
-use std::fs::{self, File};
-use std::io::Read;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
@@ -10,10 +9,9 @@ use huddle_types::DirectVerifier;
 use serde_json::json;
 
 use super::context::Context;
+use super::files::read_file;
 use super::format::format_table;
 use super::output::build_error;
-
-const MAX_FILE_BYTES: u64 = 256 << 20;
 
 /// List the proofs against members who signed conflicting events
 #[derive(clap::Args)]
@@ -32,10 +30,11 @@ impl ProofsCommand {
         }
         if let Some(directory) = &self.output_directory {
             for view in &views {
-                let path = directory.join(format!("fork-{}.json", view.accused));
-                fs::create_dir_all(directory)
-                    .and_then(|()| fs::write(&path, Proof::Fork(view.proof.clone().into()).to_json()))
-                    .with_context(|| format!("cannot write {}", path.display()))?;
+                write_proof(
+                    directory,
+                    &format!("fork-{}.json", view.accused),
+                    &Proof::Fork(view.proof.clone().into()),
+                )?;
             }
         }
         let rows = views.iter().map(|view| {
@@ -55,21 +54,16 @@ pub struct VerifyCommand {
 
 impl VerifyCommand {
     pub fn run(self, context: &Context) -> Result<()> {
-        let expected_group = context.group.as_deref().map(str::parse).transpose();
-        let expected_group =
-            expected_group.map_err(|_| build_error("invalid_argument", "--group must be a whole group id here"))?;
-        let content = read_file(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
-        let proof = verify_proof_file(&content, expected_group, &DirectVerifier)
+        let proof = verify_proof_file(&read_file(&self.file)?, context.parse_group_id()?, &DirectVerifier)
             .map_err(|error| build_error("invalid_proof", error))?;
         let finding = json!({ "group_ids": proof.list_groups(), "finding": proof.to_string() });
         context.output.print_value(&finding, format!("Verified: {proof}."))
     }
 }
 
-fn read_file(path: &Path) -> Result<Vec<u8>> {
-    let mut content = Vec::new();
-    if File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut content)? as u64 > MAX_FILE_BYTES {
-        return Err(build_error("invalid_proof", format!("the file exceeds {MAX_FILE_BYTES} bytes")));
-    }
-    Ok(content)
+/// Writes `proof` to `file_name` in `directory`, which is created if necessary.
+pub fn write_proof(directory: &Path, file_name: &str, proof: &Proof) -> Result<()> {
+    let path = directory.join(file_name);
+    (fs::create_dir_all(directory).and_then(|()| fs::write(&path, proof.to_json())))
+        .with_context(|| format!("cannot write {}", path.display()))
 }

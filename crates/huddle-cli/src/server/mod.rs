@@ -6,11 +6,14 @@ mod assets;
 mod device;
 mod entries;
 mod error;
+mod export;
 mod extract;
 mod groups;
 mod loopback;
 mod metrics;
+mod statements;
 mod submissions;
+mod tickets;
 mod wallet;
 
 use axum::routing::get;
@@ -39,6 +42,9 @@ fn build_routes() -> OpenApiRouter<Node> {
         .merge(groups::build_routes())
         .merge(submissions::build_routes())
         .merge(entries::build_routes())
+        .merge(export::build_routes())
+        .merge(statements::build_routes())
+        .merge(tickets::build_routes())
         .merge(metrics::build_routes())
         .merge(wallet::build_routes())
 }

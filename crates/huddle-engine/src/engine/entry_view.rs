@@ -1,7 +1,7 @@
 //! Describes log records to clients.
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{AccountId, Amount, LogRecord, Operation, Position, RecordBody, RemovalReason};
+use huddle_types::{AccountId, Amount, LogRecord, Operation, Position, Purpose, RecordBody, RemovalReason};
 
 use super::Engine;
 use crate::{AccountLabel, EntryKind, EntryResult, EntryView, SubmissionId};
@@ -42,6 +42,15 @@ fn get_kind(body: &RecordBody) -> EntryKind {
     }
 }
 
+/// Returns the earlier record that `record` refers to.
+fn get_purpose(record: &LogRecord) -> Purpose {
+    match record.as_entry().map(|entry| &entry.operation) {
+        Some(Operation::Transfer(transfer)) => transfer.get_purpose(),
+        Some(Operation::CancelRequest(position)) => Purpose::Request(*position),
+        _ => Purpose::Payment,
+    }
+}
+
 impl Engine {
     pub(super) fn build_entry_view(
         &self,
@@ -59,6 +68,7 @@ impl Engine {
             RecordBody::VoterRemoved { reason, .. } => Some(get_removal_code(reason)),
             _ => rejection.map(|rejection| rejection.get_code()),
         };
+        let purpose = get_purpose(record);
         Ok(EntryView {
             position,
             unix_time_ms: record.get_time_ms(self.ledger.genesis()),
@@ -67,6 +77,8 @@ impl Engine {
             counterparty: counterparty.map(|id| self.get_account_label(id)).transpose()?,
             amount,
             reference: reference.to_owned(),
+            refunded_position: if let Purpose::Refund(position) = purpose { Some(position) } else { None },
+            request_position: if let Purpose::Request(position) = purpose { Some(position) } else { None },
             result: if rejection.is_some() { EntryResult::Rejected } else { EntryResult::Applied },
             reason: reason.map(str::to_owned),
             submission_id,

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use huddle_types::{
-    AccountId, AccountStatus, ArchivedAccount, Instant, Invite, InviteSecret, KeySeed, Operation, Rejection, RosterPin,
+    AccountId, AccountStatus, Admission, ArchivedAccount, Instant, Invite, InviteSecret, Join, KeySeed, Operation,
+    Rejection, RosterPin,
 };
 use rand::RngExt;
 
@@ -56,15 +57,22 @@ fn is_membership_operation(operation: &Operation) -> bool {
 impl Engine {
     /// Signs a single-use invite. Only a host may call it.
     pub fn create_invite(&mut self, now: Instant) -> Result<Invite> {
+        let code = self.create_stall_code(now)?;
+        let (group, host) = (self.ledger.group(), self.get_host_account()?);
+        let secret = InviteSecret::issue(group, host, &self.secret_key, KeySeed(self.rng.random()));
+        Ok(Invite { secret: Some(secret), ..code })
+    }
+
+    /// Returns a reusable invite that admits any holder of a ticket from the group's issuer. Only a host may call it.
+    pub fn create_stall_code(&mut self, now: Instant) -> Result<Invite> {
         self.begin_call(now);
         self.check_can_submit()?;
-        let host = self.get_host_account()?;
-        let secret = InviteSecret::issue(self.ledger.group(), host, &self.secret_key, KeySeed(self.rng.random()));
+        self.get_host_account()?;
         Ok(Invite {
             genesis: self.ledger.genesis().clone(),
             group_key: self.local.group_key,
             pin: RosterPin::new(self.ledger.roster()),
-            secret: Some(secret),
+            secret: None,
             addresses: Vec::new(),
         })
     }
@@ -105,6 +113,26 @@ impl Engine {
             })?;
             self.update_phase();
         }
+        Ok(())
+    }
+
+    /// Reopens the account, with its closing balance, if the phase is [`Phase::Left`].
+    pub fn rejoin(&mut self, now: Instant, name: &str, admission: Admission) -> Result<()> {
+        self.begin_call(now);
+        if self.lifecycle.phase != Phase::Left {
+            return Ok(());
+        }
+        let join = Join { name: name.parse().map_err(Error::for_parameter("name"))?, admission };
+        let previous = self.local.clone();
+        (self.local.join, self.local.is_leaving) = (Some(join), false);
+        self.save_local_state();
+        self.sync_for_client(|engine| {
+            engine.local = previous;
+            engine.save_local_state();
+        })?;
+        self.lifecycle = Lifecycle::default();
+        self.start_recovery();
+        self.update_phase();
         Ok(())
     }
 

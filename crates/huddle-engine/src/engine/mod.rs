@@ -6,6 +6,7 @@ mod creation;
 mod entry_view;
 mod evidence;
 mod hook;
+mod kitty;
 mod membership;
 mod monitor;
 mod ordering;
@@ -14,7 +15,9 @@ mod recovery;
 mod report;
 mod requests;
 mod start;
+mod statements;
 mod submissions;
+mod tickets;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -36,7 +39,7 @@ use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::presence::Progress;
 use crate::tables::{LOCAL_STATE, LocalState};
-use crate::{Fault, Notification, Phase};
+use crate::{Fault, Notification, Phase, TicketStore};
 
 /// One group's state machine.
 ///
@@ -56,6 +59,7 @@ pub struct Engine {
     wall_clock: WallClock,
 
     store: Store,
+    ticket_store: Option<Arc<dyn TicketStore>>,
     link: Link,
     gossip: Gossip,
     consensus: Consensus,
@@ -68,6 +72,7 @@ pub struct Engine {
     carry_schedule: CarrySchedule,
     replies: ReplyQueue,
     progress: Progress,
+    certification: statements::Certification,
     contact: catch_up::Contact,
     creator: creation::Creator,
     evidence: evidence::Evidence,
@@ -167,6 +172,7 @@ impl Engine {
         self.update_outbox()?;
         if !self.ledger.is_closed() {
             self.submit_fork_proofs();
+            self.request_overdue_checkpoint();
             self.monitor_successor();
         }
         self.take_turn()?;

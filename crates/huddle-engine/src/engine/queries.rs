@@ -104,6 +104,16 @@ impl Engine {
         self.build_page(query, self.store.read_history(cursor, direction, query.limit)?)
     }
 
+    /// Returns the first position at which an entry that involves this account may not be fetched yet.
+    pub fn find_history_gap(&self) -> Option<Position> {
+        Some(self.store.get_history_length()).filter(|&length| length < self.report.head.length)
+    }
+
+    /// Returns the first position that awaits backfill.
+    pub fn find_log_gap(&self) -> Option<Position> {
+        self.store.get_log_gaps().first().map(|gap| gap.start)
+    }
+
     fn resolve_query(&self, query: PageQuery) -> Result<(Position, Direction)> {
         if !(1..=PageQuery::MAX_LIMIT).contains(&query.limit) {
             let reason = format!("expected 1 to {}, got {}", PageQuery::MAX_LIMIT, query.limit);

@@ -3,16 +3,19 @@
 use huddle_ledger::PrepareError;
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    AccountId, Amount, MAX_AMOUNT, Memo, Operation, PublicKey, Purpose, Rejection, TopUp, Transfer, TransferDetails,
+    AccountId, Amount, MAX_AMOUNT, MAX_VOTERS, Memo, Operation, Position, PublicKey, Purpose, Rejection, TopUp,
+    Transfer, TransferDetails,
 };
 
 use super::Engine;
-use crate::{Error, Request, Result};
+use crate::{Error, Participant, Request, Result};
 
 /// Why a request has no operation yet.
 pub(super) enum Unprepared {
     /// The account must be revived first.
     Archived(AccountId),
+    /// A checkpoint must first cover the refunded payment at this position.
+    Unproven(Position),
     /// The request is invalid in the ledger's present state.
     Invalid(Error),
 }
@@ -25,7 +28,11 @@ impl From<Error> for Unprepared {
 
 impl From<PrepareError> for Unprepared {
     fn from(error: PrepareError) -> Self {
-        Error::for_parameter("request")(error).into()
+        match error {
+            PrepareError::Archived(account) => Self::Archived(account),
+            PrepareError::ProofNeeded(position) => Self::Unproven(position),
+            error => Self::Invalid(error.into()),
+        }
     }
 }
 
@@ -43,7 +50,7 @@ fn parse_memo(reference: &str) -> Result<Memo> {
 impl Request {
     /// Returns what the request takes from the account's balance if it is applied.
     pub(super) fn get_debit(&self) -> Amount {
-        if let Self::Transfer { amount, .. } = self { *amount } else { 0 }
+        if let Self::Transfer { amount, .. } | Self::Refund { amount: Some(amount), .. } = self { *amount } else { 0 }
     }
 }
 
@@ -54,7 +61,16 @@ impl Engine {
             Request::Transfer { payee, .. } if *payee == self.key => {
                 Err(Error::for_parameter("payee")(Rejection::SelfPayment))
             }
-            Request::Transfer { amount, reference, .. } => parse_memo(reference).and(check_amount(*amount)),
+            Request::RequestPayment { payer, .. } if *payer == self.key => {
+                Err(Error::for_parameter("payer")(Rejection::SelfPayment))
+            }
+            Request::Split { participants, .. } if participants.len() > MAX_VOTERS => {
+                Err(Error::for_parameter("participants")(format!("expected at most {MAX_VOTERS}")))
+            }
+            Request::Refund { amount, reference, .. } => parse_memo(reference).and(amount.map_or(Ok(()), check_amount)),
+            Request::Transfer { amount, reference, .. }
+            | Request::RequestPayment { amount, reference, .. }
+            | Request::Split { total: amount, reference, .. } => parse_memo(reference).and(check_amount(*amount)),
             Request::Deposit { .. } if self.ledger.genesis().issuer != self.key => {
                 Err(Error::PermissionDenied { role: "issuer" })
             }
@@ -62,7 +78,11 @@ impl Engine {
             Request::TopUp { top_up } if top_up.group != *self.ledger.group() => {
                 Err(Error::for_parameter("top_up")("it was issued for another group"))
             }
-            Request::AppointHost { .. } | Request::TopUp { .. } => Ok(()),
+            Request::AppointHost { .. }
+            | Request::TopUp { .. }
+            | Request::PayRequest { .. }
+            | Request::CancelRequest { .. }
+            | Request::Dissolve {} => Ok(()),
         }
     }
 
@@ -89,12 +109,43 @@ impl Engine {
                 self.get_host_account()?;
                 Operation::AppointHost(self.resolve_account(account)?)
             }
+            Request::RequestPayment { payer, amount, reference } => {
+                self.prepare_split(*amount, &[Participant { account: *payer, weight: 1 }], parse_memo(reference)?)?
+            }
+            Request::Split { total, participants, reference } => {
+                self.prepare_split(*total, participants, parse_memo(reference)?)?
+            }
+            Request::PayRequest { position } => {
+                Operation::Transfer(self.ledger.prepare_share_payment(*position, self.get_own_id())?)
+            }
+            Request::CancelRequest { position } => Operation::CancelRequest(*position),
+            Request::Refund { position, amount, reference } => {
+                self.prepare_refund(*position, *amount, parse_memo(reference)?)?
+            }
+            Request::Dissolve {} => Operation::Dissolve,
         })
     }
 
-    fn resolve_account(&self, key: &PublicKey) -> Result<AccountId, Unprepared> {
+    pub(super) fn resolve_account(&self, key: &PublicKey) -> Result<AccountId, Unprepared> {
         let id = self.ledger.find_account_id(key).ok_or(Error::UnknownAccount(*key))?;
         if self.ledger.is_archived(id) { Err(Unprepared::Archived(id)) } else { Ok(id) }
+    }
+
+    /// Returns whether `request` could have given `operation`.
+    pub(super) fn is_operation_of(&self, request: &Request, operation: &Operation) -> StoreResult<bool> {
+        Ok(match (request, operation) {
+            (Request::Refund { position, amount, reference }, Operation::Transfer(transfer)) => {
+                (transfer.get_purpose(), transfer.get_memo()) == (Purpose::Refund(*position), reference)
+                    && amount.is_none_or(|amount| amount == transfer.amount)
+            }
+            (Request::PayRequest { position }, Operation::Transfer(transfer)) => {
+                transfer.get_purpose() == Purpose::Request(*position)
+            }
+            (_, Operation::Request(_) | Operation::CancelRequest(_) | Operation::Dissolve) => {
+                self.prepare_operation(request).is_ok_and(|prepared| prepared == *operation)
+            }
+            _ => self.restate_request(operation)?.as_ref() == Some(request),
+        })
     }
 
     /// Returns the request that gives `operation`, if the operation determines it.

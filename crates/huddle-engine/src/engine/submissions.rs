@@ -42,7 +42,8 @@ impl Engine {
             return Err(Error::Overloaded { pending_count: MAX_PENDING_COUNT });
         }
         if self.can_judge_requests()
-            && let Err(Unprepared::Invalid(error)) = self.prepare_operation(&request)
+            && let Err(Unprepared::Invalid(error)) =
+                self.prepare_operation(&request).and_then(|operation| self.check_ticket_funds(&operation))
         {
             return Err(error);
         }
@@ -150,12 +151,19 @@ impl Engine {
             if self.outbox.is_from_earlier_run(index) && !self.local.missed_ranges.is_empty() {
                 return Ok(());
             }
-            match self.prepare_operation(&client.request) {
+            match self.prepare_operation(&client.request).and_then(|operation| self.attach_draw(operation)) {
                 Ok(operation) => {
                     let nonce = self.outbox.get_free_nonce(self.get_final_nonce());
                     self.outbox.set_assignment(index, (nonce, operation));
                 }
                 Err(Unprepared::Archived(account)) => return self.request_revival(account),
+                Err(Unprepared::Unproven(position)) => {
+                    self.request_checkpoint(position);
+                    return Ok(());
+                }
+                Err(Unprepared::Invalid(Error::LogUnavailable { .. })) if !self.local.missed_ranges.is_empty() => {
+                    return Ok(());
+                }
                 Err(Unprepared::Invalid(error)) if self.can_judge_requests() => self.fail_submission(index, &error),
                 Err(Unprepared::Invalid(_)) => {
                     self.lifecycle.outbox_retry_at = self.progress.get_contact_time().filter(|&time| time > self.now);
@@ -226,9 +234,14 @@ impl Engine {
         if candidates().next().is_none() || self.outbox.is_assigned(nonce) {
             return Ok(());
         }
-        let request = self.restate_request(operation)?;
-        let index = candidates().find(|(_, client)| Some(&client.request) == request.as_ref()).map(|(index, _)| index);
-        index.into_iter().for_each(|index| self.outbox.set_assignment(index, (nonce, operation.clone())));
+        let mut matching_index = None;
+        for (index, client) in candidates() {
+            if self.is_operation_of(&client.request, operation)? {
+                matching_index = Some(index);
+                break;
+            }
+        }
+        matching_index.into_iter().for_each(|index| self.outbox.set_assignment(index, (nonce, operation.clone())));
         Ok(())
     }
 }

@@ -92,6 +92,10 @@ pub struct EntryView {
     pub amount: Option<u64>,
     /// The payer's text; may be empty.
     pub reference: String,
+    /// The position of the payment that this transfer refunds.
+    pub refunded_position: Option<u64>,
+    /// The position of the payment request that this entry pays or cancels.
+    pub request_position: Option<u64>,
     /// Whether the entry took effect.
     pub result: EntryResult,
     /// Stable code of the reason for a rejection, such as `insufficient_funds`, or for a removal, such as `silent`.

@@ -1,9 +1,11 @@
 //! Serializable answers to queries, shared by the embedding API, HTTP, bindings and simulator.
 
 mod entry;
+mod money;
 mod status;
 
 pub use entry::*;
+pub use money::*;
 pub use status::*;
 
 /// A change that the host may want to pass on to its clients.

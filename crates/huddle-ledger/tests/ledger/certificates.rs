@@ -129,6 +129,7 @@ fn conflicting_certificates_accuse_their_common_signers() {
 #[test]
 fn snapshot_does_not_grow_with_two_thousand_epochs() {
     let mut group = create_funded_group(5);
+    group.block_interval_ms = 5000;
     let initial_size = group.certify_checkpoint().bytes.len();
     for _ in 0..1000 {
         for operation in [Operation::Suspend, group.ledger.prepare_resume([0; 8])] {
@@ -137,6 +138,6 @@ fn snapshot_does_not_grow_with_two_thousand_epochs() {
         }
     }
     assert!(group.ledger.roster().epoch > 2000);
-    // The allowance is for Merkle peaks and longer varints.
-    assert!(group.snapshots.iter().all(|snapshot| snapshot.bytes.len() < initial_size + 500));
+    // The allowance is for Merkle peaks, the 8 recent log roots and longer varints.
+    assert!(group.snapshots.iter().all(|snapshot| snapshot.bytes.len() < initial_size + 500 + 8 * 34));
 }

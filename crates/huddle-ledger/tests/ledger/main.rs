@@ -7,6 +7,7 @@ mod merkle;
 mod money;
 mod proof_files;
 mod properties;
+mod refunds;
 mod requests;
 mod support;
 mod tickets;

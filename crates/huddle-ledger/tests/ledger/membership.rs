@@ -215,3 +215,17 @@ fn last_voter_leaving_closes_the_group() {
         assert_eq!(group.ledger.is_closed(), is_closed);
     }
 }
+
+#[test]
+fn resume_is_rate_limited_per_account() {
+    let mut group = create_funded_group(5);
+    group.block_interval_ms = 10_000;
+    group.run_block();
+    let resume = |group: &mut TestGroup, account| group.submit_operation(account, group.ledger.prepare_resume([0; 8]));
+    let applied_count = (0..20).take_while(|_| resume(&mut group, ALICE).is_ok()).count();
+    assert_eq!((applied_count, resume(&mut group, ALICE)), (8, Err(Rejection::ResumeRateExceeded)));
+    assert_eq!(resume(&mut group, BOB), Ok(()));
+    assert_eq!(group.submit_operation(ALICE, Operation::new_transfer(BOB, 1)), Ok(()));
+    group.run_block();
+    assert_eq!([(); 2].map(|()| resume(&mut group, ALICE)), [Ok(()), Err(Rejection::ResumeRateExceeded)]);
+}

@@ -1,6 +1,6 @@
 //! Offline verification of every kind of proof file, also against a captured roster.
 
-use huddle_ledger::testing::{TestGroup, create_genesis, issue_ticket};
+use huddle_ledger::testing::{TestGroup, create_genesis, derive_key, issue_ticket};
 use huddle_ledger::{AuditError, Proof, ProofError, Snapshot, Statement, VerifiedProof, verify_proof_file};
 use huddle_types::{
     Account, AccountId, AccountStatus, BearerTicket, CertificateConflict, Checkpoint, DirectVerifier, Hash, Operation,
@@ -44,7 +44,7 @@ fn each_kind_verifies_states_its_claim_and_fails_when_edited() {
         ("signed two different events", "\"voter\":2", "\"voter\":1"),
         ("drawn twice for 0.20 EUR", "\"end\":60", "\"end\":70"),
         ("conflicting certificates in group", "\"is_closing\":false", "\"is_closing\":true"),
-        ("transfer of 1.23 EUR from account 1 to account 2, applied", "\"amount\":123", "\"amount\":124"),
+        ("transfer of 1.23 EUR from", "\"amount\":123", "\"amount\":124"),
         ("NOT CLOSED", "\"balance\":1123", "\"balance\":1124"),
     ];
     let other_group = Some(create_genesis(9).compute_group_id());
@@ -96,7 +96,7 @@ fn audit_forgery(edit_accounts: impl Fn(&mut [Account])) -> AuditError {
     snapshot.checkpoint.snapshot_hash = Snapshot::compute_hash(&snapshot.bytes);
 
     let chain = vec![sign_with_roster(group.ledger.group(), snapshot.checkpoint.clone())];
-    let statement = Statement::new(group.ledger.genesis().clone(), chain, &snapshot.bytes, [], Vec::new()).unwrap();
+    let statement = Statement::new(group.ledger.genesis().clone(), chain, &snapshot.bytes, &[], Vec::new()).unwrap();
     let Err(ProofError::Audit(error)) = statement.verify(&DirectVerifier) else { panic!("expected an audit error") };
     assert_eq!(restore_ledger(&group, &snapshot).err(), Some(error.into()));
     error
@@ -168,4 +168,20 @@ fn archive_hides_neither_an_edit_nor_a_forged_ticket() {
 fn refuses_a_repeated_signer_index() {
     let json = create_proof_of_each_kind()[2].to_json().replace("\"0\":\"", "\"1\":\"");
     assert!(matches!(verify_json(&json), Err(ProofError::Malformed(_))));
+}
+
+#[test]
+fn receipt_proves_the_keys_of_active_and_archived_parties() {
+    let mut group = TestGroup::new(create_genesis(0));
+    serve_customers(&mut group, 170);
+    group.certify_checkpoint();
+    assert!(group.ledger.is_archived(ALICE));
+    let json = Proof::Receipt(Box::new(group.export_receipt(1))).to_json();
+    let [payee, payer, other] = [0, 1, 2].map(|id| derive_key(AccountId(id)).get_public_key());
+    let claim = verify_json(&json).unwrap().to_string();
+    assert!(claim.contains(&format!("3.00 EUR from {payer} (\"member-1\") to {payee} (\"\"), applied")), "{claim}");
+    for (id, key) in [(0, payee), (1, payer)] {
+        let edited = json.replace(&format!("\"id\":{id},\"key\":\"{key}"), &format!("\"id\":{id},\"key\":\"{other}"));
+        assert!(verify_json(&edited).unwrap_err().to_string().contains("parties"));
+    }
 }

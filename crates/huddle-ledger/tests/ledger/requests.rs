@@ -1,7 +1,7 @@
 //! Payment requests, splits and refunds.
 
 use huddle_ledger::testing::{FOUNDER, TestGroup};
-use huddle_ledger::{PrepareError, prepare_refund, split_expense};
+use huddle_ledger::{PrepareError, split_expense};
 use huddle_types::{AccountId, MAX_AMOUNT, Memo, Operation, Position, Rejection, Transfer};
 use proptest::prelude::*;
 
@@ -42,24 +42,6 @@ fn open_requests_are_bounded_and_end_with_their_payee() {
     request_split(&mut group).unwrap();
     group.submit_operation(ALICE, Operation::Leave).unwrap();
     assert_eq!(group.ledger.iter_open_requests().count(), 0);
-}
-
-#[test]
-fn refunds_reach_a_departed_payer_and_never_exceed_the_original() {
-    let mut group = create_funded_group(3);
-    group.submit_operation(BOB, Operation::new_transfer(ALICE, 100)).unwrap();
-    let (position, original) = (group.log.len() as u64 - 1, group.log.last().unwrap().clone());
-    group.submit_operation(BOB, Operation::Leave).unwrap();
-    let refund = |refunder, amount, earlier: &[Operation]| {
-        prepare_refund(refunder, (position, &original), amount, Memo::default(), earlier).map(Operation::Transfer)
-    };
-    assert_eq!(refund(FOUNDER, None, &[]), Err(PrepareError::NotRefundable(position)));
-    let mut refunds = vec![refund(ALICE, Some(30), &[]).unwrap()];
-    assert_eq!(refund(ALICE, Some(71), &refunds), Err(PrepareError::RefundTooLarge { remaining: 70 }));
-    refunds.push(refund(ALICE, None, &refunds).unwrap());
-    assert_eq!(refund(ALICE, None, &refunds), Err(PrepareError::RefundTooLarge { remaining: 0 }));
-    refunds.into_iter().for_each(|operation| group.submit_operation(ALICE, operation).unwrap());
-    assert_eq!(list_balances(&group), [1000; 3]);
 }
 
 #[test]

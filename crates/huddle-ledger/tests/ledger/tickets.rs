@@ -41,7 +41,7 @@ fn holder_joins_and_pays_twice_under_one_signature() {
     assert_eq!(list_balances(&group), [350, 0]);
     let [range] = group.get_account(ALICE).get_drawn_ranges(&bearer.ticket.key) else { panic!("expected one range") };
     assert_eq!((range.start, range.end), (200, 550));
-    let exhausted = PrepareError::TicketExhausted { remaining: 450 };
+    let exhausted = PrepareError::TicketExhausted { remaining: "4.50 EUR".into() };
     assert_eq!(group.ledger.prepare_draw(&bearer, &key, 0, 451, []), Err(exhausted));
     // The holder drew 550..700 elsewhere, so the next draw must not extend the first range.
     assert_eq!(group.ledger.prepare_draw(&bearer, &key, 700, 10, []).unwrap().range.start, 700);

@@ -13,7 +13,7 @@ mod tree;
 use std::ops::Range;
 
 use huddle_ledger::{Ledger, merkle};
-use huddle_types::{AccountId, ArchivedAccount, LogRecord, Position, RecordBody};
+use huddle_types::{AccountId, ArchivedAccount, DoubleDrawProof, LogRecord, Position, PublicKey, RecordBody};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,8 @@ const CHUNKS: Table<u64, Chunk> = Table::new("store.log_chunks");
 const OWN_COUNTS: Table<u64, u64> = Table::new("store.log_own_counts");
 /// The content of each account's latest [`RecordBody::Archived`].
 const ARCHIVE: Table<u32, ArchivedAccount> = Table::new("store.archived_accounts");
+/// The content of each [`RecordBody::TicketBlocked`], by ticket key.
+const DOUBLE_DRAW_PROOFS: Table<PublicKey, DoubleDrawProof> = Table::new("store.double_draw_proofs");
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct State {
@@ -76,7 +78,7 @@ impl Store {
         }
         self.resolve_own_account(ledger)?;
         self.log.tail.extend_from_slice(records);
-        records.iter().try_for_each(|record| self.index_archived_account(record))
+        records.iter().try_for_each(|record| self.index_record(record))
     }
 
     fn resolve_own_account(&mut self, ledger: &Ledger) -> Result<()> {
@@ -152,7 +154,10 @@ impl Store {
         self.database.put_row(&STATE, &(), state);
     }
 
-    fn index_archived_account(&mut self, record: &LogRecord) -> Result<()> {
+    fn index_record(&mut self, record: &LogRecord) -> Result<()> {
+        if let RecordBody::TicketBlocked(proof) = &record.body {
+            self.database.put_row(&DOUBLE_DRAW_PROOFS, &proof.ticket.key, proof);
+        }
         let RecordBody::Archived(archived) = &record.body else { return Ok(()) };
         let account = &archived.account;
         if self.get_archived_account(account.id)?.is_none_or(|held| held.account.record_count < account.record_count) {
@@ -166,19 +171,23 @@ impl Store {
         self.database.get_row(&ARCHIVE, &id.0)
     }
 
+    /// Returns [`Self::get_archived_account`] of every account for which there is one, by increasing id.
+    pub fn list_archived_accounts(&self) -> Result<Vec<ArchivedAccount>> {
+        Ok(self.read_rows(&ARCHIVE, .., Direction::Ascending, usize::MAX)?.into_iter().map(|row| row.1).collect())
+    }
+
+    /// Returns the proof in each [`RecordBody::TicketBlocked`] that this node has held.
+    pub fn list_double_draw_proofs(&self) -> Result<Vec<DoubleDrawProof>> {
+        Ok(self
+            .read_rows(&DOUBLE_DRAW_PROOFS, .., Direction::Ascending, usize::MAX)?
+            .into_iter()
+            .map(|row| row.1)
+            .collect())
+    }
+
     /// Returns what revives account `id` in `ledger`, if the account is archived there and this node holds its state.
     pub fn find_revival_proof(&self, ledger: &Ledger, id: AccountId) -> Result<Option<ArchivedAccount>> {
         Ok(self.get_archived_account(id)?.filter(|archived| ledger.is_archived_state(archived)))
-    }
-
-    /// Returns [`Self::find_revival_proof`] of every account for which there is one, by increasing id.
-    pub fn list_revival_proofs(&self, ledger: &Ledger) -> Result<Vec<ArchivedAccount>> {
-        let rows = self.read_rows(&ARCHIVE, .., Direction::Ascending, usize::MAX)?;
-        Ok(rows
-            .into_iter()
-            .map(|(_, archived)| archived)
-            .filter(|archived| ledger.is_archived_state(archived))
-            .collect())
     }
 
     /// Saves `archived`, which came from a peer, and returns true if it is the present state of an account of `ledger`.

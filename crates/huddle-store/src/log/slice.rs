@@ -126,7 +126,7 @@ impl Store {
         }
 
         self.save_nodes(builder.into_new_nodes());
-        records.iter().try_for_each(|(_, record)| self.index_archived_account(record))?;
+        records.iter().try_for_each(|(_, record)| self.index_record(record))?;
         self.save_records(records)?;
         let gaps = &mut self.log.state.gaps;
         self.log.state.has_unlinked_gap &= gap_index + 1 < gaps.len();

@@ -1,0 +1,173 @@
+//! The messages and requests for tickets, top-ups, payment requests, statements, receipts and exports.
+
+use huddle_engine::{HeldTicket, PaymentRequestView, StatementView, SubmissionId, SubmissionView};
+use huddle_types::{DoubleDrawProof, GroupId, PublicKey};
+use reqwest::{Method, Response};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::client::{fetch_json, send_request};
+use crate::{Client, GroupClient, InviteView, Result, Scope};
+
+/// A prepaid ticket to store on the device.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewTicket {
+    /// The ticket's text, `huddle-ticket:...`.
+    pub ticket: String,
+}
+
+/// A prepaid ticket that the device holds. Amounts are in minor units.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TicketView {
+    /// The ticket's public key, which identifies it.
+    #[schema(value_type = String)]
+    pub key: PublicKey,
+    /// The issuer's key.
+    #[schema(value_type = String)]
+    pub issuer: PublicKey,
+    /// Currency code, such as `EUR`.
+    pub currency: String,
+    /// Number of decimal digits in one major unit of the currency.
+    pub decimal_places: u8,
+    /// The prepaid amount.
+    pub value: u64,
+    /// The part of `value` that this device has not signed over to any group.
+    pub remaining: u64,
+}
+
+impl From<HeldTicket> for TicketView {
+    fn from(held: HeldTicket) -> Self {
+        let (remaining, ticket) = (held.get_remaining_value(), held.bearer.ticket);
+        let (currency, decimal_places) = (ticket.currency.code().to_owned(), ticket.currency.minor_digits());
+        Self { key: ticket.key, issuer: ticket.issuer, currency, decimal_places, value: ticket.value, remaining }
+    }
+}
+
+/// A payment to the founder of a stall that the device need not have joined.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StallPayment {
+    /// The client's idempotency key.
+    pub id: SubmissionId,
+    /// The stall's code, `huddle-invite:...`.
+    pub code: String,
+    /// In minor units.
+    pub amount: u64,
+    /// Display name of the account, if it is new.
+    #[serde(default)]
+    pub name: String,
+    /// Short text that both sides see.
+    #[serde(default)]
+    pub reference: String,
+}
+
+/// A top-up to submit to the group that it names.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TopUpRedemption {
+    /// The client's idempotency key.
+    pub id: SubmissionId,
+    /// The top-up's text, `huddle-topup:...`.
+    pub top_up: String,
+}
+
+/// A submission, and the group in which to follow it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct GroupSubmission {
+    /// The group's id.
+    #[schema(value_type = String)]
+    pub group_id: GroupId,
+    /// The submission's present state.
+    pub submission: SubmissionView,
+}
+
+/// Whether a group refuses a ticket.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TicketBlock {
+    /// False until the group has ordered a proof.
+    pub is_blocked: bool,
+}
+
+/// The format of an exported history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ExportFormat {
+    /// For spreadsheets, with amounts in major units.
+    #[default]
+    Csv,
+    /// An array of entries, with amounts in minor units.
+    Json,
+}
+
+/// Selects what to export.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ExportQuery {
+    /// Defaults to `own`.
+    #[param(inline)]
+    pub scope: Scope,
+    /// Defaults to `csv`.
+    #[param(inline)]
+    pub format: ExportFormat,
+}
+
+impl Client {
+    /// Stores a prepaid ticket on the device.
+    pub async fn add_ticket(&self, ticket: &NewTicket) -> Result<TicketView> {
+        fetch_json(self.build_request(Method::POST, "/v1/tickets").json(ticket)).await
+    }
+
+    /// Returns the device's tickets, oldest first.
+    pub async fn list_tickets(&self) -> Result<Vec<TicketView>> {
+        fetch_json(self.build_request(Method::GET, "/v1/tickets")).await
+    }
+
+    /// Joins a stall if necessary, and submits a payment to its founder.
+    pub async fn pay_stall(&self, payment: &StallPayment) -> Result<GroupSubmission> {
+        fetch_json(self.build_request(Method::POST, "/v1/stall-payments").json(payment)).await
+    }
+
+    /// Submits a top-up to the group that it names.
+    pub async fn redeem_top_up(&self, redemption: &TopUpRedemption) -> Result<GroupSubmission> {
+        fetch_json(self.build_request(Method::POST, "/v1/top-ups").json(redemption)).await
+    }
+
+    /// Returns one proof for each ticket that the device knows to have been drawn twice.
+    pub async fn list_double_draw_proofs(&self) -> Result<Vec<DoubleDrawProof>> {
+        fetch_json(self.build_request(Method::GET, "/v1/double-draw-proofs")).await
+    }
+}
+
+impl GroupClient {
+    /// Returns a reusable code with which ticket holders join.
+    pub async fn create_stall_code(&self) -> Result<InviteView> {
+        fetch_json(self.build_request(Method::POST, "/stall-code")).await
+    }
+
+    /// Asks the group to refuse the ticket of `proof`. Repeat the call until the ticket is blocked.
+    pub async fn block_ticket(&self, proof: &DoubleDrawProof) -> Result<TicketBlock> {
+        fetch_json(self.build_request(Method::POST, "/blocked-tickets").json(proof)).await
+    }
+
+    /// Returns the open payment requests to or from this account.
+    pub async fn list_payment_requests(&self) -> Result<Vec<PaymentRequestView>> {
+        fetch_json(self.build_request(Method::GET, "/requests")).await
+    }
+
+    /// Returns the statement at the latest certified checkpoint.
+    pub async fn export_statement(&self) -> Result<StatementView> {
+        fetch_json(self.build_request(Method::GET, "/statement")).await
+    }
+
+    /// Returns the receipt file of the entry at `position`.
+    pub async fn export_receipt(&self, position: u64) -> Result<String> {
+        Ok(send_request(self.build_request(Method::GET, &format!("/receipts/{position}"))).await?.text().await?)
+    }
+
+    /// Starts downloading the final entries as one file.
+    pub async fn export_entries(&self, query: ExportQuery) -> Result<Response> {
+        send_request(self.build_request(Method::GET, "/export").query(&query)).await
+    }
+}

@@ -1,0 +1,80 @@
+//! The files that commands read and write.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::Path;
+
+use anyhow::{Context as _, Result};
+use tempfile::NamedTempFile;
+
+use super::output::build_error;
+use crate::spreadsheet::Sheet;
+
+const MAX_FILE_BYTES: u64 = 256 << 20;
+const MAX_SECRET_BYTES: u64 = 16 * 1024;
+
+pub fn read_file(path: &Path) -> Result<Vec<u8>> {
+    let mut content = Vec::new();
+    let byte_count = File::open(path).and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut content));
+    if byte_count.with_context(|| format!("cannot read {}", path.display()))? as u64 > MAX_FILE_BYTES {
+        return Err(build_error("invalid_argument", format!("{} exceeds {MAX_FILE_BYTES} bytes", path.display())));
+    }
+    Ok(content)
+}
+
+/// Returns `argument`, or standard input if it is `-`.
+pub fn read_secret_argument(argument: String) -> Result<String> {
+    Ok(if argument == "-" { io::read_to_string(io::stdin().take(MAX_SECRET_BYTES))? } else { argument })
+}
+
+/// Reads the CSV file at `path`, whose header has `required_column`, and converts it with `parse_sheet`.
+pub fn read_sheet<T>(path: &Path, required_column: &str, parse_sheet: impl FnOnce(Sheet) -> Result<T>) -> Result<T> {
+    (Sheet::parse(&read_file(path)?, required_column).and_then(parse_sheet))
+        .map_err(|error| build_error("invalid_csv", format!("{}: {error}", path.display())))
+}
+
+/// Fails if `path` exists.
+pub fn check_absent(path: &Path) -> Result<()> {
+    if path.try_exists()? {
+        return Err(build_error("file_exists", format!("{} already exists; choose another path", path.display())));
+    }
+    Ok(())
+}
+
+/// A file that only its owner can access, and that appears at its path whole or not at all.
+pub struct OutputFile<'a> {
+    path: &'a Path,
+    file: NamedTempFile,
+}
+
+fn describe_write_error(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+impl<'a> OutputFile<'a> {
+    pub fn create(path: &'a Path) -> Result<Self> {
+        Ok(Self {
+            path,
+            file: NamedTempFile::new_in(path.with_file_name(".")).with_context(|| describe_write_error(path))?,
+        })
+    }
+
+    pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.file.write_all(bytes).with_context(|| describe_write_error(self.path))
+    }
+
+    /// Durably replaces any file at the path.
+    pub fn commit(self) -> Result<()> {
+        let Self { path, file } = self;
+        (file.as_file().sync_all())
+            .and_then(|()| Ok(file.persist(path)?))
+            .and_then(|_| File::open(path.with_file_name("."))?.sync_all())
+            .with_context(|| describe_write_error(path))
+    }
+}
+
+pub fn write_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
+    let mut file = OutputFile::create(path)?;
+    file.append_bytes(content.as_ref())?;
+    file.commit()
+}

@@ -1,0 +1,239 @@
+//! The payments operator's commands, which need no node.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use huddle_engine::GroupSettings;
+use huddle_types::{Amount, BearerTicket, Currency, GroupId, KeySeed, PublicKey, SecretKey, TopUp};
+use serde_json::json;
+
+use super::context::Context;
+use super::files::{check_absent, read_sheet, write_file};
+use super::membership::render_qr_code;
+use super::output::build_error;
+use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text};
+
+const AMOUNT_COLUMN: &str = "amount";
+const TOTAL_LABELS: [&str; 9] =
+    ["total", "totals", "grand total", "subtotal", "sum", "summe", "gesamt", "totaal", "totale"];
+
+/// Make an issuer key, and issue tickets and top-ups offline
+#[derive(clap::Subcommand)]
+pub enum IssuerCommand {
+    /// Generate the secret key that signs tickets and top-ups, and print its public key
+    #[command(after_help = "Example:\n  huddle issuer create-key issuer.key")]
+    CreateKey {
+        /// The file to create
+        key_file: PathBuf,
+    },
+    /// Print the public key, which stalls pass to `huddle create --issuer`
+    #[command(after_help = "Example:\n  huddle issuer show-key issuer.key")]
+    ShowKey {
+        /// The file from `huddle issuer create-key`
+        key_file: PathBuf,
+    },
+    /// Issue prepaid tickets, which any stall that names this issuer accepts
+    #[command(after_help = "Examples:\n  huddle issuer ticket 50 --key issuer.key --qr\n  \
+                            huddle issuer ticket --csv orders.csv --output tickets.csv --key issuer.key")]
+    Ticket(IssueOptions),
+    /// Issue top-ups, each for one account in one group; a CSV file also needs the columns "group" and "account"
+    #[command(after_help = "Examples:\n  huddle issuer top-up 20 --group GROUP_ID --account KEY --key issuer.key\n  \
+                            huddle issuer top-up --csv cash.csv --output top-ups.csv --key issuer.key")]
+    TopUp {
+        /// The key of the account to credit
+        #[arg(long, value_name = "KEY", required_unless_present = "csv", conflicts_with = "csv")]
+        account: Option<PublicKey>,
+        #[command(flatten)]
+        options: IssueOptions,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct IssueOptions {
+    /// The value in major units, such as 12.50 or 12,50
+    #[arg(allow_negative_numbers = true, required_unless_present = "csv", conflicts_with_all = ["csv", "output_file"])]
+    amount: Option<String>,
+    /// The file from `huddle issuer create-key`
+    #[arg(long = "key", env = "HUDDLE_ISSUER_KEY_FILE", value_name = "FILE")]
+    key_file: PathBuf,
+    /// Issue one for each row of this file, which needs a column named "amount"
+    #[arg(long, value_name = "FILE", requires = "output_file")]
+    csv: Option<PathBuf>,
+    /// With --csv, the file to create: the input's columns, and what was issued for each row
+    #[arg(long = "output", value_name = "FILE", requires = "csv")]
+    output_file: Option<PathBuf>,
+    /// The currency's code, which must equal the group's
+    #[arg(long, default_value_t = GroupSettings::default().currency, value_name = "CODE")]
+    currency: String,
+    /// The currency's number of decimal digits
+    #[arg(long, default_value_t = GroupSettings::default().decimal_places, value_name = "COUNT")]
+    decimal_places: u8,
+    /// Also draw the text as a QR code
+    #[arg(long, conflicts_with = "csv")]
+    qr: bool,
+}
+
+impl IssuerCommand {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let print_key = |key: SecretKey| {
+            context.output.print_value(&json!({ "issuer": key.get_public_key() }), key.get_public_key())
+        };
+        match self {
+            Self::CreateKey { key_file } => {
+                check_absent(&key_file)?;
+                print_key(huddle_node::load_or_create_key(&key_file)?)
+            }
+            Self::ShowKey { key_file } => print_key(huddle_node::load_key(&key_file)?),
+            Self::Ticket(options) => Issuer::new(context, options)?.issue_tickets(),
+            Self::TopUp { account, options } => Issuer::new(context, options)?.issue_top_ups(account),
+        }
+    }
+}
+
+struct Issuer<'a> {
+    context: &'a Context,
+    options: IssueOptions,
+    key: SecretKey,
+    currency: Currency,
+}
+
+impl<'a> Issuer<'a> {
+    fn new(context: &'a Context, options: IssueOptions) -> Result<Self> {
+        let currency = Currency::new(&options.currency, options.decimal_places)
+            .map_err(|error| build_error("invalid_argument", error))?;
+        Ok(Self { context, key: huddle_node::load_key(&options.key_file)?, currency, options })
+    }
+
+    fn issue_tickets(&self) -> Result<()> {
+        let issue = |value| BearerTicket::issue(self.currency.clone(), value, KeySeed(rand::random()), &self.key);
+        let Some((input_file, output_file)) = self.options.csv.as_ref().zip(self.options.output_file.as_ref()) else {
+            let bearer = issue(self.parse_amount_argument()?);
+            let view =
+                json!({ "ticket": bearer.to_string(), "ticket_key": bearer.ticket.key, "amount": bearer.ticket.value });
+            return self.print_text_form(&view, bearer.to_string());
+        };
+        let (amounts, sheet) = read_sheet(input_file, AMOUNT_COLUMN, |sheet| Ok((self.parse_amounts(&sheet)?, sheet)))?;
+        self.write_batch(output_file, &sheet, &amounts, ["ticket_key", "ticket"], |index| {
+            let bearer = issue(amounts[index]);
+            [bearer.ticket.key.to_string(), bearer.to_string()]
+        })
+    }
+
+    fn issue_top_ups(&self, account: Option<PublicKey>) -> Result<()> {
+        // Series 0 is reserved, and JSON clients that use floating point must represent the series exactly.
+        let issue =
+            |group, account, amount| TopUp::issue(group, account, amount, rand::random_range(1..1 << 53), &self.key);
+        let Some((input_file, output_file)) = self.options.csv.as_ref().zip(self.options.output_file.as_ref()) else {
+            let target = self.context.parse_group_id()?.zip(account);
+            let (group, account) =
+                target.ok_or_else(|| build_error("invalid_argument", "a top-up needs --group and --account"))?;
+            let top_up = issue(group, account, self.parse_amount_argument()?);
+            return self.print_text_form(
+                &json!({ "top_up": top_up.to_string(), "amount": top_up.deposit.amount }),
+                top_up.to_string(),
+            );
+        };
+        let (amounts, groups, accounts, sheet) = read_sheet(input_file, AMOUNT_COLUMN, |sheet| {
+            let (amounts, groups) = (self.parse_amounts(&sheet)?, sheet.parse_column("group", parse_id::<GroupId>)?);
+            Ok((amounts, groups, sheet.parse_column("account", parse_id::<PublicKey>)?, sheet))
+        })?;
+        self.write_batch(output_file, &sheet, &amounts, ["top_up"], |index| {
+            [issue(groups[index], accounts[index], amounts[index]).to_string()]
+        })
+    }
+
+    fn parse_amount(&self, text: &str) -> Result<Amount> {
+        let amount = self.currency.parse_amount(text)?;
+        ensure!(amount > 0, "the amount is zero");
+        Ok(amount)
+    }
+
+    fn parse_amount_argument(&self) -> Result<Amount> {
+        self.parse_amount(self.options.amount.as_deref().unwrap_or_default())
+            .map_err(|error| build_error("invalid_amount", error))
+    }
+
+    fn parse_amounts(&self, sheet: &Sheet) -> Result<Vec<Amount>> {
+        for name in ["ticket", "ticket_key", "top_up"] {
+            let cause = format!("the output has a column named {name:?}; if these rows are not issued yet, rename it");
+            ensure!(sheet.find_column(name)?.is_none(), sheet.header.build_error(cause));
+        }
+        if sheet.find_column("currency")?.is_some() {
+            let code = self.currency.code();
+            let check_code = |cell: &str| {
+                cell.eq_ignore_ascii_case(code)
+                    .then_some(())
+                    .ok_or_else(|| format!("{cell:?} differs from --currency {code}"))
+            };
+            sheet.parse_column("currency", check_code)?;
+        }
+        let amounts = sheet.parse_column(AMOUNT_COLUMN, |cell| self.parse_amount(cell))?;
+        match find_total_row(sheet, &amounts) {
+            Some(row) => {
+                Err(row.build_error("it looks like a total of other rows; delete it, or fill in its other cells"))
+            }
+            None => Ok(amounts),
+        }
+    }
+
+    fn print_text_form(&self, view: &serde_json::Value, text: String) -> Result<()> {
+        let image = if self.options.qr { render_qr_code(&text)? } else { String::new() };
+        self.context.output.print_value(view, image + &text)
+    }
+
+    /// Writes each row of `sheet` with its amount as parsed, and with the `new_columns` from `issue_row(row index)`.
+    fn write_batch<const COUNT: usize>(
+        &self,
+        output_file: &Path,
+        sheet: &Sheet,
+        amounts: &[Amount],
+        new_columns: [&str; COUNT],
+        issue_row: impl Fn(usize) -> [String; COUNT],
+    ) -> Result<()> {
+        check_absent(output_file)?;
+        let copy_cells = |row: &Row| -> Vec<String> {
+            let cells = row.cells.iter().zip(&sheet.header.cells);
+            cells
+                .filter(|(_, name)| !["", AMOUNT_COLUMN, "currency"].contains(&name.as_str()))
+                .map(|(cell, _)| escape_text(cell))
+                .collect()
+        };
+        let mut header = copy_cells(&sheet.header);
+        header.extend([AMOUNT_COLUMN, "currency"].into_iter().chain(new_columns).map(str::to_owned));
+        let rows = sheet.rows.iter().enumerate().map(|(index, row)| {
+            let value = [self.currency.format_amount(amounts[index]), self.currency.code().to_owned()];
+            copy_cells(row).into_iter().chain(value).chain(issue_row(index))
+        });
+        write_file(output_file, encode_sheet(&header, rows))?;
+        let total: i128 = amounts.iter().copied().map(i128::from).sum();
+        let text = format!(
+            "Issued {} for {} rows to {}.",
+            self.currency.format_money(total),
+            amounts.len(),
+            output_file.display()
+        );
+        self.context.output.print_value(&BatchSummary { row_count: amounts.len(), total }, text)
+    }
+}
+
+#[derive(serde::Serialize)]
+struct BatchSummary {
+    row_count: usize,
+    total: i128,
+}
+
+/// Parses a key or a group id.
+pub fn parse_id<T: std::str::FromStr>(text: &str) -> Result<T, &'static str> {
+    text.parse().map_err(|_| "expected 64 hexadecimal digits")
+}
+
+/// Returns a row that is labeled as a total, or a last row that sums the others and has fewer filled cells than each.
+fn find_total_row<'a>(sheet: &'a Sheet, amounts: &[Amount]) -> Option<&'a Row> {
+    let is_label =
+        |cell: &String| TOTAL_LABELS.iter().any(|label| cell.trim_end_matches(':').eq_ignore_ascii_case(label));
+    let count_filled = |row: &Row| row.cells.iter().filter(|cell| !cell.is_empty()).count();
+    let ((last_row, other_rows), (&last_amount, other_amounts)) = (sheet.rows.split_last()?, amounts.split_last()?);
+    let is_sum = other_amounts.iter().copied().fold(0, Amount::saturating_add) == last_amount
+        && other_rows.iter().all(|row| count_filled(row) > count_filled(last_row));
+    sheet.rows.iter().find(|row| row.cells.iter().any(is_label)).or(is_sum.then_some(last_row))
+}

@@ -1,0 +1,164 @@
+//! Commands for payment requests, split expenses and refunds.
+
+use anyhow::Result;
+use huddle_engine::{MemberState, Participant, Request};
+
+use super::context::{Context, GroupContext};
+use super::format::{format_label, format_table};
+use super::output::build_error;
+use super::submission::SubmitOptions;
+
+/// Ask another member for a payment
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  huddle request Ben 12.50 --memo Tacos")]
+pub struct RequestCommand {
+    /// The payer's name, @id or key
+    payer: String,
+    /// The amount in major units
+    #[arg(allow_negative_numbers = true)]
+    amount: String,
+    #[command(flatten)]
+    options: MemoOptions,
+}
+
+#[derive(clap::Args)]
+struct MemoOptions {
+    /// A short text that every member can read
+    #[arg(long, default_value = "", hide_default_value = true)]
+    memo: String,
+    #[command(flatten)]
+    submit: SubmitOptions,
+}
+
+impl RequestCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let group = context.connect_group().await?;
+        let (payer, amount) = (group.resolve_member(&self.payer).await?, group.parse_amount(&self.amount)?);
+        let request = Request::RequestPayment { payer, amount, reference: self.options.memo };
+        let description = format!("request to {} for {}", self.payer, group.currency.format_money(amount));
+        self.options.submit.submit_request(&group, &request, &description).await
+    }
+}
+
+/// Split an expense that you paid, and ask the others for their shares
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  huddle split 86,40 --memo Groceries\n  huddle split 30 Ann Ben Cy --weights 2,1,1"
+)]
+pub struct SplitCommand {
+    /// The expense in major units
+    #[arg(allow_negative_numbers = true)]
+    total: String,
+    /// The name, @id or key of each member who bears a share, you included [default: every open account]
+    members: Vec<String>,
+    /// The relative size of each listed member's share [default: equal]
+    #[arg(long, value_delimiter = ',', requires = "members")]
+    weights: Vec<u32>,
+    #[command(flatten)]
+    options: MemoOptions,
+}
+
+impl SplitCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let group = context.connect_group().await?;
+        let (total, participants) = (group.parse_amount(&self.total)?, self.resolve_participants(&group).await?);
+        let description =
+            format!("request to split {} among {}", group.currency.format_money(total), participants.len());
+        let request = Request::Split { total, participants, reference: self.options.memo };
+        self.options.submit.submit_request(&group, &request, &description).await
+    }
+
+    async fn resolve_participants(&self, group: &GroupContext) -> Result<Vec<Participant>> {
+        if !self.weights.is_empty() && self.weights.len() != self.members.len() {
+            let message = format!("--weights has {} values for {} members", self.weights.len(), self.members.len());
+            return Err(build_error("invalid_argument", message));
+        }
+        let mut keys = Vec::new();
+        for selector in &self.members {
+            keys.push(group.resolve_member(selector).await?);
+        }
+        if keys.is_empty() {
+            let members = group.client.list_members().await?.into_iter();
+            keys.extend(
+                members
+                    .filter(|member| matches!(member.state, MemberState::Voter | MemberState::Suspended))
+                    .map(|member| member.key),
+            );
+        }
+        let weights = self.weights.iter().copied().chain(std::iter::repeat(1));
+        Ok(keys.into_iter().zip(weights).map(|(account, weight)| Participant { account, weight }).collect())
+    }
+}
+
+/// The arguments of the commands that answer a payment request.
+#[derive(clap::Args)]
+pub struct AnswerOptions {
+    /// The request's position, from `huddle requests`
+    position: u64,
+    #[command(flatten)]
+    submit: SubmitOptions,
+}
+
+impl AnswerOptions {
+    pub async fn pay_request(self, context: &Context) -> Result<()> {
+        let (group, position) = (context.connect_group().await?, self.position);
+        self.submit
+            .submit_request(
+                &group,
+                &Request::PayRequest { position },
+                &format!("payment of your share of request {position}"),
+            )
+            .await
+    }
+
+    pub async fn cancel_request(self, context: &Context) -> Result<()> {
+        let (group, position) = (context.connect_group().await?, self.position);
+        self.submit
+            .submit_request(
+                &group,
+                &Request::CancelRequest { position },
+                &format!("cancellation of request {position}"),
+            )
+            .await
+    }
+}
+
+pub async fn list_requests(context: &Context) -> Result<()> {
+    let group = context.connect_group().await?;
+    let views = group.client.list_payment_requests().await?;
+    let shares = views.iter().flat_map(|view| view.shares.iter().map(move |share| (view, share)));
+    let rows = shares.map(|(view, share)| {
+        let amount = group.currency.format_money(share.amount);
+        [
+            view.position.to_string(),
+            format_label(&share.debtor),
+            format_label(&view.payee),
+            amount,
+            view.reference.clone(),
+        ]
+    });
+    context.output.print_value(&views, format_table(&["POSITION", "DEBTOR", "TO", "AMOUNT", "MEMO"], rows))
+}
+
+/// Return all or part of a payment that you received
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  huddle refund 42\n  huddle refund 42 2.50 --memo \"No guacamole\"")]
+pub struct RefundCommand {
+    /// The payment's position, from `huddle history`
+    position: u64,
+    /// The amount in major units [default: all that is not refunded yet]
+    #[arg(allow_negative_numbers = true)]
+    amount: Option<String>,
+    #[command(flatten)]
+    options: MemoOptions,
+}
+
+impl RefundCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let (group, position) = (context.connect_group().await?, self.position);
+        let amount = self.amount.map(|text| group.parse_amount(&text)).transpose()?;
+        let part = amount.map_or_else(|| "the rest".to_owned(), |amount| group.currency.format_money(amount));
+        let request = Request::Refund { position, amount, reference: self.options.memo };
+        self.options.submit.submit_request(&group, &request, &format!("refund of {part} of payment {position}")).await
+    }
+}

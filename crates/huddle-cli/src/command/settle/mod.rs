@@ -1,0 +1,198 @@
+//! Settles the statements collected from devices.
+
+mod sheets;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result};
+use huddle_ledger::Proof;
+use huddle_settlement::{
+    GroupSettlement, IssuerSettlement, Settlement, Terms, WithholdingReason, read_statements, settle,
+};
+use huddle_types::{BearerTicket, PublicKey};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+
+use super::context::Context;
+use super::files::{check_absent, read_sheet};
+use super::format::{format_account, format_table};
+use super::issuer::parse_id;
+use super::output::{Unsuccessful, build_error};
+use super::ticket::get_proof_file_name;
+use super::verify::write_proof;
+
+const PROOF_DIRECTORY_NAME: &str = "proofs";
+/// Longer lists are only in `payments.csv`.
+const MAX_PRINTED_PAYMENTS: usize = 80;
+
+/// Verify statements, and write what vendors are owed, what is left of each ticket, and who pays whom in each kitty
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  huddle settle kitty.json\n  \
+    huddle settle statements/ --issuer KEY --stalls stalls.csv --tickets tickets.csv --output settlement\n\n\
+    The exit status is 3 if a file was refused or a group withheld; everything else is still settled.")]
+pub struct SettleCommand {
+    /// Files from `huddle statement`, or directories to search for *.json
+    #[arg(required = true)]
+    statements: Vec<PathBuf>,
+    /// The operator's public key; only groups that name it as their issuer get payouts
+    #[arg(long, value_name = "KEY")]
+    issuer: Option<PublicKey>,
+    /// A CSV file with the id of each of the operator's stalls in a column named "group"; only they are paid for ticket
+    /// value that was spent twice
+    #[arg(long, value_name = "FILE", requires = "issuer")]
+    stalls: Option<PathBuf>,
+    /// A file from `huddle issuer ticket --csv`, so that unused tickets are listed too; may be repeated
+    #[arg(long, value_name = "FILE", requires = "issuer")]
+    tickets: Vec<PathBuf>,
+    /// The directory to create for the CSV files, settlement.json and the proofs
+    #[arg(long = "output", value_name = "DIRECTORY")]
+    output_directory: Option<PathBuf>,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    settlement: Settlement,
+    refused_files: Vec<RefusedFile>,
+}
+
+#[derive(Serialize)]
+struct RefusedFile {
+    path: String,
+    reason: String,
+}
+
+impl SettleCommand {
+    pub fn run(self, context: &Context) -> Result<()> {
+        self.output_directory.as_deref().map_or(Ok(()), check_absent)?;
+        let (terms, paths) = (self.read_terms()?, self.find_statement_files()?);
+        let style = ProgressStyle::with_template("Verifying {wide_bar} {pos}/{len} statements, {eta} left")?;
+        let progress_bar = ProgressBar::new(paths.len() as u64).with_style(style);
+        let (statements, refused) = read_statements(&paths, || progress_bar.inc(1));
+        let refused_files = (refused.into_iter())
+            .map(|file| RefusedFile { path: file.path.display().to_string(), reason: file.error.to_string() })
+            .collect();
+        let report = Report { settlement: settle(statements, &terms), refused_files };
+        if let Some(directory) = &self.output_directory {
+            report.write_directory(directory).with_context(|| format!("cannot write {}", directory.display()))?;
+        }
+        progress_bar.finish_and_clear();
+        context.output.print_value(&report, report.describe())?;
+        let is_complete = report.refused_files.is_empty() && report.settlement.withheld_groups.is_empty();
+        if is_complete { Ok(()) } else { Err(Unsuccessful::Rejected.into()) }
+    }
+
+    fn read_terms(&self) -> Result<Terms> {
+        let mut terms = Terms { issuer: self.issuer, ..Terms::default() };
+        if let Some(path) = &self.stalls {
+            terms.registered_groups.extend(read_sheet(path, "group", |sheet| {
+                sheet.parse_column("group", parse_id::<huddle_types::GroupId>)
+            })?);
+        }
+        let parse_ticket = |text: &str| {
+            let ticket = text.parse::<BearerTicket>()?.ticket;
+            anyhow::ensure!(Some(ticket.issuer) == self.issuer, "its issuer {} differs from --issuer", ticket.issuer);
+            Ok(ticket)
+        };
+        for path in &self.tickets {
+            terms
+                .issued_tickets
+                .extend(read_sheet(path, "ticket", |sheet| sheet.parse_column("ticket", parse_ticket))?);
+        }
+        Ok(terms)
+    }
+
+    fn find_statement_files(&self) -> Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for entry in
+            self.statements.iter().flat_map(|root| walkdir::WalkDir::new(root).follow_links(true).sort_by_file_name())
+        {
+            let entry = entry?;
+            let is_json = entry.path().extension().is_some_and(|extension| extension.eq_ignore_ascii_case("json"));
+            if entry.file_type().is_file() && (is_json || entry.depth() == 0) {
+                paths.push(entry.into_path());
+            }
+        }
+        if paths.is_empty() {
+            Err(build_error("invalid_argument", "the directories hold no *.json file"))
+        } else {
+            Ok(paths)
+        }
+    }
+}
+
+impl Report {
+    /// Creates `directory` whole or not at all.
+    fn write_directory(&self, directory: &Path) -> Result<()> {
+        let temporary = tempfile::tempdir_in(directory.with_file_name("."))?;
+        fs::write(temporary.path().join("settlement.json"), serde_json::to_vec(self)?)?;
+        for (file_name, encode) in sheets::SHEETS {
+            fs::write(temporary.path().join(file_name), encode(&self.settlement))?;
+        }
+        let proof_directory = temporary.path().join(PROOF_DIRECTORY_NAME);
+        for proof in
+            self.settlement.currencies.iter().flat_map(|issuer| &issuer.tickets).flat_map(|ticket| &ticket.proof)
+        {
+            write_proof(&proof_directory, &get_proof_file_name(proof), &Proof::DoubleDraw(proof.clone()))?;
+        }
+        for withheld in &self.settlement.withheld_groups {
+            if let WithholdingReason::Conflict(conflict) = &withheld.reason {
+                write_proof(
+                    &proof_directory,
+                    &format!("conflict-{}.json", withheld.group),
+                    &Proof::CertificateConflict(conflict.clone()),
+                )?;
+            }
+        }
+        Ok(fs::rename(temporary.path(), directory)?)
+    }
+
+    fn describe(&self) -> String {
+        let Settlement { currencies, groups, withheld_groups } = &self.settlement;
+        let unclosed_count = groups.iter().filter(|group| !group.is_closed).count();
+        let mut sections = vec![format!("Settled groups: {}, of which NOT CLOSED: {unclosed_count}.", groups.len())];
+        sections.extend(currencies.iter().map(describe_totals));
+        let is_unpaid = |group: &&GroupSettlement| {
+            currencies.iter().all(|operator| operator.issuer != group.issuer)
+                && group.accounts.iter().any(|account| account.owed_by_issuer > 0)
+        };
+        if let count @ 1.. = groups.iter().filter(is_unpaid).count() {
+            sections.push(format!("Groups with no payouts, because --issuer does not name their issuer: {count}."));
+        }
+        sections.extend(describe_payments(groups));
+        let refusals = self.refused_files.iter().map(|file| format!("REFUSED {:?}: {}", file.path, file.reason));
+        let withheld = withheld_groups
+            .iter()
+            .map(|group| format!("WITHHELD \"{}\" ({}): {}", group.name, group.group, group.reason));
+        sections.extend(refusals.chain(withheld).reduce(|lines, line| lines + "\n" + &line));
+        sections.join("\n\n")
+    }
+}
+
+fn describe_totals(settlement: &IssuerSettlement) -> String {
+    let (totals, tickets) = (settlement.totals, settlement.totals.tickets);
+    let rows = [
+        ("Deposits and top-ups", totals.deposited),
+        ("Drawn from tickets", tickets.drawn),
+        ("Owed to vendors and members", totals.owed),
+        ("Disputed: drawn twice, in groups not listed in --stalls", totals.disputed),
+        ("Value of tickets", tickets.value),
+        ("Reserved for uncertified draws", tickets.reserved),
+        ("Leftover on tickets", tickets.leftover),
+        ("Overdrawn", tickets.overdraft),
+    ];
+    format_table(&[], rows.map(|(label, amount)| [label.to_owned(), settlement.currency.format_money(amount)]))
+}
+
+fn describe_payments(groups: &[GroupSettlement]) -> Option<String> {
+    let rows = sheets::iter_payments(groups).map(|(group, parties, amount)| {
+        let [payer, payee] = parties.map(|party| format_account(party.name.as_str(), party.account.0));
+        [group.name.to_string(), payer, payee, group.currency.format_money(amount)]
+    });
+    match sheets::iter_payments(groups).count() {
+        0 => None,
+        1..=MAX_PRINTED_PAYMENTS => Some(format_table(&["GROUP", "PAYER", "PAYS TO", "AMOUNT"], rows)),
+        count => Some(format!("Payments between members: {count}; --output lists them in payments.csv.")),
+    }
+}

@@ -1,0 +1,148 @@
+//! A settlement's CSV files. Amounts are in major units.
+
+use huddle_settlement::{AccountSettlement, GroupSettlement, Settlement};
+use huddle_types::{Amount, Currency, Name};
+
+use super::PROOF_DIRECTORY_NAME;
+use crate::command::ticket::get_proof_file_name;
+use crate::spreadsheet::{encode_sheet, escape_text, format_time};
+
+type Encoder = fn(&Settlement) -> Vec<u8>;
+
+pub const SHEETS: [(&str, Encoder); 5] = [
+    ("payouts.csv", encode_payouts),
+    ("tickets.csv", encode_tickets),
+    ("groups.csv", encode_groups),
+    ("accounts.csv", encode_accounts),
+    ("payments.csv", encode_payments),
+];
+
+fn format_party(name: &Name, id: impl ToString) -> Vec<String> {
+    vec![escape_text(name.as_str()), id.to_string()]
+}
+
+/// Returns the currency's code, and then each of `amounts`.
+fn format_amounts(currency: &Currency, amounts: &[i128]) -> Vec<String> {
+    std::iter::once(currency.code().to_owned())
+        .chain(amounts.iter().map(|&amount| currency.format_amount(amount)))
+        .collect()
+}
+
+fn encode_payouts(settlement: &Settlement) -> Vec<u8> {
+    let rows = settlement.currencies.iter().flat_map(|book| {
+        book.payouts.iter().map(|payout| {
+            let amounts = format_amounts(&book.currency, &[payout.amount, payout.unclosed_amount, payout.disputed]);
+            [format_party(&payout.name, payout.key), amounts].concat()
+        })
+    });
+    encode_sheet(&["name", "key", "currency", "owed", "owed_from_unclosed_groups", "disputed"], rows)
+}
+
+fn encode_tickets(settlement: &Settlement) -> Vec<u8> {
+    let rows = settlement.currencies.iter().flat_map(|book| {
+        book.tickets.iter().map(|ticket| {
+            let amounts = ticket.amounts;
+            let amounts = [amounts.value, amounts.drawn, amounts.reserved, amounts.leftover, amounts.overdraft];
+            let proof_path =
+                ticket.proof.as_ref().map(|proof| format!("{PROOF_DIRECTORY_NAME}/{}", get_proof_file_name(proof)));
+            [
+                vec![ticket.key.to_string()],
+                format_amounts(&book.currency, &amounts),
+                vec![proof_path.unwrap_or_default()],
+            ]
+            .concat()
+        })
+    });
+    encode_sheet(&["ticket_key", "currency", "value", "drawn", "reserved", "leftover", "overdraft", "proof"], rows)
+}
+
+fn encode_groups(settlement: &Settlement) -> Vec<u8> {
+    let settled = settlement.groups.iter().map(|group| {
+        let state = if group.is_closed { "closed" } else { "not closed" };
+        let details = vec![
+            state.to_owned(),
+            group.issuer.to_string(),
+            format_time(group.certified_at_ms),
+            group.uncertified_record_count.to_string(),
+        ];
+        [
+            format_party(&group.name, group.group),
+            details,
+            format_amounts(&group.currency, &[group.deposited, group.drawn, group.double_drawn]),
+        ]
+        .concat()
+    });
+    let header = [
+        "name",
+        "group",
+        "state",
+        "issuer",
+        "certified_at",
+        "uncertified_entries",
+        "currency",
+        "deposited",
+        "drawn",
+        "drawn_twice",
+    ];
+    let withheld = settlement.withheld_groups.iter().map(|group| {
+        let mut row = format_party(&group.name, group.group);
+        row.push(format!("withheld: {}", group.reason));
+        row.resize(header.len(), String::new());
+        row
+    });
+    encode_sheet(&header, settled.chain(withheld))
+}
+
+fn encode_accounts(settlement: &Settlement) -> Vec<u8> {
+    let rows = settlement.groups.iter().flat_map(|group| {
+        group.accounts.iter().map(|account| {
+            let amounts = [
+                account.balance.into(),
+                account.owed_by_issuer.into(),
+                account.disputed.into(),
+                account.uncertified_change,
+            ];
+            [
+                format_party(&group.name, group.group),
+                format_party(&account.name, account.key),
+                format_amounts(&group.currency, &amounts),
+            ]
+            .concat()
+        })
+    });
+    encode_sheet(
+        &[
+            "group_name",
+            "group",
+            "name",
+            "key",
+            "currency",
+            "balance",
+            "owed_by_issuer",
+            "disputed",
+            "uncertified_change",
+        ],
+        rows,
+    )
+}
+
+/// Returns each payment between members, with its group, payer and payee.
+pub fn iter_payments(
+    groups: &[GroupSettlement],
+) -> impl Iterator<Item = (&GroupSettlement, [&AccountSettlement; 2], Amount)> {
+    groups.iter().flat_map(|group| {
+        let payments = group.payments.iter();
+        payments.map(move |payment| {
+            (group, [payment.payer, payment.payee].map(|id| &group.accounts[id.0 as usize]), payment.amount)
+        })
+    })
+}
+
+fn encode_payments(settlement: &Settlement) -> Vec<u8> {
+    let rows = iter_payments(&settlement.groups).map(|(group, parties, amount)| {
+        let [payer, payee] = parties.map(|party| format_party(&party.name, party.key));
+        [format_party(&group.name, group.group), payer, payee, format_amounts(&group.currency, &[amount.into()])]
+            .concat()
+    });
+    encode_sheet(&["group_name", "group", "payer", "payer_key", "payee", "payee_key", "currency", "amount"], rows)
+}

@@ -1,0 +1,132 @@
+//! Commands that end a group or export its record.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use huddle_api::{ExportFormat, ExportQuery, Scope};
+use huddle_engine::{Request, StatementView};
+use serde_json::json;
+
+use super::context::{Context, GroupContext};
+use super::files::{OutputFile, write_file};
+use super::format::{format_label, format_table};
+use super::submission::{SubmitOptions, TimeoutOption};
+
+pub async fn dissolve_group(context: &Context, submit: SubmitOptions) -> Result<()> {
+    let group = context.connect_group().await?;
+    let is_host =
+        group.client.list_members().await?.iter().any(|member| member.key == group.status.key && member.is_host);
+    let action = if is_host { "dissolution of" } else { "vote to dissolve" };
+    submit.submit_request(&group, &Request::Dissolve {}, &format!("{action} \"{}\"", group.status.settings.name)).await
+}
+
+/// Show the certified balances, and save the statement for `huddle settle`
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  huddle dissolve\n  huddle statement --output statements/tacos.json")]
+pub struct StatementCommand {
+    /// Write the statement to this file
+    #[arg(long = "output", value_name = "FILE")]
+    output_file: Option<PathBuf>,
+    #[command(flatten)]
+    timeout: TimeoutOption,
+}
+
+impl StatementCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let group = context.connect_group().await?;
+        let fetch = async || Ok((group.client.export_statement().await?, group.client.get_status().await?));
+        let (view, _) = (self.timeout)
+            .poll_request(fetch, |(view, status)| {
+                let can_certify = super::membership::is_participating(status) && status.needed_voter_count == 0;
+                view.log_length >= group.status.log_head.length || !can_certify
+            })
+            .await?;
+        if let Some(path) = &self.output_file {
+            write_file(path, &view.file)?;
+        }
+        context.output.print_value(&view, describe_statement(&group, &view))
+    }
+}
+
+fn describe_statement(group: &GroupContext, view: &StatementView) -> String {
+    let name = &group.status.settings.name;
+    let title = if view.is_closed {
+        format!("Closing statement of \"{name}\" after {} entries.", view.log_length)
+    } else {
+        let later = format!("{} later final entries are not certified", view.uncertified_entry_count);
+        format!("NOT CLOSED: statement of \"{name}\" after {} entries; {later}.", view.log_length)
+    };
+    let rows =
+        view.balances.iter().map(|line| [format_label(&line.account), group.currency.format_money(line.balance)]);
+    let mut lines = vec![title, format_table(&["ACCOUNT", "BALANCE"], rows)];
+    if view.missing_account_count > 0 {
+        lines.push(format!("INCOMPLETE: this node has not fetched {} archived accounts.", view.missing_account_count));
+    }
+    lines.join("\n")
+}
+
+/// Save the proof that an entry is final, for `huddle verify`
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  huddle receipt 42 --output receipt.json\n  huddle verify receipt.json --group GROUP_ID"
+)]
+pub struct ReceiptCommand {
+    /// The entry's position, from `huddle history`
+    position: u64,
+    /// The file to write
+    #[arg(long = "output", value_name = "FILE")]
+    output_file: PathBuf,
+    #[command(flatten)]
+    timeout: TimeoutOption,
+}
+
+impl ReceiptCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let group = context.connect_group().await?;
+        let receipt =
+            self.timeout.poll_request(async || group.client.export_receipt(self.position).await, |_| true).await?;
+        write_file(&self.output_file, receipt)?;
+        let (path, group_id) = (self.output_file.display(), group.status.group_id);
+        let text = format!("Saved. Check it with `huddle verify {path} --group {group_id}`.");
+        context.output.print_value(&json!({ "group_id": group_id, "position": self.position }), text)
+    }
+}
+
+/// Export the final entries, oldest first, as CSV or JSON
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  huddle export --output history.csv\n  huddle export --all --json > log.json")]
+pub struct ExportCommand {
+    /// Include the entries that do not involve this account
+    #[arg(long)]
+    all: bool,
+    /// [default: json with --json or an output file named *.json, otherwise csv]
+    #[arg(long, value_parser = PossibleValuesParser::new(["csv", "json"]).try_map(|text| serde_plain::from_str::<ExportFormat>(&text)))]
+    format: Option<ExportFormat>,
+    /// The file to write [default: standard output]
+    #[arg(long = "output", value_name = "FILE")]
+    output_file: Option<PathBuf>,
+}
+
+impl ExportCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let has_json_extension =
+            self.output_file.as_ref().is_some_and(|path| path.extension() == Some("json".as_ref()));
+        let default_format =
+            if context.output.is_json || has_json_extension { ExportFormat::Json } else { ExportFormat::Csv };
+        let query = ExportQuery {
+            scope: if self.all { Scope::All } else { Scope::Own },
+            format: self.format.unwrap_or(default_format),
+        };
+        let mut response = context.connect_group().await?.client.export_entries(query).await?;
+        let mut file = self.output_file.as_deref().map(OutputFile::create).transpose()?;
+        while let Some(chunk) = response.chunk().await? {
+            match &mut file {
+                Some(file) => file.append_bytes(&chunk)?,
+                None => std::io::stdout().write_all(&chunk)?,
+            }
+        }
+        file.map_or(Ok(()), OutputFile::commit)
+    }
+}

@@ -1,0 +1,169 @@
+//! The commands of ticket holders and stalls.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result};
+use huddle_api::{Client, GroupSubmission, NewTicket, StallPayment, TicketView, TopUpRedemption};
+use huddle_ledger::{Proof, verify_proof_file};
+use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, Invite};
+
+use super::context::{Context, GroupContext};
+use super::files::{read_file, read_secret_argument};
+use super::format::format_table;
+use super::output::build_error;
+use super::submission::{SubmitOptions, TimeoutOption};
+
+/// Store and list prepaid tickets, and handle proofs that one was spent twice
+#[derive(clap::Subcommand)]
+pub enum TicketCommand {
+    /// Store a ticket on this device; spending it from a second device too gets it blocked
+    #[command(after_help = "Examples:\n  huddle ticket add huddle-ticket:...\n  huddle ticket add - < ticket.txt")]
+    Add {
+        /// The ticket, or - to read it from standard input, where other local users cannot see it
+        ticket: String,
+    },
+    /// List this device's tickets and what is left of each
+    #[command(after_help = "Example:\n  huddle ticket list --json")]
+    List,
+    /// List the tickets that this device's groups show to have been spent twice
+    #[command(after_help = "Example:\n  huddle ticket proofs --output ./proofs")]
+    Proofs {
+        /// Also write each proof to double-draw-KEY.json in this directory, for `huddle verify`
+        #[arg(long = "output", value_name = "DIRECTORY")]
+        output_directory: Option<PathBuf>,
+    },
+    /// Make the group refuse the ticket that a double-draw proof accuses
+    #[command(after_help = "Example:\n  huddle ticket block proofs/double-draw-KEY.json --group Tacos")]
+    Block {
+        /// The proof file
+        file: PathBuf,
+        #[command(flatten)]
+        timeout: TimeoutOption,
+    },
+}
+
+impl TicketCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Add { ticket } => {
+                let view =
+                    context.connect_node()?.add_ticket(&NewTicket { ticket: read_secret_argument(ticket)? }).await?;
+                context.output.print_value(&view, format_tickets(std::slice::from_ref(&view))?)
+            }
+            Self::List => {
+                let views = context.connect_node()?.list_tickets().await?;
+                context.output.print_value(&views, format_tickets(&views)?)
+            }
+            Self::Proofs { output_directory } => list_proofs(context, output_directory.as_deref()).await,
+            Self::Block { file, timeout } => block_ticket(context, &file, timeout).await,
+        }
+    }
+}
+
+fn format_tickets(views: &[TicketView]) -> Result<String> {
+    let build_row = |view: &TicketView| {
+        let currency = Currency::new(&view.currency, view.decimal_places)?;
+        Ok([currency.format_money(view.remaining), currency.format_money(view.value), view.key.to_string()])
+    };
+    Ok(format_table(&["REMAINING", "VALUE", "TICKET"], views.iter().map(build_row).collect::<Result<Vec<_>>>()?))
+}
+
+/// Returns the name of the file that holds `proof`.
+pub fn get_proof_file_name(proof: &DoubleDrawProof) -> String {
+    format!("double-draw-{}.json", proof.ticket.key)
+}
+
+async fn list_proofs(context: &Context, output_directory: Option<&Path>) -> Result<()> {
+    let proofs = context.connect_node()?.list_double_draw_proofs().await?;
+    if let Some(directory) = output_directory {
+        for proof in &proofs {
+            super::verify::write_proof(
+                directory,
+                &get_proof_file_name(proof),
+                &Proof::DoubleDraw(proof.clone().into()),
+            )?;
+        }
+    }
+    let rows = proofs.iter().map(|proof| {
+        let [first, second] = proof.draws.map(|draw| draw.group);
+        [proof.ticket.key.to_string(), format!("{first:.8} and {second:.8}")]
+    });
+    context.output.print_value(&proofs, format_table(&["TICKET", "GROUPS"], rows))
+}
+
+async fn block_ticket(context: &Context, file: &Path, timeout: TimeoutOption) -> Result<()> {
+    let verified = verify_proof_file(&read_file(file)?, None, &DirectVerifier)
+        .map_err(|error| build_error("invalid_proof", error))?;
+    let Proof::DoubleDraw(proof) = verified else {
+        return Err(build_error("invalid_proof", "expected a double-draw proof"));
+    };
+    let group = context.connect_group().await?;
+    let block =
+        timeout.poll_request(async || group.client.block_ticket(&proof).await, |block| block.is_blocked).await?;
+    block.is_blocked.then_some(()).context("the group has not ordered the proof yet; see `huddle status`")?;
+    context.output.print_value(&block, format!("The group refuses ticket {}.", proof.ticket.key))
+}
+
+/// Join a stall with its code and pay it from a ticket
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  huddle ticket add huddle-ticket:...\n  huddle buy huddle-invite:... 4.50 --memo Tacos"
+)]
+pub struct BuyCommand {
+    /// The code from `huddle invite --stall`
+    code: Invite,
+    /// The amount in major units, which goes to the stall's founder
+    #[arg(allow_negative_numbers = true)]
+    amount: String,
+    /// A short text that every member can read
+    #[arg(long, default_value = "", hide_default_value = true)]
+    memo: String,
+    /// Your display name in the stall's group
+    #[arg(long, default_value = "", hide_default_value = true)]
+    name: String,
+    #[command(flatten)]
+    submit: SubmitOptions,
+}
+
+impl BuyCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let (client, genesis) = (context.connect_node()?, &self.code.genesis);
+        let amount =
+            genesis.currency.parse_amount(&self.amount).map_err(|error| build_error("invalid_amount", error))?;
+        let build_payment =
+            |id| StallPayment { id, code: self.code.to_string(), amount, name: self.name, reference: self.memo };
+        let accepted = self.submit.send_with_id(async |id| client.pay_stall(&build_payment(id)).await).await?;
+        let description = format!("{} to \"{}\"", genesis.currency.format_money(amount), genesis.name);
+        report_submission(context, &client, &self.submit, accepted, &description).await
+    }
+}
+
+/// Redeem a top-up from `huddle issuer top-up`, in the group that it names
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  huddle top-up huddle-topup:...")]
+pub struct TopUpCommand {
+    /// The top-up's text
+    top_up: String,
+    #[command(flatten)]
+    submit: SubmitOptions,
+}
+
+impl TopUpCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let (client, top_up) = (context.connect_node()?, self.top_up);
+        let accepted =
+            self.submit.send_with_id(async |id| client.redeem_top_up(&TopUpRedemption { id, top_up }).await).await?;
+        report_submission(context, &client, &self.submit, accepted, "top-up").await
+    }
+}
+
+async fn report_submission(
+    context: &Context,
+    client: &Client,
+    options: &SubmitOptions,
+    accepted: GroupSubmission,
+    description: &str,
+) -> Result<()> {
+    let group = GroupContext::new(context, client, client.select_group(accepted.group_id).get_status().await?)?;
+    options.wait.report_outcome(&group, accepted.submission, description).await
+}

@@ -1,0 +1,95 @@
+//! Routes for prepaid tickets, top-ups and double-draw proofs.
+
+use axum::extract::State;
+use huddle_api::{GroupSubmission, InviteView, NewTicket, StallPayment, TicketBlock, TicketView, TopUpRedemption};
+use huddle_engine::Request;
+use huddle_node::Node;
+use huddle_types::{DoubleDrawProof, TopUp};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::device::parse_invite;
+use super::error::{ApiError, ApiResult};
+use super::extract::{GroupPath, Json, SelectedGroup};
+
+pub fn build_routes() -> OpenApiRouter<Node> {
+    OpenApiRouter::new()
+        .routes(routes!(list_tickets, add_ticket))
+        .routes(routes!(create_stall_code))
+        .routes(routes!(pay_stall))
+        .routes(routes!(redeem_top_up))
+        .routes(routes!(list_double_draw_proofs))
+        .routes(routes!(block_ticket))
+}
+
+/// List the device's prepaid tickets
+#[utoipa::path(get, path = "/v1/tickets", tag = "tickets", responses((status = OK, body = Vec<TicketView>)))]
+async fn list_tickets(State(node): State<Node>) -> Json<Vec<TicketView>> {
+    Json(node.list_tickets().into_iter().map(TicketView::from).collect())
+}
+
+/// Store a prepaid ticket on the device
+///
+/// The ticket then admits the device to its issuer's stalls, and a payment there draws from it what the balance lacks.
+#[utoipa::path(post, path = "/v1/tickets", tag = "tickets", request_body = NewTicket,
+    responses((status = OK, body = TicketView)))]
+async fn add_ticket(State(node): State<Node>, Json(request): Json<NewTicket>) -> ApiResult<Json<TicketView>> {
+    Ok(Json(node.add_ticket(request.ticket.parse().map_err(ApiError::from_invalid_argument)?)?.into()))
+}
+
+/// Get a reusable code with which ticket holders join, as a host
+#[utoipa::path(post, path = "/v1/groups/{group_id}/stall-code", tag = "tickets", params(GroupPath),
+    responses((status = OK, body = InviteView)))]
+async fn create_stall_code(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<InviteView>> {
+    Ok(Json(InviteView { invite: group.create_stall_code()?.to_string() }))
+}
+
+/// Join a stall and pay its founder
+///
+/// Returns once the payment is on disk. Follow it as a submission of the returned group.
+#[utoipa::path(post, path = "/v1/stall-payments", tag = "tickets", request_body = StallPayment,
+    responses((status = OK, body = GroupSubmission)))]
+async fn pay_stall(State(node): State<Node>, Json(payment): Json<StallPayment>) -> ApiResult<Json<GroupSubmission>> {
+    let code = parse_invite(&payment.code)?;
+    let submission = node.pay_stall(&code, &payment.name, payment.id, payment.amount, payment.reference)?;
+    Ok(Json(GroupSubmission { group_id: code.genesis.compute_group_id(), submission }))
+}
+
+/// Submit a top-up to the group that it names
+#[utoipa::path(post, path = "/v1/top-ups", tag = "tickets", request_body = TopUpRedemption,
+    responses((status = OK, body = GroupSubmission)))]
+async fn redeem_top_up(
+    State(node): State<Node>,
+    Json(request): Json<TopUpRedemption>,
+) -> ApiResult<Json<GroupSubmission>> {
+    let top_up: TopUp = request.top_up.parse().map_err(ApiError::from_invalid_argument)?;
+    let group = node.get_group(top_up.group)?;
+    Ok(Json(GroupSubmission {
+        group_id: group.get_id(),
+        submission: group.submit(request.id, Request::TopUp { top_up })?,
+    }))
+}
+
+/// List one proof for each ticket that the device's groups show to have been drawn twice
+#[utoipa::path(get, path = "/v1/double-draw-proofs", tag = "tickets", responses((status = OK, body = Vec<Object>)))]
+async fn list_double_draw_proofs(State(node): State<Node>) -> Json<Vec<DoubleDrawProof>> {
+    Json(node.list_double_draw_proofs())
+}
+
+/// Have the group refuse the ticket of a double-draw proof
+///
+/// Repeat the request until `is_blocked` is true.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/blocked-tickets", tag = "tickets", params(GroupPath),
+    request_body = Object, responses((status = OK, body = TicketBlock)))]
+async fn block_ticket(
+    SelectedGroup(group): SelectedGroup,
+    Json(proof): Json<DoubleDrawProof>,
+) -> ApiResult<Json<TicketBlock>> {
+    Ok(Json(group.update(|engine, now| {
+        let is_blocked = engine.is_ticket_blocked(&proof.ticket.key);
+        if !is_blocked {
+            engine.submit_double_draw_proof(now, &proof)?;
+        }
+        Ok(TicketBlock { is_blocked })
+    })?))
+}

@@ -1,0 +1,7 @@
+//! CSV files that spreadsheets save and open.
+
+mod reader;
+mod writer;
+
+pub use reader::{Row, Sheet};
+pub use writer::{BYTE_ORDER_MARK, encode_rows, encode_sheet, escape_text, format_time};

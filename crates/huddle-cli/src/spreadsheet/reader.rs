@@ -1,0 +1,163 @@
+//! Reads a table with a header row. A file that has two readings is refused with the row and the cause.
+
+use std::fmt::Display;
+
+use anyhow::{Result, anyhow, bail, ensure};
+
+/// With one column nothing shows the delimiter, and the first one keeps `12,50` in one cell.
+const DELIMITERS: [u8; 4] = *b";\t,|";
+/// The header may follow this many title rows.
+const MAX_TITLE_ROWS: usize = 50;
+
+/// The cells of one row, without surrounding whitespace.
+pub struct Row {
+    /// As a spreadsheet displays it: from 1, counting empty rows.
+    pub number: usize,
+    pub cells: Vec<String>,
+}
+
+impl Row {
+    pub fn build_error(&self, cause: impl Display) -> anyhow::Error {
+        anyhow!("row {}: {cause}", self.number)
+    }
+}
+
+/// A table in which every row has one cell per column.
+pub struct Sheet {
+    /// The column names, in lower case.
+    pub header: Row,
+    /// The rows below the header that are not empty.
+    pub rows: Vec<Row>,
+}
+
+/// Returns the rows of `text` that are not empty.
+fn split_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
+    let reader =
+        csv::ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes());
+    let mut number = 0;
+    reader.into_records().filter_map(move |record| {
+        let record = record.expect("a flexible reader accepts any UTF-8");
+        // A record's position is before the empty lines that the reader skipped.
+        let offset = record.position().map_or(0, |position| position.byte() as usize);
+        number += 1 + text.as_bytes()[offset..].iter().take_while(|&&byte| byte == b'\n').count();
+        let cells: Vec<_> = record.iter().map(|cell| cell.trim().to_owned()).collect();
+        cells.iter().any(|cell| !cell.is_empty()).then_some(Row { number, cells })
+    })
+}
+
+impl Sheet {
+    /// Parses `bytes`, in which the header is the first row with a cell named `required_column`.
+    pub fn parse(bytes: &[u8], required_column: &str) -> Result<Self> {
+        let text = encoding_rs::UTF_8.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n");
+        let is_header = |row: &Row| row.cells.iter().any(|cell| cell.eq_ignore_ascii_case(required_column));
+        let find_header =
+            |delimiter| Some((delimiter, split_rows(&text, delimiter).take(MAX_TITLE_ROWS + 1).find(is_header)?));
+        let Some((delimiter, mut header)) =
+            DELIMITERS.into_iter().filter_map(find_header).min_by_key(|(_, row)| row.number)
+        else {
+            bail!("row 1: expected a CSV header row with a column named {required_column:?}");
+        };
+        header.cells.iter_mut().for_each(|cell| *cell = cell.to_lowercase());
+        let rows = split_rows(&text, delimiter).filter(|row| row.number > header.number);
+        let rows: Vec<_> = rows.map(|row| fit_row(row, &header, delimiter)).collect::<Result<_>>()?;
+        ensure!(!rows.is_empty(), header.build_error("no rows follow the header"));
+        Ok(Self { header, rows })
+    }
+
+    /// Returns the index of the column `name`, which must not be repeated.
+    pub fn find_column(&self, name: &str) -> Result<Option<usize>> {
+        let mut indices = (0..self.header.cells.len()).filter(|&index| self.header.cells[index] == name);
+        let first = indices.next();
+        ensure!(indices.next().is_none(), self.header.build_error(format!("two columns are named {name:?}")));
+        Ok(first)
+    }
+
+    /// Converts each row's cell in the column `name`.
+    pub fn parse_column<T, E: Display>(&self, name: &str, parse: impl Fn(&str) -> Result<T, E>) -> Result<Vec<T>> {
+        let index =
+            self.find_column(name)?.ok_or_else(|| self.header.build_error(format!("no column is named {name:?}")))?;
+        let parse_cell = |row: &Row| match row.cells[index].as_str() {
+            "" => Err(row.build_error(format!("column {name:?} is empty"))),
+            cell => parse(cell).map_err(|cause| row.build_error(format!("column {name:?}: {cause}"))),
+        };
+        self.rows.iter().map(parse_cell).collect()
+    }
+}
+
+/// Pads or trims `row` to the width of `header`.
+fn fit_row(mut row: Row, header: &Row, delimiter: u8) -> Result<Row> {
+    let is_unnamed = |index| header.cells.get(index).is_none_or(String::is_empty);
+    let last_named_index = header.cells.iter().rposition(|name| !name.is_empty()).unwrap_or(0);
+    let has_surplus =
+        (last_named_index..row.cells.len()).any(|index| is_unnamed(index) && !row.cells[index].is_empty());
+    let may_split_number = |pair: &[String]| {
+        pair[0].ends_with(|character: char| character.is_ascii_digit())
+            && pair[1].starts_with(|character: char| character.is_ascii_digit())
+    };
+    let is_misaligned =
+        delimiter == b',' && row.cells.len() != header.cells.len() && row.cells.windows(2).any(may_split_number);
+    // An unclosed quote turns the following rows into one cell.
+    let holds_rows = |cell: &String| {
+        cell.lines().skip(1).any(|line| line.matches(char::from(delimiter)).count() >= last_named_index)
+    };
+    let cause = if row.cells.iter().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
+        "the text is not UTF-8; save the file as \"CSV UTF-8\""
+    } else if has_surplus || is_misaligned {
+        "the cells do not match the header's columns; put a value that contains the delimiter in double quotes"
+    } else if row.cells.iter().any(holds_rows) {
+        "a quoted cell contains further rows; close its double quote"
+    } else {
+        row.cells.resize(header.cells.len(), String::new());
+        return Ok(row);
+    };
+    Err(row.build_error(cause))
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_types::Currency;
+
+    use super::*;
+
+    fn read_amounts(bytes: impl AsRef<[u8]>) -> Result<Vec<u64>> {
+        Sheet::parse(bytes.as_ref(), "amount")?.parse_column("amount", |cell| Currency::default().parse_amount(cell))
+    }
+
+    #[test]
+    fn files_as_spreadsheets_save_them_equal_a_clean_file() {
+        for text in [
+            "name,amount\nZoë,86.40\nBen,1250\n",
+            "\u{feff}Name;Amount\r\nZoë;86,40\r\nBen;1.250,00\r\n;\r\n",
+            "sep=;\nOrders, day 1\n\n;NAME ; AMOUNT ;\n;Zoë;86,40 €;\n\n;\"Ben; Jr.\";1 250;",
+            "amount,name\r\"86,40\",\"Zoë\rSmith\"\r\"€1,250.00\",Ben\r",
+            "amount\n86,40\n1250",
+            "name\tamount\tnote\nZoë\t86,4\nBen\t1250\tpaid\n",
+        ] {
+            assert_eq!(read_amounts(text).unwrap(), [8640, 125_000], "{text:?}");
+        }
+        let utf16: Vec<u8> = "\u{feff}name\tamount\nZoë\t86,40\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert_eq!(read_amounts(utf16).unwrap(), [8640]);
+    }
+
+    #[test]
+    fn errors_name_the_row_and_the_cause() {
+        for (bytes, expected_row, expected_cause) in [
+            (&b"name,amount\r\n\r\nAnn,5\r\n\r\nBen,\"1,250\""[..], 5, "ambiguous"),
+            (b"name,amount\nAnn,86,40", 2, "double quotes"),
+            (b"name,amount,\nAnn,86,40", 2, "double quotes"),
+            (b"name,amount,note\nAnn,86,40,", 2, "double quotes"),
+            (b"amount,name\n5,\"Ann\n6,Ben\n", 2, "close its double quote"),
+            (b"name,amount\n\"A\nB\",5\nZo\xeb,5", 3, "UTF-8"),
+            (b"name,amount\nAnn", 2, "is empty"),
+            (b"amount,Amount\n1,2", 1, "two columns"),
+            (b"name,price\nAnn,5", 1, "named \"amount\""),
+            (b"\nname,amount\n", 2, "no rows"),
+        ] {
+            let message = read_amounts(bytes).unwrap_err().to_string();
+            assert!(
+                message.starts_with(&format!("row {expected_row}: ")) && message.contains(expected_cause),
+                "{message}"
+            );
+        }
+    }
+}

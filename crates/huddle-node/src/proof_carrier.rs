@@ -1,0 +1,101 @@
+//! Finds tickets that were drawn twice among the device's groups, and submits each proof to its other groups.
+//!
+//! Nothing is stored here: after a restart, the groups' stores give the same proofs again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_engine::{Engine, Phase};
+use huddle_ledger::DrawIndex;
+use huddle_types::{DirectVerifier, DoubleDrawProof, GroupId, Instant, PublicKey};
+
+use crate::error::Result;
+use crate::group::Group;
+
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the index to a few megabytes. Settlement finds the double draws that a device misses.
+const MAX_INDEXED_TICKETS: usize = 8192;
+/// Keeps proofs from delaying the entries that a voter carries.
+const MAX_PROOFS_PER_SCAN: usize = 2;
+
+/// What a group's draws, proofs and ability to order a proof depend on.
+type Revision = (Phase, u64, u64);
+
+#[derive(Default)]
+pub(crate) struct ProofCarrier {
+    index: DrawIndex,
+    proofs: BTreeMap<(PublicKey, PublicKey), DoubleDrawProof>,
+    revisions: BTreeMap<GroupId, Revision>,
+    next_scan_time: Instant,
+}
+
+impl ProofCarrier {
+    /// Returns one verified proof per ticket.
+    pub fn list_proofs(&mut self, groups: &[Group]) -> Vec<DoubleDrawProof> {
+        self.collect_proofs(groups);
+        self.proofs.values().cloned().collect()
+    }
+
+    /// Carries proofs between `groups`, at most once per [`SCAN_INTERVAL`]. Returns when to call again, if it defers.
+    pub fn carry_proofs(&mut self, now: Instant, groups: &[Group]) -> Option<Instant> {
+        if now < self.next_scan_time {
+            return Some(self.next_scan_time);
+        }
+        if groups.len() > 1 {
+            self.next_scan_time = now + SCAN_INTERVAL;
+            self.collect_proofs(groups);
+            groups.iter().for_each(|group| self.submit_proofs(group));
+        }
+        None
+    }
+
+    fn collect_proofs(&mut self, groups: &[Group]) {
+        for group in groups {
+            // A group that is not running contributes nothing.
+            for proof in self.scan_group(group).unwrap_or_default() {
+                let key = (proof.ticket.issuer, proof.ticket.key);
+                if !self.proofs.contains_key(&key) && proof.verify(&DirectVerifier) {
+                    tracing::warn!(ticket = %proof.ticket.key, "found a proof that a ticket was drawn twice");
+                    self.proofs.insert(key, proof);
+                }
+            }
+        }
+    }
+
+    /// Returns candidate proofs if `group` has changed since its last scan.
+    fn scan_group(&mut self, group: &Group) -> Result<Vec<DoubleDrawProof>> {
+        let status = group.get_status()?;
+        let revision = (status.phase, status.log_head.length, status.missing_entry_count);
+        let previous = self.revisions.insert(group.get_id(), revision);
+        if previous == Some(revision) {
+            return Ok(Vec::new());
+        }
+        if self.index.get_ticket_count() > MAX_INDEXED_TICKETS {
+            self.index = DrawIndex::default();
+        }
+        // An account that is archived while this node follows the group was indexed while it was active.
+        let is_archive_new = previous.is_none_or(|(phase, _, missing_entry_count)| {
+            phase != status.phase || (missing_entry_count > 0 && status.missing_entry_count == 0)
+        });
+        let ordered = group.read(|engine, _| {
+            engine.index_active_draws(&mut self.index);
+            if is_archive_new {
+                engine.index_archived_draws(&mut self.index)?;
+            }
+            engine.list_double_draw_proofs()
+        })?;
+        Ok(self.index.iter_proofs().chain(ordered).collect())
+    }
+
+    fn submit_proofs(&self, group: &Group) {
+        let list_needed = |engine: &Engine, _| {
+            let is_needed = |proof: &&DoubleDrawProof| engine.needs_double_draw_proof(proof);
+            Ok(self.proofs.values().filter(is_needed).take(MAX_PROOFS_PER_SCAN).collect::<Vec<_>>())
+        };
+        for proof in group.read(list_needed).unwrap_or_default() {
+            if let Err(error) = group.update(|engine, now| engine.submit_double_draw_proof(now, proof)) {
+                tracing::debug!(%error, "failed to submit a double-draw proof");
+            }
+        }
+    }
+}
