@@ -12,6 +12,7 @@ use crate::network::Network;
 /// Returns a history with the true genesis that is longer than the true one, and that only three keys have signed.
 fn create_forged_group() -> TestGroup {
     let mut group = create_group(3);
+    group.block_interval_ms = 5000;
     pay_accounts(&mut group, 0, [1, 2].repeat(5000));
     for _ in 0..30 {
         group.resume_account(AccountId(1));
