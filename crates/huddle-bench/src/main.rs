@@ -20,6 +20,10 @@ use huddle_bench::scenario::{Override, Scenario};
 use huddle_bench::sim::Simulation;
 use tracing_subscriber::EnvFilter;
 
+/// With the system allocator, a simulation spends a sixth of its time allocating.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// A simulation gains little from a thread that has fewer nodes than this.
 const NODES_PER_THREAD: usize = 10;
