@@ -83,6 +83,7 @@ impl Engine {
         self.begin_call(now);
         self.check_not_halted()?;
         self.lifecycle.sleep_deadline.get_or_insert(self.now + SLEEP_TIMEOUT);
+        self.certify_payments();
         self.lifecycle.is_outbox_stale = true;
         self.advance();
         Ok(())
@@ -164,7 +165,10 @@ impl Engine {
                 self.local.join = None;
                 self.save_local_state();
             }
-            Err(rejection) => self.halt("join_rejected", format!("the group refuses the join: {rejection}")),
+            Err(rejection) => {
+                self.fail_unexecuted_submissions(&Error::Refused(rejection.into()));
+                self.halt("join_rejected", format!("the group refuses the join: {rejection}"));
+            }
         }
     }
 

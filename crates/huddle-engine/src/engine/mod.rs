@@ -172,7 +172,7 @@ impl Engine {
         self.update_outbox()?;
         if !self.ledger.is_closed() {
             self.submit_fork_proofs();
-            self.request_overdue_checkpoint();
+            self.certify_overdue_payments();
             self.monitor_successor();
         }
         self.take_turn()?;

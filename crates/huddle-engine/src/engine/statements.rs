@@ -7,7 +7,7 @@ use huddle_store::{CertifiedState, Direction};
 use huddle_types::{Account, Certificate, Instant, Item, LogRecord, Position, RecordBody};
 
 use super::Engine;
-use crate::{AccountBalance, AccountLabel, Error, Phase, Result, StatementView};
+use crate::{AccountBalance, AccountLabel, Error, Result, StatementView};
 
 /// Settlement pays only what a checkpoint covers, and an idle group starts none by itself. So the first voter requests
 /// one this long after a payment. A busy group's periodic checkpoint comes earlier.
@@ -109,13 +109,18 @@ impl Engine {
         self.certification.uncovered.filter(|&(position, _)| position >= self.ledger.get_checkpointed_length())
     }
 
-    /// Requests a checkpoint for payments that have waited too long for one, or before this node sleeps.
-    pub(super) fn request_overdue_checkpoint(&mut self) {
-        let Some((position, since)) = self.get_uncovered_record() else { return };
-        let Some(index) = self.creator.voter.and_then(|voter| self.ledger.roster().find_index(voter)) else { return };
-        let is_overdue = self.check_timer(since + CERTIFICATION_TIMEOUT + CERTIFICATION_DELAY_PER_VOTER * index as u32);
-        if is_overdue || self.lifecycle.phase == Phase::Suspending {
+    /// Requests a checkpoint if money has moved since the last one.
+    pub(super) fn certify_payments(&mut self) {
+        if let Some((position, _)) = self.get_uncovered_record() {
             self.request_checkpoint(position);
+        }
+    }
+
+    pub(super) fn certify_overdue_payments(&mut self) {
+        let Some((_, since)) = self.get_uncovered_record() else { return };
+        let Some(index) = self.creator.voter.and_then(|voter| self.ledger.roster().find_index(voter)) else { return };
+        if self.check_timer(since + CERTIFICATION_TIMEOUT + CERTIFICATION_DELAY_PER_VOTER * index as u32) {
+            self.certify_payments();
         }
     }
 }

@@ -184,7 +184,7 @@ impl Engine {
         Ok(())
     }
 
-    fn fail_unexecuted_submissions(&mut self, error: &Error) {
+    pub(super) fn fail_unexecuted_submissions(&mut self, error: &Error) {
         // The missed entries may hold the results of some of them.
         if self.local.missed_ranges.is_empty() {
             self.outbox.list_indices().into_iter().for_each(|index| self.fail_submission(index, error));

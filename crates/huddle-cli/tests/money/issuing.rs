@@ -1,0 +1,60 @@
+//! The issuer's offline commands.
+
+use std::os::unix::fs::PermissionsExt;
+
+use huddle_types::{BearerTicket, DirectVerifier, TopUp};
+
+use crate::support::Operator;
+
+const ISSUE_TICKETS: &str = "issuer ticket --csv orders.csv --output tickets.csv --key issuer.key";
+
+#[tokio::test]
+async fn batch_keeps_the_input_columns_is_private_and_is_never_replaced() {
+    let operator = Operator::create().await;
+    operator.write_file("orders.csv", "Order,Amount,Name\n007,\"86,40\",=Zoë\nA8,12.50,Ben\n");
+    assert_eq!(operator.run_text(ISSUE_TICKETS).await, "Issued 98.90 EUR for 2 rows to tickets.csv.");
+    let rows = operator.read_csv("tickets.csv");
+    assert_eq!([&rows[0]["order"], &rows[0]["name"], &rows[0]["amount"]], ["'007", "'=Zoë", "86.40"]);
+    let ticket = rows[0]["ticket"].parse::<BearerTicket>().unwrap().ticket;
+    assert!(ticket.verify(&DirectVerifier));
+    assert_eq!((ticket.value, ticket.issuer.to_string()), (8640, operator.issuer.clone()));
+    for file_name in ["tickets.csv", "issuer.key"] {
+        assert_eq!(operator.get_path(file_name).metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
+    for command in [ISSUE_TICKETS, "issuer create-key issuer.key"] {
+        assert!(operator.run_command(command).await.stderr.contains("already exists"));
+    }
+    assert_eq!(operator.read_csv("tickets.csv"), rows);
+    assert_eq!(operator.run_text("issuer show-key issuer.key").await, operator.issuer);
+}
+
+#[tokio::test]
+async fn one_bad_row_issues_nothing() {
+    let operator = Operator::create().await;
+    for (last_row, expected_cause) in [
+        ("Cy;1,250;EUR", "ambiguous"),
+        ("Cy;0;EUR", "zero"),
+        ("Cy;-5;EUR", "negative"),
+        ("Cy;5;GBP", "--currency EUR"),
+        ("Total;30;EUR", "total"),
+        (";30;EUR", "total"),
+    ] {
+        operator.write_file("orders.csv", format!("name;amount;currency\nAda;10;EUR\nBo;20;EUR\n{last_row}\n"));
+        let output = operator.run_command(ISSUE_TICKETS).await;
+        assert!(output.stderr.contains("orders.csv: row 4: ") && output.stderr.contains(expected_cause), "{output:?}");
+        assert!(output.exit_code == 1 && !operator.get_path("tickets.csv").exists());
+    }
+}
+
+#[tokio::test]
+async fn equal_top_up_rows_get_distinct_series() {
+    let operator = Operator::create().await;
+    let (group, account) = ("ab".repeat(32), "cd".repeat(32));
+    operator.write_file("cash.csv", "group,account,amount\n".to_owned() + &format!("{group},{account},20\n").repeat(2));
+    operator.run_text("issuer top-up --csv cash.csv --output top-ups.csv --key issuer.key").await;
+    let top_ups: Vec<TopUp> =
+        operator.read_csv("top-ups.csv").iter().map(|row| row["top_up"].parse().unwrap()).collect();
+    let deposit = &top_ups[0].deposit;
+    assert_eq!((top_ups[0].group.to_string(), deposit.payee.to_string(), deposit.amount), (group, account, 2000));
+    assert_ne!(deposit.signed_total.series, top_ups[1].deposit.signed_total.series);
+}

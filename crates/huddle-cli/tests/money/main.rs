@@ -1,0 +1,9 @@
+//! Tickets, kitties, dissolution and settlement, through the `huddle` binary.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod dissolution;
+mod festival;
+mod issuing;
+mod support;
+mod tickets;
