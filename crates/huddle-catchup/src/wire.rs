@@ -60,20 +60,29 @@ pub struct Progress {
     pub epoch: Epoch,
     /// The length of its log.
     pub log_length: u64,
+    /// Whether it holds the closing certificate, and so no longer gossips.
+    pub is_closed: bool,
 }
 
 impl Progress {
     /// Requesting this many events costs about as much time and airtime as a checkpoint.
     const MAX_REPLAYED_EVENT_COUNT: u64 = 640;
 
-    pub(crate) fn from_ledger(ledger: &Ledger) -> Self {
-        Self { height: ledger.height(), epoch: ledger.roster().epoch, log_length: ledger.log().length() }
+    /// Returns the progress of `ledger`.
+    pub fn from_ledger(ledger: &Ledger) -> Self {
+        Self {
+            height: ledger.height(),
+            epoch: ledger.roster().epoch,
+            log_length: ledger.log().length(),
+            is_closed: ledger.is_closed(),
+        }
     }
 
     /// Returns whether gossip cannot cheaply close the distance to `peer`. A block has about one event per voter.
     pub(crate) fn is_far_behind(self, peer: Self, voter_count: usize) -> bool {
         peer.height.saturating_sub(self.height).saturating_mul(voter_count as u64) > Self::MAX_REPLAYED_EVENT_COUNT
             || peer.epoch > self.epoch.saturating_add(1)
+            || (peer.is_closed && !self.is_closed)
     }
 }
 

@@ -91,8 +91,7 @@ fn forge_offer(context: &mut HookContext) -> Option<wire::Message> {
         signatures: publish(codec::encode(&signatures)),
     };
     let ledger = context.ledger;
-    let progress =
-        Progress { height: ledger.height(), epoch: ledger.roster().epoch, log_length: ledger.log().length() };
+    let progress = Progress::from_ledger(ledger);
     Some(wire::Message::Offer(Offer {
         progress,
         is_catching_up: false,
