@@ -151,6 +151,7 @@ fn main() -> ExitCode {
     if let Ok(filter) = EnvFilter::try_from_default_env()
         && !matches!(command, Command::DishonestNode(_))
     {
+        let filter = filter.add_directive("huddle_bench::sim=error".parse().expect("the directive is valid"));
         let subscriber = tracing_subscriber::fmt().with_env_filter(filter).without_time();
         subscriber.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
     }
