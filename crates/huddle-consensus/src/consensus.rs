@@ -140,7 +140,7 @@ impl Consensus {
         self.insert_event_if(event, |_, _| true)
     }
 
-    fn insert_event_if(&mut self, event: Arc<Event>, admit: fn(&mut Self, &NewEvent) -> bool) -> Insertion {
+    fn insert_event_if(&mut self, event: Arc<Event>, admit: fn(&mut Self, NewEvent) -> bool) -> Insertion {
         let reference = event.to_ref();
         let (voter, depth) = match self.dag.scope().classify_id(reference.id) {
             IdStatus::Live { voter, depth } => (voter, depth),
@@ -155,8 +155,8 @@ impl Consensus {
         }
         let conflicting = self.find_live_header(voter, depth, reference.id);
         self.forks.detect_fork(self.dag.scope(), &event, conflicting);
-        let new_event = NewEvent { reference, voter, depth, is_fork: conflicting.is_some() };
-        if self.get_live_event_count() >= MAX_LIVE_EVENTS || !admit(self, &new_event) {
+        let new_event = NewEvent { event: &event, voter, depth, is_fork: conflicting.is_some() };
+        if self.get_live_event_count() >= MAX_LIVE_EVENTS || !admit(self, new_event) {
             return Insertion::Refused;
         }
         self.store_event(event);
@@ -170,34 +170,43 @@ impl Consensus {
         Some(*event.signed_header())
     }
 
-    fn admit_event(&mut self, event: &NewEvent) -> bool {
+    fn admit_event(&mut self, NewEvent { event, voter, depth, is_fork }: NewEvent) -> bool {
         let scope = self.dag.scope();
-        let is_in_window = event.depth <= self.admission.get_window_depth();
-        if is_in_window && !event.is_fork {
+        let is_in_window = depth <= self.admission.get_window_depth();
+        if is_in_window && !is_fork {
             return true;
         }
-        let descendant_voters = self.incomplete.find_descendant_voters(&event.reference);
+        let descendant_voters = self.incomplete.find_descendant_voters(&event.to_ref());
         let mut sponsors: VoterSet = descendant_voters.into_iter().filter_map(|id| scope.find_voter(id)).collect();
-        if is_in_window || event.depth <= self.dag.iter_voter(event.voter).len() + 1 {
-            sponsors.insert(event.voter);
+        if is_in_window || depth <= self.dag.iter_voter(voter).len() + 1 {
+            sponsors.insert(voter);
         }
-        if self.admission.charge_sponsor(scope, event.reference.id, sponsors) {
+        if self.admission.charge_sponsor(scope, event.id(), sponsors) {
             return true;
         }
-        if sponsors.is_empty() || !self.is_stalled_by_limits() {
+        if sponsors.is_empty() || !self.is_stalled_by_limits(event) {
             return false;
         }
         self.admission.raise_limits();
-        self.admission.charge_sponsor(scope, event.reference.id, sponsors)
+        self.admission.charge_sponsor(scope, event.id(), sponsors)
     }
 
-    /// Returns whether a quorum of voters each have refused events or no event to add to the election.
-    fn is_stalled_by_limits(&self) -> bool {
+    /// Returns whether the election may be unable to end without `refused_event`: a quorum of voters each have refused
+    /// events or no event to add, or some honest voter is in a later block.
+    fn is_stalled_by_limits(&self, refused_event: &Event) -> bool {
         let scope = self.dag.scope();
+        // The events of a voter in a later block can stay incomplete until this block ends. The events that decided it
+        // there are complete, so only a complete event is a reason to raise the limits of a node that is behind.
+        let is_complete = self.dag.resolve_parents(refused_event).1.is_empty();
+        let ahead_voters: VoterSet = (0..scope.voter_count())
+            .filter(|&voter| is_complete && self.find_complete_voter(scope.voter_ids[voter]).is_none())
+            .collect();
         let (tips, blocked_voters) = (self.collect_tips(), self.admission.blocked_voters());
-        let mut active_voters = (0..scope.voter_count())
-            .filter(|&voter| !blocked_voters.contains(voter) && tips.would_advance_election(voter));
-        active_voters.nth(scope.get_max_dishonest_count()).is_none()
+        let mut active_voters = (0..scope.voter_count()).filter(|&voter| {
+            !blocked_voters.contains(voter) && !ahead_voters.contains(voter) && tips.would_advance_election(voter)
+        });
+        ahead_voters.len() > scope.get_max_dishonest_count()
+            || active_voters.nth(scope.get_max_dishonest_count()).is_none()
     }
 
     /// Stores `event` if it is live, and moves every event that it completes into the DAG.
@@ -324,8 +333,8 @@ impl Consensus {
 }
 
 /// A live event that is not held yet.
-struct NewEvent {
-    reference: EventRef,
+struct NewEvent<'a> {
+    event: &'a Event,
     voter: VoterIndex,
     depth: usize,
     /// Whether another event with the same id is held.

@@ -33,8 +33,19 @@ impl Election<'_> {
 
     fn decide_by_commitments(&self) -> Option<Decision> {
         let Self { dag, voter, .. } = *self;
+        let (committed_count, certified_count) = self.rounds.get_commitment_counts(voter);
+        let mut rule = self.get_rules().check_commitments(committed_count, certified_count)?;
         // A certified event's self-parent is certified, so the first one is a candidate.
         let candidate = dag.iter_voter(voter).find(|&id| dag.is_certified(id))?;
+        if !dag.forkers().is_empty() {
+            rule = self.recount_commitments(candidate)?;
+        }
+        Some(Decision { famous: vec![candidate], rule })
+    }
+
+    /// Checks the commitments to `candidate`, counting each voter once.
+    fn recount_commitments(&self, candidate: VertexId) -> Option<Rule> {
+        let dag = self.dag;
         let (mut committed, mut certified) = (VoterSet::default(), VoterSet::default());
         for observer in dag.get_vertex(candidate).observers.iter() {
             for commitment in dag.iter_voter(observer).filter(|&id| self.is_commitment(id, candidate)) {
@@ -47,23 +58,16 @@ impl Election<'_> {
                 }
             }
         }
-        let rule = self.get_rules().check_commitments(committed.len(), certified.len())?;
-        Some(Decision { famous: vec![candidate], rule })
+        self.get_rules().check_commitments(committed.len(), certified.len())
     }
 
     /// Returns whether `id` makes the round-1 witness on its self-chain vote yes on `candidate`.
     fn is_commitment(&self, id: VertexId, candidate: VertexId) -> bool {
-        self.find_seen_candidate(id) == Some(candidate)
-            && self.dag.get_self_parent(id).is_none_or(|self_parent| self.rounds.get_round(self_parent) == 0)
+        self.find_seen_candidate(id) == Some(candidate) && self.rounds.can_commit(self.dag, id)
     }
 
     fn find_seen_candidate(&self, observer: VertexId) -> Option<VertexId> {
-        let latest_seen = self.dag.get_latest_seen(observer, self.voter)?;
-        if self.dag.forkers().contains(self.voter) {
-            self.rounds.find_witness(self.dag, latest_seen, 0)
-        } else {
-            VertexId::new(self.voter, 1)
-        }
+        self.rounds.find_witness(self.dag, self.dag.get_latest_seen(observer, self.voter)?, 0)
     }
 
     /// Finds the only candidate that any self-ancestor of `witness` sees.

@@ -2,7 +2,7 @@
 
 use huddle_types::MAX_VOTERS;
 
-use crate::dag::{Clock, Dag, FORKED, Position, VertexId};
+use crate::dag::{ABSENT, Clock, Dag, FORKED, Position, VertexId};
 use crate::voter_set::{VoterIndex, VoterSet};
 
 pub(crate) type Round = usize;
@@ -36,6 +36,10 @@ pub(crate) struct Rounds {
     latest_witnesses: Vec<Vec<LatestWitness>>,
     /// Indexed by round.
     certified: Vec<CertifiedWitnesses>,
+    /// For each voter, the number of events that are the first commitment to its candidate on their self-chain.
+    commitment_counts: Vec<u16>,
+    /// The same, for certified events only.
+    certified_commitment_counts: Vec<u16>,
 }
 
 impl Rounds {
@@ -44,6 +48,8 @@ impl Rounds {
         self.certified.clear();
         self.latest_witnesses.resize_with(dag.scope().voter_count(), Vec::new);
         self.latest_witnesses.iter_mut().for_each(Vec::clear);
+        self.commitment_counts = vec![0; dag.scope().voter_count()];
+        self.certified_commitment_counts = vec![0; dag.scope().voter_count()];
         for &id in dag.insertion_order() {
             self.add_event(dag, id, &[]);
         }
@@ -52,7 +58,7 @@ impl Rounds {
     /// Computes the round of `id`, whose insertion in `dag` certified the events in `certified`.
     pub fn add_event(&mut self, dag: &Dag, id: VertexId, certified: &[VertexId]) {
         for &ancestor in certified.iter().filter(|&&ancestor| ancestor != id) {
-            self.record_certified(ancestor);
+            self.record_certified(dag, ancestor);
         }
         let first = LatestWitness { round: 0, position: id.position, strongly_seen: VoterSet::default() };
         let latest = dag.get_self_parent(id).map_or(first, |self_parent| {
@@ -65,12 +71,18 @@ impl Rounds {
             }
         });
         self.latest_witnesses[id.voter].push(latest);
+        if self.can_commit(dag, id) {
+            count_new_ancestor_voters(&mut self.commitment_counts, dag, id);
+        }
         if dag.is_certified(id) {
-            self.record_certified(id);
+            self.record_certified(dag, id);
         }
     }
 
-    fn record_certified(&mut self, id: VertexId) {
+    fn record_certified(&mut self, dag: &Dag, id: VertexId) {
+        if self.can_commit(dag, id) {
+            count_new_ancestor_voters(&mut self.certified_commitment_counts, dag, id);
+        }
         let LatestWitness { round, position, .. } = self.get_latest_witness(id);
         if self.certified.len() <= round {
             let empty = CertifiedWitnesses { voters: VoterSet::default(), positions: [FORKED; MAX_VOTERS] };
@@ -87,6 +99,17 @@ impl Rounds {
 
     pub fn get_round(&self, id: VertexId) -> Round {
         self.get_latest_witness(id).round
+    }
+
+    /// Returns whether `id` is a commitment to each candidate that it sees.
+    pub fn can_commit(&self, dag: &Dag, id: VertexId) -> bool {
+        dag.get_self_parent(id).is_none_or(|self_parent| self.get_round(self_parent) == 0)
+    }
+
+    /// Returns how many voters have a commitment to the candidate of `voter`, and how many have a certified one.
+    /// If the DAG has a fork, both are only upper bounds.
+    pub fn get_commitment_counts(&self, voter: VoterIndex) -> (usize, usize) {
+        (self.commitment_counts[voter].into(), self.certified_commitment_counts[voter].into())
     }
 
     /// Returns the voters whose witness of the previous round `witness` strongly sees.
@@ -124,29 +147,41 @@ impl Rounds {
         // A strongly seen event is certified, so other witnesses need no counting.
         let witnesses = self.get_certified_quorum(dag, round)?;
         let quorum = dag.scope().quorum;
+        if clock.iter().zip(&witnesses.positions).filter(|(position, witness)| position >= witness).count() < quorum {
+            return None;
+        }
 
         // The event has no round yet. As an intermediary it sees the same earlier witnesses as its self-parent.
         let mut own_clock = clock.to_vec();
         own_clock[creator] = self_parent.position;
-        let intermediaries: Vec<&[Position]> = (clock.iter().enumerate())
+        let intermediaries = (clock.iter().enumerate())
             .filter_map(|(voter, &position)| VertexId::new(voter, position))
-            .map(|id| if id.voter == creator { &own_clock[..] } else { dag.get_clock(id) })
-            .collect();
+            .map(|id| if id.voter == creator { &own_clock[..] } else { dag.get_clock(id) });
 
         let mut counts = [0u16; MAX_VOTERS];
-        for intermediary in &intermediaries {
-            for ((count, position), witness) in counts.iter_mut().zip(*intermediary).zip(&witnesses.positions) {
+        for intermediary in intermediaries.clone() {
+            for ((count, position), witness) in counts.iter_mut().zip(intermediary).zip(&witnesses.positions) {
                 *count = count.wrapping_add(u16::from(position >= witness));
             }
         }
         // A forker's positions are not ordered by ancestry, so its count needs a walk along the self-parents.
         for forker in dag.forkers().iter() {
             let seen_witnesses = intermediaries
-                .iter()
+                .clone()
                 .filter_map(|clock| self.find_witness(dag, VertexId::new(forker, clock[forker])?, round));
             counts[forker] = seen_witnesses.filter(|id| id.position == witnesses.positions[forker]).count() as u16;
         }
         let strongly_seen: VoterSet = (0..clock.len()).filter(|&voter| usize::from(counts[voter]) >= quorum).collect();
         (strongly_seen.len() >= quorum).then_some(strongly_seen)
+    }
+}
+
+/// Increments the element of `counts` for each voter that has an event in the ancestry of `id` but none in the ancestry
+/// of its self-parent.
+fn count_new_ancestor_voters(counts: &mut [u16], dag: &Dag, id: VertexId) {
+    let previous_clock =
+        dag.get_self_parent(id).map_or(&[ABSENT; MAX_VOTERS][..], |self_parent| dag.get_clock(self_parent));
+    for ((count, &position), &previous) in counts.iter_mut().zip(dag.get_clock(id)).zip(previous_clock) {
+        *count = count.wrapping_add(u16::from((position != ABSENT) & (previous == ABSENT)));
     }
 }

@@ -24,6 +24,8 @@ pub(crate) struct Scope {
     pub frontier: Vec<Sequence>,
     pub quorum: usize,
     next_voter_id: VoterId,
+    /// For each low byte of a voter id, the index of one voter that has it. Saves a search per parent reference.
+    index_hints: [u8; 256],
 }
 
 impl Scope {
@@ -32,7 +34,11 @@ impl Scope {
         let voter_ids: Vec<VoterId> = roster.voters.iter().map(|voter| voter.id).collect();
         assert!(voter_ids.len() <= MAX_VOTERS, "roster has {} voters; the limit is {MAX_VOTERS}", voter_ids.len());
         let frontier = voter_ids.iter().map(|id| frontier.get(id).copied().unwrap_or(0)).collect();
-        Self { quorum: roster.get_quorum(), roster, voter_ids, frontier, next_voter_id }
+        let mut index_hints = [0; 256];
+        for (index, id) in (0..).zip(&voter_ids) {
+            index_hints[usize::from(id.0 as u8)] = index;
+        }
+        Self { quorum: roster.get_quorum(), roster, voter_ids, frontier, next_voter_id, index_hints }
     }
 
     pub fn voter_count(&self) -> usize {
@@ -45,7 +51,8 @@ impl Scope {
     }
 
     pub fn find_voter(&self, id: VoterId) -> Option<VoterIndex> {
-        self.voter_ids.binary_search(&id).ok()
+        let hint = usize::from(self.index_hints[usize::from(id.0 as u8)]);
+        if self.voter_ids.get(hint) == Some(&id) { Some(hint) } else { self.voter_ids.binary_search(&id).ok() }
     }
 
     pub fn classify_id(&self, id: EventId) -> IdStatus {

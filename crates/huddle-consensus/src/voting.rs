@@ -80,7 +80,7 @@ impl VotingRules {
     pub fn check_commitments(self, committed_count: usize, certified_count: usize) -> Option<Rule> {
         match self.stage {
             Stage::Primary if certified_count >= self.quorum => Some(Rule::CertifiedCommitments),
-            Stage::Primary if committed_count == self.voter_count => Some(Rule::UnanimousCommitments),
+            Stage::Primary if committed_count >= self.voter_count => Some(Rule::UnanimousCommitments),
             _ => None,
         }
     }

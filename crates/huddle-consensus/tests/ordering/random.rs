@@ -205,3 +205,9 @@ fn outputs_match_the_literal_implementation() {
     }
     coverage.assert_all_occurred();
 }
+
+/// One member is a block behind, and the deciding event of that block is beyond a forker's quota.
+#[test]
+fn limits_rise_at_a_node_that_is_one_roster_behind() {
+    check_seed(5434, &mut Coverage::default());
+}
