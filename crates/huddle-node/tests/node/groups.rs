@@ -1,0 +1,89 @@
+//! The life cycle of groups on a device.
+
+use std::fs;
+
+use huddle_node::Feed;
+use huddle_node::engine::{GroupSettings, Phase};
+
+use crate::support::*;
+
+fn open_devices<const COUNT: usize>() -> [Device; COUNT] {
+    [(); COUNT].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)))
+}
+
+#[tokio::test]
+async fn groups_on_one_device_keep_separate_balances() {
+    let devices = open_devices::<3>();
+    let (first, second) = (form_group(&devices[..2]).await, form_group(&devices[1..]).await);
+    complete_transfer(&first[0], &first[1], 300).await;
+    complete_transfer(&second[0], &second[1], 40).await;
+    let balances = [&first[1], &second[0]].map(|group| group.read(|engine, _| Ok(engine.get_balance())).unwrap());
+    assert_eq!(balances.map(|balance| balance.final_balance), [300, -40]);
+}
+
+#[tokio::test]
+async fn subscription_ends_at_close_and_resumes_from_its_cursor() {
+    let mut devices = open_devices::<4>();
+    let groups = form_group(&devices).await;
+    let cursor = complete_transfer(&groups[0], &groups[3], 1).await + 1;
+    let mut subscription = groups[3].subscribe(Feed::History, cursor);
+    let (result, ()) = tokio::join!(await_with_timeout(subscription.next_entry()), async { devices[3].node.close() });
+    assert_eq!(result.unwrap_err().get_code(), "group_unavailable");
+
+    let missed_position = complete_transfer(&groups[0], &groups[1], 2).await;
+    devices[3].restart_node(LOOPBACK_UNICAST);
+    let entry = read_next_transfer(&mut devices[3].get_group().subscribe(Feed::Log, cursor)).await;
+    assert_eq!((entry.position, entry.amount), (missed_position, Some(2)));
+}
+
+#[tokio::test]
+async fn background_node_is_silent_and_pays_again_in_the_foreground() {
+    let devices = open_devices::<5>();
+    let groups = form_group(&devices).await;
+    let sleeper = &devices[4].node;
+    await_with_timeout(sleeper.enter_background()).await;
+    assert_eq!(groups[4].get_status().unwrap().phase, Phase::Asleep);
+    let sent_count = sleeper.get_metrics().counters["sent_datagrams"];
+    complete_transfer(&groups[0], &groups[1], 1).await;
+    assert_eq!(sleeper.get_metrics().counters["sent_datagrams"], sent_count);
+
+    sleeper.enter_foreground();
+    complete_transfer(&groups[4], &groups[0], 2).await;
+    wait_for_phase(&groups[4], Phase::Voting).await;
+}
+
+#[tokio::test]
+async fn corrupt_store_affects_one_group_and_joining_again_recovers_it() {
+    let mut devices = open_devices::<4>();
+    let groups = form_group(&devices).await;
+    let position = complete_transfer(&groups[0], &groups[3], 1).await;
+    let store_path = devices[3].get_store_path();
+    let other_id = devices[3].node.create_group(GroupSettings::default()).unwrap().get_id();
+    devices[3].node.close();
+    fs::write(&store_path, [0xff; 10_000]).unwrap();
+
+    devices[3].restart_node(LOOPBACK_UNICAST);
+    let node = &devices[3].node;
+    assert_eq!(node.get_group(groups[0].get_id()).unwrap().get_status().unwrap_err().get_code(), "group_unavailable");
+    wait_for_phase(&node.get_group(other_id).unwrap(), Phase::Voting).await;
+
+    let recovered = node.join_group(&groups[0].create_invite().unwrap(), "member").unwrap();
+    assert_eq!(read_next_transfer(&mut recovered.subscribe(Feed::History, 0)).await.position, position);
+    complete_transfer(&recovered, &groups[0], 2).await;
+    assert_eq!(fs::read(store_path.with_extension("failed")).unwrap(), [0xff; 10_000]);
+}
+
+#[tokio::test]
+async fn used_invite_is_rejected_and_a_fresh_one_then_works() {
+    let [host, first, second] = open_devices();
+    let host_group = host.node.create_group(GroupSettings::default()).unwrap();
+    let invite = host_group.create_invite().unwrap();
+    wait_for_phase(&first.node.join_group(&invite, "first").unwrap(), Phase::Voting).await;
+    assert_eq!(first.node.join_group(&invite, "first").unwrap().get_status().unwrap().phase, Phase::Voting);
+
+    let rejected = second.node.join_group(&invite, "second").unwrap();
+    wait_for_phase(&rejected, Phase::Halted).await;
+    assert_eq!(rejected.get_status().unwrap().fault.unwrap().code, "join_rejected");
+    let accepted = second.node.join_group(&host_group.create_invite().unwrap(), "second").unwrap();
+    wait_for_phase(&accepted, Phase::Voting).await;
+}

@@ -1,0 +1,6 @@
+//! The embedding API, with real files, threads and loopback sockets.
+
+mod directory;
+mod groups;
+mod support;
+mod transports;
