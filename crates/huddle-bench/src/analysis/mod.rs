@@ -80,7 +80,8 @@ impl Distribution {
         Self { count: samples.len(), p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
     }
 
-    fn from_micros(samples: impl Iterator<Item = u64>) -> Self {
+    /// Summarizes `samples` in microseconds as milliseconds.
+    pub fn from_micros(samples: impl Iterator<Item = u64>) -> Self {
         Self::from_samples(samples, 1000.0)
     }
 }
