@@ -146,6 +146,7 @@ impl CatchUp {
         id: BlobId,
         result: std::result::Result<Vec<u8>, FetchError>,
     ) -> Result<()> {
+        tracing::debug!(?id, error = ?result.as_ref().err(), "a fetch ended");
         let bytes = result.as_deref().ok();
         if let Some(client) = &mut self.checkpoint_client {
             client.handle_blob(context, &mut self.shared, id, bytes);

@@ -72,6 +72,7 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn send_message(&mut self, recipient: Recipient, message: Message) {
+        tracing::trace!(content = ?message, "sending a catch-up message");
         self.outputs.push_back(Output::Message(recipient, Box::new(message)));
     }
 }

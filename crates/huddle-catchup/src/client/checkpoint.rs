@@ -298,6 +298,8 @@ fn restore_ledger(shared: &mut Shared, certified: &CertifiedState) -> Option<Out
         Ledger::from_snapshot(shared.genesis.clone(), checkpoint, &certified.state.snapshot, shared.verifier.clone())
             .inspect_err(|error| tracing::warn!(%error, height = checkpoint.height, "refused a certified snapshot"))
             .ok()?;
+    let (snapshot_bytes, anchor_bytes) = (certified.state.snapshot.len(), certified.state.anchors.len());
+ tracing::debug!(height = checkpoint.height, snapshot_bytes, anchor_bytes, "verified a checkpoint");
     shared.statistics.restored_count += 1;
     Some(Output::Restored(Box::new(ledger), Box::new(certified.clone())))
 }

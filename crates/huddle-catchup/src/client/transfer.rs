@@ -29,6 +29,7 @@ enum Part<T> {
 impl<T> Part<T> {
     fn start_fetch(&mut self, context: &mut Context, source: Option<(Sender, BlobId)>) -> Result<(), Failure> {
         if let (Self::Missing, Some((sender, id))) = (&self, source) {
+            tracing::debug!(?id, peer = ?sender.peer, "fetching a part of a checkpoint");
             let result = context.link.fetch_blob(context.now, id, sender, Priority::Urgent);
             result.map_err(|_| Failure::Forged(sender.peer))?;
             *self = Self::Fetching(id, sender.peer);
