@@ -120,6 +120,7 @@ impl CatchUp {
                 }
             }
             Message::Offer(offer) => {
+                self.checkpoint_server.handle_overheard_offer(context.now, sender.peer);
                 let Some(client) = &mut self.checkpoint_client else { return Ok(()) };
                 client.handle_offer(context.now, sender, offer);
             }

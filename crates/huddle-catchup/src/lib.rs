@@ -7,6 +7,7 @@ mod catch_up;
 mod client;
 mod context;
 mod server;
+mod state_blob;
 pub mod wire;
 
 pub use catch_up::{CatchUp, CatchUpConfig};

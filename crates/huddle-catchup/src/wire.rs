@@ -1,16 +1,15 @@
 //! The messages and blobs of catch-up. None is authenticated: a client verifies the content that they lead to.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_ledger::Ledger;
 use huddle_link::{BlobId, Priority};
-use huddle_store::{CheckpointState, EpochRun, LogSlice, SliceQuery};
-use huddle_types::{
-    AccountId, ArchivedAccount, Certificate, Checkpoint, Epoch, Hash, Height, Instant, Roster, Signature,
-};
+use huddle_store::{EpochRun, LogSlice, SliceQuery};
+use huddle_types::{AccountId, ArchivedAccount, Certificate, Epoch, Hash, Height, Instant, Roster, Signature};
 use serde::{Deserialize, Serialize};
+
+pub use crate::state_blob::{Dictionary, DictionaryId};
 
 /// A control message between neighbors.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,14 +88,16 @@ impl Progress {
 /// The content of [`Message::Request`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
-    /// The value of [`Responders::count`]. The offset follows from the epoch, so that all clients share their servers.
-    pub responder_count: u8,
+    /// A receiver adds a multiple of its epoch to the offset, so that clients with offset 0 share their servers.
+    pub responders: Responders,
     /// `None` for a member without a ledger.
     pub progress: Option<Progress>,
     /// The epoch that the sender trusts. It cannot verify a checkpoint of an earlier one.
     pub min_epoch: Epoch,
     /// For how long the sender has buffered the events that it overhears.
     pub buffered_ms: u32,
+    /// The largest dictionary that the sender has.
+    pub dictionary: DictionaryId,
 }
 
 /// The content of [`Message::Offer`].
@@ -115,7 +116,7 @@ pub struct Offer {
 /// A checkpoint that a neighbor can send.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointOffer {
-    /// The digest of the [`Checkpoint`].
+    /// The digest of the checkpoint.
     pub digest: Digest,
     /// Its height.
     pub height: Height,
@@ -123,14 +124,13 @@ pub struct CheckpointOffer {
     pub epoch: Epoch,
     /// For how long a client must have buffered events to continue from it.
     pub required_buffer_ms: u32,
-    /// A [`StateBlob`].
+    /// The output of [`Dictionary::encode_state`].
     pub state: BlobId,
+    /// The dictionary of `state`.
+    pub dictionary: DictionaryId,
     /// A [`SignatureBlob`], once at least a quorum has signed.
     pub signatures: Option<BlobId>,
 }
-
-/// A checkpoint and its state.
-pub type StateBlob = (Checkpoint, Arc<CheckpointState>);
 
 /// The value of [`Certificate::signatures`].
 pub type SignatureBlob = BTreeMap<u8, Signature>;

@@ -13,7 +13,7 @@ const STEP_RANGE_MS: (u64, u64) = (5, 1000);
 /// The active time between periodic checkpoints, which bounds the events that a node keeps and replays.
 const PERIODIC_INTERVAL_MS: u64 = 10_000;
 /// The least active time from the start of any checkpoint to the start of a requested one.
-const REQUESTED_INTERVAL_MS: u64 = 1500;
+const REQUESTED_INTERVAL_MS: u64 = 1000;
 const RECENT_CHECKPOINT_COUNT: usize = 16;
 
 /// What has happened since the last checkpoint started.

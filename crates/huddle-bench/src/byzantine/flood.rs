@@ -147,8 +147,13 @@ fn send_catch_up_message(context: &mut HookContext, message: wire::Message) {
 }
 
 fn request_checkpoint(context: &mut HookContext, _: Voter) {
-    let request =
-        wire::Request { responder_count: Responders::MAX_COUNT, progress: None, buffered_ms: 0, min_epoch: 0 };
+    let request = wire::Request {
+        responders: Responders { offset: 0, count: Responders::MAX_COUNT },
+        dictionary: wire::Dictionary::default().compute_id(),
+        progress: None,
+        buffered_ms: 0,
+        min_epoch: 0,
+    };
     send_catch_up_message(context, wire::Message::Request(request));
 }
 

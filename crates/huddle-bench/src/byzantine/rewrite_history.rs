@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_catchup::wire::{self, Answer, CheckpointOffer, Digest, Offer, Progress, Query, ReplyBody};
+use huddle_catchup::wire::{self, Answer, CheckpointOffer, Dictionary, Digest, Offer, Progress, Query, ReplyBody};
 use huddle_engine::message::Message;
 use huddle_engine::{Hook, HookContext};
 use huddle_ledger::{Ledger, Snapshot, merkle};
@@ -87,7 +87,8 @@ fn forge_offer(context: &mut HookContext) -> Option<wire::Message> {
         height: checkpoint.height,
         epoch: checkpoint.roster.epoch,
         required_buffer_ms: 0,
-        state: publish(codec::encode(&(&checkpoint, &state)))?,
+        state: publish(Dictionary::default().encode_state(&checkpoint, &state))?,
+        dictionary: Dictionary::default().compute_id(),
         signatures: publish(codec::encode(&signatures)),
     };
     let ledger = context.ledger;

@@ -13,7 +13,7 @@ use super::transfer::{Failure, Transfer};
 use super::trust::Trust;
 use super::{SURVEY_DURATION, SURVEY_RESPONDER_COUNT};
 use crate::context::Shared;
-use crate::wire::{Digest, Offer, Progress, ReplyBody, Request, Responders, to_milliseconds};
+use crate::wire::{Dictionary, Digest, Offer, Progress, ReplyBody, Request, Responders, to_milliseconds};
 use crate::{Context, Message, Output};
 
 /// The interval between requests while none was answered, and once one was.
@@ -23,6 +23,8 @@ const SLOW_REQUEST_INTERVAL: Duration = Duration::from_millis(1500);
 const SLOW_REQUEST_DELAY: Duration = Duration::from_secs(6);
 /// How long the selected servers get to produce a checkpoint, or its signatures, before more servers are selected.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each of this many failures adds half of that.
+const MAX_DEADLINE_EXTENSION_COUNT: u32 = 10;
 /// How long the client collects offers before it concludes that it is close.
 const CLOSE_DELAY: Duration = Duration::from_millis(80);
 /// An offer of a larger state is more likely forged than needed. The limit grows by this much per second.
@@ -31,7 +33,9 @@ const INITIAL_MAX_STATE_BYTES: usize = 128 * 1024;
 pub(crate) struct CheckpointClient {
     start_time: Instant,
     buffer_start: Instant,
-    responder_count: u8,
+    /// Those of the last request, or of the next if `is_survey_due`.
+    responders: Responders,
+    is_survey_due: bool,
     request_time: Instant,
     /// Multiplies the intervals, so that simultaneous clients overhear one request instead of all sending one.
     interval_factor: f64,
@@ -43,7 +47,7 @@ pub(crate) struct CheckpointClient {
     first_offer_time: Option<Instant>,
     failure_count: u32,
     transfer: Option<Transfer>,
-    /// When `transfer` is abandoned unless a fetch is in progress.
+    /// When the client surveys other servers, unless a fetch is in progress.
     transfer_deadline: Instant,
     trust: Trust,
 }
@@ -53,7 +57,8 @@ impl CheckpointClient {
         Self {
             start_time: now,
             buffer_start,
-            responder_count: shared.initial_responder_count,
+            responders: Responders { offset: 0, count: shared.initial_responder_count },
+            is_survey_due: false,
             request_time: now,
             interval_factor: 1.0,
             is_unanswered: false,
@@ -62,14 +67,15 @@ impl CheckpointClient {
             first_offer_time: None,
             failure_count: 0,
             transfer: None,
-            transfer_deadline: now,
+            transfer_deadline: now + SERVICE_TIMEOUT,
             trust: Trust::new(pin),
         }
     }
 
     fn create_request(&self, context: &Context) -> Request {
         Request {
-            responder_count: self.responder_count,
+            responders: self.responders,
+            dictionary: Dictionary::from_ledger(context.ledger, u32::MAX).compute_id(),
             progress: context.ledger.map(Progress::from_ledger),
             min_epoch: self.trust.get_epoch(),
             buffered_ms: to_milliseconds(context.now - self.buffer_start),
@@ -78,11 +84,9 @@ impl CheckpointClient {
 
     /// Skips the next own request if `other` asks for at least as much, since the offers go to all neighbors.
     pub fn handle_overheard_request(&mut self, context: &Context, other: Request) {
-        let own = self.create_request(context);
-        if other.progress <= own.progress
-            && other.min_epoch >= own.min_epoch
-            && other.buffered_ms <= own.buffered_ms
-            && other.responder_count >= own.responder_count
+        if other.progress <= context.ledger.map(Progress::from_ledger)
+            && other.min_epoch >= self.trust.get_epoch()
+            && other.buffered_ms <= to_milliseconds(context.now - self.buffer_start)
             && context.now - self.start_time < SERVICE_TIMEOUT
             && !self.is_unanswered
         {
@@ -115,7 +119,7 @@ impl CheckpointClient {
     }
 
     fn extend_deadline(&mut self, now: Instant) {
-        self.transfer_deadline = now + SERVICE_TIMEOUT / 2 * (1 + self.failure_count);
+        self.transfer_deadline = now + SERVICE_TIMEOUT / 2 * (1 + self.failure_count.min(MAX_DEADLINE_EXTENSION_COUNT));
     }
 
     fn handle_failure(&mut self, context: &mut Context, shared: &mut Shared, failure: Failure) {
@@ -127,14 +131,18 @@ impl CheckpointClient {
         if self.transfer.as_ref().is_some_and(|transfer| self.offers.list_sources(transfer.digest).is_empty()) {
             self.abandon_transfer(context.link);
         }
-        self.start_survey(context.now);
+        // The usual cause of a first timeout is a server that left, and the other offers are still good.
+        if is_forged || self.failure_count > 0 {
+            self.start_survey(context.now);
+        } else {
+            (self.failure_count, self.request_time) = (1, context.now);
+        }
     }
 
     fn start_survey(&mut self, now: Instant) {
         self.failure_count += 1;
-        self.responder_count =
-            self.responder_count.saturating_mul(2).clamp(SURVEY_RESPONDER_COUNT, Responders::MAX_COUNT);
-        self.is_unanswered = false;
+        self.is_survey_due = true;
+        self.extend_deadline(now);
         self.request_time = now;
         self.survey_end = Some(now + SURVEY_DURATION);
     }
@@ -159,14 +167,13 @@ impl CheckpointClient {
                 self.abandon_transfer(context.link);
             }
         }
-        // When a whole group restarts, every member is catching up.
-        let is_everyone_selected = context.ledger.is_some_and(|ledger| {
-            usize::from(self.responder_count) >= ledger.roster().voters.len().min(Responders::MAX_COUNT.into())
-        });
-        let median = self.offers.compute_median_progress(false);
-        let peer = median.or_else(|| self.offers.compute_median_progress(true).filter(|_| is_everyone_selected));
+        let progress = self.list_peer_progress(context);
+        let peer = progress.get(progress.len() / 2).copied();
+        // After a partition many peers are equally far behind. Later the median counts, since the furthest may lie.
+        let is_early = context.now - self.start_time < SERVICE_TIMEOUT;
+        let furthest = if is_early { progress.last().copied() } else { peer };
         if self.survey_end.is_none() {
-            if let Some(peer) = peer.filter(|&peer| self.is_close(context, peer)) {
+            if let Some(peer) = peer.filter(|_| furthest.is_some_and(|furthest| self.is_close(context, furthest))) {
                 let decision_time = self.first_offer_time.unwrap_or(context.now) + CLOSE_DELAY;
                 if decision_time <= context.now {
                     return Ok(Some(Output::Close { log_length: peer.log_length }));
@@ -183,12 +190,22 @@ impl CheckpointClient {
         Ok(output)
     }
 
+    fn list_peer_progress(&self, context: &Context) -> Vec<Progress> {
+        let progress = self.offers.list_progress(false);
+        // When a whole group restarts, every member is catching up.
+        let is_everyone_selected = context.ledger.is_some_and(|ledger| {
+            usize::from(self.responders.count) >= ledger.roster().voters.len().min(SURVEY_RESPONDER_COUNT.into())
+        });
+        if progress.is_empty() && is_everyone_selected { self.offers.list_progress(true) } else { progress }
+    }
+
     fn is_close(&self, context: &Context, peer: Progress) -> bool {
-        context.ledger.is_some_and(|ledger| {
-            // A stalled group makes no checkpoint, but its members hold all events above their certified one.
-            !Progress::from_ledger(ledger).is_far_behind(peer, ledger.roster().voters.len())
-                || (self.offers.is_group_stalled() && !self.offers.has_certified_above(ledger.height()))
-        })
+        self.transfer.is_none()
+            && context.ledger.is_some_and(|ledger| {
+                // A stalled group makes no checkpoint, but its members hold all events above their certified one.
+                !Progress::from_ledger(ledger).is_far_behind(peer, ledger.roster().voters.len())
+                    || (self.offers.is_group_stalled() && !self.offers.has_certified_above(ledger.height()))
+            })
     }
 
     fn get_requirements(&self, context: &Context) -> Requirements {
@@ -203,13 +220,15 @@ impl CheckpointClient {
     }
 
     fn advance_transfer(&mut self, context: &mut Context, shared: &mut Shared) {
-        let is_idle = |transfer: &mut Transfer| !transfer.is_fetching() && transfer.signed.is_none();
-        if context.now >= self.transfer_deadline && self.transfer.take_if(is_idle).is_some() {
+        // The survey retains the transfer if most peers offer its checkpoint.
+        if context.now >= self.transfer_deadline && !self.transfer.as_ref().is_some_and(Transfer::is_fetching) {
             return self.start_survey(context.now);
         }
         let requirements = self.get_requirements(context);
-        if self.transfer.is_none() {
-            self.transfer = self.offers.choose_checkpoint(&requirements).map(Transfer::new);
+        if self.transfer.is_none()
+            && let Some(digest) = self.offers.choose_checkpoint(&requirements)
+        {
+            self.transfer = Some(Transfer::new(digest));
             self.extend_deadline(context.now);
         }
         if let Some(transfer) = &mut self.transfer
@@ -229,6 +248,8 @@ impl CheckpointClient {
         let unendorsed = signed.filter(|signed| !self.trust.check_endorsement(&signed.certificate));
         let target_epoch = unendorsed.map(|signed| signed.certificate.checkpoint.roster.epoch);
         if signed.is_none() || target_epoch.is_some() {
+            // Further signatures, if any are being fetched, may make a chain unnecessary.
+            let target_epoch = target_epoch.filter(|_| !self.transfer.as_ref().is_some_and(Transfer::is_fetching));
             self.trust.advance(context, shared, peer.map(|peer| peer.epoch), target_epoch)?;
         }
         let Some(signed) = signed else { return Ok(None) };
@@ -245,10 +266,6 @@ impl CheckpointClient {
             return Ok(Some(output));
         } else if is_endorsed || checkpoint.roster.epoch == self.trust.get_epoch() {
             self.reject_transfer(context, shared);
-        } else if context.now >= self.transfer_deadline {
-            // No chain leads to a roster that a peer invented. The survey retains a checkpoint that most peers offer.
-            self.start_survey(context.now);
-            self.extend_deadline(context.now);
         }
         Ok(None)
     }
@@ -267,11 +284,17 @@ impl CheckpointClient {
 
     fn send_request(&mut self, context: &Context, shared: &mut Shared) {
         let elapsed = context.now - self.start_time;
-        if self.is_unanswered && self.responder_count == Responders::MAX_COUNT {
+        if std::mem::take(&mut self.is_survey_due) {
+            self.responders = Responders { offset: shared.rng.random(), count: Responders::MAX_COUNT };
+        } else if self.transfer.as_ref().is_some_and(|transfer| !transfer.needs_offer()) {
+            self.request_time = context.now + REQUEST_INTERVALS.0;
+            return;
+        } else if !self.is_unanswered {
+            self.responders.count = shared.initial_responder_count;
+        } else if self.responders.count < Responders::MAX_COUNT {
+            self.responders.count = self.responders.count.saturating_mul(2).min(Responders::MAX_COUNT);
+        } else {
             self.offers.readmit_peers();
-        }
-        if self.is_unanswered || (self.transfer.is_none() && elapsed >= SERVICE_TIMEOUT) {
-            self.responder_count = self.responder_count.saturating_mul(2).min(Responders::MAX_COUNT);
         }
         self.is_unanswered = true;
         let interval = if elapsed < SLOW_REQUEST_DELAY { REQUEST_INTERVALS.0 } else { SLOW_REQUEST_INTERVAL };
@@ -299,7 +322,7 @@ fn restore_ledger(shared: &mut Shared, certified: &CertifiedState) -> Option<Out
             .inspect_err(|error| tracing::warn!(%error, height = checkpoint.height, "refused a certified snapshot"))
             .ok()?;
     let (snapshot_bytes, anchor_bytes) = (certified.state.snapshot.len(), certified.state.anchors.len());
- tracing::debug!(height = checkpoint.height, snapshot_bytes, anchor_bytes, "verified a checkpoint");
+    tracing::debug!(height = checkpoint.height, snapshot_bytes, anchor_bytes, "verified a checkpoint");
     shared.statistics.restored_count += 1;
     Some(Output::Restored(Box::new(ledger), Box::new(certified.clone())))
 }

@@ -13,6 +13,6 @@ pub(crate) use self::checkpoint::CheckpointClient;
 pub(crate) use self::records::RecordClient;
 
 /// After a peer has failed, a client selects at least this many responders and prefers what most of them offer.
-const SURVEY_RESPONDER_COUNT: u8 = 64;
+const SURVEY_RESPONDER_COUNT: u8 = 24;
 /// How long a client collects their replies before it chooses.
-const SURVEY_DURATION: Duration = Duration::from_millis(300);
+const SURVEY_DURATION: Duration = Duration::from_millis(400);

@@ -9,7 +9,7 @@ use huddle_types::{Epoch, Height, Instant, PeerId};
 
 use crate::wire::{CheckpointOffer, Digest, Offer, Progress, subtract_milliseconds};
 
-const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
+const OFFER_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_PEER_COUNT: usize = 256;
 
 struct Received {
@@ -63,13 +63,13 @@ impl Offers {
         self.excluded.clear();
     }
 
-    /// Returns the median progress of the senders, rounded up. Those that are catching up count if `includes_lagging`.
-    pub fn compute_median_progress(&self, includes_lagging: bool) -> Option<Progress> {
+    /// Returns the senders' progress in increasing order. Those that are catching up count if `includes_lagging`.
+    pub fn list_progress(&self, includes_lagging: bool) -> Vec<Progress> {
         let offers = self.latest.values().map(|received| &received.offer);
         let mut values: Vec<Progress> =
             offers.filter(|offer| includes_lagging || !offer.is_catching_up).map(|offer| offer.progress).collect();
         values.sort_unstable();
-        values.get(values.len() / 2).copied()
+        values
     }
 
     /// Returns whether most senders report that the group orders nothing.

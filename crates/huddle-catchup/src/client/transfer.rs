@@ -1,15 +1,20 @@
 //! The fetch of one checkpoint: its state at once, and its signatures as soon as the voters have made them.
 
+use std::cmp::Reverse;
+use std::sync::Arc;
+
 use huddle_link::{BlobId, Link, Priority, Sender};
-use huddle_store::CertifiedState;
-use huddle_types::{Certificate, MAX_VOTERS, PeerId, Signature, codec};
+use huddle_store::{CertifiedState, CheckpointState};
+use huddle_types::{Certificate, Checkpoint, MAX_VOTERS, PeerId, Signature, codec};
 
 use super::offers::Offers;
 use crate::Context;
 use crate::context::Shared;
-use crate::wire::{Digest, SignatureBlob, StateBlob};
+use crate::wire::{Dictionary, Digest, SignatureBlob};
 
 const MAX_SIGNATURE_BYTES: usize = 2 + MAX_VOTERS * (1 + size_of::<Signature>());
+
+type StateBlob = (Checkpoint, Arc<CheckpointState>);
 
 /// A peer to exclude, and why.
 pub(super) enum Failure {
@@ -61,6 +66,8 @@ impl<T> Part<T> {
 pub(super) struct Transfer {
     pub digest: Digest,
     state: Part<StateBlob>,
+    /// The dictionary of the state being fetched.
+    dictionary: Dictionary,
     signatures: Part<SignatureBlob>,
     /// Holds valid signatures of a quorum of the checkpoint's own roster, which alone gives no trust.
     pub signed: Option<CertifiedState>,
@@ -68,7 +75,13 @@ pub(super) struct Transfer {
 
 impl Transfer {
     pub fn new(digest: Digest) -> Self {
-        Self { digest, state: Part::Missing, signatures: Part::Missing, signed: None }
+        Self {
+            digest,
+            state: Part::Missing,
+            dictionary: Dictionary::default(),
+            signatures: Part::Missing,
+            signed: None,
+        }
     }
 
     /// Fetches what is missing from the peers that offer it. With a quorum's signatures held, it fetches further ones.
@@ -79,12 +92,18 @@ impl Transfer {
         max_state_bytes: usize,
     ) -> Result<(), Failure> {
         let sources = offers.list_sources(self.digest);
-        let count_support = |id| sources.iter().filter(|(_, offered)| offered.state == id).count();
-        // Of equal maxima this takes the last, so the reversal prefers the server that all clients heard first.
-        let states = sources.iter().rev().map(|(sender, offered)| (*sender, offered.state));
-        let state =
-            states.filter(|(_, id)| id.get_length() <= max_state_bytes).max_by_key(|(_, id)| count_support(*id));
-        self.state.start_fetch(context, state)?;
+        if matches!(self.state, Part::Missing) {
+            let mut states: Vec<_> =
+                sources.iter().filter(|(_, offered)| offered.state.get_length() <= max_state_bytes).collect();
+            // The sort is stable, so it prefers the server that all clients heard first.
+            let count_support = |id| sources.iter().filter(|(_, offered)| offered.state == id).count();
+            states.sort_by_cached_key(|(_, offered)| Reverse(count_support(offered.state)));
+            let source = states.into_iter().find_map(|(sender, offered)| {
+                self.dictionary = Dictionary::find_in_ledger(context.ledger, offered.dictionary)?;
+                Some((*sender, offered.state))
+            });
+            self.state.start_fetch(context, source)?;
+        }
 
         let held_bytes =
             self.signed.as_ref().map_or(0, |signed| codec::get_encoded_size(&signed.certificate.signatures));
@@ -102,7 +121,8 @@ impl Transfer {
             Digest::compute(checkpoint) == self.digest
                 && huddle_ledger::Snapshot::compute_hash(&state.snapshot) == checkpoint.snapshot_hash
         };
-        let result = self.state.finish_fetch(id, bytes, |bytes| codec::decode(bytes).ok().filter(is_offered_state));
+        let result =
+            self.state.finish_fetch(id, bytes, |bytes| self.dictionary.decode_state(bytes).filter(is_offered_state));
         result.and(self.signatures.finish_fetch(id, bytes, |bytes| codec::decode(bytes).ok()))?;
 
         let (Part::Received((checkpoint, state), _), Part::Received(signatures, peer)) =
@@ -125,6 +145,11 @@ impl Transfer {
 
     pub fn is_fetching(&self) -> bool {
         self.iter_fetched_ids().next().is_some()
+    }
+
+    /// Returns whether a further offer is needed to finish.
+    pub fn needs_offer(&self) -> bool {
+        matches!(self.state, Part::Missing) || matches!(self.signatures, Part::Missing)
     }
 
     pub fn cancel_fetches(&self, link: &mut Link) {

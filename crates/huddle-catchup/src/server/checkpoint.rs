@@ -9,17 +9,25 @@ use huddle_types::{Certificate, Event, EventId, Height, Instant, Item, PeerId, S
 use super::find_rank;
 use super::served::{Freshness, ServedCheckpoint};
 use crate::context::Shared;
-use crate::wire::{Offer, Progress, Request, Responders};
+use crate::wire::{Dictionary, Offer, Progress, Request, Responders};
 use crate::{Context, Message, Output};
 
 const REQUEST_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.7, burst_tokens: 24.0 };
+/// The offers that a node sends and overhears. Beyond this rate only the lowest ranks answer.
+const GROUP_OFFER_LIMIT: RateLimit = RateLimit { tokens_per_s: 10.0, burst_tokens: 24.0 };
+/// How much of that one peer's offers can use.
+const PEER_OFFER_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.25, burst_tokens: 2.0 };
+const UNLIMITED_RANK_COUNT: u8 = 3;
 const MIN_OFFER_INTERVAL: Duration = Duration::from_millis(100);
 /// Each rank delays an offer by this much, so that simultaneous clients choose the same server.
 const DELAY_PER_RANK: Duration = Duration::from_millis(25);
-const MAX_DELAYED_RANK: u8 = 6;
-/// Signatures are verified in batches of this duration, which also lets late signers into the first certificate.
+/// The same for the ranks from [`UNLIMITED_RANK_COUNT`] on, so that late ones overhear that the limit is reached.
+const DELAY_PER_LIMITED_RANK: Duration = Duration::from_millis(4);
+/// Signatures are verified in batches of this duration.
 const SIGNATURE_INTERVAL: Duration = Duration::from_millis(50);
 /// For this long after a request, the server announces new checkpoints and certificates unasked.
+const ANNOUNCEMENT_DURATION: Duration = Duration::from_millis(1200);
+/// Exceeds the longest interval between a client's requests.
 const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long ordering must stand still under demand before clients are told to settle for an old checkpoint.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,6 +41,10 @@ const MAX_ARRIVAL_COUNT: usize = 2048;
 struct Demand {
     first_request_time: Instant,
     last_request_time: Instant,
+    /// No client has buffered events from before this time.
+    earliest_buffer_start: Instant,
+    /// Every client has the dictionary of the accounts below this id.
+    known_account_count: u32,
 }
 
 #[derive(Default)]
@@ -43,9 +55,12 @@ pub(crate) struct CheckpointServer {
     arrivals: VecDeque<(Instant, EventId)>,
     /// The latest checkpoint signature in each voter's events. They are verified only under demand.
     unverified_signatures: BTreeMap<VoterId, (Height, Signature)>,
-    limits: PeerTable<TokenBucket>,
+    request_limits: PeerTable<TokenBucket>,
+    offer_limits: PeerTable<TokenBucket>,
+    group_offer_limit: TokenBucket,
     demand: Option<Demand>,
-    offer_delay: Duration,
+    /// The rank in the latest request that selected this node.
+    rank: u8,
     last_block_time: Instant,
     last_checkpoint_request_time: Option<Instant>,
     earliest_offer_time: Instant,
@@ -65,7 +80,7 @@ impl CheckpointServer {
         for item in &event.body().payload.items {
             if let Item::CheckpointSignature { height, signature } = item {
                 self.unverified_signatures.insert(event.id().voter, (*height, *signature));
-                if self.get_demand(now).is_some() {
+                if self.is_announcing(now) {
                     self.signature_time.get_or_insert(now + SIGNATURE_INTERVAL);
                 }
             }
@@ -79,6 +94,16 @@ impl CheckpointServer {
 
     fn get_demand(&self, now: Instant) -> Option<Demand> {
         self.demand.filter(|demand| now - demand.last_request_time < DEMAND_TIMEOUT)
+    }
+
+    fn is_announcing(&self, now: Instant) -> bool {
+        self.demand.is_some_and(|demand| now - demand.last_request_time < ANNOUNCEMENT_DURATION)
+    }
+
+    pub fn handle_overheard_offer(&mut self, now: Instant, peer: PeerId) {
+        if self.offer_limits.get_or_insert(now, peer).try_consume(now, PEER_OFFER_LIMIT, 1.0) {
+            self.group_offer_limit.try_consume(now, GROUP_OFFER_LIMIT, 1.0);
+        }
     }
 
     /// Makes `certified` and `pending` the store's checkpoints.
@@ -96,7 +121,7 @@ impl CheckpointServer {
                 self.arrivals.iter().for_each(|&(time, id)| freshness.count_event(time, id));
                 ServedCheckpoint::new(Certificate::new_unsigned(checkpoint.clone()), state.clone(), freshness)
             });
-            if self.get_demand(context.now).is_some() {
+            if self.is_announcing(context.now) {
                 self.schedule_offer(context.now);
             }
         }
@@ -105,23 +130,34 @@ impl CheckpointServer {
     pub fn handle_request(&mut self, context: &Context, shared: &mut Shared, peer: PeerId, request: Request) {
         let (now, Some(ledger)) = (context.now, context.ledger) else { return };
         let roster = ledger.roster();
-        let responders = Responders { offset: (roster.epoch as u16).wrapping_mul(3), count: request.responder_count };
+        let epoch_offset = (roster.epoch as u16).wrapping_mul(UNLIMITED_RANK_COUNT.into());
+        let responders =
+            Responders { offset: request.responders.offset.wrapping_add(epoch_offset), ..request.responders };
         let Some(rank) = find_rank(responders, roster, &shared.key) else { return };
-        if !self.limits.get_or_insert(now, peer).try_consume(now, REQUEST_LIMIT, 1.0) {
+        if !self.request_limits.get_or_insert(now, peer).try_consume(now, REQUEST_LIMIT, 1.0) {
             shared.statistics.rate_limited_count += 1;
             return;
         }
         self.follow_store(context);
-        self.offer_delay = DELAY_PER_RANK * rank.min(MAX_DELAYED_RANK).into();
+        self.rank = rank;
         self.schedule_offer(now);
         let own_progress = Progress::from_ledger(ledger);
         if request.progress.is_some_and(|progress| !progress.is_far_behind(own_progress, roster.voters.len())) {
             return;
         }
-        let first_request_time = self.get_demand(now).map_or(now, |demand| demand.first_request_time);
-        self.demand = Some(Demand { first_request_time, last_request_time: now });
-
+        let dictionary = Dictionary::find_in_ledger(Some(ledger), request.dictionary);
+        let known_account_count = dictionary.map_or(0, |_| request.dictionary.account_count);
         let buffered = Duration::from_millis(request.buffered_ms.into()).min(MAX_REQUIRED_BUFFER);
+        let earlier = self.demand.filter(|_| self.is_announcing(now));
+        self.demand = Some(Demand {
+            first_request_time: self.get_demand(now).map_or(now, |demand| demand.first_request_time),
+            last_request_time: now,
+            earliest_buffer_start: earlier
+                .map_or(now, |demand| demand.earliest_buffer_start)
+                .min(now.saturating_sub(buffered)),
+            known_account_count: earlier.map_or(u32::MAX, |demand| demand.known_account_count).min(known_account_count),
+        });
+
         let is_fresh = |served: &ServedCheckpoint| {
             served.get_required_buffer(now) <= buffered
                 && served.certificate.checkpoint.roster.epoch >= request.min_epoch.min(roster.epoch)
@@ -134,22 +170,35 @@ impl CheckpointServer {
     }
 
     fn schedule_offer(&mut self, now: Instant) {
-        self.offer_time.get_or_insert((now + self.offer_delay).max(self.earliest_offer_time));
+        let delay = DELAY_PER_RANK * self.rank.min(UNLIMITED_RANK_COUNT).into()
+            + DELAY_PER_LIMITED_RANK * self.rank.saturating_sub(UNLIMITED_RANK_COUNT).into();
+        self.offer_time.get_or_insert((now + delay).max(self.earliest_offer_time));
+    }
+
+    fn verify_signatures(&mut self, now: Instant, shared: &Shared) {
+        let mut is_ready = false;
+        for served in self.certified.iter_mut().chain(&mut self.pending) {
+            served.take_signatures(now, &mut self.unverified_signatures, shared);
+            if served.has_unannounced_quorum() && served.are_signatures_ready(now) {
+                is_ready = true;
+            } else if served.has_unannounced_quorum() {
+                self.signature_time = Some(now + SIGNATURE_INTERVAL);
+            }
+        }
+        if is_ready {
+            self.schedule_offer(now);
+        }
     }
 
     pub fn send_due_offer(&mut self, context: &mut Context, shared: &mut Shared, is_catching_up: bool) {
         let now = context.now;
         if self.signature_time.take_if(|time| *time <= now).is_some() {
-            let mut has_new_quorum = false;
-            for served in self.certified.iter_mut().chain(&mut self.pending) {
-                served.take_signatures(&mut self.unverified_signatures, shared);
-                has_new_quorum |= served.has_unannounced_quorum();
-            }
-            if has_new_quorum {
-                self.schedule_offer(now + SIGNATURE_INTERVAL);
-            }
+            self.verify_signatures(now, shared);
         }
         let (Some(_), Some(ledger)) = (self.offer_time.take_if(|time| *time <= now), context.ledger) else { return };
+        if !self.group_offer_limit.try_consume(now, GROUP_OFFER_LIMIT, 1.0) && self.rank >= UNLIMITED_RANK_COUNT {
+            return;
+        }
         self.earliest_offer_time = now + MIN_OFFER_INTERVAL;
         self.follow_store(context);
         if let Some((served, stored)) = self.certified.as_mut().zip(context.store.get_certified_state()) {
@@ -158,12 +207,13 @@ impl CheckpointServer {
         let demand = self.get_demand(now);
         let is_stalled =
             demand.is_some_and(|demand| now - demand.first_request_time.max(self.last_block_time) >= STALL_TIMEOUT);
+        let max_buffer = demand.map(|demand| (now - demand.earliest_buffer_start).min(MAX_REQUIRED_BUFFER));
         let checkpoints = [&mut self.certified, &mut self.pending].map(|served| {
             let is_useful =
-                |served: &ServedCheckpoint| is_stalled || served.get_required_buffer(now) <= MAX_REQUIRED_BUFFER;
+                |served: &ServedCheckpoint| is_stalled || Some(served.get_required_buffer(now)) <= max_buffer;
             let served = served.as_mut().filter(|served| demand.is_some() && is_useful(served))?;
-            served.take_signatures(&mut self.unverified_signatures, shared);
-            served.create_offer(now, context.link)
+            served.take_signatures(now, &mut self.unverified_signatures, shared);
+            served.create_offer(context, demand?.known_account_count)
         });
         let offer = Offer { progress: Progress::from_ledger(ledger), is_catching_up, is_stalled, checkpoints };
         shared.send_message(Recipient::Neighbors, Message::Offer(offer));

@@ -4,16 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_link::{BlobId, Link, Priority};
+use huddle_link::{BlobId, Priority};
 use huddle_store::CheckpointState;
 use huddle_types::{Certificate, EventId, Frontier, Height, Instant, Signature, VoterId, codec};
-use serde::Serialize;
 
+use crate::Context;
 use crate::context::Shared;
-use crate::wire::{CheckpointOffer, Digest, to_milliseconds};
+use crate::wire::{CheckpointOffer, Dictionary, DictionaryId, Digest, to_milliseconds};
 
 /// Gossip repairs this many missing events faster than the group certifies another checkpoint.
-const MAX_MISSED_EVENT_COUNT: usize = 64;
+const MAX_MISSED_EVENT_COUNT: usize = 96;
+/// A client's older roster needs more than a bare quorum of this one, so the server waits this long for the others.
+const LATE_SIGNATURE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The link drops an unused blob after 30 s.
 const REPUBLISH_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -46,9 +48,10 @@ impl Freshness {
 struct Publication(Option<(BlobId, Instant)>);
 
 impl Publication {
-    fn get_or_publish(&mut self, now: Instant, link: &mut Link, value: &impl Serialize) -> Option<BlobId> {
+    fn get_or_publish(&mut self, context: &mut Context, encode: impl FnOnce() -> Vec<u8>) -> Option<BlobId> {
+        let now = context.now;
         if self.0.is_none_or(|(_, time)| now - time >= REPUBLISH_INTERVAL) {
-            let result = link.publish_blob(now, &codec::encode(value), Priority::Urgent);
+            let result = context.link.publish_blob(now, &encode(), Priority::Urgent);
             self.0 = Some((result.inspect_err(|error| tracing::warn!(%error, "cannot serve a checkpoint")).ok()?, now));
         }
         self.0.map(|(id, _)| id)
@@ -61,6 +64,10 @@ pub(super) struct ServedCheckpoint {
     pub freshness: Freshness,
     state: Arc<CheckpointState>,
     state_blob: Publication,
+    /// The dictionary of `state_blob`.
+    dictionary: Option<DictionaryId>,
+    /// When this node first held the signatures of a quorum.
+    quorum_time: Option<Instant>,
     signature_blob: Publication,
     /// The number of signatures in `signature_blob`.
     published_count: usize,
@@ -68,8 +75,18 @@ pub(super) struct ServedCheckpoint {
 
 impl ServedCheckpoint {
     pub fn new(certificate: Certificate, state: Arc<CheckpointState>, freshness: Freshness) -> Self {
+        let quorum_time = (!certificate.signatures.is_empty()).then(Instant::default);
         let (state_blob, signature_blob) = Default::default();
-        Self { certificate, freshness, state, state_blob, signature_blob, published_count: 0 }
+        Self {
+            certificate,
+            freshness,
+            state,
+            state_blob,
+            dictionary: None,
+            quorum_time,
+            signature_blob,
+            published_count: 0,
+        }
     }
 
     pub fn get_height(&self) -> Height {
@@ -88,7 +105,12 @@ impl ServedCheckpoint {
 
     /// Removes this checkpoint's signatures from `unverified`, and adds the valid ones to the certificate. A voter signs
     /// only a checkpoint that it computed from final blocks, so a signature counts before it is ordered.
-    pub fn take_signatures(&mut self, unverified: &mut BTreeMap<VoterId, (Height, Signature)>, shared: &Shared) {
+    pub fn take_signatures(
+        &mut self,
+        now: Instant,
+        unverified: &mut BTreeMap<VoterId, (Height, Signature)>,
+        shared: &Shared,
+    ) {
         let Certificate { checkpoint, signatures } = &mut self.certificate;
         let digest = checkpoint.compute_hash(&shared.group);
         for (voter, (_, signature)) in unverified.extract_if(.., |_, (height, _)| *height == checkpoint.height) {
@@ -99,32 +121,44 @@ impl ServedCheckpoint {
                 signatures.insert(index as u8, signature);
             }
         }
+        if signatures.len() >= checkpoint.roster.get_quorum() {
+            self.quorum_time.get_or_insert(now);
+        }
     }
 
     /// Returns whether the checkpoint was offered without signatures, and a quorum has signed since.
     pub fn has_unannounced_quorum(&self) -> bool {
-        self.state_blob.0.is_some() && self.published_count == 0 && self.has_quorum()
+        self.dictionary.is_some() && self.published_count == 0 && self.quorum_time.is_some()
     }
 
-    fn has_quorum(&self) -> bool {
-        self.certificate.signatures.len() >= self.certificate.checkpoint.roster.get_quorum()
+    pub fn are_signatures_ready(&self, now: Instant) -> bool {
+        self.certificate.signatures.len() == self.certificate.checkpoint.roster.voters.len()
+            || self.quorum_time.is_some_and(|time| now - time >= LATE_SIGNATURE_TIMEOUT)
     }
 
-    pub fn create_offer(&mut self, now: Instant, link: &mut Link) -> Option<CheckpointOffer> {
+    /// Every client has the dictionary of the accounts below `known_account_count`.
+    pub fn create_offer(&mut self, context: &mut Context, known_account_count: u32) -> Option<CheckpointOffer> {
         let Certificate { checkpoint, signatures } = &self.certificate;
+        let account_count = self.dictionary.map_or(u32::MAX, |id| id.account_count).min(known_account_count);
+        let dictionary = Dictionary::from_ledger(context.ledger, account_count);
+        let dictionary_id = dictionary.compute_id();
+        if self.dictionary.replace(dictionary_id) != Some(dictionary_id) {
+            self.state_blob = Publication::default();
+        }
         let mut offer = CheckpointOffer {
             digest: Digest::compute(checkpoint),
             height: checkpoint.height,
             epoch: checkpoint.roster.epoch,
-            required_buffer_ms: to_milliseconds(self.get_required_buffer(now)),
-            state: self.state_blob.get_or_publish(now, link, &(checkpoint, &self.state))?,
+            required_buffer_ms: to_milliseconds(self.get_required_buffer(context.now)),
+            state: self.state_blob.get_or_publish(context, || dictionary.encode_state(checkpoint, &self.state))?,
+            dictionary: dictionary_id,
             signatures: None,
         };
-        if self.has_quorum() {
+        if self.are_signatures_ready(context.now) {
             if std::mem::replace(&mut self.published_count, signatures.len()) != signatures.len() {
                 self.signature_blob = Publication::default();
             }
-            offer.signatures = self.signature_blob.get_or_publish(now, link, signatures);
+            offer.signatures = self.signature_blob.get_or_publish(context, || codec::encode(signatures));
         }
         Some(offer)
     }

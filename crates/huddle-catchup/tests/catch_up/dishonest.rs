@@ -1,4 +1,4 @@
-use huddle_catchup::wire::{Answer, CheckpointOffer, Digest, Query, ReplyBody, Request, Responders};
+use huddle_catchup::wire::{Answer, CheckpointOffer, Dictionary, Digest, Query, ReplyBody, Request, Responders};
 use huddle_catchup::{Message, Output};
 use huddle_ledger::testing::TestGroup;
 use huddle_link::Recipient;
@@ -24,7 +24,7 @@ fn create_forged_group() -> TestGroup {
 /// Makes a node answer every request and query, selected or not.
 fn select_all(message: &mut Message) {
     match message {
-        Message::Request(request) => request.responder_count = Responders::MAX_COUNT,
+        Message::Request(request) => request.responders.count = Responders::MAX_COUNT,
         Message::Query(responders, _) => responders.count = Responders::MAX_COUNT,
         _ => {}
     }
@@ -151,15 +151,17 @@ fn flooding_peer_gets_bounded_service_and_does_not_block_others() {
     let flooder = network.add_newcomer(AccountId(100));
     network.nodes[flooder].is_online = true;
     network.start_catch_up(&[RETURNER]);
+    let responders = Responders { offset: u16::MAX, count: u8::MAX };
     for start in 0..400 {
         let request = Message::Request(Request {
-            responder_count: u8::MAX,
+            responders,
+            dictionary: Dictionary::default().compute_id(),
             progress: None,
             min_epoch: u32::MAX,
             buffered_ms: u32::MAX,
         });
         let query = Query::Slice(SliceQuery { range: start..6000, filter: Some((AccountId(1), u64::MAX)) });
-        for message in [request, Message::Query(Responders { offset: u16::MAX, count: u8::MAX }, query)] {
+        for message in [request, Message::Query(responders, query)] {
             let now = network.now;
             network.nodes[flooder].link.send_message(now, Recipient::Neighbors, &codec::encode(&message)).unwrap();
         }

@@ -119,6 +119,10 @@ impl BlobServer {
         let queue = &mut self.queues[header.priority as usize];
         queue.free_time = now + interval * if header.is_last { 1 } else { STREAM_TIMEOUT_INTERVALS };
         queue.next_send_time = (queue.next_send_time + interval).min(queue.max_send_time);
+        // The receivers of an own stream of the same blob hear this symbol too. They ask again if it does not help.
+        if let Some(stream) = queue.streams.iter_mut().find(|stream| stream.tag == header.tag) {
+            stream.remaining_count = (stream.remaining_count - 1).max(1);
+        }
     }
 
     pub fn get_free_time(&self, priority: Priority) -> Instant {
