@@ -179,7 +179,7 @@ impl CheckpointClient {
                     return Ok(Some(Output::Close { log_length: peer.log_length }));
                 }
                 self.survey_end = Some(decision_time);
-            } else {
+            } else if !self.is_transfer_endorsed() {
                 self.advance_transfer(context, shared);
             }
         }
@@ -236,6 +236,11 @@ impl CheckpointClient {
         {
             self.handle_failure(context, shared, failure);
         }
+    }
+
+    fn is_transfer_endorsed(&mut self) -> bool {
+        let signed = self.transfer.as_ref().and_then(|transfer| transfer.signed.as_ref());
+        signed.is_some_and(|signed| self.trust.check_endorsement(&signed.certificate))
     }
 
     fn verify_transfer(

@@ -12,11 +12,12 @@ use crate::context::Shared;
 use crate::wire::{Dictionary, Offer, Progress, Request, Responders};
 use crate::{Context, Message, Output};
 
-const REQUEST_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.7, burst_tokens: 24.0 };
+const REQUEST_LIMIT: RateLimit = RateLimit { tokens_per_s: 1.0, burst_tokens: 40.0 };
 /// The offers that a node sends and overhears. Beyond this rate only the lowest ranks answer.
 const GROUP_OFFER_LIMIT: RateLimit = RateLimit { tokens_per_s: 10.0, burst_tokens: 24.0 };
 /// How much of that one peer's offers can use.
 const PEER_OFFER_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.25, burst_tokens: 2.0 };
+const OWN_OFFER_LIMIT: RateLimit = RateLimit { tokens_per_s: 2.0, burst_tokens: 16.0 };
 const UNLIMITED_RANK_COUNT: u8 = 3;
 const MIN_OFFER_INTERVAL: Duration = Duration::from_millis(100);
 /// Each rank delays an offer by this much, so that simultaneous clients choose the same server.
@@ -58,8 +59,9 @@ pub(crate) struct CheckpointServer {
     request_limits: PeerTable<TokenBucket>,
     offer_limits: PeerTable<TokenBucket>,
     group_offer_limit: TokenBucket,
+    own_offer_limit: TokenBucket,
     demand: Option<Demand>,
-    /// The rank in the latest request that selected this node.
+    /// The rank in the latest request that selected this node. Only offset 0 gives one below [`UNLIMITED_RANK_COUNT`].
     rank: u8,
     last_block_time: Instant,
     last_checkpoint_request_time: Option<Instant>,
@@ -133,13 +135,14 @@ impl CheckpointServer {
         let epoch_offset = (roster.epoch as u16).wrapping_mul(UNLIMITED_RANK_COUNT.into());
         let responders =
             Responders { offset: request.responders.offset.wrapping_add(epoch_offset), ..request.responders };
-        let Some(rank) = find_rank(responders, roster, &shared.key) else { return };
         if !self.request_limits.get_or_insert(now, peer).try_consume(now, REQUEST_LIMIT, 1.0) {
             shared.statistics.rate_limited_count += 1;
             return;
         }
+        let Some(rank) = find_rank(responders, roster, &shared.key) else { return };
         self.follow_store(context);
-        self.rank = rank;
+        let default_responders = Responders { offset: epoch_offset, count: UNLIMITED_RANK_COUNT };
+        self.rank = find_rank(default_responders, roster, &shared.key).unwrap_or(rank.max(UNLIMITED_RANK_COUNT));
         self.schedule_offer(now);
         let own_progress = Progress::from_ledger(ledger);
         if request.progress.is_some_and(|progress| !progress.is_far_behind(own_progress, roster.voters.len())) {
@@ -199,7 +202,9 @@ impl CheckpointServer {
         if !self.group_offer_limit.try_consume(now, GROUP_OFFER_LIMIT, 1.0) && self.rank >= UNLIMITED_RANK_COUNT {
             return;
         }
-        self.earliest_offer_time = now + MIN_OFFER_INTERVAL;
+        let is_within_burst = self.own_offer_limit.try_consume(now, OWN_OFFER_LIMIT, 1.0);
+        let sustained_interval = Duration::from_secs_f64(OWN_OFFER_LIMIT.tokens_per_s.recip());
+        self.earliest_offer_time = now + if is_within_burst { MIN_OFFER_INTERVAL } else { sustained_interval };
         self.follow_store(context);
         if let Some((served, stored)) = self.certified.as_mut().zip(context.store.get_certified_state()) {
             served.certificate.signatures.extend(&stored.certificate.signatures);

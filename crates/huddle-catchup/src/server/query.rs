@@ -12,8 +12,13 @@ use crate::context::Shared;
 use crate::wire::{Answer, Digest, Query, ReplyBody, Responders};
 use crate::{Context, Message};
 
+/// The replies that one peer can always draw from the whole group. Every node counts them, selected or not.
+const PEER_REPLY_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.25, burst_tokens: 60.0 };
+/// The further replies that all peers share.
+const GROUP_REPLIES_PER_S: f64 = 20.0;
+const SHARED_BURST_COUNT: f64 = 4.0;
 /// A token stands for about one millisecond of work.
-const PEER_LIMIT: RateLimit = RateLimit { tokens_per_s: 2.0, burst_tokens: 100.0 };
+const WORK_LIMIT: RateLimit = RateLimit { tokens_per_s: 2.0, burst_tokens: 100.0 };
 const RECORDS_PER_TOKEN: f64 = 8192.0;
 /// The total size of the answers that the selected responders may send without being asked for a blob.
 const INLINE_BUDGET_BYTES: usize = 4096;
@@ -23,9 +28,16 @@ const REPLY_OVERHEAD_BYTES: usize = 48;
 const PAGE_BYTES: usize = 32 * 1024;
 
 #[derive(Default)]
+struct PeerLimits {
+    replies: TokenBucket,
+    work: TokenBucket,
+}
+
+#[derive(Default)]
 pub(crate) struct QueryServer {
-    /// By priority, so that a peer's backfill cannot exhaust its limit for urgent queries.
-    limits: PeerTable<[TokenBucket; 2]>,
+    /// By priority, so that a peer's backfill cannot exhaust its limits for urgent queries.
+    peer_limits: PeerTable<[PeerLimits; 2]>,
+    shared_replies: TokenBucket,
 }
 
 impl QueryServer {
@@ -37,24 +49,30 @@ impl QueryServer {
         responders: Responders,
         query: &Query,
     ) -> Result<()> {
-        let is_selected = |ledger: &&Ledger| find_rank(responders, ledger.roster(), &shared.key).is_some();
-        let (now, Some(ledger)) = (context.now, context.ledger.filter(is_selected)) else { return Ok(()) };
-        let priority = query.get_priority();
-        let bucket = &mut self.limits.get_or_insert(now, sender.peer)[priority as usize];
-        // A query that selects many responders costs the group that many replies.
-        let cost = 1.0 + f64::from(responders.count) / f64::from(2 * shared.initial_responder_count);
-        if !bucket.try_consume(now, PEER_LIMIT, cost) {
+        let (now, Some(ledger)) = (context.now, context.ledger) else { return Ok(()) };
+        let (priority, voter_count) = (query.get_priority(), ledger.roster().voters.len() as f64);
+        let limits = &mut self.peer_limits.get_or_insert(now, sender.peer)[priority as usize];
+        let reply_count = voter_count.min(responders.count.into());
+        let is_within_peer_limit = limits.replies.try_consume(now, PEER_REPLY_LIMIT, reply_count);
+        if find_rank(responders, ledger.roster(), &shared.key).is_none() {
+            return Ok(());
+        }
+        let shared_limit =
+            RateLimit { tokens_per_s: GROUP_REPLIES_PER_S / voter_count, burst_tokens: SHARED_BURST_COUNT };
+        if !(limits.work.try_consume(now, WORK_LIMIT, 1.0)
+            && (is_within_peer_limit || self.shared_replies.try_consume(now, shared_limit, 1.0)))
+        {
             shared.statistics.rate_limited_count += 1;
             return Ok(());
         }
         let answer = answer_query(context.store, ledger, query)?;
         if let Query::Slice(slice_query) = query {
-            bucket.try_consume(now, PEER_LIMIT, slice_query.estimate_scan_length() as f64 / RECORDS_PER_TOKEN);
+            limits.work.try_consume(now, WORK_LIMIT, slice_query.estimate_scan_length() as f64 / RECORDS_PER_TOKEN);
         }
         let Some(bytes) = answer.as_ref().map(codec::encode) else { return Ok(()) };
         let is_short = bytes.len() + REPLY_OVERHEAD_BYTES <= context.link.get_max_frame_bytes()
             && bytes.len() * usize::from(responders.count) <= INLINE_BUDGET_BYTES;
-        let body = if is_short && priority == Priority::Urgent {
+        let body = if is_short && is_within_peer_limit && priority == Priority::Urgent {
             Ok(ReplyBody::Inline(bytes))
         } else {
             context.link.publish_blob(now, &bytes, priority).map(ReplyBody::Blob)

@@ -46,7 +46,7 @@ fn roster_changes_after_the_block_that_orders_a_quorum_of_valid_signatures() {
 
 #[test]
 fn checkpoints_are_periodic_and_requests_are_rate_limited() {
-    for (items, expected_count) in [(vec![], 6), (vec![Item::RequestCheckpoint], 40)] {
+    for (items, expected_count) in [(vec![], 6), (vec![Item::RequestCheckpoint], 60)] {
         let mut group = create_funded_group(1);
         for _ in 0..240 {
             group.execute_event(group.sign_event(FOUNDER, items.clone()));
