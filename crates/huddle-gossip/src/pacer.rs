@@ -43,6 +43,8 @@ const WINDOW_DECAY: f64 = 0.1;
 pub(crate) struct Pacer {
     pub channel: ChannelEstimate,
     voter_count: u32,
+    /// The number of unicast neighbors, non-voters included.
+    pub link_count: u32,
     feedback: BTreeMap<VoterId, Feedback>,
     period: Duration,
     next_turn: Instant,
@@ -74,6 +76,7 @@ impl Pacer {
         let mut pacer = Self {
             channel,
             voter_count: 1,
+            link_count: 0,
             feedback: BTreeMap::new(),
             period: MIN_PERIOD,
             next_turn: now + MIN_PERIOD.mul_f64(phase[0]),
@@ -122,7 +125,8 @@ impl Pacer {
         let voter_count = voters.len().max(1) as u32;
         self.feedback.retain(|voter, _| voters.contains(voter));
         for feedback in self.feedback.values_mut() {
-            let period_ms = u32::from(feedback.period_ms) * voter_count / self.voter_count;
+            let period_ms = u32::from(feedback.period_ms) * voter_count.max(self.link_count)
+                / self.voter_count.max(self.link_count);
             feedback.period_ms = period_ms.try_into().unwrap_or(u16::MAX);
         }
         self.voter_count = voter_count;
@@ -148,7 +152,8 @@ impl Pacer {
 
     /// On unicast media `channel` describes this node's own share, which the other voters' turns do not divide.
     pub fn record_unicast_frame(&mut self, now: Instant, byte_count: usize) {
-        self.turn_bytes += (byte_count as f64 + self.channel.frame_overhead_bytes) / f64::from(self.voter_count);
+        self.turn_bytes +=
+            (byte_count as f64 + self.channel.frame_overhead_bytes) / f64::from(self.count_frames_per_period());
         let cost = self.channel.get_frame_interval(byte_count as f64).div_f64(MAX_UNICAST_OVERLOAD);
         let drained_at = self.link_drained_at.max(now.saturating_sub(self.period)) + cost;
         // Without the limit, a node with more to relay than the others would never get a turn.
@@ -209,9 +214,14 @@ impl Pacer {
         self.feedback.insert(voter, feedback);
     }
 
+    /// Returns how many turn frames share the airtime: one per voter, or on unicast media one per copy.
+    fn count_frames_per_period(&self) -> u32 {
+        self.voter_count.max(self.link_count)
+    }
+
     fn get_own_feedback(&self) -> Feedback {
         let frame_bytes = self.mean_turn_bytes - self.channel.frame_overhead_bytes;
-        let period = self.channel.get_frame_interval(frame_bytes) * self.voter_count;
+        let period = self.channel.get_frame_interval(frame_bytes) * self.count_frames_per_period();
         Feedback {
             period_ms: (period.as_secs_f64() * 1e3).round() as u16,
             loss_percent: (100.0 * (1.0 - self.direct_count / self.event_count)).round() as u8,

@@ -151,6 +151,9 @@ impl Gossip {
             self.pacer.set_phase(now, self.rng.random());
         }
         self.own_voter = own_voter;
+        if let Some(unicast) = &mut self.unicast {
+            unicast.set_roster(own_voter.is_some(), &self.pool);
+        }
         self.serving_voter = own_voter.or(self.serving_voter);
         self.replay_unread_frames();
     }

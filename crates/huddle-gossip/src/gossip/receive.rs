@@ -66,11 +66,8 @@ impl Gossip {
             self.pacer.skip_past_turns(now);
         }
         let frame = Frame::parse(bytes, self.get_epochs());
-        if let Some(unicast) = &mut self.unicast {
-            unicast.record_frame(now, peer, &self.pool);
-            if let Ok(frame) = &frame {
-                unicast.record_turn(now, peer, frame, bytes.len(), &self.pacer);
-            }
+        if let (Some(unicast), Ok(frame)) = (&mut self.unicast, &frame) {
+            unicast.record_turn(now, peer, frame, bytes.len(), &self.pacer);
         }
         let result = frame.and_then(|frame| {
             self.process_lag(now, peer, frame.lag);
@@ -79,6 +76,9 @@ impl Gossip {
             }
             self.process_frame(now, peer, frame)
         });
+        if let Some(unicast) = &mut self.unicast {
+            unicast.record_frame(now, peer, &self.pool);
+        }
         let is_read = result != Err(WireError::UnknownEpoch);
         if !is_read {
             self.pool.far_ahead_at = Some(now);
@@ -169,7 +169,7 @@ impl Gossip {
 
     fn record_unicast_holder(&mut self, peer: PeerId, id: EventId) {
         if let Some(unicast) = &mut self.unicast {
-            unicast.record_held(peer, id, &self.pool);
+            unicast.record_held(peer, id);
         }
     }
 
@@ -253,7 +253,7 @@ impl Gossip {
     fn process_verified(&mut self, now: Instant, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
         if let Some(compact) = compact {
             if let Some(unicast) = &mut self.unicast {
-                unicast.relay_event(now, event.id(), &compact, &self.pool, &mut self.rng);
+                unicast.relay_event(now, event.id(), &compact, &mut self.rng);
             }
             self.add_coded_event(now, event.id(), compact, Confidence::Verified);
         }

@@ -48,7 +48,7 @@ impl Gossip {
             self.statistics.sent_event_bytes += bytes.len() as u64;
             self.add_coded_event(now, event.id(), bytes.clone(), Confidence::Verified);
             if let Some(unicast) = &mut self.unicast {
-                unicast.log_event(now, event.id(), bytes, &self.pool);
+                unicast.log_event(now, event.id(), bytes);
             }
         }
         self.statistics.sent_events += 1;
@@ -93,6 +93,7 @@ impl Gossip {
             self.unicast.as_mut()?.send_frame(now, frame, &self.pool, &self.pacer, &mut self.rng);
         }
         let unicast = self.unicast.as_mut()?;
+        self.pacer.link_count = unicast.count_neighbors();
         if self.budget.get_available_time() <= now
             && let Some(byte_count) = unicast.send_answer(&self.pool)
         {
@@ -201,7 +202,7 @@ impl Gossip {
     fn add_repair(&mut self, now: Instant, frame: &mut Frame) {
         let Some(plan) = self.pacer.plan_repair(now, self.rng.random()) else { return };
         // In a mesh the neighbors lag too far behind each other for one coding window. Redundant relays cover the loss.
-        if self.unicast.as_ref().is_some_and(|unicast| unicast.is_mesh(&self.pool)) {
+        if self.unicast.as_ref().is_some_and(Unicast::is_mesh) {
             return;
         }
         // The coverage takes up to 2 bytes per voter.

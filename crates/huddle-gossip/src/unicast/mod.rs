@@ -32,6 +32,8 @@ const RELAY_OVERHEAD_SHARE: f64 = 0.25;
 
 /// The fraction of a node's airtime that its pulls take, which sets their interval.
 const PULL_SHARE: f64 = 0.08;
+/// The fraction of its airtime with which a node that is linked to most voters answers pulls.
+const HUB_SHARE: f64 = 0.25;
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(20);
 /// A node pulls for this many round trips after its last new event. Probes and requests take over from there.
 const PULL_ROUND_TRIPS: u32 = 8;
@@ -39,7 +41,11 @@ const PULL_ROUND_TRIPS: u32 = 8;
 pub(crate) struct Unicast {
     max_frame_bytes: usize,
     neighbors: Neighbors,
+    is_voter: bool,
+    is_mesh: bool,
     log: RelayLog,
+    /// When this node next answers a pull, if it is not in a mesh.
+    pull_allowed_at: Instant,
     next_pull_at: Instant,
     pull_count: usize,
     frames: VecDeque<(Destination, Vec<u8>)>,
@@ -52,7 +58,10 @@ impl Unicast {
         Self {
             max_frame_bytes,
             neighbors: Neighbors::default(),
+            is_voter: false,
+            is_mesh: false,
             log: RelayLog::default(),
+            pull_allowed_at: Instant::default(),
             next_pull_at: Instant::default(),
             pull_count: 0,
             frames: VecDeque::new(),
@@ -64,15 +73,38 @@ impl Unicast {
         self.neighbors.restart_hellos(now);
     }
 
+    pub fn count_neighbors(&self) -> u32 {
+        self.neighbors.peers.len() as u32
+    }
+
     /// Returns whether this node relays events.
-    pub fn is_mesh(&self, pool: &Pool) -> bool {
-        (self.neighbors.peers.len() as f64) < MIN_DIRECT_FRACTION * (pool.table.get_voters().len() as f64 - 1.0)
+    pub fn is_mesh(&self) -> bool {
+        self.is_mesh
+    }
+
+    /// Starts an epoch, in which this node may be a voter.
+    pub fn set_roster(&mut self, is_voter: bool, pool: &Pool) {
+        self.is_voter = is_voter;
+        self.update_topology(pool);
+    }
+
+    fn update_topology(&mut self, pool: &Pool) {
+        let voters = pool.table.get_voters();
+        let direct_count = self.neighbors.peers.values().filter(|neighbor| neighbor.is_voter(voters)).count();
+        self.is_mesh =
+            (direct_count as f64) < MIN_DIRECT_FRACTION * voters.len().saturating_sub(self.is_voter.into()) as f64;
     }
 
     /// Records a frame from `peer`, and greets a new neighbor.
     pub fn record_frame(&mut self, now: Instant, peer: PeerId, pool: &Pool) {
         let is_new = !self.neighbors.peers.contains_key(&peer);
-        if self.neighbors.record_frame(now, peer).is_some() && is_new {
+        let Some(neighbor) = self.neighbors.record_frame(now, peer) else { return };
+        if let Some(voter) = pool.peers.get_voter(peer)
+            && neighbor.voter.replace(voter) != Some(voter)
+        {
+            self.update_topology(pool);
+        }
+        if is_new {
             self.send_sections(Destination::Peer(peer), Vec::new(), pool);
         }
     }
@@ -88,33 +120,40 @@ impl Unicast {
     }
 
     /// Records that `peer` sent the event `id`.
-    pub fn record_held(&mut self, peer: PeerId, id: EventId, pool: &Pool) {
-        if self.is_mesh(pool)
+    pub fn record_held(&mut self, peer: PeerId, id: EventId) {
+        if self.is_mesh
             && let Some(neighbor) = self.neighbors.peers.get_mut(&peer)
         {
             neighbor.relay_queue.record_held(id);
         }
     }
 
-    /// Lets neighbors pull a verified event, if this node is in a mesh.
-    pub fn log_event(&mut self, now: Instant, id: EventId, compact: &Arc<[u8]>, pool: &Pool) -> Option<RelayedEvent> {
-        let event = self.is_mesh(pool).then(|| RelayedEvent { id, compact: compact.clone(), verified_at: now })?;
+    /// Lets neighbors pull a verified event.
+    pub fn log_event(&mut self, now: Instant, id: EventId, compact: &Arc<[u8]>) -> RelayedEvent {
+        let event = RelayedEvent { id, compact: compact.clone(), verified_at: now };
         if let Some(displaced_id) = self.log.push_event(event.clone()) {
             self.neighbors.peers.values_mut().for_each(|neighbor| neighbor.relay_queue.remove_event(displaced_id));
         }
-        Some(event)
+        event
     }
 
     /// Queues the events that `peer` lacks.
     pub fn handle_pull(&mut self, now: Instant, peer: PeerId, pull: &Pull, pool: &Pool, pacer: &Pacer) {
         let Some(neighbor) = self.neighbors.peers.get_mut(&peer) else { return };
 
-        neighbor.relay_queue.push_missing(now, pacer.get_round_trip(), self.log.iter_missing(pull, pool));
+        if self.is_mesh || now >= self.pull_allowed_at {
+            let byte_count =
+                neighbor.relay_queue.push_missing(now, pacer.get_round_trip(), self.log.iter_missing(pull, pool));
+            self.pull_allowed_at = now + pacer.get_byte_cost(byte_count as f64).div_f64(HUB_SHARE);
+        }
     }
 
     /// Queues another voter's verified event for some neighbors, if this node is in a mesh.
-    pub fn relay_event(&mut self, now: Instant, id: EventId, compact: &Arc<[u8]>, pool: &Pool, rng: &mut impl Rng) {
-        let Some(event) = self.log_event(now, id, compact, pool) else { return };
+    pub fn relay_event(&mut self, now: Instant, id: EventId, compact: &Arc<[u8]>, rng: &mut impl Rng) {
+        let event = self.log_event(now, id, compact);
+        if !self.is_mesh {
+            return;
+        }
         let probability = (RELAY_FANOUT / self.neighbors.peers.len() as f64).min(1.0);
         for neighbor in self.neighbors.peers.values_mut().filter(|_| rng.random_bool(probability)) {
             neighbor.relay_queue.push_event(&event);
@@ -182,8 +221,7 @@ impl Unicast {
 
     pub fn poll_frame(&mut self, now: Instant, pool: &Pool, pacer: &Pacer) -> Option<(Destination, Vec<u8>)> {
         if now >= self.neighbors.next_hello_at {
-            let is_voter = |peer| pool.peers.get_voter(peer).is_some_and(|id| pool.table.get_voters().contains(&id));
-            self.neighbors.record_hello(now, self.get_overhead_cost(pacer), is_voter);
+            self.neighbors.record_hello(now, self.get_overhead_cost(pacer), pool.table.get_voters());
             self.send_sections(Destination::Broadcast, Vec::new(), pool);
         }
         if self.get_pull_time(pacer).is_some_and(|due| due <= now) {
@@ -197,7 +235,7 @@ impl Unicast {
 
     fn get_pull_time(&self, pacer: &Pacer) -> Option<Instant> {
         let end = self.log.get_last_verified()? + PULL_ROUND_TRIPS * pacer.get_round_trip();
-        (self.next_pull_at <= end && !self.neighbors.peers.is_empty()).then_some(self.next_pull_at)
+        (self.is_mesh && self.next_pull_at <= end && !self.neighbors.peers.is_empty()).then_some(self.next_pull_at)
     }
 
     /// Sends a pull to the next neighbor in rotation.
@@ -224,7 +262,7 @@ impl Unicast {
 
     /// Returns the interval at which an empty frame to each neighbor would use all of this node's airtime.
     fn get_overhead_cost(&self, pacer: &Pacer) -> Duration {
-        pacer.channel.get_frame_interval(0.0) * self.neighbors.peers.len() as u32
+        pacer.channel.get_frame_interval(0.0) * self.count_neighbors()
     }
 
     fn get_batch_delay(&self, pacer: &Pacer) -> Duration {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_types::{Instant, PeerId};
+use huddle_types::{Instant, PeerId, VoterId};
 
 use super::relay::RelayQueue;
 use crate::responder::Responder;
@@ -18,10 +18,18 @@ const MISSED_HELLO_LIMIT: u32 = 3;
 #[derive(Default)]
 pub(super) struct Neighbor {
     pub heard_at: Instant,
+    /// The voter whose own events it last sent.
+    pub voter: Option<VoterId>,
     /// When its last turn's frame would have arrived as the first copy.
     pub turn_at: Option<Instant>,
     pub responder: Responder,
     pub relay_queue: RelayQueue,
+}
+
+impl Neighbor {
+    pub fn is_voter(&self, voters: &[VoterId]) -> bool {
+        self.voter.is_some_and(|voter| voters.binary_search(&voter).is_ok())
+    }
 }
 
 #[derive(Default)]
@@ -48,12 +56,12 @@ impl Neighbors {
     }
 
     /// Schedules the next hello after one that costs `cost` of this node's airtime, and drops silent non-voters.
-    pub fn record_hello(&mut self, now: Instant, cost: Duration, is_voter: impl Fn(PeerId) -> bool) {
+    pub fn record_hello(&mut self, now: Instant, cost: Duration, voters: &[VoterId]) {
         let min_interval = MIN_HELLO_INTERVAL.max(cost);
         self.next_hello_at = now + min_interval * (1 << self.hello_count);
         self.hello_count = MAX_HELLO_BACKOFF.min(self.hello_count + 1);
         let timeout = min_interval * (MISSED_HELLO_LIMIT << MAX_HELLO_BACKOFF);
-        self.peers.retain(|&peer, neighbor| now - neighbor.heard_at < timeout || is_voter(peer));
+        self.peers.retain(|_, neighbor| now - neighbor.heard_at < timeout || neighbor.is_voter(voters));
     }
 
     /// Lists the neighbors in the order of their next turns after `start`, and then those that take no turns.

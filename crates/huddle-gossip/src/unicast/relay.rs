@@ -72,13 +72,14 @@ impl RelayQueue {
         }
     }
 
-    /// Queues those of the `missing` events that are not in flight.
+    /// Queues those of the `missing` events that are not in flight, and returns their total length.
     pub fn push_missing<'a>(
         &mut self,
         now: Instant,
         round_trip: Duration,
         missing: impl Iterator<Item = &'a RelayedEvent>,
-    ) {
+    ) -> usize {
+        let queued_count = self.events.len();
         let unsent = missing.filter(|event| {
             let (send_count, sent_at) = self.sends.entry(event.id).or_default();
             let is_due = *send_count == 0 || *send_count < MAX_SENDS_PER_EVENT && now - *sent_at > round_trip;
@@ -88,6 +89,7 @@ impl RelayQueue {
             is_due
         });
         self.events.extend(unsent.take(MAX_EVENTS_PER_PULL).cloned());
+        self.events.range(queued_count..).map(|event| event.compact.len()).sum()
     }
 
     pub fn record_held(&mut self, id: EventId) {

@@ -7,6 +7,8 @@ const MAX_HIDDEN_FACTOR: f64 = 4.0;
 
 /// So few neighbors can all be non-voters, and flooding among them costs little.
 const MAX_SPARSE_NEIGHBOR_COUNT: usize = 3;
+/// Radios that form meshes hold about this many links at most.
+const MAX_MESH_LINK_COUNT: usize = 8;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Topology {
@@ -19,7 +21,9 @@ pub(crate) struct Topology {
 impl Topology {
     /// Returns whether some voter may well be out of range.
     pub fn has_hidden_voters(self) -> bool {
-        self.neighbor_count + 1 < self.voter_count || self.neighbor_count <= MAX_SPARSE_NEIGHBOR_COUNT
+        let sparse_count =
+            if self.medium == Medium::Broadcast { MAX_SPARSE_NEIGHBOR_COUNT } else { MAX_MESH_LINK_COUNT };
+        self.neighbor_count + 1 < self.voter_count || self.neighbor_count <= sparse_count
     }
 
     /// Returns how many voters divide the capacity that this node sends on.
