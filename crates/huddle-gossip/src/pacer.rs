@@ -24,6 +24,7 @@ const MIN_PERIOD_PER_ROUND_TRIP: f64 = 0.2;
 const MAX_PERIOD: Duration = Duration::from_secs(10);
 /// A node that sends more than this multiple of its unicast share postpones its turn until the period has adapted.
 const MAX_UNICAST_OVERLOAD: f64 = 1.3;
+const SHARE_TOLERANCE: f64 = 1.05;
 const TURNS_PER_FEEDBACK: u64 = 8;
 const INITIAL_FRAME_BYTES: f64 = 140.0;
 const INITIAL_LOSS: f64 = 0.2;
@@ -170,6 +171,17 @@ impl Pacer {
     pub fn find_overdue_event(&self, now: Instant) -> Option<EventId> {
         let timeout = self.round_trip.mul_f64(1.5) + 4 * self.get_event_interval();
         self.uncited.front().filter(|&&(_, sent_at)| now - sent_at > timeout).map(|&(id, _)| id)
+    }
+
+    /// Scales the traffic since the last turn, in which `event_count` events were relayed, to one event per voter.
+    /// Otherwise a node with a longer period would relay more per turn, and so lengthen its period further.
+    pub fn normalize_relay_traffic(&mut self, event_count: u32) {
+        self.turn_bytes *= f64::from(self.voter_count) / f64::from(event_count.max(self.voter_count / 2).max(1));
+    }
+
+    /// Returns whether this node's turns are well above the mean size, from which the period is derived.
+    pub fn is_above_share(&self) -> bool {
+        Duration::from_millis(self.get_own_feedback().period_ms.into()) > self.period.mul_f64(SHARE_TOLERANCE)
     }
 
     /// Takes a turn. Returns the feedback to send in it, if that is due.

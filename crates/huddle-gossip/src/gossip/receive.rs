@@ -253,7 +253,7 @@ impl Gossip {
     fn process_verified(&mut self, now: Instant, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
         if let Some(compact) = compact {
             if let Some(unicast) = &mut self.unicast {
-                unicast.relay_event(now, event.id(), &compact, &mut self.rng);
+                unicast.relay_event(now, event.id(), &compact);
             }
             self.add_coded_event(now, event.id(), compact, Confidence::Verified);
         }

@@ -99,7 +99,7 @@ impl Gossip {
         {
             self.budget.charge_own(now, self.pacer.channel.get_frame_interval(byte_count as f64), 1, 0.0);
         }
-        unicast.poll_frame(now, &self.pool, &self.pacer)
+        unicast.poll_frame(now, &self.pool, &self.pacer, &mut self.rng)
     }
 
     /// Returns the next frame for all members in range.
@@ -108,6 +108,9 @@ impl Gossip {
         let is_turn = !frame.is_empty() || self.is_turn_scheduled() && now >= self.pacer.get_next_turn();
         let mut feedback = None;
         if is_turn {
+            if let Some(event_count) = self.unicast.as_mut().and_then(Unicast::take_relayed_count) {
+                self.pacer.normalize_relay_traffic(event_count);
+            }
             feedback = self.pacer.start_turn(now);
         } else if self.get_response_time().is_some_and(|due| due <= now) {
             frame.sections =
@@ -202,7 +205,8 @@ impl Gossip {
     fn add_repair(&mut self, now: Instant, frame: &mut Frame) {
         let Some(plan) = self.pacer.plan_repair(now, self.rng.random()) else { return };
         // In a mesh the neighbors lag too far behind each other for one coding window. Redundant relays cover the loss.
-        if self.unicast.as_ref().is_some_and(Unicast::is_mesh) {
+        // A node with long events leaves the repair to nodes with room on their links.
+        if self.unicast.as_ref().is_some_and(|unicast| unicast.is_mesh() || self.pacer.is_above_share()) {
             return;
         }
         // The coverage takes up to 2 bytes per voter.

@@ -11,22 +11,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_types::{Destination, EventId, Instant, PeerId};
+use rand::Rng;
 use rand::seq::IteratorRandom;
-use rand::{Rng, RngExt};
 
 use crate::pacer::Pacer;
 use crate::pool::Pool;
 use crate::wire::{Frame, Pull, Request, Section};
-use neighbors::{Neighbor, Neighbors};
+use neighbors::{Neighbor, Neighbors, TARGET_COUNT};
 use relay::{RelayLog, RelayedEvent};
 
 /// The first copy goes to the neighbor whose turn is heard this many round trips later. Earlier turns cannot cite the
 /// event. The measured round trip includes this offset, so a value near 1 would make it grow without bound.
 const FIRST_TURN_OFFSET: f64 = 0.55;
-/// With links to at least this fraction of the voters, coded repair supplies the events of the others.
+/// With links to at least this fraction of the other voters, coded repair supplies the events of the rest.
 const MIN_DIRECT_FRACTION: f64 = 0.6;
-/// The mean number of neighbors to which an event is relayed, counting those that are skipped because they hold it.
-const RELAY_FANOUT: f64 = 6.0;
+/// How much of a turn's copies may wait in the transport, whose queue is short and delays all other traffic.
+const MAX_TRANSPORT_BACKLOG: Duration = Duration::from_millis(30);
+const MAX_QUEUED_COPIES: usize = 512;
 /// The fraction of a node's airtime that the frame overhead of relayed batches takes, which sets their interval.
 const RELAY_OVERHEAD_SHARE: f64 = 0.25;
 
@@ -44,11 +45,17 @@ pub(crate) struct Unicast {
     is_voter: bool,
     is_mesh: bool,
     log: RelayLog,
+    /// Events logged since the last turn.
+    logged_count: u32,
     /// When this node next answers a pull, if it is not in a mesh.
     pull_allowed_at: Instant,
     next_pull_at: Instant,
     pull_count: usize,
     frames: VecDeque<(Destination, Vec<u8>)>,
+    /// Copies of frames for all neighbors, which are released at the bitrate of the link.
+    copies: VecDeque<(Destination, Vec<u8>)>,
+    /// When the transport will have sent the released copies.
+    copies_sent_at: Instant,
     /// The neighbor that was answered last. Answers rotate among the neighbors.
     answered_peer: PeerId,
 }
@@ -61,10 +68,13 @@ impl Unicast {
             is_voter: false,
             is_mesh: false,
             log: RelayLog::default(),
+            logged_count: 0,
             pull_allowed_at: Instant::default(),
             next_pull_at: Instant::default(),
             pull_count: 0,
             frames: VecDeque::new(),
+            copies: VecDeque::new(),
+            copies_sent_at: Instant::default(),
             answered_peer: PeerId(0),
         }
     }
@@ -82,6 +92,11 @@ impl Unicast {
         self.is_mesh
     }
 
+    /// Returns how many events this node relayed since the last call, if it is in a mesh.
+    pub fn take_relayed_count(&mut self) -> Option<u32> {
+        self.is_mesh.then_some(std::mem::take(&mut self.logged_count))
+    }
+
     /// Starts an epoch, in which this node may be a voter.
     pub fn set_roster(&mut self, is_voter: bool, pool: &Pool) {
         self.is_voter = is_voter;
@@ -91,8 +106,8 @@ impl Unicast {
     fn update_topology(&mut self, pool: &Pool) {
         let voters = pool.table.get_voters();
         let direct_count = self.neighbors.peers.values().filter(|neighbor| neighbor.is_voter(voters)).count();
-        self.is_mesh =
-            (direct_count as f64) < MIN_DIRECT_FRACTION * voters.len().saturating_sub(self.is_voter.into()) as f64;
+        let other_count = voters.len().saturating_sub(self.is_voter.into());
+        self.is_mesh = (direct_count as f64) < MIN_DIRECT_FRACTION * other_count as f64;
     }
 
     /// Records a frame from `peer`, and greets a new neighbor.
@@ -114,8 +129,7 @@ impl Unicast {
         if let Some(&Section::CopyIndex(index)) = frame.sections.last()
             && let Some(neighbor) = self.neighbors.peers.get_mut(&peer)
         {
-            let airtime_s = (byte_count as f64 + pacer.channel.frame_overhead_bytes) / pacer.channel.bytes_per_s;
-            neighbor.turn_at = Some(now.saturating_sub(Duration::from_secs_f64(airtime_s * f64::from(index))));
+            neighbor.turn_at = Some(now.saturating_sub(compute_airtime(byte_count, pacer) * index.into()));
         }
     }
 
@@ -131,6 +145,7 @@ impl Unicast {
     /// Lets neighbors pull a verified event.
     pub fn log_event(&mut self, now: Instant, id: EventId, compact: &Arc<[u8]>) -> RelayedEvent {
         let event = RelayedEvent { id, compact: compact.clone(), verified_at: now };
+        self.logged_count = self.logged_count.saturating_add(1);
         if let Some(displaced_id) = self.log.push_event(event.clone()) {
             self.neighbors.peers.values_mut().for_each(|neighbor| neighbor.relay_queue.remove_event(displaced_id));
         }
@@ -149,13 +164,12 @@ impl Unicast {
     }
 
     /// Queues another voter's verified event for some neighbors, if this node is in a mesh.
-    pub fn relay_event(&mut self, now: Instant, id: EventId, compact: &Arc<[u8]>, rng: &mut impl Rng) {
+    pub fn relay_event(&mut self, now: Instant, id: EventId, compact: &Arc<[u8]>) {
         let event = self.log_event(now, id, compact);
         if !self.is_mesh {
             return;
         }
-        let probability = (RELAY_FANOUT / self.neighbors.peers.len() as f64).min(1.0);
-        for neighbor in self.neighbors.peers.values_mut().filter(|_| rng.random_bool(probability)) {
+        for neighbor in self.neighbors.peers.values_mut().filter(|neighbor| neighbor.is_target) {
             neighbor.relay_queue.push_event(&event);
         }
     }
@@ -188,11 +202,12 @@ impl Unicast {
             .neighbors
             .list_by_next_turn(now + pacer.get_round_trip().mul_f64(FIRST_TURN_OFFSET), pacer.get_period());
 
+        self.copies.drain(..(self.copies.len() + peers.len()).saturating_sub(MAX_QUEUED_COPIES));
         let section_count = frame.sections.len();
         for (peer, index) in peers.into_iter().zip(0..=u8::MAX) {
             frame.sections.truncate(section_count);
             frame.sections.extend(frame.event.is_some().then_some(Section::CopyIndex(index)));
-            self.frames.push_back((Destination::Peer(peer), frame.encode(&pool.table.epochs)));
+            self.copies.push_back((Destination::Peer(peer), frame.encode(&pool.table.epochs)));
         }
     }
 
@@ -209,19 +224,31 @@ impl Unicast {
         Some(self.send_sections(Destination::Peer(peer), sections, pool))
     }
 
-    /// Returns when the next hello, batch or pull is due.
+    /// Returns when the next hello, batch, pull or copy is due.
     pub fn poll_timeout(&self, pacer: &Pacer) -> Instant {
         let max_delay = self.get_batch_delay(pacer);
         let queues = self.neighbors.peers.values().map(|neighbor| &neighbor.relay_queue);
         queues
             .filter_map(|queue| queue.get_due_time(self.max_frame_bytes, max_delay))
             .chain(self.get_pull_time(pacer))
+            .chain(self.copies.front().map(|_| self.copies_sent_at.saturating_sub(MAX_TRANSPORT_BACKLOG / 3)))
             .fold(self.neighbors.next_hello_at, Instant::min)
     }
 
-    pub fn poll_frame(&mut self, now: Instant, pool: &Pool, pacer: &Pacer) -> Option<(Destination, Vec<u8>)> {
+    pub fn poll_frame(
+        &mut self,
+        now: Instant,
+        pool: &Pool,
+        pacer: &Pacer,
+        rng: &mut impl Rng,
+    ) -> Option<(Destination, Vec<u8>)> {
         if now >= self.neighbors.next_hello_at {
-            self.neighbors.record_hello(now, self.get_overhead_cost(pacer), pool.table.get_voters());
+            self.neighbors.record_hello(
+                now,
+                pacer.channel.get_frame_interval(0.0) * self.count_neighbors(),
+                pool.table.get_voters(),
+                rng,
+            );
             self.send_sections(Destination::Broadcast, Vec::new(), pool);
         }
         if self.get_pull_time(pacer).is_some_and(|due| due <= now) {
@@ -230,7 +257,12 @@ impl Unicast {
         if self.frames.is_empty() {
             self.send_batch(now, pool, pacer);
         }
-        self.frames.pop_front()
+        self.frames.pop_front().or_else(|| {
+            let (destination, bytes) =
+                self.copies.pop_front_if(|_| self.copies_sent_at - now <= MAX_TRANSPORT_BACKLOG)?;
+            self.copies_sent_at = self.copies_sent_at.max(now) + compute_airtime(bytes.len(), pacer);
+            Some((destination, bytes))
+        })
     }
 
     fn get_pull_time(&self, pacer: &Pacer) -> Option<Instant> {
@@ -260,13 +292,9 @@ impl Unicast {
         }
     }
 
-    /// Returns the interval at which an empty frame to each neighbor would use all of this node's airtime.
-    fn get_overhead_cost(&self, pacer: &Pacer) -> Duration {
-        pacer.channel.get_frame_interval(0.0) * self.count_neighbors()
-    }
-
     fn get_batch_delay(&self, pacer: &Pacer) -> Duration {
-        self.get_overhead_cost(pacer).div_f64(RELAY_OVERHEAD_SHARE)
+        let target_count = self.neighbors.peers.len().min(TARGET_COUNT);
+        pacer.channel.get_frame_interval(0.0).mul_f64(target_count as f64 / RELAY_OVERHEAD_SHARE)
     }
 
     /// Queues a frame, and returns its length. A frame without sections is a hello.
@@ -276,4 +304,8 @@ impl Unicast {
         self.frames.push_back((destination, bytes));
         byte_count
     }
+}
+
+fn compute_airtime(byte_count: usize, pacer: &Pacer) -> Duration {
+    pacer.channel.get_frame_interval(byte_count as f64).mul_f64(pacer.channel.airtime_share)
 }

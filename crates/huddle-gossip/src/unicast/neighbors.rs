@@ -5,10 +5,15 @@ use std::time::Duration;
 
 use huddle_types::{Instant, PeerId, VoterId};
 
+use rand::Rng;
+use rand::seq::SliceRandom;
+
 use super::relay::RelayQueue;
 use crate::responder::Responder;
 
 const MAX_NEIGHBORS: usize = 256;
+/// The number of neighbors to which a node in a mesh pushes events.
+pub(super) const TARGET_COUNT: usize = 6;
 const MIN_HELLO_INTERVAL: Duration = Duration::from_millis(200);
 /// The interval between hellos doubles this many times.
 const MAX_HELLO_BACKOFF: u32 = 6;
@@ -22,6 +27,8 @@ pub(super) struct Neighbor {
     pub voter: Option<VoterId>,
     /// When its last turn's frame would have arrived as the first copy.
     pub turn_at: Option<Instant>,
+    /// Whether events are pushed to it in a mesh.
+    pub is_target: bool,
     pub responder: Responder,
     pub relay_queue: RelayQueue,
 }
@@ -45,7 +52,8 @@ impl Neighbors {
         if self.peers.len() >= MAX_NEIGHBORS && !self.peers.contains_key(&peer) {
             return None;
         }
-        let neighbor = self.peers.entry(peer).or_default();
+        let is_target = self.peers.len() < TARGET_COUNT;
+        let neighbor = self.peers.entry(peer).or_insert_with(|| Neighbor { is_target, ..Neighbor::default() });
         neighbor.heard_at = now;
         Some(neighbor)
     }
@@ -55,13 +63,18 @@ impl Neighbors {
         (self.next_hello_at, self.hello_count) = (now, 0);
     }
 
-    /// Schedules the next hello after one that costs `cost` of this node's airtime, and drops silent non-voters.
-    pub fn record_hello(&mut self, now: Instant, cost: Duration, voters: &[VoterId]) {
+    /// Schedules the next hello after one that costs `cost` of this node's airtime, drops silent non-voters and draws
+    /// new targets.
+    pub fn record_hello(&mut self, now: Instant, cost: Duration, voters: &[VoterId], rng: &mut impl Rng) {
         let min_interval = MIN_HELLO_INTERVAL.max(cost);
         self.next_hello_at = now + min_interval * (1 << self.hello_count);
         self.hello_count = MAX_HELLO_BACKOFF.min(self.hello_count + 1);
         let timeout = min_interval * (MISSED_HELLO_LIMIT << MAX_HELLO_BACKOFF);
         self.peers.retain(|_, neighbor| now - neighbor.heard_at < timeout || neighbor.is_voter(voters));
+        let mut candidates: Vec<&mut Neighbor> = self.peers.values_mut().collect();
+        candidates.shuffle(rng);
+        candidates.sort_by_key(|neighbor| now - neighbor.heard_at > timeout / MISSED_HELLO_LIMIT);
+        candidates.into_iter().enumerate().for_each(|(rank, neighbor)| neighbor.is_target = rank < TARGET_COUNT);
     }
 
     /// Lists the neighbors in the order of their next turns after `start`, and then those that take no turns.
