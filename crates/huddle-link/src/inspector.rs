@@ -18,6 +18,7 @@ impl Inspector {
     /// Returns whether `datagram` belongs to a control message or an urgent blob of the group.
     pub fn is_control_traffic(&self, datagram: &[u8]) -> bool {
         let Ok((Content::Packet, packet)) = self.0.open_datagram(datagram) else { return false };
-        decode_packet(&packet).is_ok_and(|(header, _)| header.get_class() == TrafficClass::Control)
+        decode_packet(&packet)
+            .is_ok_and(|(header, _)| matches!(header.get_class(), TrafficClass::Message | TrafficClass::Urgent))
     }
 }

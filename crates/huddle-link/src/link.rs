@@ -242,7 +242,7 @@ impl Link {
             return Ok(());
         }
         let packet = decode_packet(&plaintext);
-        let class = packet.map_or(TrafficClass::Control, |(header, _)| header.get_class());
+        let class = packet.map_or(TrafficClass::Message, |(header, _)| header.get_class());
         self.channel.record_received(now, peer, class, datagram_bytes);
         match packet? {
             (Header::Fragment(header), symbol) => {

@@ -36,7 +36,8 @@ impl Header {
         match self {
             Self::Gossip(_) | Self::Fragment(FragmentHeader { is_gossip: true, .. }) => TrafficClass::Gossip,
             Self::Probe(_) | Self::Symbol(SymbolHeader { priority: Priority::Spare, .. }) => TrafficClass::Spare,
-            _ => TrafficClass::Control,
+            Self::Symbol(_) => TrafficClass::Urgent,
+            _ => TrafficClass::Message,
         }
     }
 }

@@ -156,6 +156,7 @@ impl Gossip {
                     unicast.handle_pull(now, peer, &pull, &self.pool, &self.pacer);
                 }
             }
+            Section::RelayedEvent(_) if self.unicast.is_none() => return Err(WireError::Malformed),
             Section::RelayedEvent(bytes) => {
                 let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?;
                 self.record_unicast_holder(peer, id);

@@ -16,7 +16,10 @@ const MIN_SPARE_SHARE: f64 = 0.01;
 const SPARE_MARGIN: f64 = 0.1;
 /// Urgent blobs fill the channel up to this utilization.
 const URGENT_TARGET: f64 = 0.97;
-const MIN_URGENT_SHARE: f64 = 0.25;
+/// Slower than this, receivers time out.
+const MIN_URGENT_SHARE: f64 = 0.05;
+/// The most that one burst of control traffic counts toward its mean.
+const MAX_CONTROL_UTILIZATION: f64 = 0.25;
 /// The most that gossip yields to the group's control traffic, which dishonest members can inflate.
 const MAX_CONTROL_FRACTION: f64 = 0.1;
 /// The least fraction of the target that a group claims, however many other senders it hears.
@@ -32,8 +35,8 @@ const CONTROL_TIME_CONSTANT_S: f64 = 30.0;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum TrafficClass {
     Gossip,
-    /// Messages and urgent blobs.
-    Control,
+    Message,
+    Urgent,
     /// Spare-priority blobs, and probes, whose cost is budgeted in advance.
     Spare,
     /// Datagrams that the group key does not open.
@@ -51,8 +54,10 @@ pub(super) struct Shares {
 #[derive(Default)]
 pub(super) struct LoadMeter {
     /// Indexed by class.
-    meters: [RateMeter; 4],
+    meters: [RateMeter; 5],
     foreign_senders: PeerTable<RateMeter>,
+    /// The traffic of each sender, member or not, other than blobs and probes.
+    senders: PeerTable<RateMeter>,
     control_utilization: f64,
     foreign_utilization: f64,
 }
@@ -62,8 +67,13 @@ impl LoadMeter {
         self.meters[class as usize].record_traffic(traffic);
     }
 
-    pub fn record_foreign_sender(&mut self, now: Instant, peer: PeerId, traffic: Traffic) {
-        self.foreign_senders.get_or_insert(now, peer).record_traffic(traffic);
+    pub fn record_sender(&mut self, now: Instant, peer: PeerId, class: TrafficClass, traffic: Traffic) {
+        if class == TrafficClass::Foreign {
+            self.foreign_senders.get_or_insert(now, peer).record_traffic(traffic);
+        }
+        if !matches!(class, TrafficClass::Urgent | TrafficClass::Spare) {
+            self.senders.get_or_insert(now, peer).record_traffic(traffic);
+        }
     }
 
     pub fn update_rates(&mut self, now: Instant, elapsed_s: f64, model: AirtimeModel) {
@@ -71,10 +81,11 @@ impl LoadMeter {
         for (_, meter) in self.foreign_senders.iter_mut() {
             meter.update_rate(elapsed_s, SENDER_TIME_CONSTANT_S);
         }
-        for meter in &mut self.meters {
+        self.senders.remove_expired(now);
+        for meter in self.meters.iter_mut().chain(self.senders.iter_mut().map(|(_, meter)| meter)) {
             meter.update_rate(elapsed_s, TIME_CONSTANT_S);
         }
-        let utilization = self.compute_utilization(TrafficClass::Control, model).min(MIN_URGENT_SHARE);
+        let utilization = self.compute_control_utilization(model).min(MAX_CONTROL_UTILIZATION);
         let weight = 1.0 - (-elapsed_s / CONTROL_TIME_CONSTANT_S).exp();
         self.control_utilization += weight * (utilization - self.control_utilization);
         let foreign = self.compute_utilization(TrafficClass::Foreign, model).min(1.0);
@@ -104,12 +115,32 @@ impl LoadMeter {
         let fair_fraction = own_count / (own_count + self.count_foreign_senders(model) * hidden_factor);
         let group_share = (target - self.foreign_utilization).max(target * fair_fraction.max(MIN_FAIR_FRACTION));
         let regular = foreign + self.compute_utilization(TrafficClass::Gossip, model);
-        let control = self.compute_utilization(TrafficClass::Control, model);
+        let control = self.compute_control_utilization(model);
         Shares {
             gossip: group_share - self.control_utilization.min(MAX_CONTROL_FRACTION * group_share),
-            urgent: (URGENT_TARGET - regular).max(MIN_URGENT_SHARE),
+            urgent: self.compute_urgent_share(regular + self.compute_utilization(TrafficClass::Message, model), model),
             spare: (target - SPARE_MARGIN - regular - control).max(MIN_SPARE_SHARE),
         }
+    }
+
+    /// Returns what fair queueing gives one more sender: the idle airtime, or an equal part of that and of the heavier
+    /// senders' airtime. Sending faster would only queue this node's gossip behind its symbols.
+    fn compute_urgent_share(&self, utilization: f64, model: AirtimeModel) -> f64 {
+        let mut senders: Vec<f64> =
+            self.senders.values().map(|meter| model.compute_airtime_s(meter.get_rate())).collect();
+        senders.sort_unstable_by(f64::total_cmp);
+        let (mut contested, mut sender_count) = ((URGENT_TARGET - utilization).max(0.0), 1.0);
+        while let Some(heaviest) = senders.pop_if(|heaviest| *heaviest > contested / sender_count) {
+            contested += heaviest;
+            sender_count += 1.0;
+        }
+        // This node's own gossip counts toward its part, and is about that of the median sender.
+        let own = if sender_count > 1.0 { senders.get(senders.len() / 2).copied().unwrap_or(0.0) } else { 0.0 };
+        (contested / sender_count - own).max(MIN_URGENT_SHARE)
+    }
+
+    fn compute_control_utilization(&self, model: AirtimeModel) -> f64 {
+        self.compute_utilization(TrafficClass::Message, model) + self.compute_utilization(TrafficClass::Urgent, model)
     }
 
     fn compute_utilization(&self, class: TrafficClass, model: AirtimeModel) -> f64 {

@@ -134,13 +134,12 @@ impl ChannelEstimator {
     pub fn record_received(&mut self, now: Instant, peer: PeerId, class: TrafficClass, datagram_bytes: usize) {
         let traffic = Traffic::from_datagram(datagram_bytes);
         self.heard += traffic;
-        if class == TrafficClass::Foreign {
-            self.load.record_foreign_sender(now, peer, traffic);
-        } else {
+        if class != TrafficClass::Foreign {
             self.neighbors.get_or_insert(now, peer).reports.record_datagram();
         }
         // A device's own link has a capacity in each direction. Its other groups send about as much as they receive.
         if self.medium != Medium::Unicast || class == TrafficClass::Foreign {
+            self.load.record_sender(now, peer, class, traffic * self.delivery_ratio.recip());
             self.load.record_traffic(class, traffic * (self.get_topology().get_hidden_factor() / self.delivery_ratio));
         }
     }
