@@ -16,7 +16,11 @@ impl Clock {
     }
 
     pub fn read_monotonic(&self) -> Instant {
-        Instant::default() + self.origin.elapsed()
+        self.convert_instant(std::time::Instant::now())
+    }
+
+    pub fn convert_instant(&self, instant: std::time::Instant) -> Instant {
+        Instant::default() + instant.saturating_duration_since(self.origin)
     }
 
     pub fn read_wall_clock(&self) -> TimestampMs {

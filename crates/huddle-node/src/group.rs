@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use huddle_engine::{Engine, Notification, Phase, Request, Status, SubmissionId, SubmissionState, SubmissionView};
-use huddle_types::{GroupId, Instant, Invite, PeerId};
+use huddle_types::{GroupId, Instant, Invite};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -13,7 +13,7 @@ use crate::directory::GroupFile;
 use crate::error::{Error, Result};
 use crate::runtime::Runtime;
 use crate::subscription::{Feed, Subscription};
-use crate::transport::Discovery;
+use crate::transport::{Discovery, ReceivedFrame};
 
 /// One group that the node is, or was, a member of.
 ///
@@ -116,10 +116,13 @@ impl Group {
         .await
     }
 
-    pub(crate) fn handle_datagrams(&self, datagrams: &[(PeerId, &[u8])]) {
-        // A group that is not running ignores datagrams.
-        let _ = self.drive_engine(|engine, now| {
-            datagrams.iter().for_each(|&(source, datagram)| engine.handle_datagram(now, source, datagram));
+    pub(crate) fn handle_frames(&self, frames: &[ReceivedFrame]) {
+        // A group that is not running ignores frames.
+        let _ = self.drive_engine(|engine, _| {
+            for frame in frames {
+                let arrival_time = self.0.runtime.clock.convert_instant(frame.arrival_time);
+                engine.handle_datagram(arrival_time, frame.source, frame.payload);
+            }
         });
     }
 

@@ -27,6 +27,11 @@ use crate::transport::Transport;
 
 /// Minimum time between periodic quota checks. They run after an engine's timer, so they cause no wake-up.
 const QUOTA_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+/// While at least two frames arrive per interval, they are left to accumulate this long. In a full group that saves a
+/// quarter of the CPU time, and delays a final entry by at most this much (`journal/phone-cost.md`).
+const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// Batching ends this long before a timer, so that the node's next event cites everything that has arrived.
+const DEADLINE_MARGIN: Duration = Duration::from_millis(2);
 const CLOSED_REASON: &str = "the node is closed";
 
 /// Parameters of [`Node::open`].
@@ -221,10 +226,17 @@ impl Device {
     }
 
     fn receive_datagrams(&self) {
-        self.runtime.transport.receive_frames(&mut |datagrams| {
-            datagrams.iter().for_each(|(_, datagram)| self.runtime.counters.record_reception(datagram));
-            // An engine measures the airtime that other groups use from their datagrams.
-            self.groups.read().values().for_each(|group| group.handle_datagrams(datagrams));
+        let Runtime { transport, counters, timer, clock, .. } = &*self.runtime;
+        let mut previous_batch_at = Instant::default();
+        transport.receive_frames(&mut |frames| {
+            frames.iter().for_each(|frame| counters.record_reception(frame.payload));
+            // An engine measures the airtime that other groups use from their frames.
+            self.groups.read().values().for_each(|group| group.handle_frames(frames));
+            let now = clock.read_monotonic();
+            if now - std::mem::replace(&mut previous_batch_at, now) < BATCH_INTERVAL / 2 * frames.len() as u32 {
+                let time_to_deadline = timer.get_deadline().map_or(Duration::MAX, |deadline| deadline - now);
+                thread::sleep(time_to_deadline.saturating_sub(DEADLINE_MARGIN).min(BATCH_INTERVAL));
+            }
         });
     }
 

@@ -27,6 +27,10 @@ impl Timer {
         }
     }
 
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.state.lock().deadline
+    }
+
     /// Blocks until the earliest scheduled deadline, and forgets all deadlines. Returns false once closed.
     pub fn wait_for_deadline(&self, clock: &Clock) -> bool {
         let mut state = self.state.lock();

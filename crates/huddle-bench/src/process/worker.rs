@@ -18,6 +18,8 @@ use crate::backend::{Command, NodeSpec, Outcome};
 
 /// Time between samples of the size of a node's data directory.
 const DISK_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+/// Time allowed between a dying process's sockets closing and its exit status appearing.
+const EXIT_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) enum Job {
     Execute(Instant, Command),
@@ -167,8 +169,11 @@ impl Worker {
     }
 
     async fn report_crash(&mut self, error: anyhow::Error) -> Result<()> {
+        tokio::time::sleep(EXIT_DELAY).await;
+        let exit_status = self.process.as_mut().map(NodeProcess::poll_exit).transpose()?.flatten();
+        let cause = exit_status.map_or_else(|| format!("{error:#}"), |status| status.to_string());
         self.kill_process().await?;
-        let reason = format!("{error:#}; its log is {}", self.launch.log_path.display());
+        let reason = format!("{cause}; its log is {}", self.launch.log_path.display());
         self.harness.record_outcome(self.spec.id, Outcome::Crashed(reason));
         Ok(())
     }

@@ -94,7 +94,7 @@ pub struct Engine {
 
 impl Engine {
     /// Processes a datagram from `source`. Pass every datagram that the device hears: invalid ones and those of other
-    /// groups are counted and dropped.
+    /// groups are counted and dropped. Here `now` is the arrival time, which may precede the `now` of earlier calls.
     pub fn handle_datagram(&mut self, now: Instant, source: PeerId, datagram: &[u8]) {
         if self.is_radio_on() {
             self.begin_call(now);

@@ -1,11 +1,12 @@
 //! Frames that the embedding application carries itself.
 
 use std::io;
+use std::time::Instant;
 
 use huddle_types::{GroupId, PeerId, Transmit};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::{FrameHandler, Transport, TransportProperties};
+use super::{FrameHandler, ReceivedFrame, Transport, TransportProperties};
 
 /// Limit on received frames that wait for the node.
 const MAX_QUEUED_FRAMES: usize = 1024;
@@ -25,7 +26,7 @@ pub struct HostTransport {
 
 #[derive(Default)]
 struct Inbox {
-    frames: Vec<(PeerId, Vec<u8>)>,
+    frames: Vec<(PeerId, Instant, Vec<u8>)>,
     is_closed: bool,
 }
 
@@ -45,9 +46,9 @@ impl HostTransport {
         let is_accepted = !inbox.is_closed
             && frame.len() <= self.properties.max_payload_bytes
             && inbox.frames.len() < MAX_QUEUED_FRAMES
-            && inbox.frames.iter().filter(|(peer, _)| *peer == source).count() < MAX_QUEUED_FRAMES_PER_PEER;
+            && inbox.frames.iter().filter(|(peer, ..)| *peer == source).count() < MAX_QUEUED_FRAMES_PER_PEER;
         if is_accepted {
-            inbox.frames.push((source, frame));
+            inbox.frames.push((source, Instant::now(), frame));
             self.inbox_changed.notify_one();
         }
         is_accepted
@@ -71,7 +72,10 @@ impl Transport for HostTransport {
             if queued.is_empty() {
                 self.inbox_changed.wait(&mut inbox);
             } else {
-                let frames: Vec<_> = queued.iter().map(|(source, frame)| (*source, &frame[..])).collect();
+                let frames: Vec<_> = queued
+                    .iter()
+                    .map(|&(source, arrival_time, ref payload)| ReceivedFrame { source, arrival_time, payload })
+                    .collect();
                 MutexGuard::unlocked(&mut inbox, || handle_frames(&frames));
             }
         }

@@ -10,6 +10,7 @@ mod unicast;
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::time::Instant;
 
 use huddle_types::{GroupId, GroupKey, Medium, PeerId, Transmit};
 
@@ -41,8 +42,19 @@ pub struct Discovery<'a> {
     pub cache_path: &'a Path,
 }
 
-/// Takes all the frames that have arrived since its last call, with their sources.
-pub type FrameHandler<'a> = dyn FnMut(&[(PeerId, &[u8])]) + 'a;
+/// A frame from another device.
+#[derive(Clone, Copy, Debug)]
+pub struct ReceivedFrame<'a> {
+    /// The neighbor that sent it.
+    pub source: PeerId,
+    /// When it reached this device. The channel's bitrate is estimated from these times.
+    pub arrival_time: Instant,
+    /// Its bytes.
+    pub payload: &'a [u8],
+}
+
+/// Takes all the frames that have arrived since its last call. It may block for several milliseconds.
+pub type FrameHandler<'a> = dyn FnMut(&[ReceivedFrame]) + 'a;
 
 /// Carries encrypted frames between devices. It may lose, duplicate and reorder them.
 ///

@@ -63,8 +63,9 @@ impl Transport for MulticastTransport {
     fn receive_frames(&self, handle_frames: &mut FrameHandler) {
         while let Some(datagrams) = self.receiver.receive_datagrams(None) {
             let own_address = self.sender.lock().local_address;
-            let foreign = datagrams.iter().filter(|(source, _)| *source != own_address);
-            let frames = foreign.map(|(source, frame)| (self.receiver.compute_peer_id(*source), &frame[..]));
+            let foreign = datagrams.iter().filter(|datagram| datagram.source != own_address);
+            let frames = foreign
+                .map(|datagram| datagram.create_frame(self.receiver.compute_peer_id(datagram.source), &datagram.bytes));
             handle_frames(&frames.collect::<Vec<_>>());
         }
     }

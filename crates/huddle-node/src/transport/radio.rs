@@ -39,8 +39,8 @@ fn attach_station(socket: &Socket, emulator: SocketAddr, station: PeerId) -> io:
     for _ in 0..ATTACH_ATTEMPT_COUNT {
         socket.send_datagram(emulator, &Message::Attach { station }.encode())?;
         let deadline = Instant::now() + ATTACH_RETRY_INTERVAL;
-        for (_, datagram) in std::iter::from_fn(|| socket.receive_datagrams(Some(deadline))).flatten() {
-            if let Some(Message::Welcome { medium, max_payload_bytes }) = Message::decode(&datagram) {
+        for datagram in std::iter::from_fn(|| socket.receive_datagrams(Some(deadline))).flatten() {
+            if let Some(Message::Welcome { medium, max_payload_bytes }) = Message::decode(&datagram.bytes) {
                 return Ok(TransportProperties { medium, max_payload_bytes });
             }
         }
@@ -68,8 +68,8 @@ impl Transport for RadioTransport {
             }
             let deadline = Instant::now() + KEEPALIVE_INTERVAL;
             while let Some(datagrams) = self.socket.receive_datagrams(Some(deadline)) {
-                let frames = datagrams.iter().filter_map(|(_, datagram)| match Message::decode(datagram)? {
-                    Message::Deliver { source, payload } => Some((source, payload)),
+                let frames = datagrams.iter().filter_map(|datagram| match Message::decode(&datagram.bytes)? {
+                    Message::Deliver { source, payload } => Some(datagram.create_frame(source, payload)),
                     _ => None,
                 });
                 handle_frames(&frames.collect::<Vec<_>>());

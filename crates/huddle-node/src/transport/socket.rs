@@ -1,20 +1,38 @@
 //! A UDP socket whose sends never block and whose blocking receive can be cancelled.
 
 use std::hash::{BuildHasher, RandomState};
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use huddle_types::PeerId;
 use mio::{Events, Interest, Poll, Token, Waker};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
+use nix::sys::time::{TimeVal, TimeValLike};
 use parking_lot::Mutex;
 use socket2::{Domain, Type};
+
+use super::ReceivedFrame;
 
 /// A buffer of this size holds any UDP datagram.
 const MAX_DATAGRAM_BYTES: usize = u16::MAX as usize;
 /// A batch ends once it has this many bytes, counting one per datagram, so a flood cannot prolong it indefinitely.
 const MAX_BATCH_BYTES: usize = 32 * 1024;
+
+pub(super) struct Datagram {
+    pub source: SocketAddr,
+    pub bytes: Vec<u8>,
+    arrival_time: Instant,
+}
+
+impl Datagram {
+    /// Returns a frame with this datagram's arrival time.
+    pub fn create_frame<'a>(&self, source: PeerId, payload: &'a [u8]) -> ReceivedFrame<'a> {
+        ReceivedFrame { source, arrival_time: self.arrival_time, payload }
+    }
+}
 
 pub(super) struct Socket {
     socket: mio::net::UdpSocket,
@@ -48,6 +66,7 @@ impl Socket {
 
     /// Wraps a bound `socket` from [`create_udp_socket`].
     pub fn new(socket: socket2::Socket) -> io::Result<Self> {
+        setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
         let mut socket = mio::net::UdpSocket::from_std(socket.into());
         let poll = Poll::new()?;
         poll.registry().register(&mut socket, Token(0), Interest::READABLE)?;
@@ -79,7 +98,7 @@ impl Socket {
     }
 
     /// Waits for datagrams and returns those that have arrived. Returns `None` at `deadline` and once closed.
-    pub fn receive_datagrams(&self, deadline: Option<Instant>) -> Option<Vec<(SocketAddr, Vec<u8>)>> {
+    pub fn receive_datagrams(&self, deadline: Option<Instant>) -> Option<Vec<Datagram>> {
         let reader = &mut *self.reader.lock();
         while self.is_open() {
             let timeout = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
@@ -99,14 +118,14 @@ impl Socket {
         None
     }
 
-    fn read_batch(&self, reader: &mut Reader) -> Vec<(SocketAddr, Vec<u8>)> {
+    fn read_batch(&self, reader: &mut Reader) -> Vec<Datagram> {
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         reader.is_drained = false;
         while batch_bytes < MAX_BATCH_BYTES {
-            match self.socket.recv_from(&mut reader.buffer) {
-                Ok((length, source)) => {
-                    batch.push((source, reader.buffer[..length].to_vec()));
-                    batch_bytes += length + 1;
+            match self.read_datagram(&mut reader.buffer) {
+                Ok(datagram) => {
+                    batch_bytes += datagram.bytes.len() + 1;
+                    batch.push(datagram);
                 }
                 // Any other error is a signal or a report about an earlier datagram.
                 Err(error) => {
@@ -116,6 +135,29 @@ impl Socket {
             }
         }
         batch
+    }
+
+    /// Takes the arrival time from the kernel, because the datagram may have waited during a disk sync.
+    fn read_datagram(&self, buffer: &mut [u8]) -> io::Result<Datagram> {
+        let (mut slices, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeVal));
+        let message =
+            recvmsg::<SockaddrStorage>(self.socket.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
+        let source = message.address.and_then(|address| {
+            let ipv4 = address.as_sockaddr_in().map(|&ipv4| SocketAddr::from(ipv4));
+            ipv4.or_else(|| address.as_sockaddr_in6().map(|&ipv6| ipv6.into()))
+        });
+        let age = message.cmsgs()?.find_map(|control| match control {
+            ControlMessageOwned::ScmTimestamp(time) => {
+                (UNIX_EPOCH + Duration::from_micros(time.num_microseconds().try_into().ok()?)).elapsed().ok()
+            }
+            _ => None,
+        });
+        let (length, now) = (message.bytes, Instant::now());
+        Ok(Datagram {
+            source: source.ok_or(io::ErrorKind::InvalidData)?,
+            bytes: buffer[..length].to_vec(),
+            arrival_time: age.and_then(|age| now.checked_sub(age)).unwrap_or(now),
+        })
     }
 
     pub fn is_open(&self) -> bool {

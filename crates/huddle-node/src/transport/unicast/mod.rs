@@ -8,14 +8,14 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use huddle_types::{Destination, GroupId, Medium, PeerId, Transmit};
+use huddle_types::{Destination, GroupId, Medium, Transmit};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 
 use self::network::Network;
 use self::peers::PROBE_INTERVAL;
-use super::socket::Socket;
-use super::{Discovery, FrameHandler, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
+use super::socket::{Datagram, Socket};
+use super::{Discovery, FrameHandler, ReceivedFrame, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
 
 /// First byte of a datagram that carries a frame.
 const FRAME_PREFIX: u8 = 1;
@@ -46,11 +46,12 @@ impl UnicastTransport {
     }
 
     /// Updates the peer tables, and returns the frame that `datagram` carries, if any.
-    fn handle_datagram<'a>(&self, source: SocketAddr, datagram: &'a [u8]) -> Option<(PeerId, &'a [u8])> {
-        match datagram {
+    fn handle_datagram<'a>(&self, datagram: &'a Datagram) -> Option<ReceivedFrame<'a>> {
+        let source = datagram.source;
+        match &datagram.bytes[..] {
             [FRAME_PREFIX, frame @ ..] => {
                 self.update_networks(|network| network.peers.record_frame(Instant::now(), source));
-                return Some((self.socket.compute_peer_id(source), frame));
+                return Some(datagram.create_frame(self.socket.compute_peer_id(source), frame));
             }
             [DISCOVERY_PREFIX, message @ ..] => {
                 self.update_networks(|network| network.handle_discovery(&self.socket, source, message));
@@ -88,7 +89,7 @@ impl Transport for UnicastTransport {
         while self.socket.is_open() {
             let deadline = Instant::now() + PROBE_INTERVAL;
             while let Some(datagrams) = self.socket.receive_datagrams(Some(deadline)) {
-                let frames = datagrams.iter().filter_map(|(source, datagram)| self.handle_datagram(*source, datagram));
+                let frames = datagrams.iter().filter_map(|datagram| self.handle_datagram(datagram));
                 handle_frames(&frames.collect::<Vec<_>>());
             }
             self.update_networks(|network| {
