@@ -12,10 +12,13 @@ use serde::{Deserialize, Serialize};
 
 /// Replies are spread over this long per voter, so that they batch and do not fill the channel at once.
 const REPLY_SPREAD_PER_VOTER: Duration = Duration::from_millis(4);
-const CLAIM_LIMIT: RateLimit = RateLimit { tokens_per_s: 2.0, burst_tokens: 64.0 };
+/// In replies that one peer causes.
+const CLAIM_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.1, burst_tokens: 8.0 };
+/// What a claim costs if it joins a reply that is due anyway.
+const BATCHED_CLAIM_COST: f64 = 0.05;
 /// The sustained number of replies per second from a whole group, however many challenges its members send.
 const GROUP_REPLIES_PER_S: f64 = 20.0;
-const REPLY_BURST_COUNT: f64 = 8.0;
+const REPLY_BURST_COUNT: f64 = 5.0;
 
 /// A voter's statement of the last event that it signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,6 +38,8 @@ pub struct Challenge {
     pub epoch: Epoch,
     /// One bit per index in that epoch's roster, set for the voters that need not reply again.
     pub replied: u128,
+    /// Whether the challenge is relayed beyond the neighbors, so that replies must be too.
+    pub is_relayed: bool,
 }
 
 /// One voter's answer to all the challenges that it has heard since its last reply.
@@ -78,13 +83,16 @@ pub(crate) struct Challenger {
     /// The log length in each verified reply that confirms `claim`.
     pub confirmations: BTreeMap<PublicKey, u64>,
     pub send_at: Instant,
+    pub sent_count: u64,
 }
 
 impl Challenger {
     pub fn build_challenge(&self, roster: &Roster) -> Challenge {
         let has_replied = roster.voters.iter().map(|voter| self.confirmations.contains_key(&voter.key));
         let replied = has_replied.enumerate().map(|(index, has_replied)| u128::from(has_replied) << index).sum();
-        Challenge { claim: self.claim, epoch: roster.epoch, replied }
+        // Just after a restart the link knows no neighbors, and would have each message relayed several times.
+        let is_relayed = self.sent_count > if 2 * self.confirmations.len() < roster.get_quorum() { 1 } else { 2 };
+        Challenge { claim: self.claim, epoch: roster.epoch, replied, is_relayed }
     }
 
     /// Once a quorum of `roster` has confirmed the claim, returns the median of their log lengths. Honest voters are
@@ -104,13 +112,15 @@ pub(crate) struct ReplyQueue {
     claim_buckets: PeerTable<TokenBucket>,
     reply_bucket: TokenBucket,
     pub send_at: Option<Instant>,
+    pub is_relayed: bool,
 }
 
 impl ReplyQueue {
     /// Queues `claim` unless `peer` is over its limit. `phase`, from 0 to 1, is this node's offset among the repliers.
     pub fn push_claim(&mut self, now: Instant, peer: PeerId, claim: Claim, voter_count: usize, phase: f64) -> bool {
+        let cost = if self.send_at.is_some() { BATCHED_CLAIM_COST } else { 1.0 };
         let is_admitted = self.claims.len() < 2 * MAX_VOTERS
-            && self.claim_buckets.get_or_insert(now, peer).try_consume(now, CLAIM_LIMIT, 1.0);
+            && self.claim_buckets.get_or_insert(now, peer).try_consume(now, CLAIM_LIMIT, cost);
         if is_admitted {
             self.claims.insert((claim.last_event.voter, peer), claim);
             self.send_at.get_or_insert(now + REPLY_SPREAD_PER_VOTER.mul_f64(voter_count as f64 * (0.5 + phase)));

@@ -1,6 +1,6 @@
 //! The control messages that engines exchange over the link layer.
 
-use huddle_types::{ArchivedAccount, SignedEntries};
+use huddle_types::{ArchivedAccount, SignedEntries, VoterId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::challenge::{Challenge, Claim, Reply};
@@ -16,8 +16,8 @@ pub enum Message {
     Challenge(Challenge),
     /// Answers restart challenges.
     Reply(Reply),
-    /// Asks a silent voter for a [`Message::Pong`].
-    Ping,
+    /// Asks this silent voter for a [`Message::Pong`].
+    Ping(VoterId),
     /// Shows that the sender is present.
     Pong,
 }

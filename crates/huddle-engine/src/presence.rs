@@ -8,7 +8,9 @@ use huddle_types::Instant;
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// While ordering makes progress, a voter is missing once it has been silent for this long.
 const ACTIVE_TIMEOUT: Duration = Duration::from_secs(3);
-/// In an idle or stalled group each voter sends a summary about once per second and voter, and some are lost.
+/// The voters of a stalled group take turns to probe each other.
+const STALLED_TIMEOUT_PER_VOTER: Duration = Duration::from_secs(2);
+/// In an idle group each voter sends a summary about once per second and voter, and some are lost.
 const IDLE_TIMEOUT_PER_VOTER: Duration = Duration::from_secs(8);
 /// How long after a stall a node may still lack entries that the group has ordered meanwhile.
 const STALL_RECOVERY_TIME: Duration = Duration::from_secs(3);
@@ -62,8 +64,13 @@ impl Progress {
 
     /// Returns the time since which a voter must have been heard to count as present.
     pub fn get_presence_cutoff(&self, now: Instant, voter_count: usize) -> Instant {
+        if self.is_stalled(now) {
+            // Events from the other side of a partition still arrive shortly after the last one is ordered.
+            return (self.waiting_since + STALL_TIMEOUT / 4)
+                .max(now.saturating_sub(ACTIVE_TIMEOUT + STALLED_TIMEOUT_PER_VOTER * voter_count as u32));
+        }
         let idle_cutoff = now.saturating_sub(IDLE_TIMEOUT_PER_VOTER * voter_count as u32);
         let last_activity = self.ordered_at.unwrap_or_default().saturating_sub(ACTIVE_TIMEOUT);
-        idle_cutoff.max(if self.is_stalled(now) { self.waiting_since } else { last_activity })
+        idle_cutoff.max(last_activity)
     }
 }

@@ -12,16 +12,24 @@ use huddle_types::{Instant, PeerId};
 const GROUP_SHARE: f64 = 0.3;
 /// The part of it that is guaranteed, in equal shares, to the members.
 const GUARANTEED_SHARE: f64 = 0.15;
+/// What all frames of a voter may use, as a multiple of its share of the turns. The channel still has room when every
+/// voter does so, and a voter that skips its turns can spend their airtime on recovery.
+const MAX_TOTAL_SHARE: f64 = 1.35;
 /// How far ahead of the steady rate the group may spend.
 const GROUP_BURST: Duration = Duration::from_millis(100);
 /// The most debt that others' traffic can cause.
 const MAX_GROUP_DEBT: Duration = Duration::from_secs(2);
-/// How much of the group's budget one peer's frames can take, in seconds of the airtime of the group's turns.
-const PEER_LIMIT: RateLimit = RateLimit { tokens_per_s: GROUP_SHARE / 40.0, burst_tokens: 0.1 };
+/// How many equal shares of the group's budget one peer's frames can take. A dishonest third cannot exhaust the budget,
+/// and all members together can, despite loss.
+const SHARES_PER_PEER: f64 = 2.0;
+/// In seconds of the airtime of the group's turns.
+const PEER_BURST_S: f64 = 0.1;
 
-/// Two leaky buckets, each kept as the time at which it is empty.
+/// Leaky buckets, each kept as the time at which it is empty.
 #[derive(Default)]
 pub(crate) struct RecoveryBudget {
+    /// Counts all own frames, turns included. `None` for a node that has no turns on a broadcast channel.
+    pub total_drained_at: Option<Instant>,
     own_drained_at: Instant,
     group_drained_at: Instant,
     jitter: Duration,
@@ -31,8 +39,12 @@ pub(crate) struct RecoveryBudget {
 impl RecoveryBudget {
     /// Charges traffic that `peer` sent or caused, unless it is over its limit. Returns whether it was charged. `cost`
     /// is the interval at which such traffic would use the group's whole airtime.
-    pub fn charge_peer(&mut self, now: Instant, peer: PeerId, cost: Duration) -> bool {
-        let is_charged = self.peer_buckets.get_or_insert(now, peer).try_consume(now, PEER_LIMIT, cost.as_secs_f64());
+    pub fn charge_peer(&mut self, now: Instant, peer: PeerId, cost: Duration, member_count: usize) -> bool {
+        let limit = RateLimit {
+            tokens_per_s: GROUP_SHARE * SHARES_PER_PEER / member_count.max(1) as f64,
+            burst_tokens: PEER_BURST_S,
+        };
+        let is_charged = self.peer_buckets.get_or_insert(now, peer).try_consume(now, limit, cost.as_secs_f64());
         if is_charged {
             self.charge_group(now, cost);
         }
@@ -53,8 +65,21 @@ impl RecoveryBudget {
         self.jitter = GROUP_BURST.mul_f64(jitter / 2.0);
     }
 
+    /// Charges any own frame.
+    pub fn charge_total(&mut self, now: Instant, cost: Duration, member_count: usize) {
+        let drained_at =
+            self.total_drained_at.unwrap_or(now).max(now) + cost.mul_f64(member_count as f64 / MAX_TOTAL_SHARE);
+        self.total_drained_at = Some(drained_at.min(now + MAX_GROUP_DEBT));
+    }
+
+    /// Returns for how long this node must send nothing to be within [`MAX_TOTAL_SHARE`].
+    pub fn get_total_debt(&self, now: Instant) -> Duration {
+        self.total_drained_at.unwrap_or(now) - now
+    }
+
     pub fn get_available_time(&self) -> Instant {
-        self.own_drained_at.min(self.get_group_available_time())
+        let time = self.own_drained_at.min(self.get_group_available_time());
+        self.total_drained_at.map_or(time, |drained_at| drained_at.min(time))
     }
 
     pub fn get_group_available_time(&self) -> Instant {

@@ -28,6 +28,7 @@ const SHARE_TOLERANCE: f64 = 1.05;
 const TURNS_PER_FEEDBACK: u64 = 8;
 const INITIAL_FRAME_BYTES: f64 = 140.0;
 const INITIAL_LOSS: f64 = 0.2;
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(5);
 /// Scales the repair symbols beyond those that mean loss needs. Like a queue's backlog, the best surplus grows with the
 /// square root of that need (`journal/coded-repair.md`).
 const REPAIR_SURPLUS: f64 = 0.7;
@@ -65,6 +66,7 @@ pub(crate) struct Pacer {
     direct_count: f64,
     /// The unverified events that `event_count` includes, so that it keeps growing while loss holds verification up.
     unverified_count: usize,
+    loss_ignored_until: Instant,
     repair_ratio: f64,
     repair_credit: f64,
     /// The longest window that a recent lag report calls for, and when that report came.
@@ -92,6 +94,7 @@ impl Pacer {
             event_count: 32.0,
             direct_count: 32.0 * (1.0 - INITIAL_LOSS),
             unverified_count: 0,
+            loss_ignored_until: now,
             repair_ratio: 0.0,
             repair_credit: phase[1],
             reported_window: (now, Duration::ZERO),
@@ -200,7 +203,7 @@ impl Pacer {
 
     /// Records another voter's verified event, and the own event that it cites.
     pub fn record_foreign_event(&mut self, now: Instant, cited: Option<EventId>) {
-        self.event_count += 1.0;
+        self.event_count += f64::from(now >= self.loss_ignored_until);
         while let Some((id, sent_at)) = self.uncited.pop_front_if(|&mut (id, _)| Some(id) <= cited) {
             if Some(id) == cited {
                 self.round_trip_samples.push_front(now - sent_at);
@@ -214,12 +217,21 @@ impl Pacer {
     }
 
     /// Records an event heard from its creator, while `unverified_count` events are missing or wait for their parents.
-    pub fn record_direct_event(&mut self, unverified_count: usize) {
+    pub fn record_direct_event(&mut self, now: Instant, unverified_count: usize) {
         const DECAY: f64 = 1.0 - 1.0 / 1024.0;
-        self.event_count += unverified_count as f64 - self.unverified_count as f64;
-        self.unverified_count = unverified_count;
+        let previous_count = std::mem::replace(&mut self.unverified_count, unverified_count);
+        if now < self.loss_ignored_until {
+            return;
+        }
+        self.event_count += unverified_count as f64 - previous_count as f64;
         self.event_count *= DECAY;
         self.direct_count = self.direct_count * DECAY + 1.0;
+    }
+
+    /// Stops measuring loss until the backlog of an outage is fetched. Counting it would triple the repair data just
+    /// when the channel is busiest.
+    pub fn ignore_loss(&mut self, now: Instant) {
+        self.loss_ignored_until = now + BACKLOG_TIMEOUT;
     }
 
     pub fn record_feedback(&mut self, voter: VoterId, feedback: Feedback) {

@@ -16,7 +16,7 @@ use crate::wire::{Detail, Frame, ParentHint, Request, RequestedRange};
 const MAX_REQUESTS_PER_GAP: u32 = 6;
 /// With more gaps than this, reporting the lag and waiting for wider repair data is much cheaper than a request.
 const MAX_PROMPT_GAPS: usize = 16;
-const MAX_REQUESTED_EVENTS: usize = 256;
+const MAX_REQUESTED_EVENTS: usize = 384;
 /// An upper bound on the encoded size of a range without a hash prefix.
 const RANGE_BYTES: usize = 12;
 
@@ -64,9 +64,10 @@ pub(crate) fn build_request(
     let mut max_request_count = 0;
     let gap_count = pool.missing.gaps.len();
     let mut response_bytes = 0;
+    let voters: FxHashSet<VoterId> = pool.missing.gaps.keys().map(|hint| hint.id.voter).collect();
     // Events verify in order, so each voter's earliest gaps matter first.
     let is_early = |id: EventId| {
-        let depth = (MAX_REQUESTED_EVENTS / pool.table.get_voters().len().max(1)) as Sequence;
+        let depth = (MAX_REQUESTED_EVENTS / voters.len().max(1)) as Sequence;
         gap_count <= MAX_REQUESTED_EVENTS
             || pool.table.get_chain(id.voter).is_none_or(|chain| id.sequence <= chain.complete.saturating_add(depth))
     };

@@ -1,7 +1,6 @@
 //! Answers requests, within a byte budget per requester.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use huddle_link::{PeerTable, RateLimit, TokenBucket};
 use huddle_types::{EventId, Hash, Instant, PeerId, VoterId, codec};
@@ -17,8 +16,8 @@ const REQUESTER_LIMIT: RateLimit = RateLimit { tokens_per_s: 16.0 * 1024.0, burs
 
 #[derive(Default)]
 pub(crate) struct Responder {
-    queue: VecDeque<Section>,
-    /// Until when a request for an event may have crossed its last retransmission.
+    queue: VecDeque<(Option<(Hash, Detail)>, Section)>,
+    /// Until when a request for an event may have crossed its retransmission; unbounded while that is queued.
     suppressed_until: FxHashMap<(Hash, Detail), Instant>,
     /// Every voter overhears the requests to others too, so each can apply [`REQUESTER_LIMIT`] by itself.
     buckets: PeerTable<TokenBucket>,
@@ -30,26 +29,18 @@ impl Responder {
     }
 
     pub fn push_section(&mut self, section: Section) {
-        self.queue.push_back(section);
+        self.queue.push_back((None, section));
     }
 
     /// Queues every side of the event `id`.
     pub fn push_unrequested(&mut self, now: Instant, table: &Table, id: EventId) {
         for (_, section) in self.list_sections(now, table, &id.into(), Detail::Compact) {
-            self.queue.push_back(section);
+            self.queue.push_back((None, section));
         }
     }
 
     /// Queues the requested events that `own_voter` created, and others if it is the request's relay.
-    pub fn handle_request(
-        &mut self,
-        now: Instant,
-        peer: PeerId,
-        request: &Request,
-        own_voter: VoterId,
-        table: &Table,
-        round_trip: Duration,
-    ) {
+    pub fn handle_request(&mut self, now: Instant, peer: PeerId, request: &Request, own_voter: VoterId, table: &Table) {
         let get_bytes =
             |range: &RequestedRange| usize::from(range.length) * range.detail.estimate_bytes(table.get_voters().len());
         let byte_count: usize = request.ranges.iter().map(get_bytes).sum();
@@ -72,8 +63,8 @@ impl Responder {
                 }
                 let hint = ParentHint { id: EventId { sequence, ..first }, ..range.first.clone() };
                 for (hash, section) in self.list_sections(now, table, &hint, range.detail) {
-                    self.suppressed_until.insert((hash, range.detail), now + round_trip);
-                    self.queue.push_back(section);
+                    self.suppressed_until.insert((hash, range.detail), Instant(u64::MAX));
+                    self.queue.push_back((Some((hash, range.detail)), section));
                     relay_limit = relay_limit.saturating_sub(is_relayed.into());
                 }
             }
@@ -95,13 +86,15 @@ impl Responder {
     }
 
     /// Takes queued sections of up to `max_bytes` in all, or one section if it is longer.
-    pub fn take_sections(&mut self, max_bytes: usize) -> Vec<Section> {
+    pub fn take_sections(&mut self, max_bytes: usize, suppressed_until: Instant) -> Vec<Section> {
         let mut byte_count = 0;
-        let fitting = self.queue.iter().take_while(|section| {
+        let fitting = self.queue.iter().take_while(|(_, section)| {
             byte_count += codec::get_encoded_size(section);
             byte_count <= max_bytes
         });
         let section_count = fitting.count().max(1).min(self.queue.len());
-        self.queue.drain(..section_count).collect()
+        let (keys, sections): (Vec<_>, _) = self.queue.drain(..section_count).unzip();
+        self.suppressed_until.extend(keys.into_iter().flatten().map(|key| (key, suppressed_until)));
+        sections
     }
 }

@@ -165,9 +165,9 @@ fn request_log(context: &mut HookContext, victim: Voter) {
 
 fn request_replies(context: &mut HookContext, victim: Voter) {
     let claim = Claim { last_event: get_frontier(context, victim), salt: context.rng.random() };
-    let challenge = Challenge { claim, epoch: context.ledger.roster().epoch, replied: 0 };
+    let challenge = Challenge { is_relayed: true, claim, epoch: context.ledger.roster().epoch, replied: 0 };
     context.send_message(Recipient::All, &Message::Challenge(challenge));
-    context.send_message(Recipient::All, &Message::Ping);
+    context.send_message(Recipient::All, &Message::Ping(huddle_types::VoterId(0)));
 }
 
 fn request_carrying(context: &mut HookContext, payee: Voter) {

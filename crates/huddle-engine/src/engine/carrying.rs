@@ -23,7 +23,7 @@ const PRESENT_WEIGHT: u32 = 64;
 impl Engine {
     /// Asks a voter to carry what this node cannot order by itself, if that is due.
     pub(super) fn request_carrier(&mut self) {
-        if !self.recovery.is_current || self.creator.voter.is_some() {
+        if !self.recovery.is_ready || self.creator.voter.is_some() {
             return;
         }
         let revival = self.lifecycle.revival.clone();

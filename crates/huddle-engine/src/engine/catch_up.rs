@@ -6,6 +6,7 @@ use huddle_catchup::{CatchUp, Context, Output};
 use huddle_ledger::Ledger;
 use huddle_store::{CertifiedState, Direction, Result as StoreResult};
 use huddle_types::{Instant, Item, PeerId};
+use rand::RngExt;
 
 use super::Engine;
 use crate::message::Message;
@@ -24,7 +25,9 @@ pub(super) struct Contact {
     since: Instant,
     last_frame_at: Instant,
     /// When a catch-up was last in progress.
-    checked_at: Instant,
+    checked_at: Option<Instant>,
+    /// From 0 to 1. It spreads the checks of members that stalled at the same moment.
+    jitter: f64,
 }
 
 impl Engine {
@@ -38,19 +41,25 @@ impl Engine {
         call(&mut self.catch_up, &mut Context { now: self.now, link: &mut self.link, store: &mut self.store, ledger })
     }
 
-    /// Starts a catch-up that relies on no frame heard before now.
-    pub(super) fn restart_catch_up(&mut self) {
-        (self.contact.since, self.contact.last_frame_at) = (self.now, self.now);
+    /// Ends any catch-up, and makes the next rely on no frame heard before now.
+    pub(super) fn reset_contact(&mut self) {
+        self.contact =
+            Contact { since: self.now, last_frame_at: self.now, checked_at: None, jitter: self.rng.random() };
         self.call_catch_up(CatchUp::stop);
-        self.catch_up.start(self.now, self.now);
+    }
+
+    pub(super) fn start_catch_up(&mut self) {
+        tracing::debug!(height = self.ledger.height(), "checking whether the group is ahead");
+        self.catch_up.start(self.now, self.contact.since);
     }
 
     pub(super) fn handle_gossip_frame(&mut self, peer: PeerId, frame: &[u8]) {
         let timeout = CONTACT_TIMEOUT.max(4 * self.gossip.get_period());
         if self.now - std::mem::replace(&mut self.contact.last_frame_at, self.now) > timeout {
             self.contact.since = self.now;
-            if self.catch_up.is_catching_up() && self.recovery.is_current {
-                self.restart_catch_up();
+            if self.catch_up.is_catching_up() && self.recovery.is_ready {
+                self.reset_contact();
+                self.start_catch_up();
             }
         }
         self.gossip.handle_frame(self.now, peer, frame);
@@ -59,10 +68,9 @@ impl Engine {
 
     pub(super) fn run_catch_up(&mut self) -> StoreResult<()> {
         if self.catch_up.is_catching_up() {
-            self.contact.checked_at = self.now;
+            self.contact.checked_at = Some(self.now);
         } else if self.is_catch_up_due() {
-            tracing::debug!(height = self.ledger.height(), "checking whether the group is ahead");
-            self.catch_up.start(self.now, self.contact.since);
+            self.start_catch_up();
         }
         // Nothing can be ahead of a closed ledger or of the only voter.
         if self.ledger.is_closed() || self.ledger.roster().voters.len() == 1 && self.get_signing_voter().is_some() {
@@ -77,11 +85,14 @@ impl Engine {
     }
 
     fn is_catch_up_due(&mut self) -> bool {
-        let earliest = self.contact.checked_at + MIN_CHECK_INTERVAL;
-        let stalled_interval = STALLED_CHECK_INTERVAL_PER_VOTER * self.ledger.roster().voters.len() as u32;
+        let earliest = self.contact.checked_at.map_or(self.contact.since, |time| time + MIN_CHECK_INTERVAL);
+        let is_behind = self.gossip.is_behind(self.now)
+            || !self.recovery.is_ready && (self.gossip.is_group_far_ahead(self.now) || self.lacks_target());
+        let stall_delay = STALLED_CHECK_INTERVAL_PER_VOTER
+            .mul_f64(self.ledger.roster().voters.len() as f64 * (0.5 + self.contact.jitter));
         let stall_time = self.progress.get_stall_time().filter(|_| !self.ledger.is_closed());
-        self.gossip.is_behind(self.now) && self.now >= earliest
-            || self.check_timer(stall_time.map(|time| time.max(earliest + stalled_interval)))
+        is_behind && self.check_timer(earliest)
+            || self.check_timer(stall_time.map(|time| time.max(earliest) + stall_delay))
     }
 
     pub(super) fn handle_catch_up_outputs(&mut self) -> StoreResult<()> {
@@ -110,7 +121,9 @@ impl Engine {
         self.progress.record_ordered(self.now);
         self.report.request_sync(self.now);
         self.replay_journal()?;
-        self.order_received_events()
+        self.order_received_events()?;
+        self.verify_own_sequence();
+        Ok(())
     }
 
     /// Processes the own records that catch-up skipped, as far as they have been fetched since.

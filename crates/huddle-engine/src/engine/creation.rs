@@ -57,7 +57,7 @@ impl Engine {
         let is_waiting = voter.is_some()
             || has_payload
             || self.order.needs_blocks
-            || !self.recovery.is_current
+            || !self.recovery.is_ready
             || self.consensus.has_unordered_payload();
         self.progress.set_waiting(self.now, is_waiting);
         self.gossip.set_channel(self.link.get_channel_estimate());

@@ -27,7 +27,8 @@ pub(super) struct Lifecycle {
     pub revival: Option<Box<ArchivedAccount>>,
     sleep_deadline: Option<Instant>,
     handover_deadline: Option<Instant>,
-    is_stalled: bool,
+    /// The number of missing voters, while ordering is stalled.
+    missing_count: Option<usize>,
 }
 
 impl Default for Lifecycle {
@@ -39,7 +40,7 @@ impl Default for Lifecycle {
             revival: None,
             sleep_deadline: None,
             handover_deadline: None,
-            is_stalled: false,
+            missing_count: None,
         }
     }
 }
@@ -148,7 +149,7 @@ impl Engine {
     pub(super) fn get_host_account(&self) -> Result<AccountId> {
         match self.order.own_account.filter(|&account| self.ledger.is_host(account)) {
             Some(account) => Ok(account),
-            None if self.recovery.is_current => Err(Error::PermissionDenied { role: "host" }),
+            None if self.is_current() => Err(Error::PermissionDenied { role: "host" }),
             None => Err(Error::NotCaughtUp),
         }
     }
@@ -224,10 +225,11 @@ impl Engine {
     pub(super) fn update_phase(&mut self) {
         let phase = self.compute_phase();
         let is_stalled = !self.ledger.is_closed() && self.check_timer(self.progress.get_stall_time());
-        if (phase, is_stalled) != (self.lifecycle.phase, self.lifecycle.is_stalled) {
-            tracing::debug!(?phase, is_stalled, "status changed");
-            (self.lifecycle.phase, self.lifecycle.is_stalled) = (phase, is_stalled);
-            self.recovery.is_current &= phase != Phase::Asleep;
+        let missing_count = is_stalled.then(|| self.list_missing_voters(self.now).len());
+        if (phase, missing_count) != (self.lifecycle.phase, self.lifecycle.missing_count) {
+            tracing::debug!(?phase, missing_count, "status changed");
+            (self.lifecycle.phase, self.lifecycle.missing_count) = (phase, missing_count);
+            self.recovery.is_ready &= phase != Phase::Asleep;
             self.notifications.push_back(Notification::StatusChanged);
         }
     }
@@ -238,7 +240,7 @@ impl Engine {
         }
         if let Some(phase) = self.find_terminal_phase() {
             // A node that is not current has restarted, and so has handed over already.
-            let handover_time = if self.recovery.is_current { HANDOVER_TIME } else { Duration::ZERO };
+            let handover_time = if self.recovery.is_ready { HANDOVER_TIME } else { Duration::ZERO };
             let deadline = *self.lifecycle.handover_deadline.get_or_insert(self.now + handover_time);
             let is_finished = self.check_timer(deadline) && self.local.missed_ranges.is_empty();
             return if is_finished || phase != Phase::Left { phase } else { Phase::Leaving };
@@ -253,7 +255,7 @@ impl Engine {
         match self.get_signing_voter() {
             _ if self.local.is_leaving => Phase::Leaving,
             _ if self.local.join.is_some() => Phase::Joining,
-            _ if !self.recovery.is_current => Phase::CatchingUp,
+            _ if !self.is_current() => Phase::CatchingUp,
             Some(_) => Phase::Voting,
             None => Phase::Resuming,
         }
@@ -264,7 +266,7 @@ impl Engine {
             return Some(Phase::Dissolved);
         }
         match self.get_own_account()?.status {
-            AccountStatus::Expelled(_) if self.recovery.is_current => Some(Phase::Expelled),
+            AccountStatus::Expelled(_) if self.recovery.is_ready => Some(Phase::Expelled),
             AccountStatus::Left if self.local.join.is_none() && self.creator.voter.is_none() => Some(Phase::Left),
             _ => None,
         }
@@ -276,6 +278,6 @@ impl Engine {
         // `min_voters` can keep a voter in the roster, and then the ledger needs no further block.
         let is_needed =
             self.creator.voter.is_some() && (self.order.needs_blocks || self.consensus.has_unordered_payload());
-        !self.recovery.is_current || !(has_pending_entries || is_needed)
+        !self.recovery.is_ready || !(has_pending_entries || is_needed)
     }
 }

@@ -167,8 +167,9 @@ impl Engine {
             self.handle_catch_up_outputs()?;
         }
         self.order_received_events()?;
+        self.verify_own_sequence();
         self.run_catch_up()?;
-        self.run_recovery();
+        self.update_readiness();
         self.update_outbox()?;
         if !self.ledger.is_closed() {
             self.submit_fork_proofs();
@@ -207,7 +208,7 @@ impl Engine {
             Ok(Message::Carry(request)) => self.handle_carry_request(sender.peer, request, payload.len()),
             Ok(Message::Challenge(challenge)) => self.handle_challenge(sender.peer, &challenge),
             Ok(Message::Reply(reply)) => self.handle_reply(sender, &reply),
-            Ok(Message::Ping) => self.handle_ping(sender),
+            Ok(Message::Ping(voter)) => self.handle_ping(sender, voter),
             Ok(Message::Pong) => {}
             Err(_) => self.increment_counter("malformed_messages"),
         }

@@ -79,14 +79,17 @@ impl Engine {
                 let scheduled_silence = SILENCE_TIMEOUT + PING_INTERVAL * self.monitor.ping_count;
                 self.monitor.silent_since = self.now.saturating_sub(scheduled_silence);
                 self.monitor.ping_count += 1;
-                self.send_message(Recipient::Member((&successor.key).into()), &Message::Ping);
+                self.send_message(Recipient::Member((&successor.key).into()), &Message::Ping(successor.id));
             }
         }
     }
 
-    pub(super) fn handle_ping(&mut self, sender: Sender) {
+    pub(super) fn handle_ping(&mut self, sender: Sender, voter: VoterId) {
         let bucket = self.monitor.ping_buckets.get_or_insert(self.now, sender.peer);
-        if bucket.try_consume(self.now, PING_LIMIT, 1.0) && !self.ledger.is_closed() {
+        if self.creator.voter == Some(voter)
+            && bucket.try_consume(self.now, PING_LIMIT, 1.0)
+            && !self.ledger.is_closed()
+        {
             self.send_message(Recipient::Member(sender.member), &Message::Pong);
         }
     }

@@ -43,7 +43,7 @@ impl Engine {
             settings: self.ledger.genesis().into(),
             phase: self.lifecycle.phase,
             fault: self.fault.clone(),
-            is_current: self.recovery.is_current,
+            is_current: self.is_current(),
             epoch: roster.epoch.into(),
             voters: roster.voters.iter().map(|voter| voter.key).collect(),
             height: self.report.height,
@@ -67,7 +67,7 @@ impl Engine {
         let pending_outgoing = assigned.chain(unassigned).fold(0, Amount::saturating_add);
         let available = self.ledger.genesis().credit_limit.saturating_add_signed(final_balance);
         let spendable = available.saturating_sub(pending_outgoing);
-        Balance { final_balance, pending_outgoing, spendable, is_current: self.recovery.is_current }
+        Balance { final_balance, pending_outgoing, spendable, is_current: self.is_current() }
     }
 
     /// Returns the accounts that are not archived, by id.

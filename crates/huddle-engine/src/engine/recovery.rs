@@ -19,9 +19,12 @@ const MAX_REFUTATION_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Recovery {
-    /// Whether this node has reached the prefix that the group had when recovery started.
-    pub is_current: bool,
-    /// The length of that prefix, once peers have stated it.
+    /// Whether this node has reached `target_length`, and so may submit entries.
+    pub is_ready: bool,
+    /// Whether more than a dishonest minority vouches that this node has every entry that was final when recovery
+    /// started.
+    is_fresh: bool,
+    /// The length of the group's log, as peers state it.
     target_length: Option<u64>,
     challenger: Option<Challenger>,
     /// The voter id for which a challenge has passed.
@@ -33,11 +36,31 @@ pub(super) struct Recovery {
     first_unused_voter: Option<VoterId>,
 }
 
+fn select_recipient(is_relayed: bool) -> Recipient {
+    if is_relayed { Recipient::All } else { Recipient::Neighbors }
+}
+
 impl Engine {
     pub(super) fn start_recovery(&mut self) {
         self.recovery = Recovery::default();
         self.creator.is_rule_stale = true;
-        self.restart_catch_up();
+        self.gossip.start_freshness_check(self.now);
+        self.reset_contact();
+        // A voter's challenge shows whether it needs to catch up. After a whole group restarts, none does.
+        if self.creator.voter.is_none() {
+            self.start_catch_up();
+        }
+    }
+
+    /// Returns whether this node may report its state as the group's.
+    pub(super) fn is_current(&self) -> bool {
+        self.recovery.is_ready && self.recovery.is_fresh
+    }
+
+    /// Returns whether only catch-up can tell how far the group is. Voters ignore the challenge of a retired id.
+    pub(super) fn lacks_target(&self) -> bool {
+        let is_ignored = |challenger: &Challenger| challenger.sent_count > 1 && challenger.confirmations.len() == 1;
+        self.recovery.target_length.is_none() && self.recovery.challenger.as_ref().is_none_or(is_ignored)
     }
 
     /// Sets the prefix to reach from what neighbors claim, unless a quorum has stated it.
@@ -49,14 +72,14 @@ impl Engine {
 
     /// Returns the voter id under which this node may sign now.
     pub(super) fn get_signing_voter(&self) -> Option<VoterId> {
-        self.creator.voter.filter(|&voter| self.recovery.is_current && self.is_sequence_known(voter))
+        self.creator.voter.filter(|&voter| self.recovery.is_ready && self.is_sequence_known(voter))
     }
 
     fn is_sequence_known(&self, voter: VoterId) -> bool {
         self.recovery.confirmed_voter == Some(voter) || self.recovery.first_unused_voter.is_some_and(|id| voter >= id)
     }
 
-    pub(super) fn run_recovery(&mut self) {
+    pub(super) fn verify_own_sequence(&mut self) {
         if let Some(voter) = self.creator.voter {
             self.check_for_unknown_own_event(EventId { voter, sequence: self.get_ordered_sequence(voter) });
         }
@@ -64,18 +87,35 @@ impl Engine {
             Some(voter) => self.run_challenge(voter),
             None => self.recovery.challenger = None,
         }
+    }
+
+    pub(super) fn update_readiness(&mut self) {
         let has_reached_target = self.recovery.target_length.is_some_and(|target| self.ledger.log().length() >= target);
-        if !self.recovery.is_current
+        if !self.recovery.is_ready
             && self.recovery.challenger.is_none()
             && (has_reached_target || self.ledger.is_closed())
         {
-            self.become_current();
+            self.become_ready();
+        }
+        if !self.recovery.is_fresh && self.has_ordered_fresh_input() {
+            tracing::debug!(log_length = self.ledger.log().length(), "the log is current");
+            self.recovery.is_fresh = true;
+            self.report.request_sync(self.now);
         }
     }
 
-    fn become_current(&mut self) {
-        tracing::debug!(log_length = self.ledger.log().length(), "caught up");
-        self.recovery.is_current = true;
+    /// Returns whether the order holds something newer than the start of recovery, or holds nothing more for this
+    /// account. Anyone can replay events, but only from its own address, and a third of the senders include an honest one.
+    fn has_ordered_fresh_input(&self) -> bool {
+        self.recovery.first_unused_voter.is_some()
+            || self.recovery.is_ready && 3 * self.gossip.count_fresh_senders() >= self.ledger.roster().voters.len()
+            || self.ledger.is_closed()
+            || self.is_account_closed()
+    }
+
+    fn become_ready(&mut self) {
+        tracing::debug!(log_length = self.ledger.log().length(), "caught up with the neighbors");
+        self.recovery.is_ready = true;
         if self.local.min_voter_id.is_none() {
             self.local.min_voter_id = Some(self.ledger.next_voter_id());
             self.save_local_state();
@@ -100,6 +140,7 @@ impl Engine {
             self.save_local_state();
             self.report.request_sync(self.now);
             self.apply_roster();
+            self.start_catch_up();
         }
     }
 
@@ -110,19 +151,23 @@ impl Engine {
             claim: Claim { last_event: self.get_last_event_id(voter), salt: self.rng.random() },
             confirmations: [(self.key, self.ledger.log().length())].into(),
             send_at: self.now,
+            sent_count: 0,
         });
         let roster = self.ledger.roster();
         if let Some(log_length) = challenger.get_confirmed_log_length(roster) {
             tracing::debug!(?voter, log_length, "a quorum confirmed the last own event");
             (self.recovery.confirmed_voter, self.recovery.target_length) = (Some(voter), Some(log_length));
-            self.creator.is_rule_stale = true;
+            (self.recovery.is_fresh, self.creator.is_rule_stale) = (true, true);
+            self.recovery.is_ready = false;
             return;
         }
         if challenger.send_at <= self.now {
             let interval = 2 * self.gossip.get_round_trip() + CHALLENGE_INTERVAL_PER_VOTER * roster.voters.len() as u32;
             challenger.send_at = self.now + interval.min(MAX_CHALLENGE_INTERVAL);
-            let message = Message::Challenge(challenger.build_challenge(roster));
-            (0..CHALLENGE_COPY_COUNT).for_each(|_| self.send_message(Recipient::All, &message));
+            challenger.sent_count += 1;
+            let challenge = challenger.build_challenge(roster);
+            let (recipient, message) = (select_recipient(challenge.is_relayed), Message::Challenge(challenge));
+            (0..CHALLENGE_COPY_COUNT).for_each(|_| self.send_message(recipient, &message));
             self.increment_counter("sent_challenges");
         }
         self.set_deadline(Some(challenger.send_at));
@@ -143,6 +188,8 @@ impl Engine {
         for voter in self.ledger.roster().voters.iter().filter(|voter| MemberId::from(&voter.key) == sender.member) {
             if !challenger.confirmations.contains_key(&voter.key) && reply.verify(group, &voter.key, verifier) {
                 challenger.confirmations.insert(voter.key, reply.log_length);
+                // While replies still arrive, the missing ones are more likely queued than lost.
+                challenger.send_at = challenger.send_at.max(self.now + self.gossip.get_round_trip());
             }
         }
     }
@@ -152,10 +199,17 @@ impl Engine {
         let own_index = roster.voters.iter().position(|voter| voter.key == self.key);
         let is_needed =
             challenge.epoch != roster.epoch || own_index.is_some_and(|index| challenge.replied >> index & 1 == 0);
-        // An empty disk knows nothing about the challenger's events.
-        if !is_needed || self.local.min_voter_id.is_none() || self.is_retired(challenge.claim.last_event.voter) {
+        // Neither an empty disk nor a node that is far behind knows the challenger's last event.
+        let is_far_behind =
+            !self.recovery.is_ready && self.gossip.is_group_far_ahead(self.now) && !challenge.is_relayed;
+        if !is_needed
+            || is_far_behind
+            || self.local.min_voter_id.is_none()
+            || self.is_retired(challenge.claim.last_event.voter)
+        {
             return;
         }
+        self.replies.is_relayed |= challenge.is_relayed;
         if !self.replies.push_claim(self.now, peer, challenge.claim, roster.voters.len(), self.rng.random()) {
             self.increment_counter("refused_challenges");
         }
@@ -181,7 +235,8 @@ impl Engine {
         if !confirmed.is_empty() || !refutations.is_empty() {
             let log_length = self.ledger.log().length();
             let reply = Reply::sign(self.ledger.group(), &self.secret_key, log_length, confirmed, refutations);
-            self.send_message(Recipient::All, &Message::Reply(reply));
+            let recipient = select_recipient(std::mem::take(&mut self.replies.is_relayed));
+            self.send_message(recipient, &Message::Reply(reply));
         }
     }
 }

@@ -135,7 +135,7 @@ impl Engine {
             self.increment_counter("syncs");
         }
         self.report.sync_at = None;
-        if self.recovery.is_current {
+        if self.is_current() {
             self.report.publish_state(&self.ledger, &mut self.notifications);
         }
         Ok(())
@@ -157,7 +157,7 @@ impl Engine {
             self.report.retry_at = Some(self.now + FULL_DISK_RETRY_INTERVAL);
             self.set_deadline(self.report.retry_at);
         }
-        self.recovery.is_current = false;
+        self.recovery.is_ready = false;
         self.halt("storage_failed", error.to_string());
     }
 

@@ -74,7 +74,7 @@ impl Engine {
 
     pub(super) fn get_final_record(&self, position: Position) -> Result<LogRecord> {
         let length = self.ledger.log().length();
-        match self.recovery.is_current {
+        match self.is_current() {
             true if position >= length => {
                 Err(Error::for_parameter("position")(format!("{position} is beyond the log's {length} entries")))
             }

@@ -102,13 +102,13 @@ impl Engine {
         if self.local.is_leaving || self.is_account_closed() { Err(Error::NotMember) } else { Ok(()) }
     }
 
-    fn is_account_closed(&self) -> bool {
+    pub(super) fn is_account_closed(&self) -> bool {
         self.local.join.is_none() && self.get_own_account().is_some_and(|account| !account.is_open())
     }
 
     /// Returns whether this node's ledger is recent enough to refuse a request, for example for its unknown payee.
     fn can_judge_requests(&self) -> bool {
-        self.recovery.is_current && self.progress.is_in_contact(self.now)
+        self.is_current() && self.progress.is_in_contact(self.now)
     }
 
     /// Returns the account's next nonce in the ledger.
@@ -119,7 +119,7 @@ impl Engine {
     /// Brings the outbox in line with the ledger: adds the membership entries that are due, and assigns nonces.
     pub(super) fn update_outbox(&mut self) -> StoreResult<()> {
         let is_retry_due = self.check_timer(self.lifecycle.outbox_retry_at);
-        if !self.recovery.is_current || !(std::mem::take(&mut self.lifecycle.is_outbox_stale) || is_retry_due) {
+        if !self.recovery.is_ready || !(std::mem::take(&mut self.lifecycle.is_outbox_stale) || is_retry_due) {
             return Ok(());
         }
         (self.lifecycle.revival, self.lifecycle.outbox_retry_at) = (None, None);

@@ -80,10 +80,13 @@ pub struct Gossip {
     behind_since: Option<Instant>,
     next_summary_at: Instant,
     summary_sent_at: Instant,
+    summary_heard_at: Instant,
     /// The earlier epoch that the next summary covers, because its requester has not finished it.
     summary_epoch: Option<Epoch>,
     /// When this node last received a new event or probed for one, and how many probes found nothing since.
     probe: (Instant, u32),
+    /// From 0 to 1. It spreads the probes of members that stalled at the same moment.
+    probe_jitter: f64,
     statistics: GossipStatistics,
 }
 
@@ -116,8 +119,10 @@ impl Gossip {
             behind_since: None,
             next_summary_at: now,
             summary_sent_at: now,
+            summary_heard_at: now,
             summary_epoch: None,
             probe: (now, 0),
+            probe_jitter: rng.random(),
             statistics: GossipStatistics::default(),
             rng,
         }
@@ -154,6 +159,7 @@ impl Gossip {
         if let Some(unicast) = &mut self.unicast {
             unicast.set_roster(own_voter.is_some(), &self.pool);
         }
+        self.budget.total_drained_at.take_if(|_| own_voter.is_none());
         self.serving_voter = own_voter.or(self.serving_voter);
         self.replay_unread_frames();
     }
@@ -190,7 +196,8 @@ impl Gossip {
     /// Adds an event from this node's own store, after its parents.
     pub fn insert_stored_event(&mut self, now: Instant, event: Arc<Event>) {
         if self.pool.table.find_record(&event.to_ref()).is_none_or(|record| record.event.is_none()) {
-            self.pool.insert_trusted(now, event, None);
+            let compact = self.pool.table.encode_in_present_epoch(&event);
+            self.pool.insert_trusted(now, event, compact);
             self.drain_outputs(now);
         }
     }
@@ -246,8 +253,25 @@ impl Gossip {
 
     /// Returns whether a checkpoint is probably cheaper than the missing events. Peers can fake the evidence.
     pub fn is_behind(&self, now: Instant) -> bool {
-        now - self.frontier_moved_at > BEHIND_TIMEOUT
-            && self.pool.far_ahead_at.is_some_and(|at| now - at < BEHIND_TIMEOUT)
+        now - self.frontier_moved_at > BEHIND_TIMEOUT && self.is_group_far_ahead(now)
+    }
+
+    /// Returns whether a peer has just named an event or an epoch that is too far ahead to replay.
+    pub fn is_group_far_ahead(&self, now: Instant) -> bool {
+        self.pool.far_ahead_at.is_some_and(|at| now - at < BEHIND_TIMEOUT)
+    }
+
+    /// Makes [`Self::count_fresh_senders`] consider only the events that arrive from `now` on.
+    pub fn start_freshness_check(&mut self, now: Instant) {
+        self.pool.fresh_since = now;
+    }
+
+    /// Returns how many distinct peers have sent a new event of their own that is ordered by now.
+    pub fn count_fresh_senders(&self) -> usize {
+        let chains = self.pool.table.get_voters().iter().filter_map(|&voter| self.pool.table.get_chain(voter));
+        let ordered = chains.filter_map(|chain| chain.first_fresh.filter(|event| event.sequence <= chain.ordered));
+        let fresh = ordered.filter(|event| event.received_at >= self.pool.fresh_since);
+        fresh.map(|event| event.peer).collect::<BTreeSet<_>>().len()
     }
 
     /// Returns when `voter` last had an event verified or was heard directly.

@@ -16,6 +16,8 @@ const HISTORY_DURATION: Duration = Duration::from_secs(8);
 const MAX_HISTORY_BYTES: usize = 512 * 1024;
 /// How many of the members that find a fork send both sides unasked, on average.
 const FORK_ANNOUNCER_COUNT: f64 = 6.0;
+/// Events that are missing after this long without any were cut off, and say nothing about the loss rate.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(1);
 const SYMBOLS_PER_LAG_REPORT: f64 = 1.0;
 
 struct HeardFrame {
@@ -72,7 +74,7 @@ impl Gossip {
         let result = frame.and_then(|frame| {
             self.process_lag(now, peer, frame.lag);
             if self.unicast.is_none() && !frame.sections.is_empty() {
-                self.budget.charge_peer(now, peer, self.get_recovery_cost(&frame));
+                self.budget.charge_peer(now, peer, self.get_recovery_cost(&frame), self.pool.table.get_voters().len());
             }
             self.process_frame(now, peer, frame)
         });
@@ -105,13 +107,19 @@ impl Gossip {
     fn process_frame(&mut self, now: Instant, peer: PeerId, frame: Frame) -> Result<(), WireError> {
         self.pool.peers.record_frame(now, peer);
         self.pool.period = self.pacer.get_period();
+        if self.is_waiting
+            && !self.is_active
+            && self.last_event_at.is_some_and(|at| now - at > OUTAGE_TIMEOUT + 4 * self.pool.period)
+        {
+            self.pacer.ignore_loss(now);
+        }
         // Nobody cites an exposed forker any more, and those of its events that were cited are requested.
         if let Some(bytes) = frame.event
             && let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?
             && !self.exposed_voters.contains(&id.voter)
         {
             if self.pool.table.record_direct_event(now, id) {
-                self.pacer.record_direct_event(self.pool.count_unverified());
+                self.pacer.record_direct_event(now, self.pool.count_unverified());
             }
             self.last_event_at = Some(now);
             self.record_unicast_holder(peer, id);
@@ -134,7 +142,9 @@ impl Gossip {
         }
         self.pacer.record_lag(now, lag);
         let cost = self.pacer.get_byte_cost(SYMBOLS_PER_LAG_REPORT * Repair::CHUNK_BYTES as f64);
-        if self.budget.get_group_available_time() <= now && self.budget.charge_peer(now, peer, cost) {
+        if self.budget.get_group_available_time() <= now
+            && self.budget.charge_peer(now, peer, cost, self.pool.table.get_voters().len())
+        {
             self.pacer.add_symbols(SYMBOLS_PER_LAG_REPORT);
         }
     }
@@ -176,7 +186,7 @@ impl Gossip {
 
     fn process_request(&mut self, now: Instant, peer: PeerId, mut request: Request) {
         if let Some(unicast) = &mut self.unicast {
-            return unicast.handle_request(now, peer, &request, &self.pool, &self.pacer);
+            return unicast.handle_request(now, peer, &request, &self.pool);
         }
         let Some(own_voter) = self.serving_voter else { return };
         let round_trip = self.pacer.get_round_trip();
@@ -198,10 +208,13 @@ impl Gossip {
                     || !self.pool.table.has_cited(voter, range.first.id)
             });
         }
-        self.responder.handle_request(now, peer, &request, own_voter, &self.pool.table, round_trip);
+        self.responder.handle_request(now, peer, &request, own_voter, &self.pool.table);
     }
 
     fn process_summary(&mut self, now: Instant, summary: &Summary) {
+        if self.unicast.is_none() {
+            self.summary_heard_at = now;
+        }
         let known = self.get_epochs().iter().find(|&(epoch, _)| epoch == summary.epoch);
         match known.map(|(_, voters)| voters.to_vec()) {
             Some(voters) => {

@@ -14,8 +14,9 @@ use crate::wire::{Detail, ExplicitEvent, Frame, Section};
 
 /// The mean interval between two unrequested summaries of the whole group.
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(1);
-/// The mean interval between two probes of the whole group, once a stall has lasted.
-const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a stalled node goes without a summary at most, which bounds the time to notice a healed partition.
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(800);
+const MAX_DEFERRAL_PER_PROBER: Duration = Duration::from_millis(100);
 /// A non-voter cannot tell from the roster how many others probe with it.
 const ASSUMED_JOINER_COUNT: u32 = 32;
 /// How long a node that is far behind leaves the channel to catch-up before it requests events as well.
@@ -81,7 +82,13 @@ impl Gossip {
         };
         match self.unicast {
             Some(_) => self.pacer.record_unicast_frame(now, bytes.len()),
-            None => self.pacer.record_sent_frame(bytes.len()),
+            None if self.is_active => self.pacer.record_sent_frame(bytes.len()),
+            // A node that skips its turns sends in their airtime.
+            None => {}
+        }
+        if self.unicast.is_none() && self.own_voter.is_some() {
+            let cost = self.pacer.channel.get_frame_interval(bytes.len() as f64);
+            self.budget.charge_total(now, cost, self.pool.table.get_voters().len());
         }
         self.statistics.sent_frames += 1;
         self.statistics.sent_bytes += bytes.len() as u64;
@@ -95,7 +102,7 @@ impl Gossip {
         let unicast = self.unicast.as_mut()?;
         self.pacer.link_count = unicast.count_neighbors();
         if self.budget.get_available_time() <= now
-            && let Some(byte_count) = unicast.send_answer(&self.pool)
+            && let Some(byte_count) = unicast.send_answer(&self.pool, now + self.pacer.get_round_trip() / 2)
         {
             self.budget.charge_own(now, self.pacer.channel.get_frame_interval(byte_count as f64), 1, 0.0);
         }
@@ -113,15 +120,17 @@ impl Gossip {
             }
             feedback = self.pacer.start_turn(now);
         } else if self.get_response_time().is_some_and(|due| due <= now) {
-            frame.sections =
-                self.responder.take_sections(self.config.max_frame_bytes.saturating_sub(Frame::HEADER_BYTES));
+            frame.sections = self.responder.take_sections(
+                self.config.max_frame_bytes.saturating_sub(Frame::HEADER_BYTES),
+                now + self.pacer.get_round_trip(),
+            );
             self.statistics.retransmitted_events += frame.sections.len() as u64;
         }
         if is_turn || frame.is_empty() {
             self.add_request(now, &mut frame);
             self.add_summary(now, &mut frame);
         }
-        if is_turn {
+        if is_turn && self.budget.get_total_debt(now) <= 2 * self.pacer.get_period() {
             self.add_repair(now, &mut frame);
         }
         if frame.is_empty() {
@@ -165,9 +174,13 @@ impl Gossip {
         let (since, probe_count) = self.probe;
         let voter_count = self.pool.table.get_voters().len() as u32;
         let first_timeout = self.pacer.get_round_trip() + self.pacer.get_period();
+        let timeout = (first_timeout * (1 << probe_count.min(8))).min(first_timeout.max(MAX_PROBE_TIMEOUT));
+        let jitter = 0.75 + self.probe_jitter;
+        // The answer to one probe serves every member in range, but a dishonest one could send summaries forever.
         let prober_count = if self.own_voter.is_some() { voter_count } else { voter_count.max(ASSUMED_JOINER_COUNT) };
-        let timeout = (first_timeout * (1 << probe_count.min(8))).min(first_timeout.max(PROBE_INTERVAL * prober_count));
-        (self.is_waiting && voter_count > 0).then_some(since + timeout)
+        let deferral = (self.summary_heard_at - since)
+            .min((MAX_DEFERRAL_PER_PROBER * prober_count).saturating_sub(timeout).mul_f64(jitter));
+        (self.is_waiting && voter_count > 0).then_some(since + deferral + timeout.mul_f64(jitter))
     }
 
     fn add_request(&mut self, now: Instant, frame: &mut Frame) {
@@ -178,12 +191,8 @@ impl Gossip {
             content = build_request(now, &mut self.pool, &self.coder, &self.pacer, max_bytes, &mut self.rng);
             self.request_allowed_at = now + self.pacer.get_round_trip() / 2;
         }
-        if content.is_none()
-            && let Some(due) = self.get_probe_time().filter(|&due| due <= now)
-        {
-            // The random offset spreads the probes of members that stalled at the same moment.
-            let (since, probe_count) = self.probe;
-            self.probe = (now + (due - since).mul_f64(self.rng.random()), probe_count + 1);
+        if content.is_none() && self.get_probe_time().is_some_and(|due| due <= now) {
+            (self.probe, self.probe_jitter) = ((now, self.probe.1 + 1), self.rng.random());
             content = Some((Vec::new(), 0));
         }
         let request = content.and_then(|content| address_request(&self.pool, self.own_voter, content, &mut self.rng));

@@ -63,6 +63,8 @@ pub(crate) struct Pool {
     pub period: Duration,
     /// When a peer last named an event or epoch too far ahead to replay.
     pub far_ahead_at: Option<Instant>,
+    /// When this node last started or woke.
+    pub fresh_since: Instant,
     pub outputs: VecDeque<PoolOutput>,
 }
 
@@ -78,13 +80,16 @@ impl Pool {
             mismatched: VecDeque::new(),
             period: Duration::ZERO,
             far_ahead_at: None,
+            fresh_since: Instant::default(),
             outputs: VecDeque::new(),
         }
     }
 
     /// Drops all events, and keeps what is known about peers.
     pub fn clear(&mut self) {
+        let fresh_since = self.fresh_since;
         *self = Self { peers: std::mem::take(&mut self.peers), ..Self::new(self.group, self.verifier.clone()) };
+        self.fresh_since = fresh_since;
     }
 
     /// Returns how many events are missing or wait for their parents.
@@ -196,7 +201,7 @@ impl Pool {
             || orphan.compact.is_some() && self.orphans.get(orphan.id).iter().any(is_same)
     }
 
-    fn accept_event(&mut self, now: Instant, event: Event, Orphan { id, compact, origin, .. }: Orphan) {
+    fn accept_event(&mut self, now: Instant, event: Event, Orphan { id, compact, origin, received_at, .. }: Orphan) {
         let gap_count = self.missing.gaps.len();
         self.missing.remove_verified(id, &event.hash().0);
         let is_requested = self.missing.gaps.len() < gap_count;
@@ -215,7 +220,10 @@ impl Pool {
             self.peers.bind_voter(now, peer, id.voter);
         }
         if let Some(chain) = self.table.get_chain_mut(id.voter) {
-            if matches!(origin, Origin::Creator(_)) {
+            if let Origin::Creator(peer) = origin {
+                if chain.first_fresh.is_none_or(|first| first.received_at < self.fresh_since) {
+                    chain.first_fresh = Some(table::FreshEvent { received_at, peer, sequence: id.sequence });
+                }
                 // Undoes the claim of an earlier event that was far ahead and never verified.
                 chain.latest = chain.latest.min(id.sequence.saturating_add(MAX_REORDERING));
             }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use huddle_types::{
-    Epoch, Event, EventBody, EventId, EventRef, Frontier, Hash, Instant, PublicKey, Roster, Sequence, TimestampMs,
-    VoterId,
+    Epoch, Event, EventBody, EventId, EventRef, Frontier, Hash, Instant, PeerId, PublicKey, Roster, Sequence,
+    TimestampMs, VoterId,
 };
 use rustc_hash::FxHashMap;
 
@@ -58,6 +58,15 @@ pub(crate) struct Chain {
     pub direct_at: Option<Instant>,
     /// When an event of this voter last verified.
     pub verified_at: Option<Instant>,
+    pub first_fresh: Option<FreshEvent>,
+}
+
+/// The first valid event that a peer sent as its own new one since [`Pool::fresh_since`](super::Pool::fresh_since).
+#[derive(Clone, Copy)]
+pub(crate) struct FreshEvent {
+    pub received_at: Instant,
+    pub peer: PeerId,
+    pub sequence: Sequence,
 }
 
 #[derive(Default)]
@@ -223,11 +232,15 @@ impl Table {
 
     /// Returns the creator's encoding of `event`, unless a nearby roster change leaves its epoch in doubt.
     pub fn derive_encoding(&self, event: &Event) -> Option<Arc<[u8]>> {
-        let parents = &event.body().parents;
         let self_parent = self.find_record(event.body().get_self_parent()?)?.compact.as_deref()?;
-        let is_certain = CompactEvent::parse(&mut &*self_parent, &self.epochs).ok()?.epoch == self.epoch.into()
-            && self.epochs.iter().all(|(epoch, _)| epoch <= self.epoch)
-            && parents.iter().all(|parent| self.find_record(parent).is_some());
+        let is_in_epoch = CompactEvent::parse(&mut &*self_parent, &self.epochs).ok()?.epoch == self.epoch.into();
+        self.encode_in_present_epoch(event).filter(|_| is_in_epoch)
+    }
+
+    /// Returns the creator's encoding of `event`, provided that it is not from an earlier epoch.
+    pub fn encode_in_present_epoch(&self, event: &Event) -> Option<Arc<[u8]>> {
+        let is_certain = self.epochs.iter().all(|(epoch, _)| epoch <= self.epoch)
+            && event.body().parents.iter().all(|parent| self.find_record(parent).is_some());
         self.compact_event(event).filter(|_| is_certain)?.encode(&self.epochs).map(Arc::from)
     }
 

@@ -175,9 +175,9 @@ impl Unicast {
     }
 
     /// Queues the answer to `request`. Nobody else hears it, so this node answers for every creator.
-    pub fn handle_request(&mut self, now: Instant, peer: PeerId, request: &Request, pool: &Pool, pacer: &Pacer) {
+    pub fn handle_request(&mut self, now: Instant, peer: PeerId, request: &Request, pool: &Pool) {
         let Some(Neighbor { responder, .. }) = self.neighbors.peers.get_mut(&peer) else { return };
-        responder.handle_request(now, peer, request, request.relay, &pool.table, pacer.get_round_trip() / 2);
+        responder.handle_request(now, peer, request, request.relay, &pool.table);
         if request.ranges.is_empty() && responder.is_empty() {
             responder.push_section(Section::Summary(pool.table.build_summary(Some(request.epoch))));
         }
@@ -216,10 +216,12 @@ impl Unicast {
     }
 
     /// Sends one frame of answers, and returns its length.
-    pub fn send_answer(&mut self, pool: &Pool) -> Option<usize> {
+    pub fn send_answer(&mut self, pool: &Pool, suppressed_until: Instant) -> Option<usize> {
         let waiting = self.neighbors.peers.iter_mut().filter(|(_, neighbor)| !neighbor.responder.is_empty());
         let (&peer, neighbor) = waiting.min_by_key(|(peer, _)| **peer <= self.answered_peer)?;
-        let sections = neighbor.responder.take_sections(self.max_frame_bytes.saturating_sub(Frame::HEADER_BYTES));
+        let sections = neighbor
+            .responder
+            .take_sections(self.max_frame_bytes.saturating_sub(Frame::HEADER_BYTES), suppressed_until);
         self.answered_peer = peer;
         Some(self.send_sections(Destination::Peer(peer), sections, pool))
     }
