@@ -94,6 +94,7 @@ pub(crate) fn build_request(
     abandoned.iter().for_each(|hint| pool.abandon_gap(now, hint));
     // The relay serves the first ranges, and all requesters overhear it, so they should ask for different ones.
     ranges.shuffle(rng);
+    tracing::trace!(gap_count, range_count = ranges.len(), max_request_count, "requesting events");
     (!ranges.is_empty()).then_some((ranges, 1 << max_request_count))
 }
 

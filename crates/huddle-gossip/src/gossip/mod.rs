@@ -144,6 +144,8 @@ impl Gossip {
             unicast.restart_discovery(now);
         }
         self.set_roster(now, roster, None);
+        let (verified_count, gap_count) = (self.events.len(), self.pool.missing.gaps.len());
+        tracing::debug!(verified_count, gap_count, "replayed the buffered frames");
     }
 
     /// Starts the epoch of `roster`, in which this node votes as `own_voter`.

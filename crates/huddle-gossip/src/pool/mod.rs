@@ -143,6 +143,9 @@ impl Pool {
         if is_credible {
             self.add_gaps(now, EventId { sequence: id.sequence.saturating_sub(1), ..id }, self.period);
         }
+        if is_credible && self.table.record_skipped_event(now, id, matches!(origin, Origin::Creator(_))) {
+            self.outputs.extend(orphan.compact.clone().map(|compact| PoolOutput::Credible { id, compact, origin }));
+        }
         if !self.is_in_window(id) {
             return;
         }

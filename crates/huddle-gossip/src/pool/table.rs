@@ -184,6 +184,20 @@ impl Table {
         });
     }
 
+    /// Returns whether a restored checkpoint ordered `id` and nothing of its voter has verified since. Buffered repair
+    /// data covers such an event together with live ones, and names it relative to the events heard before.
+    pub fn record_skipped_event(&mut self, now: Instant, id: EventId, is_direct: bool) -> bool {
+        let is_skipped = |chain: &&mut Chain| chain.verified_at.is_none() && id.sequence <= chain.complete;
+        let Some(chain) = self.get_chain_mut(id.voter).filter(is_skipped) else { return false };
+        if chain.direct_at.is_some() {
+            chain.latest = chain.latest.max(id.sequence);
+        } else if is_direct {
+            chain.latest = id.sequence;
+        }
+        chain.direct_at = is_direct.then_some(now).or(chain.direct_at);
+        true
+    }
+
     pub fn insert_event(&mut self, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
         let body = event.body();
         let mut clock = VectorClock::default();
