@@ -25,6 +25,8 @@ Figures marked "estimate" are arithmetic; those options were not built. The othe
 
 ## Results and misses
 
+The refund cap and the stall's snapshot were changed later: see [festival-money.md](festival-money.md).
+
 - Execution takes 607, 543 and 553 ns per transfer, Merkle append included.
 - The log averages 12.8 bytes per record (41.5 MB for six hours). The goal was 12; the record time is the excess.
 - 80 funded accounts after six hours make a snapshot of 20,423 bytes, 28.4 kB with its certificate. The goal was 20 kB.

@@ -61,7 +61,9 @@ impl Ledger {
     pub(crate) fn reopen_account(&mut self, id: AccountId, join: &Join) {
         let account = self.state.get_account_mut(id);
         account.status = AccountStatus::Open;
-        account.name = join.name.clone();
+        if !join.name.as_str().is_empty() {
+            account.name = join.name.clone();
+        }
     }
 
     pub(crate) fn check_appointment(&self, sender: AccountId, host: AccountId) -> Result<(), Rejection> {

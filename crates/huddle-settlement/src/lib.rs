@@ -11,7 +11,7 @@ mod selection;
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::VerifiedStatement;
-use huddle_types::{GroupId, PublicKey, Ticket};
+use huddle_types::{GroupId, Name, PublicKey, Ticket};
 use serde::Serialize;
 
 pub use files::{FileError, RefusedFile, read_statements};
@@ -51,6 +51,13 @@ pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
         copies_by_group.entry(*statement.group()).or_default().push(statement);
     }
     let (mut settlement, mut selected) = (Settlement::default(), Vec::new());
+    for &group in terms.registered_groups.iter().filter(|group| !copies_by_group.contains_key(group)) {
+        settlement.withheld_groups.push(WithheldGroup {
+            group,
+            name: Name::default(),
+            reason: WithholdingReason::NoStatement,
+        });
+    }
     for copies in copies_by_group.into_values() {
         match selection::select_statement(copies) {
             Ok(statement) => selected.push(statement),

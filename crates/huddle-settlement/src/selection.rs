@@ -28,6 +28,9 @@ pub enum WithholdingReason {
     /// The copies together show that the certified state breaks a rule about money.
     #[error("{0}")]
     FailedAudit(String),
+    /// The group is registered, and no valid statement of it was collected.
+    #[error("no valid statement was collected")]
+    NoStatement,
 }
 
 fn find_conflict(copies: &[VerifiedStatement]) -> Option<CertificateConflict> {

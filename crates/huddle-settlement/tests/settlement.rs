@@ -126,6 +126,12 @@ fn withholds_a_group_with_two_histories_and_reserves_its_draws() {
 }
 
 #[test]
+fn reports_a_registered_stall_with_no_statement() {
+    let terms = Terms { registered_groups: [create_genesis(0).compute_group_id()].into(), ..create_terms() };
+    assert_eq!(settle(Vec::new(), &terms).withheld_groups[0].reason, WithholdingReason::NoStatement);
+}
+
+#[test]
 fn copies_with_partial_archives_complete_each_other() {
     let mut stall = TestGroup::new(create_genesis(0));
     for index in 0..130 {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use huddle_ledger::Ledger;
 use huddle_link::{BlobId, Link, Recipient, Sender};
 use huddle_store::{CertifiedState, Result, Store};
-use huddle_types::{CertificateConflict, Instant, RosterPin};
+use huddle_types::{CertificateConflict, Height, Instant, RosterPin};
 use rand::RngExt;
 
 use super::offers::{Offers, Requirements};
@@ -204,14 +204,14 @@ impl CheckpointClient {
             && context.ledger.is_some_and(|ledger| {
                 // A stalled group makes no checkpoint, but its members hold all events above their certified one.
                 !Progress::from_ledger(ledger).is_far_behind(peer, ledger.roster().voters.len())
-                    || (self.offers.is_group_stalled() && !self.offers.has_certified_above(ledger.height()))
+                    || (self.offers.is_group_stalled() && !self.offers.has_certified_above(get_obsolete_height(ledger)))
             })
     }
 
     fn get_requirements(&self, context: &Context) -> Requirements {
         let elapsed_s = (context.now - self.start_time).as_secs() as usize;
         Requirements {
-            own_height: context.ledger.map(Ledger::height),
+            own_height: context.ledger.map(get_obsolete_height),
             min_epoch: self.trust.get_epoch(),
             buffer_start: self.buffer_start,
             max_state_bytes: INITIAL_MAX_STATE_BYTES.saturating_mul(1 + elapsed_s),
@@ -264,7 +264,7 @@ impl CheckpointClient {
             return Ok(Some(Output::Conflict(Box::new(conflict))));
         }
         let is_obsolete = checkpoint.roster.epoch < self.trust.get_epoch()
-            || context.ledger.is_some_and(|ledger| ledger.height() >= checkpoint.height);
+            || context.ledger.is_some_and(|ledger| get_obsolete_height(ledger) >= checkpoint.height);
         if is_obsolete {
             self.abandon_transfer(context.link);
         } else if is_endorsed && let Some(output) = restore_ledger(shared, signed) {
@@ -330,4 +330,11 @@ fn restore_ledger(shared: &mut Shared, certified: &CertifiedState) -> Option<Out
     tracing::debug!(height = checkpoint.height, snapshot_bytes, anchor_bytes, "verified a checkpoint");
     shared.statistics.restored_count += 1;
     Some(Output::Restored(Box::new(ledger), Box::new(certified.clone())))
+}
+
+/// Returns the height up to which `ledger` needs no checkpoint. A closed group no longer gossips, so the certificate of
+/// a pending closing checkpoint may be available only by fetching that checkpoint.
+fn get_obsolete_height(ledger: &Ledger) -> Height {
+    let closing = ledger.get_pending_checkpoint().filter(|checkpoint| checkpoint.is_closing);
+    closing.map_or(ledger.height(), |checkpoint| checkpoint.height.saturating_sub(1))
 }

@@ -105,6 +105,18 @@ fn dissolved_group_serves_its_closing_checkpoint() {
 }
 
 #[test]
+fn member_that_missed_only_the_closing_signatures_fetches_them() {
+    let mut group = create_group(5);
+    group.submit_operation(AccountId(0), Operation::Dissolve).unwrap();
+    group.run_block();
+    let mut network = Network::new(group, 0);
+    network.disconnect_node(RETURNER);
+    assert!(network.nodes[RETURNER].replica.ledger.get_pending_checkpoint().unwrap().is_closing);
+    network.start_catch_up(&[RETURNER]);
+    network.run_until(3, |network| network.nodes[RETURNER].replica.ledger.is_closed());
+}
+
+#[test]
 fn transfer_continues_from_another_peer_when_its_source_vanishes() {
     let mut network = create_absence(8, 0);
     (0..100).for_each(|_| _ = network.groups[0].join_by_invite());

@@ -1,5 +1,7 @@
 //! Takes each submission from its client id to exactly one result.
 
+use std::time::Duration;
+
 use huddle_store::Result as StoreResult;
 use huddle_types::{AccountId, EntryRecord, Instant, Item, LogRecord, Nonce, Operation, Position, Rejection};
 
@@ -11,6 +13,8 @@ use crate::{Error, Request, Result, SubmissionId, SubmissionState, SubmissionVie
 
 /// Bounds memory without a quorum, and the queueing delay under overload.
 const MAX_PENDING_COUNT: usize = 2048;
+/// A refund's proof may also await Merkle nodes from catch-up, whose arrival changes no block.
+const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 impl ClientRequest {
     fn into_view(self, state: SubmissionState, position: Option<Position>, reason: Option<&str>) -> SubmissionView {
@@ -159,6 +163,8 @@ impl Engine {
                 Err(Unprepared::Archived(account)) => return self.request_revival(account),
                 Err(Unprepared::Unproven(position)) => {
                     self.request_checkpoint(position);
+                    self.lifecycle.outbox_retry_at = Some(self.now + PROOF_RETRY_INTERVAL);
+                    self.set_deadline(self.lifecycle.outbox_retry_at);
                     return Ok(());
                 }
                 Err(Unprepared::Invalid(Error::LogUnavailable { .. })) if !self.local.missed_ranges.is_empty() => {
