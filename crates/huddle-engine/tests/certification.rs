@@ -24,7 +24,7 @@ fn get_certified_balance(idle_s: u64, should_sleep: bool) -> Option<i64> {
     let mut engine = Engine::create(config, Store::open_memory(&MemoryDisk::default()).unwrap(), group, now).unwrap();
     engine.submit(now, "deposit".parse().unwrap(), request).unwrap();
     for step_index in 0..idle_s * 100 {
-        now = now + Duration::from_millis(10);
+        now += Duration::from_millis(10);
         if should_sleep && step_index == 200 {
             engine.sleep(now).unwrap();
         }
