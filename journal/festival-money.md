@@ -38,3 +38,5 @@ The rejected options below were argued and not built; their figures are arithmet
   left between the closing checkpoint and its certificate refused that checkpoint as not newer than its own state.
 - The request for a checkpoint before sleep was first tied to the `suspending` phase, and a sole voter fell asleep
   without the checkpoint. It is now part of the call to sleep.
+- `huddle statement` first stopped waiting as soon as the status reported a missing quorum. On two loaded cores, 1 of 6
+  end-to-end runs then saved an unclosed statement just after `dissolve`. It now waits for its timeout.

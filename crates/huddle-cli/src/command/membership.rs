@@ -139,7 +139,7 @@ impl AppointHostCommand {
     }
 }
 
-pub fn is_participating(status: &Status) -> bool {
+fn is_participating(status: &Status) -> bool {
     matches!(status.phase, Phase::Resuming | Phase::Voting)
 }
 

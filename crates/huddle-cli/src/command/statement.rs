@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use huddle_api::{ExportFormat, ExportQuery, Scope};
-use huddle_engine::{Request, StatementView};
+use huddle_engine::{Phase, Request, StatementView};
 use serde_json::json;
 
 use super::context::{Context, GroupContext};
@@ -36,13 +36,10 @@ pub struct StatementCommand {
 impl StatementCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
-        let fetch = async || Ok((group.client.export_statement().await?, group.client.get_status().await?));
-        let (view, _) = (self.timeout)
-            .poll_request(fetch, |(view, status)| {
-                let can_certify = super::membership::is_participating(status) && status.needed_voter_count == 0;
-                view.log_length >= group.status.log_head.length || !can_certify
-            })
-            .await?;
+        // A missing quorum is no reason to stop waiting: it is an estimate, and a closing certificate may be moments away.
+        let is_offline = matches!(group.status.phase, Phase::Asleep | Phase::Left | Phase::Expelled | Phase::Halted);
+        let is_complete = |view: &StatementView| is_offline || view.log_length >= group.status.log_head.length;
+        let view = self.timeout.poll_request(async || group.client.export_statement().await, is_complete).await?;
         if let Some(path) = &self.output_file {
             write_file(path, &view.file)?;
         }

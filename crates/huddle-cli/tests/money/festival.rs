@@ -100,7 +100,8 @@ async fn run_stalls(operator: &Operator, network: &Network, tickets: &[CsvRow]) 
     crepes.serve_customer(&ada, "1.75").await;
     ada.process.kill().await.unwrap();
     crepes.vendor.run_command(&["dissolve", "--timeout", "1"]).await.expect_text(4);
-    let text = save_statement(operator, &crepes.vendor, "Crepes", "Crepes").await;
+    let path = operator.get_path("statements/Crepes.json");
+    let text = crepes.vendor.run_text(&["statement", "--timeout", "0", "--output", path.to_str().unwrap()]).await;
     assert!(text.starts_with("NOT CLOSED") && text.contains("2 later final entries"), "{text}");
 }
 
