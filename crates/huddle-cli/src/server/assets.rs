@@ -32,6 +32,8 @@ const FILES: &[(&str, &str)] = embed_files![
     "wallet/notices.js",
     "wallet/overview.js",
     "wallet/payments.js",
+    "wallet/requests.js",
+    "wallet/statement.js",
     "wallet/wallet.css",
 ];
 

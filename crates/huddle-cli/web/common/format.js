@@ -46,3 +46,12 @@ export function formatCount(count, singular) {
 export function formatError(error) {
   return capitalizeText(error instanceof Error ? error.message : String(error));
 }
+
+/**
+ * The quotation marks keep a member's text from passing as the wallet's.
+ * @param {string | undefined} memo
+ * @returns {string | undefined}
+ */
+export function quoteMemo(memo) {
+  return memo && `“${memo}”`;
+}

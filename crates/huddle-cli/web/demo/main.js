@@ -135,6 +135,7 @@ function createPhoneCard(member, index) {
  * @returns {void}
  */
 function renderPhone(member, index, { settings }) {
+  const isOpen = !["left", "expelled", "dissolved", "halted"].includes(member.phase);
   const isAsleep = member.phase === "asleep" || member.phase === "suspending";
   const heading = createElement(
     "div",
@@ -153,7 +154,7 @@ function renderPhone(member, index, { settings }) {
   updateChildren(`summary-${index}`, [heading, createElement("small", {}, figures)]);
   updateChildren(`controls-${index}`, [
     createElement("a", { href: member.wallet_url, target: "_blank" }, "Open wallet"),
-    createButton(
+    isOpen && createButton(
       isAsleep ? "Wake" : "Sleep",
       () => sendControl(isAsleep ? { wake: index } : { sleep: index }),
       "compact",

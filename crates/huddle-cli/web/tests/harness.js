@@ -5,7 +5,7 @@ import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { after } from "node:test";
 import { promisify } from "node:util";
 import { chromium } from "playwright-core";
@@ -18,7 +18,7 @@ const PHONE_VIEWPORT = { width: 390, height: 800 };
 /** Bounds every wait, so that a hang fails the test. It is not a speed target. */
 const TIMEOUT_MS = 60_000;
 
-export const directory = await mkdtemp(join(tmpdir(), "huddle-browser-"));
+const directory = await mkdtemp(join(tmpdir(), "huddle-browser-"));
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
 /** @type {(() => Promise<unknown>)[]} */
 const processStoppers = [];
@@ -33,13 +33,15 @@ after(async () => {
 });
 
 /**
- * Starts `huddle` and waits until its output contains `readyText`. The process ends with the test file.
+ * Starts a program and waits until its output contains `readyText`. The process ends with the test file.
  * @param {string[]} commandArguments
  * @param {string} readyText
+ * @param {"huddle" | "huddle-bench"} programName
  * @returns {Promise<{child: ChildProcess, output: string}>}
  */
-export function startProcess(commandArguments, readyText) {
-  const child = spawn(PROGRAM, commandArguments, { env: { TMPDIR: directory } });
+export function startProcess(commandArguments, readyText, programName = "huddle") {
+  const child = spawn(join(dirname(PROGRAM), programName), commandArguments, { env: { TMPDIR: directory } });
+  process.on("exit", () => child.kill("SIGKILL"));
   processStoppers.push(async () => child.kill("SIGKILL") && once(child, "exit"));
   return new Promise((resolve, reject) => {
     let output = "";
@@ -141,4 +143,29 @@ export async function waitForItem(page, listName, ...texts) {
  */
 export function getIconName(item) {
   return item.locator("[data-icon]").getAttribute("data-icon");
+}
+
+/** @returns {Promise<string>} The `--transport` option for a new radio emulator. */
+export async function startRadio() {
+  const { output } = await startProcess(["radio", "--listen=127.0.0.1:0", "--json"], "\n");
+  return `--transport=radio:${JSON.parse(output).address}`;
+}
+
+/**
+ * @param {string} name
+ * @returns {string} The `--data-dir` option of the node `name`.
+ */
+export function getDataOption(name) {
+  return `--data-dir=${join(directory, name)}`;
+}
+
+/**
+ * Clicks a button that saves a file, and checks the file with `huddle verify`.
+ * @param {Page} page
+ * @param {string} buttonName
+ * @returns {Promise<string>} What the file proves.
+ */
+export async function verifyDownload(page, buttonName) {
+  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, buttonName)]);
+  return runCommand("verify", await download.path());
 }

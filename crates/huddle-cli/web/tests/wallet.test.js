@@ -1,22 +1,23 @@
 // Two new nodes go from an empty wallet to a dissolved group. Each test continues from the previous one.
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
 import {
   clickButton,
-  directory,
+  getDataOption,
   getIconName,
   openPage,
   runCommand,
   saveScreenshot,
   sendPayment,
   startProcess,
+  startRadio,
   submitForm,
+  verifyDownload,
   waitForItem,
 } from "./harness.js";
 
-const radio = await startProcess(["radio", "--listen=127.0.0.1:0", "--json"], "\n");
+const transport = await startRadio();
 
 /**
  * @param {string} name
@@ -24,8 +25,7 @@ const radio = await startProcess(["radio", "--listen=127.0.0.1:0", "--json"], "\
  * @returns {Promise<{page: import("playwright-core").Page, node: import("node:child_process").ChildProcess}>}
  */
 async function openNewWallet(name, colorScheme) {
-  const dataDirectory = `--data-dir=${join(directory, name)}`;
-  const transport = `--transport=radio:${JSON.parse(radio.output).address}`;
+  const dataDirectory = getDataOption(name);
   const { child: node } = await startProcess(["node", "--supervised", dataDirectory, transport], "ready\n");
   return { page: await openPage(await runCommand("wallet", dataDirectory), { colorScheme }), node };
 }
@@ -95,6 +95,49 @@ test("a retry after a lost response pays once", async () => {
   await sendPayment(ben, { payee: "Ann", amount: "10", memo: "Firewood" });
   await waitForItem(ben, "Activity", "Firewood", "Final");
   await ben.getByText("80.00 EUR spendable").waitFor();
+});
+
+test("a debtor declines a request and pays its share of a split", async () => {
+  await clickButton(ann, "Request");
+  await submitForm(ann, { "Request from": "Ben", Amount: "4", Memo: "Ice" });
+  const request = await waitForItem(ben, "Payment requests", "Ann asks you for", "Ice", "4.00 EUR");
+  await clickButton(ann, "Split");
+  await saveScreenshot(ann, "split");
+  await submitForm(ann, { Amount: "30", Memo: "Dinner" });
+  const share = await waitForItem(ben, "Payment requests", "Dinner", "15.00 EUR");
+  await saveScreenshot(ben, "requests");
+  await clickButton(request, "Decline");
+  await submitForm(ben);
+  await clickButton(share, "Pay");
+  await submitForm(ben);
+  await waitForItem(ann, "Activity", "From Ben", "+15.00 EUR", "Final");
+  await ben.getByRole("list", { name: "Payment requests" }).waitFor({ state: "hidden" });
+  await ben.getByText("65.00 EUR spendable").waitFor();
+});
+
+test("a payee refunds part of a payment, and the payer saves a receipt that verifies", async () => {
+  await (await waitForItem(ben, "Activity", "Tent")).click();
+  await saveScreenshot(ben, "payment");
+  await clickButton(ben, "Refund");
+  await submitForm(ben, { Amount: "6.40" });
+  await (await waitForItem(ann, "Activity", "Refund from Ben", "+6.40 EUR", "Final")).click();
+  await clickButton(ann, "Receipt");
+  assert.match(await verifyDownload(ann, "Save the receipt"), /receipt.*6\.40 EUR/);
+});
+
+test("after dissolution both wallets save the same closing statement", async () => {
+  await ann.getByRole("radio", { name: "Group" }).check();
+  await clickButton(ann, "Dissolve the group");
+  await submitForm(ann);
+  const findings = [];
+  for (const page of [ann, ben]) {
+    await clickButton(page, "Closing statement");
+    await waitForItem(page, "Balances", "Ben", "58.60 EUR");
+    findings.push(await verifyDownload(page, "Save the statement"));
+  }
+  assert.match(findings[0] ?? "", /, closed/);
+  assert.equal(findings[0], findings[1]);
+  await saveScreenshot(ann, "statement");
 });
 
 test("the page says when its node is gone", async () => {

@@ -1,10 +1,12 @@
 // The list of this account's pending submissions and final entries.
 
 import { createButton, createElement } from "../common/dom.js";
-import { formatCode } from "../common/format.js";
+import { formatCode, quoteMemo } from "../common/format.js";
 import { createBadge, createDescriptionList, createRow } from "./components.js";
 import { openDialog } from "./dialog.js";
 import { describeCondition } from "./notices.js";
+import { openRefundForm } from "./requests.js";
+import { openReceiptForm } from "./statement.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
@@ -119,7 +121,6 @@ function createAmount(amount, state) {
  * @returns {Summary}
  */
 function summarizeRequest(group, request) {
-  if (typeof request === "string") return { title: formatCode(request) };
   if ("transfer" in request) {
     const { payee, amount, reference } = request.transfer;
     return { title: `To ${group.formatKey(payee)}`, amount: group.formatMoney(-amount), memo: quoteMemo(reference) };
@@ -128,6 +129,19 @@ function summarizeRequest(group, request) {
     const { account, amount } = request.deposit;
     return { title: `Deposit for ${group.formatKey(account)}`, amount: group.formatMoney(amount) };
   }
+  if ("pay_request" in request) {
+    const { payee, shares, reference } =
+      group.requests.find(({ position }) => position === request.pay_request.position) ?? {};
+    const share = shares?.find(({ debtor }) => debtor.key === group.status.key);
+    if (share)
+      return {
+        title: `To ${group.formatAccount(payee)}`,
+        amount: group.formatMoney(-share.amount),
+        memo: quoteMemo(reference),
+      };
+  }
+  if ("refund" in request && request.refund.amount)
+    return { title: "Refund", amount: group.formatMoney(-request.refund.amount) };
   return { title: formatCode(Object.keys(request).join()) };
 }
 
@@ -136,24 +150,16 @@ function summarizeRequest(group, request) {
  * @param {Schemas["EntryView"]} entry
  * @returns {Summary}
  */
-function summarizeEntry(group, { kind, account, counterparty, amount, reference }) {
+function summarizeEntry(group, { kind, account, counterparty, amount, reference, refunded_position }) {
   const money = typeof amount === "number" ? group.formatMoney(amount) : "";
   const memo = quoteMemo(reference);
   if (kind === "deposit") return { title: `Deposit for ${group.formatAccount(counterparty)}`, amount: money };
   if (kind === "funded") return { title: "Money added", amount: `+${money}` };
   if (kind !== "transfer") return { title: ENTRY_TITLES[kind] ?? formatCode(kind), amount: money, memo };
+  const [outgoing, incoming] = typeof refunded_position === "number" ? ["Refund to", "Refund from"] : ["To", "From"];
   return account?.key === group.status.key
-    ? { title: `To ${group.formatAccount(counterparty)}`, amount: `−${money}`, memo }
-    : { title: `From ${group.formatAccount(account)}`, amount: `+${money}`, memo };
-}
-
-/**
- * The quotation marks keep a member's text from passing as the wallet's.
- * @param {string | undefined} memo
- * @returns {string | undefined}
- */
-export function quoteMemo(memo) {
-  return memo && `“${memo}”`;
+    ? { title: `${outgoing} ${group.formatAccount(counterparty)}`, amount: `−${money}`, memo }
+    : { title: `${incoming} ${group.formatAccount(account)}`, amount: `+${money}`, memo };
 }
 
 /**
@@ -171,5 +177,13 @@ function openEntryDialog(group, entry) {
     Time: new Date(entry.unix_time_ms).toLocaleString(),
     "Log position": String(entry.position),
   };
-  openDialog(title, createDescriptionList(values));
+  const isPayment = entry.kind === "transfer" && entry.result === "applied";
+  const isRefundable =
+    isPayment && entry.counterparty?.key === group.status.key && typeof entry.refunded_position !== "number";
+  openDialog(
+    title,
+    createDescriptionList(values),
+    isRefundable && group.isOpen() && createButton("Refund", () => openRefundForm(group, entry)),
+    isPayment && createButton("Receipt", () => openReceiptForm(group, entry.position)),
+  );
 }

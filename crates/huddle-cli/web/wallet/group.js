@@ -22,6 +22,8 @@ export class Group {
   submissions = new Map();
   /** @type {Schemas["ForkProofView"][]} */
   forkProofs = [];
+  /** @type {Schemas["PaymentRequestView"][]} */
+  requests = [];
 
   #pageCount = 1;
   #abortController = new AbortController();
@@ -82,6 +84,7 @@ export class Group {
     this.status = await fetchJson("GET", this.path);
     this.balance = await fetchJson("GET", `${this.path}/balance`);
     this.members = await fetchJson("GET", `${this.path}/members`);
+    this.requests = await fetchJson("GET", `${this.path}/requests`);
     this.forkProofs = await fetchJson("GET", `${this.path}/fork-proofs`);
   }
 

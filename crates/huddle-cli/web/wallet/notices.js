@@ -5,6 +5,7 @@ import { capitalizeText, formatCount, formatError } from "../common/format.js";
 import { sendRequest } from "../common/http.js";
 import { createNotice, saveFile } from "./components.js";
 import { createAlert, loadDialog, openDialog } from "./dialog.js";
+import { openStatementDialog } from "./statement.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
@@ -89,7 +90,11 @@ export function createNotices(group) {
   const condition = describeCondition(group);
   const wakeNode = () =>
     group.sendCommand("wake").catch((error) => openDialog("Wake up", createAlert(formatError(error))));
-  const action = group.status.phase === "asleep" && createButton("Wake up", wakeNode, "primary");
+  const action =
+    group.status.phase === "asleep"
+      ? createButton("Wake up", wakeNode, "primary")
+      : group.status.phase === "dissolved" &&
+        createButton("Closing statement", () => openStatementDialog(group), "primary");
   return [
     condition && createNotice({ ...condition, action }),
     ...group.forkProofs.map((view) => createForkNotice(group, view)),

@@ -7,6 +7,8 @@ import { createBadge, createDescriptionList, createIcon, createRow } from "./com
 import { openInviteDialog, openLeaveForm, openSleepForm } from "./membership.js";
 import { createNotices } from "./notices.js";
 import { openDepositForm, openPayForm } from "./payments.js";
+import { createRequestRow, openRequestForm, openSplitForm } from "./requests.js";
+import { openDissolveForm, openStatementDialog } from "./statement.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { IconName, Tone } from "./components.js" */
@@ -36,6 +38,7 @@ export function renderGroup(group) {
   updateChildren("notices", createNotices(group));
   updateChildren("balance", ownMember ? createBalance(group) : []);
   updateChildren("actions", group.isOpen() ? createActions(group) : []);
+  updateChildren("requests", group.isOpen() ? group.requests.map((request) => createRequestRow(group, request)) : []);
   updateChildren("activity", createActivityRows(group));
   updateChildren("members", createMemberRows(group));
   updateChildren("details", createDetails(group));
@@ -67,6 +70,8 @@ function createActions(group) {
     createElement("button", { type: "button", click: () => open(group) }, createIcon(name), formatCode(name));
   return [
     createAction("pay", openPayForm),
+    createAction("request", openRequestForm),
+    createAction("split", openSplitForm),
     group.status.settings.issuer === group.status.key && createAction("deposit", openDepositForm),
     group.findOwnMember()?.is_host && createAction("invite", openInviteDialog),
   ];
@@ -111,7 +116,9 @@ function createDetails(group) {
   };
   return [
     createDescriptionList(values, "card"),
+    createButton("Statement", () => openStatementDialog(group)),
     group.isOpen() && status.phase !== "asleep" && createButton("Go to sleep", () => openSleepForm(group)),
     group.isOpen() && createButton("Leave the group", () => openLeaveForm(group), "danger"),
+    group.isOpen() && createButton("Dissolve the group", () => openDissolveForm(group), "danger"),
   ];
 }

@@ -1,6 +1,7 @@
 // Forms that move money.
 
 import { createElement } from "../common/dom.js";
+import { formatMoney } from "../common/format.js";
 import { fetchJson } from "../common/http.js";
 import { createField, openForm } from "./dialog.js";
 
@@ -24,11 +25,12 @@ export async function parseAmount(text, settings) {
 /**
  * @param {Group} group
  * @param {string} [hint]
- * @param {string} value
+ * @param {number} [initialAmount]
  * @returns {{field: HTMLElement, readAmount: () => Promise<number>}}
  */
-export function createAmountField(group, hint, value = "") {
+export function createAmountField(group, hint, initialAmount) {
   const { settings } = group.status;
+  const value = initialAmount ? formatMoney(initialAmount, { ...settings, currency: "" }) : "";
   const input = createElement("input", { inputmode: "decimal", required: true, value });
   return {
     field: createField(`Amount in ${settings.currency}`, input, hint),

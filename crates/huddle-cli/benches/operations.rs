@@ -1,0 +1,106 @@
+//! Times each user-facing operation through the CLI and HTTP, on a new group and again on a long log.
+//!
+//! `ENTRY_COUNT=3000000 cargo bench -p huddle-cli`. Every entry of the long log is the measured node's own payment.
+
+#[path = "../tests/common/mod.rs"]
+mod common;
+
+use std::time::{Duration, Instant};
+
+use common::{Network, Phone};
+use futures_util::{StreamExt, stream};
+use huddle_engine::{Phase, Request};
+use reqwest::Method;
+
+const DEFAULT_ENTRY_COUNT: u64 = 100_000;
+const REPETITION_COUNT: usize = 9;
+const CONCURRENT_SUBMISSION_COUNT: usize = 8;
+
+/// Prints the median and the maximum duration of `operation`.
+async fn time_operation<T>(name: &str, repetition_count: usize, mut operation: impl AsyncFnMut() -> T) {
+    let mut durations = Vec::new();
+    for _ in 0..repetition_count {
+        let started_at = Instant::now();
+        operation().await;
+        durations.push(started_at.elapsed());
+    }
+    durations.sort();
+    println!("| {name} | {:.1?} | {:.1?} |", durations[repetition_count / 2], durations[repetition_count - 1]);
+}
+
+async fn time_command(phone: &Phone, repetition_count: usize, command: &str) {
+    let arguments: Vec<_> = command.split(' ').collect();
+    time_operation(&format!("huddle {command}"), repetition_count, async || phone.run_text(&arguments).await).await;
+}
+
+async fn time_reads(phone: &Phone) {
+    let group = phone.connect_group().await;
+    let middle = group.get_log_head(None).await.unwrap().length / 2;
+    let (page_path, head_path) =
+        (format!("/entries?scope=all&limit=1000&cursor={middle}"), format!("/head?length={middle}"));
+    for path in
+        ["", "/balance", "/members", "/submissions", "/entries?order=descending", &page_path, &head_path, "/metrics"]
+    {
+        let fetch_body = async || {
+            let response = group.build_request(Method::GET, path).send().await.unwrap();
+            response.error_for_status().unwrap().bytes().await.unwrap()
+        };
+        time_operation(&format!("GET …{path}"), REPETITION_COUNT, fetch_body).await;
+    }
+    for command in ["status", "balance", "members", "pending", "history", "history --all --limit 1000", "invite --qr"] {
+        time_command(phone, REPETITION_COUNT, command).await;
+    }
+}
+
+async fn time_membership(network: &Network, host: &Phone, newcomer_name: &'static str) {
+    let (newcomer, invite) = (network.start_phone(newcomer_name).await, host.run_text(&["invite"]).await);
+    time_operation("huddle join", 1, async || newcomer.run_text(&["join", &invite]).await).await;
+    for commands in [&["sleep", "wake"][..], &["leave"]] {
+        newcomer.wait_for_status(|status| status.phase == Phase::Voting).await;
+        for command in commands {
+            time_command(&newcomer, 1, command).await;
+        }
+    }
+}
+
+async fn fill_log(payer: &Phone, payee: &Phone, entry_count: u64) {
+    let group = payer.connect_group().await;
+    let payee = payee.process.client().get_node_info().await.unwrap().key;
+    let request = Request::Transfer { payee, amount: 1, reference: String::new() };
+    let submit_payment = async |index: u64| {
+        let id = format!("{index:08}").parse().unwrap();
+        while let Err(error) = group.submit(&id, &request).await {
+            assert!(error.is_retryable(), "payment {index}: {error}");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        if (index + 1).is_multiple_of(DEFAULT_ENTRY_COUNT) {
+            eprintln!("submitted {} of {entry_count} payments", index + 1);
+        }
+    };
+    stream::iter(0..entry_count).for_each_concurrent(CONCURRENT_SUBMISSION_COUNT, &submit_payment).await;
+    // Payments are ordered by nonce, so this one waits for all the others.
+    payer.run_text(&["pay", &payee.to_string(), "1"]).await;
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let entry_count = std::env::var("ENTRY_COUNT").map_or(DEFAULT_ENTRY_COUNT, |text| text.parse().unwrap());
+    let network = Network::start().await;
+    let [mut ann, ben, _cleo, _dev] = network.form_group(["Ann", "Ben", "Cleo", "Dev"]).await;
+    ann.run_text(&["deposit", "1000000"]).await;
+    for (entry_count, newcomer_name) in [(0, "Eva"), (entry_count, "Finn")] {
+        println!("\n| After {entry_count} payments | Median | Maximum |\n| --- | --- | --- |");
+        time_operation("Making those payments over HTTP", 1, async || fill_log(&ann, &ben, entry_count).await).await;
+        time_reads(&ann).await;
+        for command in ["pay Ben 1 --no-wait", "pay Ben 1", "deposit 1"] {
+            time_command(&ann, REPETITION_COUNT, command).await;
+        }
+        time_membership(&network, &ann, newcomer_name).await;
+        let restart_node = async || {
+            ann.process.kill().await.unwrap();
+            ann = network.start_phone("Ann").await;
+            ann.wait_for_status(|status| status.is_current).await
+        };
+        time_operation("huddle node, from SIGKILL until current", 3, restart_node).await;
+    }
+}
