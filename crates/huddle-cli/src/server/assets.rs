@@ -33,7 +33,9 @@ const FILES: &[(&str, &str)] = embed_files![
     "wallet/overview.js",
     "wallet/payments.js",
     "wallet/requests.js",
+    "wallet/scanner.js",
     "wallet/statement.js",
+    "wallet/tickets.js",
     "wallet/wallet.css",
 ];
 

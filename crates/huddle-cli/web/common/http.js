@@ -4,6 +4,7 @@
 /** @typedef {components["schemas"]} Schemas The API's types, generated from its OpenAPI document. */
 
 const TOKEN_KEY = "huddle-token";
+const RETRY_DELAY_MS = 500;
 
 /**
  * Moves the token from the link's fragment to this tab's storage, which keeps it out of the address bar.
@@ -31,16 +32,21 @@ export class ApiError extends Error {
 /**
  * @param {string} path
  * @param {RequestInit} options
+ * @param {number} retryCount How often to repeat the request after a retryable refusal.
  * @returns {Promise<Response>}
  */
-export async function sendRequest(path, options = {}) {
+export async function sendRequest(path, options = {}, retryCount = 0) {
   const headers = new Headers(options.headers);
   headers.set("Authorization", `Bearer ${sessionStorage.getItem(TOKEN_KEY) ?? ""}`);
   const response = await fetch(path, { ...options, headers }).catch((cause) => {
     throw new Error("The node is not reachable.", { cause });
   });
-  if (!response.ok) throw new ApiError((await response.json()).error);
-  return response;
+  if (response.ok) return response;
+  /** @type {Schemas["ErrorBody"]} */
+  const { error } = await response.json();
+  if (!error.retryable || retryCount === 0) throw new ApiError(error);
+  await waitForDelay(RETRY_DELAY_MS);
+  return sendRequest(path, options, retryCount - 1);
 }
 
 /**

@@ -154,11 +154,12 @@ function renderPhone(member, index, { settings }) {
   updateChildren(`summary-${index}`, [heading, createElement("small", {}, figures)]);
   updateChildren(`controls-${index}`, [
     createElement("a", { href: member.wallet_url, target: "_blank" }, "Open wallet"),
-    isOpen && createButton(
-      isAsleep ? "Wake" : "Sleep",
-      () => sendControl(isAsleep ? { wake: index } : { sleep: index }),
-      "compact",
-    ),
+    isOpen &&
+      createButton(
+        isAsleep ? "Wake" : "Sleep",
+        () => sendControl(isAsleep ? { wake: index } : { sleep: index }),
+        "compact",
+      ),
     createButton(member.is_partitioned ? "Reconnect" : "Cut off", togglePartition, "compact"),
   ]);
 }

@@ -18,7 +18,7 @@ const PHONE_VIEWPORT = { width: 390, height: 800 };
 /** Bounds every wait, so that a hang fails the test. It is not a speed target. */
 const TIMEOUT_MS = 60_000;
 
-const directory = await mkdtemp(join(tmpdir(), "huddle-browser-"));
+export const directory = await mkdtemp(join(tmpdir(), "huddle-browser-"));
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
 /** @type {(() => Promise<unknown>)[]} */
 const processStoppers = [];

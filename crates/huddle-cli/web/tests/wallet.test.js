@@ -1,9 +1,11 @@
 // Two new nodes go from an empty wallet to a dissolved group. Each test continues from the previous one.
 
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { test } from "node:test";
 import {
   clickButton,
+  directory,
   getDataOption,
   getIconName,
   openPage,
@@ -94,7 +96,7 @@ test("a retry after a lost response pays once", async () => {
   await submitForm(ben);
   await sendPayment(ben, { payee: "Ann", amount: "10", memo: "Firewood" });
   await waitForItem(ben, "Activity", "Firewood", "Final");
-  await ben.getByText("80.00 EUR spendable").waitFor();
+  await ben.getByText("70.00 EUR spendable").waitFor();
 });
 
 test("a debtor declines a request and pays its share of a split", async () => {
@@ -112,7 +114,7 @@ test("a debtor declines a request and pays its share of a split", async () => {
   await submitForm(ben);
   await waitForItem(ann, "Activity", "From Ben", "+15.00 EUR", "Final");
   await ben.getByRole("list", { name: "Payment requests" }).waitFor({ state: "hidden" });
-  await ben.getByText("65.00 EUR spendable").waitFor();
+  await ben.getByText("55.00 EUR spendable").waitFor();
 });
 
 test("a payee refunds part of a payment, and the payer saves a receipt that verifies", async () => {
@@ -132,12 +134,30 @@ test("after dissolution both wallets save the same closing statement", async () 
   const findings = [];
   for (const page of [ann, ben]) {
     await clickButton(page, "Closing statement");
-    await waitForItem(page, "Balances", "Ben", "58.60 EUR");
+    await waitForItem(page, "Balances", "Ben", "48.60 EUR");
     findings.push(await verifyDownload(page, "Save the statement"));
   }
   assert.match(findings[0] ?? "", /, closed/);
   assert.equal(findings[0], findings[1]);
   await saveScreenshot(ann, "statement");
+});
+
+test("a ticket holder joins and pays a stall in one step", async () => {
+  const keyPath = join(directory, "issuer.key");
+  await runCommand("issuer", "create-key", keyPath);
+  const issuer = await runCommand("issuer", "show-key", keyPath);
+  await runCommand("create", "Taco stall", "--name=Tacos", "--issuer", issuer, getDataOption("ann"));
+  await clickButton(ben, "Close");
+  await clickButton(ben, "Groups");
+  await clickButton(ben, "Add a prepaid ticket");
+  await submitForm(ben, { "Ticket text": await runCommand("issuer", "ticket", "50", "--key", keyPath) });
+  await clickButton(ben, "Pay a stall");
+  await submitForm(ben, { "Stall code": await runCommand("invite", "--stall", getDataOption("ann")), Amount: "4.50" });
+  await waitForItem(ben, "Activity", "To Tacos", "−4.50 EUR", "Final");
+  await saveScreenshot(ben, "stall");
+  await clickButton(ben, "Groups");
+  await waitForItem(ben, "Your tickets", "45.50 EUR left");
+  await saveScreenshot(ben, "groups");
 });
 
 test("the page says when its node is gone", async () => {

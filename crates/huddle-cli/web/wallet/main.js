@@ -7,6 +7,7 @@ import { createBadge, createNotice, createRow } from "./components.js";
 import { Group } from "./group.js";
 import { openCreateForm, openJoinForm } from "./membership.js";
 import { renderGroup } from "./overview.js";
+import { createTicketRow, openTicketForm } from "./tickets.js";
 
 /** @import { Schemas } from "../common/http.js" */
 
@@ -38,14 +39,16 @@ function showConnectionError(error) {
 
 /**
  * @param {Schemas["Status"]} status
+ * @param {Schemas["SubmissionView"]} [submission] Shown even if it fails before the first refresh.
  * @returns {void}
  */
-function selectGroup(status) {
+function selectGroup(status, submission) {
   selectedGroup?.stopUpdates();
   sessionStorage.setItem(SELECTED_GROUP_KEY, status.group_id);
   // The previous group's elements have listeners that act on that group.
   for (const section of document.querySelectorAll("#group > [id]")) section.replaceChildren();
   const group = new Group(status);
+  if (submission) group.submissions.set(submission.id, submission);
   selectedGroup = group;
   void group.followUpdates(() => {
     renderGroup(group);
@@ -80,6 +83,17 @@ function showGroupPicker({ groups, unavailable }) {
     ),
   ]);
   showScreen("group-picker");
+  showTickets().catch(showConnectionError);
+}
+
+/** @returns {Promise<void>} */
+async function showTickets() {
+  /** @type {Schemas["TicketView"][]} */
+  const tickets = await fetchJson("GET", "/v1/tickets");
+  updateChildren(
+    "ticket-list",
+    tickets.map((ticket) => createTicketRow(ticket, selectGroup)),
+  );
 }
 
 /**
@@ -95,6 +109,7 @@ function showInitialScreen(list) {
 
 getElement("create-group").addEventListener("click", () => openCreateForm(selectGroup));
 getElement("join-group").addEventListener("click", () => openJoinForm(selectGroup));
+getElement("add-ticket").addEventListener("click", () => openTicketForm(showTickets));
 getElement("open-groups").addEventListener("click", () => {
   fetchJson("GET", "/v1/groups").then(showGroupPicker, showConnectionError);
 });

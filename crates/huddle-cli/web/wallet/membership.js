@@ -1,17 +1,14 @@
 // Forms that create, join and leave a group.
 
 import { createButton, createElement } from "../common/dom.js";
-import { formatError } from "../common/format.js";
-import { fetchJson, sendRequest } from "../common/http.js";
-import { createAlert, createField, loadDialog, openForm } from "./dialog.js";
+import { fetchJson } from "../common/http.js";
+import { createField, loadDialog, openForm } from "./dialog.js";
 import { parseAmount } from "./payments.js";
+import { createCodeFields } from "./scanner.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
-/** @typedef {(status: Schemas["Status"]) => void} SelectGroup */
-
-/** The node's limit on the width and height of an image to scan. */
-const MAX_IMAGE_SIDE = 1280;
+/** @typedef {(status: Schemas["Status"], submission?: Schemas["SubmissionView"]) => void} SelectGroup */
 
 /**
  * @param {SelectGroup} selectGroup
@@ -53,45 +50,13 @@ export function openCreateForm(selectGroup) {
  */
 export function openJoinForm(selectGroup) {
   const name = createElement("input", { required: true });
-  const invite = createElement("textarea", { required: true, rows: 3, placeholder: "huddle-invite:…" });
-  const photo = createElement("input", { type: "file", accept: "image/*" });
-  const alert = createAlert();
-  photo.addEventListener("change", () => {
-    const file = photo.files?.[0];
-    alert.textContent = "";
-    if (!file) return;
-    scanQrCode(file).then(
-      (text) => (invite.value = text),
-      (error) => (alert.textContent = formatError(error)),
-    );
-  });
+  const { fields, input: invite } = createCodeFields("Invite text");
   openForm({
     title: "Join a group",
-    fields: [
-      createField("Your name", name),
-      createField("Photo of the QR code", photo),
-      alert,
-      createField("Invite text", invite, "Paste it, or let the photo fill it in."),
-    ],
+    fields: [createField("Your name", name), ...fields],
     submitLabel: "Join",
     submit: async () => selectGroup(await fetchJson("POST", "/v1/join", { invite: invite.value, name: name.value })),
   });
-}
-
-/**
- * @param {File} file
- * @returns {Promise<string>} The text of the QR code in the image `file`.
- */
-async function scanQrCode(file) {
-  const bitmap = await createImageBitmap(file);
-  const scale = MAX_IMAGE_SIDE / Math.max(bitmap.width, bitmap.height);
-  const [width, height] = [Math.round(bitmap.width * scale), Math.round(bitmap.height * scale)];
-  const context = new OffscreenCanvas(width, height).getContext("2d");
-  if (!context) throw new Error("this browser has no 2D canvas");
-  context.drawImage(bitmap, 0, 0, width, height);
-  const greenChannel = context.getImageData(0, 0, width, height).data.filter((_, index) => index % 4 === 1);
-  const response = await sendRequest(`/v1/qr-code/scan?width=${width}`, { method: "POST", body: greenChannel });
-  return (await response.json()).text;
 }
 
 /**

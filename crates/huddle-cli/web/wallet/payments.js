@@ -23,13 +23,12 @@ export async function parseAmount(text, settings) {
 }
 
 /**
- * @param {Group} group
+ * @param {Schemas["GroupSettings"]} settings
  * @param {string} [hint]
  * @param {number} [initialAmount]
  * @returns {{field: HTMLElement, readAmount: () => Promise<number>}}
  */
-export function createAmountField(group, hint, initialAmount) {
-  const { settings } = group.status;
+export function createAmountField(settings, hint, initialAmount) {
   const value = initialAmount ? formatMoney(initialAmount, { ...settings, currency: "" }) : "";
   const input = createElement("input", { inputmode: "decimal", required: true, value });
   return {
@@ -72,7 +71,10 @@ export function openSubmissionForm(group, form, buildRequest) {
  */
 export function openPayForm(group) {
   const payee = createMemberSelect(group, { includeSelf: false });
-  const { field, readAmount } = createAmountField(group, `${group.formatMoney(group.balance.spendable)} spendable`);
+  const { field, readAmount } = createAmountField(
+    group.status.settings,
+    `${group.formatMoney(group.balance.spendable)} spendable`,
+  );
   const memo = createElement("input");
   const fields = [
     createField("Pay to", payee),
@@ -90,7 +92,10 @@ export function openPayForm(group) {
  */
 export function openDepositForm(group) {
   const account = createMemberSelect(group, { includeSelf: true });
-  const { field, readAmount } = createAmountField(group, "New money, such as cash that this member put in the kitty.");
+  const { field, readAmount } = createAmountField(
+    group.status.settings,
+    "New money, such as cash that this member put in the kitty.",
+  );
   const form = {
     title: "Deposit",
     fields: [createField("Credit to", account), field],

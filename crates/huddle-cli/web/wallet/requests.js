@@ -15,7 +15,7 @@ import { createAmountField, createMemberSelect, openSubmissionForm } from "./pay
  */
 export function openRequestForm(group) {
   const payer = createMemberSelect(group, { includeSelf: false });
-  const { field, readAmount } = createAmountField(group);
+  const { field, readAmount } = createAmountField(group.status.settings);
   const memo = createElement("input");
   const fields = [createField("Request from", payer), field, createField("Memo", memo)];
   openSubmissionForm(group, { title: "Request a payment", fields, submitLabel: "Send the request" }, async () => ({
@@ -28,7 +28,10 @@ export function openRequestForm(group) {
  * @returns {void}
  */
 export function openSplitForm(group) {
-  const { field, readAmount } = createAmountField(group, "What you paid in all. Each member approves its own share.");
+  const { field, readAmount } = createAmountField(
+    group.status.settings,
+    "What you paid in all. Each member approves its own share.",
+  );
   const memo = createElement("input");
   const choices = createElement("fieldset", { class: "field" }, createElement("legend", {}, "Split equally between"));
   for (const member of group.listOpenMembers()) {
@@ -49,7 +52,7 @@ export function openSplitForm(group) {
  * @returns {void}
  */
 export function openRefundForm(group, { position, account, amount }) {
-  const { field, readAmount } = createAmountField(group, "All or part of the payment.", amount ?? 0);
+  const { field, readAmount } = createAmountField(group.status.settings, "All or part of the payment.", amount ?? 0);
   const form = { title: `Refund ${group.formatAccount(account)}`, fields: [field], submitLabel: "Send the refund" };
   openSubmissionForm(group, form, async () => ({ refund: { position, amount: await readAmount() } }));
 }

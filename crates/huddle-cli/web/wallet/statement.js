@@ -10,6 +10,9 @@ import { openSubmissionForm } from "./payments.js";
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
 
+/** A new payment has no receipt until the group has certified a later checkpoint. */
+const RECEIPT_RETRY_COUNT = 20;
+
 /**
  * @param {Group} group
  * @returns {void}
@@ -65,7 +68,7 @@ export function openStatementDialog(group) {
 export function openReceiptForm(group, position) {
   const text = "A receipt proves that this payment is final. Anyone can check it offline with “huddle verify FILE”.";
   const submit = async () => {
-    saveFile(`receipt-${position}.json`, await (await sendRequest(`${group.path}/receipts/${position}`)).blob());
+    saveFile(`receipt-${position}.json`, await (await sendRequest(`${group.path}/receipts/${position}`, {}, RECEIPT_RETRY_COUNT)).blob());
   };
   openForm({ title: "Receipt", fields: [createElement("p", {}, text)], submitLabel: "Save the receipt", submit });
 }
