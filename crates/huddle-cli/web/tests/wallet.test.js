@@ -55,7 +55,7 @@ test("one wallet creates a group, and another joins from a photo of the QR code"
   await ben.getByLabel("Photo of the QR code").setInputFiles(await saveScreenshot(ann, "invite"));
   await ben.waitForFunction((expected) => document.querySelector("textarea")?.value === expected, invite);
   await submitForm(ben, { "Your name": "Ben" });
-  await waitForItem(ben, "Activity", "Joined the group", "Final");
+  await waitForItem(ben, "Activity", "Joined the group", "Recorded");
   await clickButton(ann, "Close");
   await ann.getByRole("radio", { name: "Members" }).check();
   await waitForItem(ann, "Members", "Ben", "Voting");
@@ -161,6 +161,8 @@ test("a ticket holder joins and pays a stall in one step", async () => {
 });
 
 test("the page says when its node is gone", async () => {
+  await (await waitForItem(ben, "Your groups", "Camp kitty")).click();
+  await ben.getByText("This group is dissolved").waitFor();
   benNode.kill("SIGKILL");
   await ben.getByText("This page is not up to date").waitFor();
 });

@@ -28,7 +28,6 @@ const ENTRY_TITLES = {
   left: "Left the group",
   expel: "Expelled",
   appoint_host: "Host appointment",
-  request: "Payment request",
   cancel_request: "Request withdrawn or declined",
   dissolve: "Asked to dissolve the group",
 };
@@ -102,6 +101,9 @@ function createEntryRow(group, entry) {
  * @returns {Element}
  */
 function createEntryBadge({ kind, result }) {
+  // A request shown as "Final" would read as paid.
+  if (result === "applied" && !["transfer", "deposit", "funded"].includes(kind))
+    return createBadge({ text: "Recorded", tone: "neutral" });
   const badge = STATE_BADGES[result];
   return createBadge(kind === "transfer" && result === "applied" ? { ...badge, icon: "tick" } : badge);
 }
@@ -154,6 +156,11 @@ function summarizeEntry(group, { kind, account, counterparty, amount, reference,
   const money = typeof amount === "number" ? group.formatMoney(amount) : "";
   const memo = quoteMemo(reference);
   if (kind === "deposit") return { title: `Deposit for ${group.formatAccount(counterparty)}`, amount: money };
+  if (kind === "request") {
+    // The entry's amount is the sum of all shares, not what this account owes.
+    const isOwn = account?.key === group.status.key;
+    return { title: isOwn ? `You requested ${money}` : `Request by ${group.formatAccount(account)}`, memo };
+  }
   if (kind === "funded") return { title: "Money added", amount: `+${money}` };
   if (kind !== "transfer") return { title: ENTRY_TITLES[kind] ?? formatCode(kind), amount: money, memo };
   const [outgoing, incoming] = typeof refunded_position === "number" ? ["Refund to", "Refund from"] : ["To", "From"];

@@ -29,7 +29,7 @@ const MEMBER_BADGES = {
 export function renderGroup(group) {
   const groupName = group.status.settings.name ?? "";
   const ownMember = group.findOwnMember();
-  const ownName = ownMember && group.formatAccount(ownMember);
+  const ownName = ownMember?.name && group.formatAccount(ownMember);
   document.title = ownName ? `${ownName} · ${groupName}` : groupName;
   updateChildren("title", [
     createElement("h1", {}, groupName),

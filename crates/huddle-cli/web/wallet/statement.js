@@ -68,7 +68,10 @@ export function openStatementDialog(group) {
 export function openReceiptForm(group, position) {
   const text = "A receipt proves that this payment is final. Anyone can check it offline with “huddle verify FILE”.";
   const submit = async () => {
-    saveFile(`receipt-${position}.json`, await (await sendRequest(`${group.path}/receipts/${position}`, {}, RECEIPT_RETRY_COUNT)).blob());
+    saveFile(
+      `receipt-${position}.json`,
+      await (await sendRequest(`${group.path}/receipts/${position}`, {}, RECEIPT_RETRY_COUNT)).blob(),
+    );
   };
   openForm({ title: "Receipt", fields: [createElement("p", {}, text)], submitLabel: "Save the receipt", submit });
 }
