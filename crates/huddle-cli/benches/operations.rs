@@ -52,6 +52,16 @@ async fn time_reads(phone: &Phone) {
     }
 }
 
+async fn time_exports(network: &Network, phone: &Phone) {
+    let position = phone.connect_group().await.get_log_head(None).await.unwrap().length / 2;
+    for command in [&format!("receipt {position}"), "statement", "export", "export --all --json"] {
+        let path = network.directory.path().join("export");
+        let arguments: Vec<_> = command.split(' ').chain(["--output", path.to_str().unwrap()]).collect();
+        time_operation(&format!("huddle {command}"), 1, async || phone.run_text(&arguments).await).await;
+        std::fs::remove_file(&path).unwrap();
+    }
+}
+
 async fn time_membership(network: &Network, host: &Phone, newcomer_name: &'static str) {
     let (newcomer, invite) = (network.start_phone(newcomer_name).await, host.run_text(&["invite"]).await);
     time_operation("huddle join", 1, async || newcomer.run_text(&["join", &invite]).await).await;
@@ -92,7 +102,8 @@ async fn main() {
         println!("\n| After {entry_count} payments | Median | Maximum |\n| --- | --- | --- |");
         time_operation("Making those payments over HTTP", 1, async || fill_log(&ann, &ben, entry_count).await).await;
         time_reads(&ann).await;
-        for command in ["pay Ben 1 --no-wait", "pay Ben 1", "deposit 1"] {
+        time_exports(&network, &ann).await;
+        for command in ["pay Ben 1 --no-wait", "pay Ben 1", "deposit 1", "request Ben 1", "split 4"] {
             time_command(&ann, REPETITION_COUNT, command).await;
         }
         time_membership(&network, &ann, newcomer_name).await;
@@ -103,4 +114,5 @@ async fn main() {
         };
         time_operation("huddle node, from SIGKILL until current", 3, restart_node).await;
     }
+    time_command(&ann, 1, "dissolve").await;
 }
