@@ -103,8 +103,12 @@ async fn main() {
         time_operation("Making those payments over HTTP", 1, async || fill_log(&ann, &ben, entry_count).await).await;
         time_reads(&ann).await;
         time_exports(&network, &ann).await;
-        for command in ["pay Ben 1 --no-wait", "pay Ben 1", "deposit 1", "request Ben 1", "split 4"] {
+        for command in ["pay Ben 1 --no-wait", "pay Ben 1", "deposit 1"] {
             time_command(&ann, REPETITION_COUNT, command).await;
+        }
+        // These stay open, and an account may have only a few open requests.
+        for command in ["request Ben 1", "split 4"] {
+            time_command(&ann, 3, command).await;
         }
         time_membership(&network, &ann, newcomer_name).await;
         let restart_node = async || {
