@@ -1,0 +1,81 @@
+# Early release of a block's slots
+
+## Problem
+
+With one election per block, an event waits for four message phases that start only once a quorum of its block's
+candidates exist. The channel model put p99 at 1.47 s for that design, against a goal of 1.0 s.
+
+## What each part gains
+
+`cargo run --release -p huddle-consensus --example latency`: 80 voters, a period of 200 ms, and delays of 60 to 150 ms. The
+figures are p50 / p99 in ms from an event's creation to its release, each the worst of seeds 1 to 3. Each row removes one
+part, with a temporary switch.
+
+| Design | All present | One voter silent | Another falls silent every 10 s |
+| --- | --- | --- | --- |
+| Chosen | 469 / 492 | 588 / 615 | 593 / 812 |
+| No unanimous rule | 585 / 612 | 588 / 615 | 593 / 812 |
+| No unanimous and no certified rule | 859 / 966 | 871 / 972 | 880 / 975 |
+| Release only whole blocks | 573 / 672 | 698 / 792 | 704 / 860 |
+| Slots by voter id | 548 / 646 | 684 / 776 | 690 / 860 |
+| No deferral of voters that are a period late | 472 / 531 | 597 / 657 | 601 / 787 |
+| Every voter has a slot, silent ones last (so no deferral either) | 472 / 531 | 660 / 788 | 668 / 814 |
+| Starting design: whole blocks, votes only, every voter | 853 / 977 | 860 / 988 | 867 / 1002 |
+
+The first plan put silent voters last. But the block still ends only when the full election has rejected them, and the next
+block's first slots wait for that. Giving them no slot removes the wait.
+
+## Slot order
+
+Ranking by the size of the live ancestry was not built: every candidate in the first link delay of a block has no live
+ancestor, so they tie. Timestamps have a resolution of 250 ms. The mean of the parents' estimated times needs neither, and
+had converged within the 5 s warm-up from starts spread over three periods.
+
+A frontier that is not a cut in time sustains itself: one voter's candidate stays more than a period late, and holds up the
+next block. Deferring that voter for one block repairs it.
+
+| Smoothing divisor | 1 | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| p99 on a DAG recorded from gossip, 20% loss, 2 silent | 667 | 618 | 607 | 603 |
+| The same, 40% loss, 1 silent | 838 | 783 | 759 | 753 |
+| p99 on the synthetic DAG, voters' periods 10% apart | | 518 | 549 | |
+
+Chosen: 4, because the pacer makes the periods nearly equal. Figures for recorded DAGs are for an observer that gets each
+event as it is created.
+
+## When the fallback election runs
+
+Wrong guess: requiring a quorum of famous voters costs nothing. On the fading radio, stale views spread the offsets, deferral
+leaves exactly a quorum of slots, and about one candidate per block is late. The fallback ran in about half of the blocks.
+
+| Two recorded fading DAGs, p50 / p99 | Seed 1 | Seed 2 |
+| --- | --- | --- |
+| Fallback below a quorum | 3218 / 7228 | 3250 / 7956 |
+| Fallback at `f` or fewer, which never happened | 2420 / 4505 | 2445 / 5181 |
+| Only 2 slots per block | 1981 / 3789 | 2052 / 4081 |
+| Only 8 slots per block | 2112 / 8621 | 2038 / 4014 |
+
+Few slots cost 90 to 180 ms at p99 on the plain radio, and leave too few timestamps for a safe block time. They were dropped.
+
+With a threshold of `f`, the fallback cannot occur without forks, and no test reached it. The chosen threshold is half of the
+roster: at 80 voters it takes at least 14 empty slots, and the random tests reach it in small rosters.
+
+In the fading runs, the limit on uncertified own events made voters with stale views skip turns. At limits of 6, 12 and 24,
+about 140, 70 and 55 slots in 105 s needed the voted rule; p99 was too noisy to rank them. A higher limit also means more
+events to fetch when a partition heals. The limit is now 8 at 80 voters, as a compromise that was not measured by itself.
+
+## What is left
+
+`huddle-bench sim` on the peak scenario, 120 s, seed 1, gave p50 707 ms and p99 980 ms from submission.
+
+| Submitted | Transfers | p50 | p99 | Above 980 ms |
+| --- | --- | --- | --- | --- |
+| In the second around a departure | 1,197 | 760 | 1175 | 119 |
+| In the next 5 s, until the suspension | 4,975 | 731 | 977 | 46 |
+| At other times | 11,936 | 692 | 923 | 16 |
+
+So churn costs about 60 ms at p99, mostly through the one empty slot of a voter that has just left without notice.
+
+Not built: a two-phase rule with a quorum of commitments. It would show that a candidate is famous under `d = 2`, but not that
+its unseen twin is not, so positions could still change. A two-phase rule that tolerates one missing voter holds only for some
+roster sizes.
