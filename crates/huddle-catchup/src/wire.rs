@@ -13,6 +13,7 @@ pub use crate::state_blob::{Dictionary, DictionaryId};
 
 /// A control message between neighbors.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a queued message is boxed as a whole")]
 pub enum Message {
     /// Asks for [`Offer`]s, and for a fresh checkpoint if the sender is far behind.
     Request(Request),
