@@ -3,6 +3,7 @@
 pub mod analysis;
 pub mod backend;
 pub mod byzantine;
+pub mod campaign;
 pub mod driver;
 pub mod history;
 pub mod process;

@@ -13,6 +13,8 @@ use clap::{Args, Parser};
 use huddle_bench::analysis::{Findings, GroupAnalysis};
 use huddle_bench::backend::Backend;
 use huddle_bench::byzantine::daemon::DishonestNode;
+use huddle_bench::campaign::Summary;
+use huddle_bench::campaign::command::{CampaignOptions, merge_campaigns};
 use huddle_bench::driver::Driver;
 use huddle_bench::history::Record;
 use huddle_bench::process::ProcessBackend;
@@ -54,6 +56,14 @@ enum Command {
     Check {
         /// Path of a history.jsonl
         history: PathBuf,
+    },
+    /// Simulates one random scenario per seed; a run that does not converge fails too
+    Campaign(CampaignOptions),
+    /// Adds up the results of campaigns over disjoint seeds
+    MergeCampaigns {
+        /// Paths of campaign.json files
+        #[arg(required = true)]
+        results: Vec<PathBuf>,
     },
     #[command(hide = true)]
     DishonestNode(Box<DishonestNode>),
@@ -126,6 +136,11 @@ fn check_history(path: &Path) -> Result<Findings> {
     Ok(findings)
 }
 
+fn report_campaign(summary: Summary) -> ExitCode {
+    println!("{summary}");
+    if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
 fn run_command(command: Command) -> Result<ExitCode> {
     let findings = match command {
         Command::Run { options, huddle } => {
@@ -140,6 +155,8 @@ fn run_command(command: Command) -> Result<ExitCode> {
             options.run_scenario(&scenario, Simulation::new(&scenario, threads.map_or(default_count, usize::from))?)?
         }
         Command::Check { history } => check_history(&history)?,
+        Command::Campaign(options) => return options.run_campaign().map(report_campaign),
+        Command::MergeCampaigns { results } => return merge_campaigns(&results).map(report_campaign),
         Command::DishonestNode(node) => return node.run_daemon().map(|()| ExitCode::SUCCESS),
     };
     Ok(if findings.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

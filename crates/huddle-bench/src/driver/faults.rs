@@ -83,6 +83,7 @@ impl Group {
             }
         }
         tracing::info!(time_us = self.now.0, %node, ?kind, "fault starts");
+        *self.started_fault_counts.entry(kind).or_default() += 1;
         match kind {
             FaultKind::Partition | FaultKind::Degrade | FaultKind::ClockSkew => {
                 self.get_member_mut(node).conditions.insert(kind);

@@ -19,7 +19,7 @@ use super::member::{Member, Presence};
 use crate::analysis::GroupAnalysis;
 use crate::backend::{Command, NodeId, NodeSpec};
 use crate::history::{Content, Record};
-use crate::scenario::Scenario;
+use crate::scenario::{FaultKind, Scenario};
 
 /// Heads are sampled once a second, or in a long run this many times per node.
 const MAX_HEAD_SAMPLE_COUNT: f64 = 2000.0;
@@ -58,6 +58,7 @@ pub struct Group {
     pub(super) fault_rng: Xoshiro256PlusPlus,
     pub(super) churn_rng: Xoshiro256PlusPlus,
     pub(super) fault_count: u32,
+    pub(super) started_fault_counts: BTreeMap<FaultKind, u64>,
     pub(super) analysis: GroupAnalysis,
     pub(super) notes: BTreeSet<String>,
     /// The longest log that any member reported once all transfers had settled.
@@ -91,6 +92,7 @@ impl Group {
             fault_rng: create_rng("faults"),
             churn_rng: create_rng("churn"),
             fault_count: 0,
+            started_fault_counts: BTreeMap::new(),
             analysis: GroupAnalysis::default(),
             notes: BTreeSet::new(),
             settled_length: None,
@@ -129,6 +131,11 @@ impl Group {
     /// Returns the analysis of the history so far.
     pub fn analysis(&self) -> &GroupAnalysis {
         &self.analysis
+    }
+
+    /// Returns how often each kind of fault has affected a member, churn included.
+    pub fn started_fault_counts(&self) -> &BTreeMap<FaultKind, u64> {
+        &self.started_fault_counts
     }
 
     /// Starts the scenario's load, churn, faults and attacks.

@@ -18,7 +18,7 @@ use super::member::{Funding, Member, Presence};
 use super::submission::create_submission_id;
 use crate::backend::{Command, NodeId, NodeSpec};
 use crate::history::Content;
-use crate::scenario::{Byzantine, Scenario};
+use crate::scenario::{Byzantine, FaultKind, Scenario};
 
 /// The number of hosts that the driver keeps in the group, so that a newcomer finds one whoever departs.
 const HOST_COUNT: usize = 4;
@@ -69,6 +69,7 @@ impl Group {
             name: format!("g{}", self.index),
             founder_name: node.to_string(),
             issuer: Some(self.issuer.get_public_key()),
+            min_voters: self.scenario.group.min_voters,
             ..GroupSettings::default()
         };
         self.get_member_mut(node).is_host = true;
@@ -103,6 +104,7 @@ impl Group {
         self.send_command(node, Command::Join(invite));
         self.submit_top_up(node);
         if self.stage == Stage::Loaded {
+            *self.started_fault_counts.entry(FaultKind::Join).or_default() += 1;
             self.submit_first_transfer(node);
         }
     }

@@ -86,6 +86,9 @@ pub struct Group {
     /// Minor units credited to each member, joiners too.
     #[serde(default = "get_default_initial_balance")]
     pub initial_balance: u64,
+    /// Suspension never reduces the roster below this size.
+    #[serde(default = "get_default_min_voters")]
+    pub min_voters: u8,
 }
 
 /// The `[load]` section: Poisson arrivals between honest members that are present and awake.
@@ -182,6 +185,10 @@ fn get_default_drain_s() -> f64 {
 
 fn get_default_formation_timeout_s() -> f64 {
     180.0
+}
+
+fn get_default_min_voters() -> u8 {
+    huddle_types::Genesis::DEFAULT_MIN_VOTERS
 }
 
 fn get_default_initial_balance() -> u64 {
