@@ -162,6 +162,7 @@ impl Engine {
         flatten_counters("catch_up", &json!(self.catch_up.get_statistics()), &mut counters);
         let gauges = [
             ("live_events", self.consensus.get_live_event_count() as u64),
+            ("tracked_voters", (self.order.latest_headers.len() + self.gossip.count_tracked_voters()) as u64),
             ("pending_submissions", self.outbox.get_request_count() as u64),
             ("period_ms", self.gossip.get_period().as_millis() as u64),
             ("round_trip_ms", self.gossip.get_round_trip().as_millis() as u64),

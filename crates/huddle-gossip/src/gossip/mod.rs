@@ -287,6 +287,11 @@ impl Gossip {
         chains.filter(|chain| chain.direct_at > Some(time)).count()
     }
 
+    /// Returns how many present and retired voters this node keeps state for.
+    pub fn count_tracked_voters(&self) -> usize {
+        self.pool.table.count_chains()
+    }
+
     /// Returns the interval between this node's turns.
     pub fn get_period(&self) -> Duration {
         self.pacer.get_period()

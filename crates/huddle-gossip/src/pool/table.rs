@@ -96,6 +96,10 @@ impl Table {
         self.chains.get(&voter)
     }
 
+    pub fn count_chains(&self) -> usize {
+        self.chains.len()
+    }
+
     pub fn get_chain_mut(&mut self, voter: VoterId) -> Option<&mut Chain> {
         self.chains.get_mut(&voter)
     }

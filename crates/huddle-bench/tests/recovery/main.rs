@@ -1,0 +1,106 @@
+//! Tests of the engine's recovery from faults, on the simulator.
+
+mod quorum;
+mod restarts;
+mod storage;
+mod submissions;
+
+use std::time::Duration;
+
+use huddle_bench::backend::NodeId;
+use huddle_bench::driver::Driver;
+use huddle_bench::report::Report;
+use huddle_bench::scenario::{Fault, FaultKind, Scenario};
+use huddle_bench::sim::{Simulation, create_driver};
+use huddle_engine::{Engine, Phase, Request, Status, SubmissionState, SubmissionView};
+
+/// One formed group, whose history the checker follows.
+struct TestGroup(Driver<Simulation>);
+
+impl TestGroup {
+    fn form(member_count: usize, transfers_per_s: f64, seed: u64) -> Self {
+        let text = format!(
+            "name = 'test'\nseed = {seed}\nduration_s = 100000\ngroup.members = {member_count}\n\
+             load.transfers_per_s = {transfers_per_s}"
+        );
+        let mut driver = create_driver(&Scenario::parse(&text, &[]).unwrap()).unwrap();
+        driver.form_groups().unwrap();
+        Self(driver)
+    }
+
+    fn run_for(&mut self, duration_s: f64) {
+        self.0.run_for(Duration::from_secs_f64(duration_s)).unwrap();
+    }
+
+    #[track_caller]
+    fn wait_until(&mut self, timeout_s: f64, predicate: impl Fn(&Self) -> bool) {
+        let deadline = self.0.get_time() + Duration::from_secs_f64(timeout_s);
+        while !predicate(self) {
+            assert!(
+                self.0.get_time() < deadline,
+                "timeout after {timeout_s} s: {}",
+                self.0.groups()[0].describe_members()
+            );
+            self.run_for(0.05);
+        }
+    }
+
+    #[track_caller]
+    fn wait_for_phase(&mut self, node: u32, phase: Phase) {
+        self.wait_until(30.0, |group| group.get_engine(node).get_phase() == phase);
+    }
+
+    fn start_fault(&mut self, kind: FaultKind, duration_s: f64, nodes: impl IntoIterator<Item = u32>) {
+        let fault = Fault { kind, duration_s: Some(duration_s), ..Fault::default() };
+        self.0.groups_mut()[0].start_fault(fault, &Vec::from_iter(nodes.into_iter().map(NodeId)));
+        self.run_for(0.05);
+    }
+
+    fn get_engine(&self, node: u32) -> &Engine {
+        self.0.backend.get_engine(NodeId(node)).expect("the node is running")
+    }
+
+    fn get_status(&self, node: u32) -> Status {
+        self.get_engine(node).get_status(self.0.get_time())
+    }
+
+    fn get_counter(&self, node: u32, name: &str) -> u64 {
+        self.get_engine(node).get_metrics().counters.get(name).copied().unwrap_or(0)
+    }
+
+    /// Submits a transfer that the checker does not know of.
+    fn submit_transfer(
+        &mut self,
+        payer: u32,
+        id: &str,
+        payee: u32,
+        amount: u64,
+    ) -> huddle_engine::Result<SubmissionView> {
+        let payee = self.0.groups()[0].get_key(NodeId(payee));
+        let request = Request::Transfer { payee, amount, reference: String::new() };
+        self.0
+            .backend
+            .call_engine(NodeId(payer), |engine, now| engine.submit(now, id.parse().unwrap(), request))
+            .unwrap()
+    }
+
+    fn get_submission_state(&self, node: u32, id: &str) -> SubmissionState {
+        self.get_engine(node).get_submission(&id.parse().unwrap()).unwrap().state
+    }
+
+    fn get_balance(&self, node: u32) -> i64 {
+        self.get_engine(node).get_balance().final_balance
+    }
+
+    /// Stops the load, and asserts that the group converges with no violation and nothing pending.
+    #[track_caller]
+    fn assert_convergence(mut self) -> Report {
+        let report = self.0.finish_run().unwrap();
+        assert!(is_successful(&report), "{report}");
+        report
+    }
+}
+
+fn is_successful(report: &Report) -> bool {
+    report.is_clean() && report.findings.transfers.pending == 0
+}

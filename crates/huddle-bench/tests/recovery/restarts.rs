@@ -1,0 +1,103 @@
+//! A node never signs two events with one sequence number, whatever happens to its disk. The checker reports any fork
+//! proof against an honest node as a violation.
+
+use huddle_bench::backend::NodeId;
+use huddle_bench::scenario::{Fault, FaultKind};
+use huddle_engine::Phase;
+
+use crate::TestGroup;
+
+impl TestGroup {
+    /// Copies the disk of `node` now, and restarts the node on that copy after `age_s`.
+    pub fn start_rollback(&mut self, node: u32, age_s: f64) {
+        let fault =
+            Fault { kind: FaultKind::RollbackDisk, age_s: Some(age_s), duration_s: Some(0.1), ..Fault::default() };
+        self.0.groups_mut()[0].start_fault(fault, &[NodeId(node)]);
+    }
+}
+
+#[test]
+fn power_loss_at_each_write_causes_no_fork_and_no_vote_without_peers() {
+    let mut group = TestGroup::form(4, 10.0, 1);
+    for operation_count in 0..40 {
+        group.0.backend.get_disk(NodeId(1)).schedule_power_loss(operation_count);
+        group.wait_for_phase(1, Phase::Halted);
+        group.start_fault(FaultKind::Partition, 1.0, [1]);
+        group.start_fault(FaultKind::PowerLoss, 0.0, [1]);
+        group.run_for(0.8);
+        assert_eq!((group.get_status(1).is_current, group.get_counter(1, "gossip_sent_events")), (false, 0));
+        group.wait_for_phase(1, Phase::Voting);
+        assert_eq!(group.get_counter(1, "engine_abandoned_voter_ids"), 0, "an event was sent before it was synced");
+    }
+    group.assert_convergence();
+}
+
+#[test]
+fn an_old_disk_in_the_same_epoch_is_detected_and_gets_a_new_voter_id() {
+    for (seed, transfers_per_s) in [(1, 20.0), (2, 20.0), (3, 2.0)] {
+        let mut group = TestGroup::form(5, transfers_per_s, seed);
+        group.run_for(1.0);
+        let epoch = group.get_status(0).epoch;
+        group.start_rollback(2, 2.0);
+        group.run_for(2.2);
+        group.wait_for_phase(2, Phase::Voting);
+        assert_eq!((group.get_counter(2, "engine_abandoned_voter_ids"), group.get_status(2).epoch), (1, epoch + 1));
+        group.run_for(2.0);
+        group.assert_convergence();
+    }
+}
+
+#[test]
+fn a_backup_that_is_several_epochs_old_causes_no_fork() {
+    let mut group = TestGroup::form(6, 10.0, 1);
+    let epoch = group.get_status(0).epoch;
+    group.start_rollback(2, 25.0);
+    for _ in 0..3 {
+        group.start_fault(FaultKind::Sleep, 2.0, [2]);
+        group.run_for(8.0);
+    }
+    assert!(group.get_status(2).epoch >= epoch + 6);
+    group.run_for(1.05);
+    assert_eq!(group.get_status(2).epoch, epoch);
+    group.wait_for_phase(2, Phase::Voting);
+    group.run_for(2.0);
+    group.assert_convergence();
+}
+
+#[test]
+fn an_empty_disk_never_signs_under_its_former_voter_id() {
+    let mut group = TestGroup::form(4, 10.0, 1);
+    let epoch = group.get_status(0).epoch;
+    group.start_fault(FaultKind::WipeDisk, 0.0, [3]);
+    group.wait_for_phase(3, Phase::Voting);
+    assert_eq!(group.get_status(3).epoch, epoch + 1);
+    group.assert_convergence();
+}
+
+#[test]
+fn a_whole_group_restarts_after_power_loss_at_any_time_of_an_epoch_change() {
+    for step in 0..16 {
+        let mut group = TestGroup::form([1, 2, 5, 8][step % 4], 10.0, step as u64);
+        let voter_count = group.get_status(0).voter_count;
+        group.0.groups_mut()[0].add_newcomer();
+        group.wait_until(20.0, |group| group.get_engine(0).list_members().len() > voter_count as usize);
+        group.run_for((step / 4) as f64 * 0.15);
+        group.start_fault(FaultKind::PowerLoss, 1.0, 0..=voter_count);
+        group.run_for(1.0);
+        group.wait_for_phase(voter_count, Phase::Voting);
+        group.assert_convergence();
+    }
+}
+
+#[test]
+fn a_node_that_restarts_after_each_checkpoint_keeps_the_same_log() {
+    let mut group = TestGroup::form(4, 10.0, 1);
+    for _ in 0..12 {
+        let head = group.get_status(0).log_head;
+        group.start_fault(FaultKind::PowerLoss, 0.0, [0]);
+        assert_eq!(group.get_engine(0).get_log_head_at(head.length).unwrap(), head);
+        group.run_for(5.0);
+        assert_eq!(group.get_engine(1).get_log_head_at(head.length).unwrap(), head);
+    }
+    group.assert_convergence();
+}

@@ -1,0 +1,85 @@
+//! Each submission is executed exactly once.
+
+use huddle_bench::backend::NodeId;
+use huddle_bench::scenario::FaultKind;
+use huddle_engine::{Error, ErrorClass, Phase, SubmissionState};
+
+use crate::TestGroup;
+
+#[test]
+fn a_pending_submission_survives_restarts_without_a_quorum_and_is_paid_once() {
+    let mut group = TestGroup::form(5, 0.0, 1);
+    let balance = group.get_balance(1);
+    group.start_fault(FaultKind::Partition, 10.0, 0..2);
+    group.submit_transfer(1, "rent", 4, 700).unwrap();
+    let pending = group.get_engine(1).get_balance();
+    assert_eq!((pending.final_balance, pending.spendable), (balance, balance as u64 - 700));
+    for _ in 0..2 {
+        group.run_for(2.0);
+        group.start_fault(FaultKind::PowerLoss, 0.0, [1]);
+        assert_eq!(group.submit_transfer(1, "rent", 4, 700).unwrap().state, SubmissionState::Pending);
+    }
+    group.wait_until(15.0, |group| group.get_submission_state(1, "rent") == SubmissionState::Applied);
+    assert_eq!(group.submit_transfer(1, "rent", 4, 700).unwrap().state, SubmissionState::Applied);
+    assert!(matches!(group.submit_transfer(1, "rent", 4, 701), Err(Error::SubmissionIdConflict(_))));
+    group.run_for(5.0);
+    assert_eq!(group.get_balance(1), balance - 700);
+}
+
+#[test]
+fn a_submission_on_an_old_disk_is_not_paid_again() {
+    for has_nonce in [true, false] {
+        let mut group = TestGroup::form(5, 0.0, 1);
+        let balance = group.get_balance(1);
+        group.start_fault(FaultKind::Partition, 1.0, [1]);
+        if !has_nonce {
+            group.start_fault(FaultKind::Kill, 0.0, [1]);
+        }
+        group.submit_transfer(1, "rent", 4, 700).unwrap();
+        group.start_rollback(1, 10.0);
+        group.run_for(9.9);
+        assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Applied);
+        group.run_for(0.25);
+        assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Pending);
+        group.submit_transfer(1, "food", 4, 30).unwrap();
+        group.wait_until(20.0, |group| group.get_status(1).pending_count == 0 && group.get_status(1).is_current);
+        group.run_for(3.0);
+        assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Applied);
+        assert_eq!(group.get_balance(1), balance - 730, "has_nonce: {has_nonce}");
+    }
+}
+
+#[test]
+fn a_payee_that_joined_while_the_payer_was_out_of_range_is_paid() {
+    let mut group = TestGroup::form(5, 0.0, 1);
+    group.start_fault(FaultKind::Disconnect, 20.0, [1]);
+    group.submit_transfer(1, "first", 0, 1).unwrap();
+    group.0.groups_mut()[0].add_newcomer();
+    group.run_for(19.0);
+    group.submit_transfer(1, "second", 5, 40).unwrap();
+    group.wait_until(20.0, |group| group.get_submission_state(1, "second") != SubmissionState::Pending);
+    assert_eq!(group.get_submission_state(1, "second"), SubmissionState::Applied);
+}
+
+#[test]
+fn submissions_beyond_the_limit_get_a_retryable_refusal_and_the_others_complete() {
+    let mut group = TestGroup::form(4, 0.0, 1);
+    let balance = group.get_balance(1);
+    let (accepted_count, error) = (0..10_000)
+        .find_map(|index| Some((index, group.submit_transfer(1, &format!("t{index}"), 2, 1).err()?)))
+        .unwrap();
+    assert_eq!((accepted_count, error.get_code(), error.get_class()), (2048, "overloaded", ErrorClass::Retryable));
+    group.wait_until(30.0, |group| group.get_status(1).pending_count == 0);
+    assert_eq!(group.get_balance(1), balance - accepted_count);
+    group.submit_transfer(1, "t2048", 2, 1).unwrap();
+}
+
+#[test]
+fn leaving_completes_pending_submissions_first_and_refuses_later_ones() {
+    let mut group = TestGroup::form(5, 0.0, 1);
+    group.submit_transfer(0, "last", 2, 10).unwrap();
+    group.0.backend.call_engine(NodeId(0), |engine, now| engine.leave(now)).unwrap().unwrap();
+    assert!(matches!(group.submit_transfer(0, "late", 2, 10), Err(Error::NotMember)));
+    group.wait_for_phase(0, Phase::Left);
+    assert_eq!((group.get_submission_state(0, "last"), group.get_status(1).voter_count), (SubmissionState::Applied, 4));
+}
