@@ -11,6 +11,7 @@ use rand::SeedableRng;
 use crate::client::{CheckpointClient, RecordClient};
 use crate::context::Shared;
 use crate::server::{CheckpointServer, QueryServer};
+use crate::wire::Progress;
 use crate::{CatchUpStatistics, Context, Message, Output};
 
 /// The parameters of a [`CatchUp`].
@@ -38,6 +39,7 @@ pub struct CatchUp {
     shared: Shared,
     pin: RosterPin,
     checkpoint_client: Option<CheckpointClient>,
+    replay_start: Option<Progress>,
     record_client: RecordClient,
     checkpoint_server: CheckpointServer,
     query_server: QueryServer,
@@ -63,6 +65,7 @@ impl CatchUp {
             shared,
             pin: config.pin,
             checkpoint_client: None,
+            replay_start: None,
             record_client: RecordClient::default(),
             checkpoint_server: CheckpointServer::default(),
             query_server: QueryServer::default(),
@@ -74,7 +77,8 @@ impl CatchUp {
     /// must have buffered the events that it overheard from `buffer_start` on.
     pub fn start(&mut self, now: Instant, buffer_start: Instant) {
         if self.checkpoint_client.is_none() {
-            self.checkpoint_client = Some(CheckpointClient::new(now, buffer_start, self.pin, &self.shared));
+            let client = CheckpointClient::new(now, buffer_start, self.pin, &self.shared);
+            self.checkpoint_client.insert(client).replay_start = self.replay_start;
             self.update_time = Some(now);
         }
     }
@@ -83,6 +87,7 @@ impl CatchUp {
     pub fn stop(&mut self, context: &mut Context) {
         if let Some(mut client) = self.checkpoint_client.take() {
             client.cancel_fetches(context.link);
+            self.replay_start = client.replay_start;
             self.update_time = Some(context.now);
         }
     }

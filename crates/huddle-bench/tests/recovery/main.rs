@@ -25,6 +25,10 @@ impl TestGroup {
         );
         let mut driver = create_driver(&Scenario::parse(&text, &[]).unwrap()).unwrap();
         driver.form_groups().unwrap();
+        if transfers_per_s == 0.0 {
+            // Under load, a member that returns submits a transfer.
+            driver.groups_mut()[0].stop_load();
+        }
         Self(driver)
     }
 

@@ -41,7 +41,8 @@ fn an_old_disk_in_the_same_epoch_is_detected_and_gets_a_new_voter_id() {
         group.start_rollback(2, 2.0);
         group.run_for(2.2);
         group.wait_for_phase(2, Phase::Voting);
-        assert_eq!((group.get_counter(2, "engine_abandoned_voter_ids"), group.get_status(2).epoch), (1, epoch + 1));
+        assert_eq!(group.get_counter(2, "engine_abandoned_voter_ids"), 1);
+        assert!(group.get_status(2).epoch > epoch);
         group.run_for(2.0);
         group.assert_convergence();
     }

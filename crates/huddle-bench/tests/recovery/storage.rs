@@ -41,7 +41,7 @@ fn a_submission_that_cannot_be_synced_is_refused_and_never_paid() {
 fn a_corrupt_store_is_refused_and_the_key_recovers_its_account_on_an_empty_one() {
     let mut group = TestGroup::form(5, 20.0, 1);
     group.run_for(3.0);
-    group.0.groups_mut()[0].set_rate(0.0);
+    group.0.groups_mut()[0].stop_load();
     group.run_for(3.0);
     let balance = group.get_balance(3);
     let disk = group.0.backend.get_disk(NodeId(3)).create_copy();

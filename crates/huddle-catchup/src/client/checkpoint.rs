@@ -50,6 +50,8 @@ pub(crate) struct CheckpointClient {
     /// When the client surveys other servers, unless a fetch is in progress.
     transfer_deadline: Instant,
     trust: Trust,
+    /// Where this node was when an earlier client left the remaining blocks to gossip.
+    pub replay_start: Option<Progress>,
 }
 
 impl CheckpointClient {
@@ -69,6 +71,7 @@ impl CheckpointClient {
             transfer: None,
             transfer_deadline: now + SERVICE_TIMEOUT,
             trust: Trust::new(pin),
+            replay_start: None,
         }
     }
 
@@ -76,7 +79,7 @@ impl CheckpointClient {
         Request {
             responders: self.responders,
             dictionary: Dictionary::from_ledger(context.ledger, u32::MAX).compute_id(),
-            progress: context.ledger.map(Progress::from_ledger),
+            progress: context.ledger.map(Progress::from_ledger).filter(|&own| !self.has_replay_failed(own)),
             min_epoch: self.trust.get_epoch(),
             buffered_ms: to_milliseconds(context.now - self.buffer_start),
         }
@@ -176,6 +179,8 @@ impl CheckpointClient {
             if let Some(peer) = peer.filter(|_| furthest.is_some_and(|furthest| self.is_close(context, furthest))) {
                 let decision_time = self.first_offer_time.unwrap_or(context.now) + CLOSE_DELAY;
                 if decision_time <= context.now {
+                    self.replay_start =
+                        context.ledger.map(Progress::from_ledger).filter(|own| own.height < peer.height);
                     return Ok(Some(Output::Close { log_length: peer.log_length }));
                 }
                 self.survey_end = Some(decision_time);
@@ -199,11 +204,19 @@ impl CheckpointClient {
         if progress.is_empty() && is_everyone_selected { self.offers.list_progress(true) } else { progress }
     }
 
+    /// Peers drop the events below their certified checkpoint when they restart, however close a member is.
+    fn has_replay_failed(&self, own: Progress) -> bool {
+        self.replay_start.is_some_and(|start| start.height == own.height)
+    }
+
     fn is_close(&self, context: &Context, peer: Progress) -> bool {
         self.transfer.is_none()
             && context.ledger.is_some_and(|ledger| {
                 // A stalled group makes no checkpoint, but its members hold all events above their certified one.
-                !Progress::from_ledger(ledger).is_far_behind(peer, ledger.roster().voters.len())
+                let own = Progress::from_ledger(ledger);
+                let needs_checkpoint = own.is_far_behind(peer, ledger.roster().voters.len())
+                    || self.has_replay_failed(own) && peer.height > own.height;
+                !needs_checkpoint
                     || (self.offers.is_group_stalled() && !self.offers.has_certified_above(get_obsolete_height(ledger)))
             })
     }
