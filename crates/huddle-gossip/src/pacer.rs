@@ -234,8 +234,12 @@ impl Pacer {
         self.loss_ignored_until = now + BACKLOG_TIMEOUT;
     }
 
-    pub fn record_feedback(&mut self, voter: VoterId, feedback: Feedback) {
+    pub fn record_feedback(&mut self, now: Instant, voter: VoterId, feedback: Feedback) {
         self.feedback.insert(voter, feedback);
+        // A node without turns needs the period too, to read repair data.
+        if now - self.last_turn_at > 2 * self.period {
+            self.update_rates();
+        }
     }
 
     /// Returns how many turn frames share the airtime: one per voter, or on unicast media one per copy.

@@ -82,7 +82,8 @@ impl Group {
         if self.members[&node].is_honest() {
             self.record_status(time, node, &status);
         }
-        if let Some(fault) = &status.fault {
+        // A node continues by itself once its disk is writable. If it does not, the run fails to converge.
+        if let Some(fault) = status.fault.as_ref().filter(|fault| fault.code != "storage_failed") {
             self.handle_crash(time, node, format!("halted with {}: {}", fault.code, fault.message));
         }
         let phase = status.phase;

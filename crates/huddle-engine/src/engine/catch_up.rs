@@ -17,6 +17,8 @@ const CONTACT_TIMEOUT: Duration = Duration::from_millis(1500);
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// While ordering is stalled, each voter adds this much to the interval between a node's checks.
 const STALLED_CHECK_INTERVAL_PER_VOTER: Duration = Duration::from_millis(250);
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(3);
+const SOCKET_DRAIN_TIME: Duration = Duration::from_millis(20);
 const MISSED_RECORD_BATCH: usize = 1024;
 
 #[derive(Default)]
@@ -24,6 +26,8 @@ pub(super) struct Contact {
     /// Since when frames have been arriving without a long interruption.
     since: Instant,
     last_frame_at: Instant,
+    /// Frames before this time waited in the socket while the process was stopped.
+    stale_until: Instant,
     /// When a catch-up was last in progress.
     checked_at: Option<Instant>,
     /// From 0 to 1. It spreads the checks of members that stalled at the same moment.
@@ -43,8 +47,13 @@ impl Engine {
 
     /// Ends any catch-up, and makes the next rely on no frame heard before now.
     pub(super) fn reset_contact(&mut self) {
-        self.contact =
-            Contact { since: self.now, last_frame_at: self.now, checked_at: None, jitter: self.rng.random() };
+        self.contact = Contact {
+            stale_until: self.contact.stale_until,
+            since: self.now,
+            last_frame_at: self.now,
+            checked_at: None,
+            jitter: self.rng.random(),
+        };
         self.call_catch_up(CatchUp::stop);
     }
 
@@ -53,7 +62,25 @@ impl Engine {
         self.catch_up.start(self.now, self.contact.since);
     }
 
+    /// Drops the frames that the socket buffered during a long stop. They would pass for recent ones.
+    pub(super) fn skip_buffered_frames(&mut self) {
+        self.contact.stale_until = self.now + SOCKET_DRAIN_TIME;
+    }
+
+    /// Checks at once how far the group is, if the process was stopped for longer than gossip can make up for.
+    pub(super) fn detect_pause(&mut self) {
+        let timeout = PAUSE_TIMEOUT.max(4 * self.gossip.get_period());
+        if self.deadline.take_if(|deadline| self.now - *deadline > timeout).is_some() && self.is_radio_on() {
+            self.skip_buffered_frames();
+            self.reset_contact();
+            self.start_catch_up();
+        }
+    }
+
     pub(super) fn handle_gossip_frame(&mut self, peer: PeerId, frame: &[u8]) {
+        if self.now < self.contact.stale_until {
+            return;
+        }
         let timeout = CONTACT_TIMEOUT.max(4 * self.gossip.get_period());
         if self.now - std::mem::replace(&mut self.contact.last_frame_at, self.now) > timeout {
             self.contact.since = self.now;

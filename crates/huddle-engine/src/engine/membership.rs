@@ -96,6 +96,7 @@ impl Engine {
         self.lifecycle.sleep_deadline = None;
         self.lifecycle.is_outbox_stale = true;
         if self.lifecycle.phase == Phase::Asleep {
+            self.skip_buffered_frames();
             self.start_recovery();
         }
         self.update_phase();

@@ -142,6 +142,7 @@ impl Engine {
     fn begin_call(&mut self, now: Instant) {
         self.now = self.now.max(now);
         self.has_input = true;
+        self.detect_pause();
     }
 
     fn is_radio_on(&self) -> bool {

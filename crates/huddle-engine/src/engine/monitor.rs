@@ -11,7 +11,7 @@ use super::Engine;
 use crate::message::Message;
 
 /// How long the successor may be silent before it is pinged.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(27);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PING_COUNT: u32 = 14;
 const NON_VOTER_TIMEOUT: Duration = Duration::from_secs(8);

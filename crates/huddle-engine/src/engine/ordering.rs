@@ -7,7 +7,9 @@ use std::time::Duration;
 use huddle_catchup::CatchUp;
 use huddle_consensus::{Insertion, Output};
 use huddle_store::Result as StoreResult;
-use huddle_types::{AccountId, Event, EventId, Instant, LogRecord, OrderingState, Sequence, SignedHeader, VoterId};
+use huddle_types::{
+    AccountId, Checkpoint, Event, EventId, Instant, LogRecord, OrderingState, Roster, Sequence, SignedHeader, VoterId,
+};
 
 use super::Engine;
 use super::start::create_consensus;
@@ -35,12 +37,18 @@ impl Engine {
     pub(super) fn replay_journal(&mut self) -> StoreResult<()> {
         self.consensus = create_consensus(&self.ledger);
         let anchors = self.store.get_certified_state().map_or(&[][..], |certified| &certified.state.anchors);
-        self.gossip.restore(self.now, self.ledger.roster(), &self.ledger.ordering().frontier, anchors);
+        let next_roster = self.find_next_roster();
+        self.gossip.restore(
+            self.now,
+            self.ledger.roster(),
+            next_roster.as_ref(),
+            &self.ledger.ordering().frontier,
+            anchors,
+        );
         self.order.own_account = self.ledger.find_account_id(&self.key);
         self.order.needs_blocks = self.ledger.needs_blocks();
         self.report.mark_all_changed(&self.ledger);
         self.apply_roster();
-        self.announce_next_roster();
         for event in self.store.read_journal()? {
             let event = event?;
             self.record_stored_event(&event);
@@ -133,8 +141,10 @@ impl Engine {
         if outcome.is_roster_changed {
             self.apply_roster();
         }
-        if outcome.snapshot.is_some() {
-            self.announce_next_roster();
+        if outcome.snapshot.is_some()
+            && let Some(roster) = self.find_next_roster()
+        {
+            self.gossip.add_next_roster(&roster);
         }
         self.order.needs_blocks = self.ledger.needs_blocks();
         self.lifecycle.is_outbox_stale = true;
@@ -173,10 +183,11 @@ impl Engine {
         self.lifecycle.is_outbox_stale = true;
     }
 
-    fn announce_next_roster(&mut self) {
-        if let Some(checkpoint) = self.ledger.get_pending_checkpoint().filter(|checkpoint| checkpoint.ends_epoch()) {
-            self.gossip.add_next_roster(&checkpoint.get_next_roster());
-        }
+    fn find_next_roster(&self) -> Option<Roster> {
+        self.ledger
+            .get_pending_checkpoint()
+            .filter(|checkpoint| checkpoint.ends_epoch())
+            .map(Checkpoint::get_next_roster)
     }
 
     pub(super) fn get_ordered_sequence(&self, voter: VoterId) -> Sequence {

@@ -130,7 +130,14 @@ impl Gossip {
 
     /// Starts again from a checkpoint, and processes the frames of the last seconds again. `anchors` come from
     /// [`Self::export_anchors`] on any node and need not be trusted; without them the first events cost more airtime.
-    pub fn restore(&mut self, now: Instant, roster: &Roster, frontier: &Frontier, anchors: &[u8]) {
+    pub fn restore(
+        &mut self,
+        now: Instant,
+        roster: &Roster,
+        next_roster: Option<&Roster>,
+        frontier: &Frontier,
+        anchors: &[u8],
+    ) {
         self.pool.clear();
         self.coder = Coder::default();
         self.events.clear();
@@ -138,12 +145,18 @@ impl Gossip {
         if let Err(error) = self.pool.table.import_anchors(anchors, frontier) {
             tracing::debug!(%error, byte_count = anchors.len(), "starting without anchors");
         }
+        next_roster.into_iter().for_each(|next_roster| self.pool.table.add_roster(next_roster));
         self.set_frontier(now, frontier);
         self.history.mark_all_unread();
         if let Some(unicast) = &mut self.unicast {
             unicast.restart_discovery(now);
         }
         self.set_roster(now, roster, None);
+        // No further repair data covers what is still missing, and reporting that lag would widen every member's coding
+        // window beyond what the next returning member has overheard.
+        for gap in self.pool.missing.gaps.values_mut().filter(|gap| now - gap.expected_at > 2 * self.pool.period) {
+            (gap.request_count, gap.updated_at, gap.expected_at) = (1, gap.expected_at, Instant::default());
+        }
         let (verified_count, gap_count) = (self.events.len(), self.pool.missing.gaps.len());
         tracing::debug!(verified_count, gap_count, "replayed the buffered frames");
     }

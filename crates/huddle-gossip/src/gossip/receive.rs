@@ -154,7 +154,7 @@ impl Gossip {
         match section {
             Section::Feedback(feedback) => {
                 if let Some(voter) = self.pool.peers.get_voter(peer) {
-                    self.pacer.record_feedback(voter, feedback);
+                    self.pacer.record_feedback(now, voter, feedback);
                 }
             }
             Section::Request(request) => self.process_request(now, peer, request),

@@ -31,7 +31,7 @@ impl Table {
         for (epoch, voters) in self.epochs.iter().filter(|&(epoch, _)| self.epoch.checked_sub(1) == Some(epoch)) {
             epochs.insert(epoch, voters.to_vec());
             for &voter in voters {
-                tips.entry(voter).or_insert(self.get_chain(voter).map_or(0, |chain| chain.complete));
+                tips.entry(voter).or_insert(self.get_chain(voter).map_or(0, |chain| chain.latest));
             }
         }
         let tips: Vec<EventId> = tips.into_iter().map(|(voter, sequence)| EventId { voter, sequence }).collect();

@@ -132,7 +132,7 @@ fn a_returning_member_continues_from_anchors_and_overheard_frames() {
 
     let Member { gossip, consensus, voter, .. } = &mut network.members[0];
     assert!(gossip.is_behind(network.now));
-    gossip.restore(network.now, &network.roster, &frontier, &anchors);
+    gossip.restore(network.now, &network.roster, None, &frontier, &anchors);
     assert!(!gossip.is_behind(network.now));
     let own_events = consensus.iter_live_events().filter(|event| event.id().voter == *voter);
     own_events.for_each(|event| gossip.insert_stored_event(network.now, event.clone()));

@@ -71,7 +71,7 @@ impl Network {
             radio.add_station(now, PeerId(index.into()), Placement { position, ..Placement::default() });
             let config = GossipConfig { group: GROUP, medium, max_frame_bytes, seed: seed * 1000 + u64::from(index) };
             let mut gossip = Gossip::new(config, verifier.clone(), channel, now);
-            gossip.restore(now, &roster, &BTreeMap::new(), &[]);
+            gossip.restore(now, &roster, None, &BTreeMap::new(), &[]);
             gossip.set_roster(now, &roster, Some(VoterId(index)));
             gossip.set_channel(channel);
             Member {
