@@ -21,7 +21,7 @@ const MIN_URGENT_SHARE: f64 = 0.05;
 /// The most that one burst of control traffic counts toward its mean.
 const MAX_CONTROL_UTILIZATION: f64 = 0.25;
 /// The most that gossip yields to the group's control traffic, which dishonest members can inflate.
-const MAX_CONTROL_FRACTION: f64 = 0.1;
+const MAX_CONTROL_FRACTION: f64 = 0.2;
 /// The least fraction of the target that a group claims, however many other senders it hears.
 const MIN_FAIR_FRACTION: f64 = 0.03;
 const TIME_CONSTANT_S: f64 = 1.0;
