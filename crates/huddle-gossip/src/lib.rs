@@ -7,6 +7,7 @@
 mod budget;
 mod coding;
 mod gossip;
+mod lags;
 mod pacer;
 mod peers;
 mod pool;

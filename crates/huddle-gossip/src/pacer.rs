@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use huddle_types::{ChannelEstimate, EventId, Instant, VoterId};
+use huddle_types::{ChannelEstimate, EventId, Instant, PeerId, VoterId};
 
 use crate::coding::RepairPlan;
+use crate::lags::PeerLags;
 use crate::wire::{Feedback, Frame, Repair};
 
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(150);
@@ -38,9 +39,9 @@ const MIN_REPAIR_RATIO: f64 = 0.02;
 const MAX_REPAIR_RATIO: f64 = 8.0;
 /// A repair symbol covers about this many events unless a receiver reports a longer lag.
 const WINDOW_EVENTS: f64 = 32.0;
-const MAX_WINDOW_EVENTS: u32 = 720;
-/// How fast a widened window shrinks, in seconds per second.
-const WINDOW_DECAY: f64 = 0.1;
+const MAX_WINDOW_EVENTS: u32 = 480;
+/// Fades vary in length, so the window is a multiple of the common lag.
+const WINDOW_PER_LAG: f64 = 3.0;
 
 pub(crate) struct Pacer {
     pub channel: ChannelEstimate,
@@ -69,8 +70,9 @@ pub(crate) struct Pacer {
     loss_ignored_until: Instant,
     repair_ratio: f64,
     repair_credit: f64,
-    /// The longest window that a recent lag report calls for, and when that report came.
-    reported_window: (Instant, Duration),
+    lags: PeerLags,
+    /// The coding window that the neighbors' lags call for.
+    reported_window: Duration,
 }
 
 impl Pacer {
@@ -97,7 +99,8 @@ impl Pacer {
             loss_ignored_until: now,
             repair_ratio: 0.0,
             repair_credit: phase[1],
-            reported_window: (now, Duration::ZERO),
+            lags: PeerLags::default(),
+ reported_window: Duration::ZERO,
         };
         pacer.update_rates();
         pacer
@@ -195,6 +198,8 @@ impl Pacer {
         }
         self.turn_bytes = 0.0;
         self.update_rates();
+        let max_window = Frame::MAX_LAG.min(MAX_WINDOW_EVENTS * self.get_event_interval());
+        self.reported_window = self.lags.compute_common_lag(now).mul_f64(WINDOW_PER_LAG).min(max_window);
         self.skip_past_turns(now);
         self.turn_count += 1;
         self.last_turn_at = now;
@@ -289,19 +294,13 @@ impl Pacer {
         self.repair_credit >= 1.0 && self.voter_count > 1
     }
 
-    pub fn record_lag(&mut self, now: Instant, lag: Duration) {
-        let window = (lag + self.round_trip + self.period)
-            .min(Frame::MAX_LAG)
-            .min(MAX_WINDOW_EVENTS * self.get_event_interval());
-        if window > self.get_reported_window(now) {
-            self.reported_window = (now, window);
-        }
+    pub fn record_lag(&mut self, now: Instant, peer: PeerId, lag: Duration) {
+        self.lags.record_lag(now, peer, lag);
     }
 
-    /// Returns the window that peers' lags call for. It shrinks slowly, since one fade predicts more of them.
-    fn get_reported_window(&self, now: Instant) -> Duration {
-        let (reported_at, window) = self.reported_window;
-        window.saturating_sub((now - reported_at).mul_f64(WINDOW_DECAY))
+    /// Returns how long an event stays covered.
+    pub fn get_window(&self) -> Duration {
+        self.get_base_window().max(self.reported_window)
     }
 
     /// Returns how long an event stays covered when no receiver reports a lag.
@@ -317,7 +316,7 @@ impl Pacer {
         let symbol_count = self.repair_credit as usize;
         self.repair_credit = self.repair_credit.fract();
         Some(RepairPlan {
-            window: self.get_base_window().max(self.get_reported_window(now)),
+            window: self.get_window(),
             period: self.period,
             round_trip: self.round_trip,
             frame_event: self.uncited.back().filter(|&&(_, sent_at)| sent_at == now).map(|&(id, _)| id),

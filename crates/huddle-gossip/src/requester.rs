@@ -14,8 +14,11 @@ use crate::wire::{Detail, Frame, ParentHint, Request, RequestedRange};
 
 /// A gap is abandoned after this many requests, until a peer names the event again.
 const MAX_REQUESTS_PER_GAP: u32 = 6;
-/// With more gaps than this, reporting the lag and waiting for wider repair data is much cheaper than a request.
+/// With more gaps than this, waiting for repair data that covers them is much cheaper than a request.
 const MAX_PROMPT_GAPS: usize = 16;
+/// How many events of creators that are out of range a relay is asked for at once.
+const MAX_RELAYED_EVENTS: usize = 32;
+const IN_RANGE_WINDOW: Duration = Duration::from_secs(2);
 const MAX_REQUESTED_EVENTS: usize = 384;
 /// An upper bound on the encoded size of a range without a hash prefix.
 const RANGE_BYTES: usize = 12;
@@ -26,8 +29,9 @@ fn get_due_time(gap: &Gap, gap_count: usize, pacer: &Pacer) -> Instant {
     match (gap.request_count, gap.detail) {
         // Coded repair gets its chance for as long as it makes progress.
         (0, Detail::Compact) => {
+            let is_covered = gap.updated_at - gap.expected_at + round_trip < pacer.get_window();
             let timeout =
-                if gap_count > MAX_PROMPT_GAPS { pacer.get_period() + 2 * round_trip } else { round_trip / 2 };
+                if gap_count > MAX_PROMPT_GAPS && is_covered { pacer.get_period() + 2 * round_trip } else { round_trip / 2 };
             (gap.updated_at + timeout + 8 * pacer.get_event_interval()).min(gap.expected_at + Frame::MAX_LAG)
         }
         (0, _) => gap.updated_at + round_trip / 2,
@@ -94,8 +98,19 @@ pub(crate) fn build_request(
     abandoned.iter().for_each(|hint| pool.abandon_gap(now, hint));
     // The relay serves the first ranges, and all requesters overhear it, so they should ask for different ones.
     ranges.shuffle(rng);
+    let in_range = list_voters_in_range(pool);
+    let is_relayed = |range: &RequestedRange| !in_range.contains(&range.first.id.voter);
+    ranges.sort_by_key(|range| !is_relayed(range));
+    let relayed_count: usize = ranges.iter().filter(|range| is_relayed(range)).map(|range| usize::from(range.length)).sum();
     tracing::trace!(gap_count, range_count = ranges.len(), max_request_count, "requesting events");
-    (!ranges.is_empty()).then_some((ranges, 1 << max_request_count))
+    (!ranges.is_empty()).then_some((ranges, relayed_count.min(MAX_RELAYED_EVENTS) as u8 + (1 << max_request_count)))
+}
+
+/// Lists the voters that were heard directly at about the last time that any voter was.
+fn list_voters_in_range(pool: &Pool) -> Vec<VoterId> {
+    let heard = || pool.table.get_voters().iter().filter_map(|&voter| Some((pool.peers.get_heard_at(voter)?, voter)));
+    let last_heard_at = heard().max().unwrap_or_default().0;
+    heard().filter(|&(at, _)| last_heard_at - at < IN_RANGE_WINDOW).map(|(_, voter)| voter).collect()
 }
 
 fn append_event(ranges: &mut Vec<RequestedRange>, hint: &ParentHint, detail: Detail) {
@@ -116,14 +131,12 @@ pub(crate) fn address_request(
     (ranges, relay_limit): (Vec<RequestedRange>, u8),
     rng: &mut impl Rng,
 ) -> Option<Request> {
-    const IN_RANGE_WINDOW: Duration = Duration::from_secs(2);
     const IN_RANGE_WEIGHT: u32 = 16;
     let others: Vec<VoterId> = pool.table.get_voters().iter().copied().filter(|&id| Some(id) != own_voter).collect();
-    let last_heard_at = others.iter().filter_map(|&voter| pool.peers.get_heard_at(voter)).max().unwrap_or_default();
-    let is_in_range = |voter| pool.peers.get_heard_at(voter).is_some_and(|at| last_heard_at - at < IN_RANGE_WINDOW);
+    let in_range = list_voters_in_range(pool);
     let relay = *others
         .choose_weighted(rng, |&voter| {
-            if is_in_range(voter) && pool.peers.is_voter_trusted(voter) { IN_RANGE_WEIGHT } else { 1 }
+            if in_range.contains(&voter) && pool.peers.is_voter_trusted(voter) { IN_RANGE_WEIGHT } else { 1 }
         })
         .ok()?;
     Some(Request { epoch: pool.table.epoch, relay, relay_limit, ranges })

@@ -41,7 +41,8 @@ impl<T: Default> PeerTable<T> {
         self.entries.len()
     }
 
-    pub(crate) fn values(&self) -> impl Iterator<Item = &T> {
+    /// Iterates over the peers' states.
+    pub fn values(&self) -> impl Iterator<Item = &T> {
         self.entries.values().map(|(_, state)| state)
     }
 

@@ -6,7 +6,7 @@ use super::field::{add_scaled, divide, is_zero};
 use crate::wire::Repair;
 
 /// Bounds the work per equation. A node that lacks more events requests them.
-const MAX_UNKNOWNS: usize = 768;
+const MAX_UNKNOWNS: usize = 512;
 
 /// A set of repair sections, by their serial numbers modulo its width.
 pub(super) type Sources = u128;
@@ -80,7 +80,6 @@ impl Decoder {
     /// Adds the equation `sum(coefficient * chunk) = value`. Returns whether it raised the rank.
     pub fn add_equation(&mut self, terms: &[(Chunk, u8)], value: Vec<u8>, sources: Sources) -> bool {
         let mut row = Row { sources, coefficients: vec![0; self.unknowns.len()], value };
-        let known_count = self.unknowns.len();
         for &(chunk, coefficient) in terms {
             if let Some(column) = self.find_column(|other| other == chunk) {
                 row.coefficients[column] = coefficient;
@@ -90,7 +89,8 @@ impl Decoder {
             }
         }
         if self.unknowns.len() > MAX_UNKNOWNS {
-            self.unknowns.truncate(known_count);
+            // Refusing the equation instead would keep the decoder full for good.
+            self.unknowns.clear();
             return false;
         }
         self.insert_row(row)

@@ -141,6 +141,7 @@ impl Gossip {
         self.pool.clear();
         self.coder = Coder::default();
         self.events.clear();
+        self.pacer.ignore_loss(now);
         self.pool.table.set_roster(roster);
         if let Err(error) = self.pool.table.import_anchors(anchors, frontier) {
             tracing::debug!(%error, byte_count = anchors.len(), "starting without anchors");

@@ -135,12 +135,12 @@ impl Gossip {
         result
     }
 
-    /// Widens the coding window to `lag`, and has the group send one more symbol if the recovery budget allows.
+    /// Has the group send one more symbol if the coding window covers `lag` and the recovery budget allows.
     fn process_lag(&mut self, now: Instant, peer: PeerId, lag: Duration) {
-        if lag.is_zero() || self.own_voter.is_none() {
+        self.pacer.record_lag(now, peer, lag);
+        if lag.is_zero() || lag > self.pacer.get_window() || self.own_voter.is_none() {
             return;
         }
-        self.pacer.record_lag(now, lag);
         let cost = self.pacer.get_byte_cost(SYMBOLS_PER_LAG_REPORT * Repair::CHUNK_BYTES as f64);
         if self.budget.get_group_available_time() <= now
             && self.budget.charge_peer(now, peer, cost, self.pool.table.get_voters().len())
