@@ -100,7 +100,7 @@ impl Pacer {
             repair_ratio: 0.0,
             repair_credit: phase[1],
             lags: PeerLags::default(),
- reported_window: Duration::ZERO,
+            reported_window: Duration::ZERO,
         };
         pacer.update_rates();
         pacer

@@ -30,8 +30,11 @@ fn get_due_time(gap: &Gap, gap_count: usize, pacer: &Pacer) -> Instant {
         // Coded repair gets its chance for as long as it makes progress.
         (0, Detail::Compact) => {
             let is_covered = gap.updated_at - gap.expected_at + round_trip < pacer.get_window();
-            let timeout =
-                if gap_count > MAX_PROMPT_GAPS && is_covered { pacer.get_period() + 2 * round_trip } else { round_trip / 2 };
+            let timeout = if gap_count > MAX_PROMPT_GAPS && is_covered {
+                pacer.get_period() + 2 * round_trip
+            } else {
+                round_trip / 2
+            };
             (gap.updated_at + timeout + 8 * pacer.get_event_interval()).min(gap.expected_at + Frame::MAX_LAG)
         }
         (0, _) => gap.updated_at + round_trip / 2,
@@ -101,7 +104,8 @@ pub(crate) fn build_request(
     let in_range = list_voters_in_range(pool);
     let is_relayed = |range: &RequestedRange| !in_range.contains(&range.first.id.voter);
     ranges.sort_by_key(|range| !is_relayed(range));
-    let relayed_count: usize = ranges.iter().filter(|range| is_relayed(range)).map(|range| usize::from(range.length)).sum();
+    let relayed_count: usize =
+        ranges.iter().filter(|range| is_relayed(range)).map(|range| usize::from(range.length)).sum();
     tracing::trace!(gap_count, range_count = ranges.len(), max_request_count, "requesting events");
     (!ranges.is_empty()).then_some((ranges, relayed_count.min(MAX_RELAYED_EVENTS) as u8 + (1 << max_request_count)))
 }

@@ -78,6 +78,8 @@ pub struct Gossip {
     /// Requests wait until this time, unless they can ride on a turn's frame.
     request_allowed_at: Instant,
     behind_since: Option<Instant>,
+    /// For each of the last frames heard, a bit for whether it held a new event.
+    recent_event_frames: u16,
     next_summary_at: Instant,
     summary_sent_at: Instant,
     summary_heard_at: Instant,
@@ -117,6 +119,7 @@ impl Gossip {
             frontier_moved_at: now,
             request_allowed_at: now,
             behind_since: None,
+recent_event_frames: 0,
             next_summary_at: now,
             summary_sent_at: now,
             summary_heard_at: now,
@@ -141,7 +144,9 @@ impl Gossip {
         self.pool.clear();
         self.coder = Coder::default();
         self.events.clear();
-        self.pacer.ignore_loss(now);
+        if self.recent_event_frames != 0 {
+            self.pacer.ignore_loss(now);
+        }
         self.pool.table.set_roster(roster);
         if let Err(error) = self.pool.table.import_anchors(anchors, frontier) {
             tracing::debug!(%error, byte_count = anchors.len(), "starting without anchors");

@@ -56,6 +56,11 @@ impl FrameHistory {
         self.frames.back().map_or(Instant::default(), |frame| frame.heard_at)
     }
 
+    fn is_mostly_unread(&self) -> bool {
+        let recent = self.frames.iter().rev().take(16);
+        2 * recent.clone().filter(|frame| !frame.is_read).count() > recent.len()
+    }
+
     pub fn mark_all_unread(&mut self) {
         self.frames.iter_mut().for_each(|frame| frame.is_read = false);
     }
@@ -71,6 +76,9 @@ impl Gossip {
         if let (Some(unicast), Ok(frame)) = (&mut self.unicast, &frame) {
             unicast.record_turn(now, peer, frame, bytes.len(), &self.pacer);
         }
+        let is_unknown_epoch = frame == Err(WireError::UnknownEpoch);
+        let has_event = is_unknown_epoch || frame.as_ref().is_ok_and(|frame| frame.event.is_some());
+        self.recent_event_frames = self.recent_event_frames << 1 | u16::from(has_event);
         let result = frame.and_then(|frame| {
             self.process_lag(now, peer, frame.lag);
             if self.unicast.is_none() && !frame.sections.is_empty() {
@@ -82,13 +90,16 @@ impl Gossip {
             unicast.record_frame(now, peer, &self.pool);
         }
         let is_read = result != Err(WireError::UnknownEpoch);
-        if !is_read {
-            self.pool.far_ahead_at = Some(now);
-        }
         self.statistics.malformed_frames += u64::from(result.is_err());
         self.history.push(HeardFrame { heard_at: now, peer, bytes: bytes.into(), is_read });
-        if self.is_behind(now) {
-            self.behind_since.get_or_insert(now);
+        // A few frames of an unknown epoch more likely come from members that are behind.
+        if !is_read && self.history.is_mostly_unread() {
+            self.pool.far_ahead_at = Some(now);
+        }
+        // A group that keeps creating events can certify a checkpoint, and outruns any replay.
+        let is_group_busy = self.recent_event_frames.count_ones() > 3 * u16::BITS / 4;
+        if self.is_behind(now) && (is_group_busy || self.behind_since.is_none()) {
+            self.behind_since = Some(now);
         }
     }
 
