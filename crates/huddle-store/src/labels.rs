@@ -3,6 +3,8 @@
 //! A busy payer labels 400,000 transfers in six hours with its clients' ids. So each label is stored once, and both
 //! tables put many labels into one row.
 
+use std::collections::BTreeMap;
+
 use huddle_types::{Hash, Position};
 
 use crate::{Result, Store, Table};
@@ -34,8 +36,18 @@ impl Store {
 
     /// Returns the label of `position`.
     pub fn get_label(&self, position: Position) -> Result<Option<String>> {
-        let mut labels = self.database.get_row(&LABELS, &(position / ROW_LENGTH))?.into_iter().flatten();
-        Ok(labels.find(|(offset, _)| u64::from(*offset) == position % ROW_LENGTH).map(|(_, label)| label))
+        Ok(self.read_labels(&[position])?.remove(&position))
+    }
+
+    /// Returns the labels of `positions`, and may add those of nearby ones. A sorted list decodes each row once.
+    pub fn read_labels(&self, positions: &[Position]) -> Result<BTreeMap<Position, String>> {
+        let mut labels = Vec::new();
+        for chunk in positions.chunk_by(|left, right| left / ROW_LENGTH == right / ROW_LENGTH) {
+            let row_index = chunk[0] / ROW_LENGTH;
+            let row = self.database.get_row(&LABELS, &row_index)?.into_iter().flatten();
+            labels.extend(row.map(|(offset, label)| (row_index * ROW_LENGTH + u64::from(offset), label)));
+        }
+        Ok(labels.into_iter().collect())
     }
 
     /// Returns the position that has `label`.

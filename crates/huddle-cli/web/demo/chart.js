@@ -2,7 +2,7 @@
 
 import { createSvgElement, getElement } from "../common/dom.js";
 
-const PLOT = { left: 52, right: 552, top: 14, bottom: 118 };
+const PLOT = { left: 68, right: 552, top: 14, bottom: 118 };
 const MIN_SPAN_S = 30;
 
 /**

@@ -125,10 +125,9 @@ impl Engine {
 
     fn build_page(&self, query: PageQuery, records: Vec<(Position, LogRecord)>) -> Result<EntryPage> {
         let mut page = EntryPage { entries: Vec::new(), next_cursor: query.cursor };
+        let mut labels = self.store.read_labels(&records.iter().map(|(position, _)| *position).collect::<Vec<_>>())?;
         for (position, record) in records.iter().filter(|(position, _)| *position < self.report.head.length) {
-            let is_own = record.as_entry().is_some_and(|entry| Some(entry.account) == self.order.own_account);
-            let label = if is_own { self.store.get_label(*position)? } else { None };
-            let submission_id = label.and_then(|label| label.parse().ok());
+            let submission_id = labels.remove(position).and_then(|label| label.try_into().ok());
             page.entries.push(self.build_entry_view(*position, record, submission_id)?);
             page.next_cursor = position + u64::from(!query.is_descending);
         }
