@@ -20,6 +20,7 @@ use huddle_bench::history::Record;
 use huddle_bench::process::ProcessBackend;
 use huddle_bench::scenario::{Override, Scenario};
 use huddle_bench::sim::Simulation;
+use huddle_bench::site::{ShardOptions, merge_results, run_shard};
 use tracing_subscriber::EnvFilter;
 
 /// With the system allocator, a simulation spends a sixth of its time allocating.
@@ -64,6 +65,19 @@ enum Command {
         /// Paths of campaign.json files
         #[arg(required = true)]
         results: Vec<PathBuf>,
+    },
+    Shard(Box<ShardOptions>),
+    /// Merges and checks the results of a site's shards
+    Merge {
+        /// Result files, or directories to search for them
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
+        /// Path of the JSON report to write
+        #[arg(long = "report", value_name = "FILE")]
+        report_path: PathBuf,
+        /// An earlier report with whose groups to compare latency
+        #[arg(long = "baseline", value_name = "FILE")]
+        baseline_path: Option<PathBuf>,
     },
     #[command(hide = true)]
     DishonestNode(Box<DishonestNode>),
@@ -141,6 +155,17 @@ fn report_campaign(summary: Summary) -> ExitCode {
     if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
+fn merge_site(paths: &[PathBuf], report_path: &Path, baseline_path: Option<PathBuf>) -> Result<ExitCode> {
+    let mut report = merge_results(paths)?;
+    if let Some(path) = baseline_path {
+        let baseline = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        report.compare_with_baseline(&serde_json::from_slice(&baseline).context("invalid baseline report")?);
+    }
+    fs::write(report_path, serde_json::to_vec_pretty(&report)?).context("cannot write the report")?;
+    println!("{report}");
+    Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
 fn run_command(command: Command) -> Result<ExitCode> {
     let findings = match command {
         Command::Run { options, huddle } => {
@@ -157,6 +182,8 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Check { history } => check_history(&history)?,
         Command::Campaign(options) => return options.run_campaign().map(report_campaign),
         Command::MergeCampaigns { results } => return merge_campaigns(&results).map(report_campaign),
+        Command::Shard(options) => return run_shard(*options).map(|()| ExitCode::SUCCESS),
+        Command::Merge { paths, report_path, baseline_path } => return merge_site(&paths, &report_path, baseline_path),
         Command::DishonestNode(node) => return node.run_daemon().map(|()| ExitCode::SUCCESS),
     };
     Ok(if findings.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

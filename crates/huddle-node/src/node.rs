@@ -102,8 +102,12 @@ impl Node {
 
     /// Founds a group with this node as its only member.
     pub fn create_group(&self, settings: GroupSettings) -> Result<Group> {
+        self.found_group(NewGroup::new(&self.device.runtime.create_engine_config(), settings)?)
+    }
+
+    /// Like [`Self::create_group`], for a group that was prepared with this node's key, so that its id is known ahead.
+    pub fn found_group(&self, new_group: NewGroup) -> Result<Group> {
         let config = self.device.runtime.create_engine_config();
-        let new_group = NewGroup::new(&config, settings)?;
         let group_id = new_group.get_group_id();
         self.add_group(group_id, config, |config, store, now| Engine::create(config, store, new_group, now))
     }

@@ -39,8 +39,12 @@ impl Load {
 }
 
 /// Draws the node of rank `r`, counted from 1, with a probability proportional to `r` to the power of `-exponent`.
-fn draw_zipf<'a>(ranking: impl Iterator<Item = &'a NodeId>, exponent: f64, rng: &mut impl Rng) -> Option<NodeId> {
-    let candidates: Vec<(u32, &NodeId)> = (1..).zip(ranking).collect();
+pub(crate) fn draw_zipf<'a, T: Copy + 'a>(
+    ranking: impl Iterator<Item = &'a T>,
+    exponent: f64,
+    rng: &mut impl Rng,
+) -> Option<T> {
+    let candidates: Vec<(u32, &T)> = (1..).zip(ranking).collect();
     candidates.choose_weighted(rng, |&(rank, _)| f64::from(rank).powf(-exponent)).ok().map(|&(_, &node)| node)
 }
 

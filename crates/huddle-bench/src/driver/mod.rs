@@ -22,6 +22,7 @@ use huddle_types::Instant;
 
 pub use self::group::Group;
 use self::group::IdCounters;
+pub(crate) use self::load::draw_zipf;
 use crate::analysis::Findings;
 use crate::backend::Backend;
 use crate::report::{EngineFigures, RadioFigures, Report};

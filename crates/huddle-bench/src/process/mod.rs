@@ -2,16 +2,15 @@
 
 mod calls;
 mod disk;
+mod launch;
 mod resources;
 mod worker;
 
-use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use clap::ValueEnum;
+use anyhow::{Result, ensure};
 use huddle_api::NodeLaunch;
 use huddle_node::TransportConfig;
 use huddle_radio::{Emulator, RadioStatistics};
@@ -22,7 +21,9 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+pub(crate) use self::launch::{describe_launch, get_pid, prepare_launcher};
 use self::resources::NodeUsage;
+pub(crate) use self::resources::{UsageMeter, summarize_usage};
 use self::worker::{Job, Worker};
 use crate::backend::{Backend, Command, NodeId, NodeSpec, Observation, Outcome, ResourceUsage};
 use crate::scenario::Scenario;
@@ -63,16 +64,10 @@ pub struct ProcessBackend {
 impl ProcessBackend {
     /// Starts the emulator. Nodes run `huddle_program` and keep their data below `output_directory`.
     pub fn start(scenario: &Scenario, output_directory: &Path, huddle_program: &Path) -> Result<Self> {
-        ensure!(
-            huddle_program.is_file(),
-            "the huddle binary is not at {}; build it with `cargo build --release`",
-            huddle_program.display()
-        );
         ensure!(scenario.scheduler.is_none(), "only `sim` supports the [scheduler] section");
+        let huddle_program = prepare_launcher(huddle_program)?;
         let log_directory = output_directory.join("logs");
         disk::recreate_directory(&log_directory)?;
-        // Each node takes two pipes, a process descriptor and several HTTP connections.
-        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open file limit")?;
         let emulator = Emulator::start((Ipv4Addr::LOCALHOST, 0).into(), scenario.radio.clone(), scenario.seed)?;
         Ok(Self {
             harness: Arc::new(Harness {
@@ -80,7 +75,7 @@ impl ProcessBackend {
                 started_at: std::time::Instant::now(),
                 observations: Mutex::default(),
             }),
-            huddle_program: fs::canonicalize(huddle_program)?,
+            huddle_program,
             log_directory,
             job_queues: Vec::new(),
             workers: JoinSet::new(),
@@ -94,13 +89,8 @@ impl ProcessBackend {
         let address = self.harness.emulator.get_address().to_string();
         let transport = TransportConfig::Radio { address, station: Some(spec.id.to_peer_id()) };
         let data_directory = self.data_root.path().join(spec.id.to_string());
-        let mut launch = NodeLaunch::new(&self.huddle_program, &data_directory, &transport.to_string());
-        launch.log_path = self.log_directory.join(format!("{}.log", spec.id));
-        if let Some(behavior) = spec.behavior.and_then(|behavior| behavior.to_possible_value()) {
-            launch.program = std::env::current_exe()?;
-            launch.arguments.splice(..1, ["dishonest-node", "--behavior", behavior.get_name()].map(String::from));
-        }
-        Ok(launch)
+        let launch = describe_launch(&self.huddle_program, &data_directory, &transport, spec.behavior)?;
+        Ok(NodeLaunch { log_path: self.log_directory.join(format!("{}.log", spec.id)), ..launch })
     }
 }
 
@@ -144,7 +134,7 @@ impl Backend for ProcessBackend {
         self.job_queues.clear();
         let results = self.runtime.block_on(std::mem::take(&mut self.workers).join_all());
         let nodes = results.into_iter().collect::<Result<Vec<_>>>()?;
-        let mut usage = resources::summarize_usage(&nodes, &self.harness.emulator.get_statistics());
+        let mut usage = summarize_usage(&nodes, Some(&self.harness.emulator.get_statistics()));
         if self.has_power_loss {
             usage.notes.push("power_loss was SIGKILL only, so unsynced writes survived; `sim` drops them".into());
         }

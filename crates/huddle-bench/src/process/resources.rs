@@ -25,7 +25,7 @@ struct Counters {
 
 /// One node's usage over all its processes.
 #[derive(Default)]
-pub(super) struct NodeUsage {
+pub(crate) struct NodeUsage {
     is_honest: bool,
     rss_bytes_max: Option<u64>,
     disk_bytes_max: u64,
@@ -34,7 +34,7 @@ pub(super) struct NodeUsage {
     counters: Counters,
 }
 
-pub(super) struct UsageMeter {
+pub(crate) struct UsageMeter {
     pub usage: NodeUsage,
     interval_start: Instant,
     /// The running process's counters at `interval_start`.
@@ -92,26 +92,28 @@ fn read_process(pid: Pid) -> Option<(Counters, u64)> {
 }
 
 /// Combines the honest nodes' usage with the emulator's own figures.
-pub(super) fn summarize_usage(nodes: &[NodeUsage], emulator: &EmulatorStatistics) -> ResourceUsage {
+pub(crate) fn summarize_usage(nodes: &[NodeUsage], emulator: Option<&EmulatorStatistics>) -> ResourceUsage {
     let honest_nodes = nodes.iter().filter(|node| node.is_honest);
     let measured_s: f64 = honest_nodes.clone().map(|node| node.measured_s).sum();
     let compute_rate = |select: fn(Counters) -> f64| {
         (measured_s > 0.0).then(|| honest_nodes.clone().map(|node| select(node.counters)).sum::<f64>() / measured_s)
     };
     let convert_to_ms = |duration: Duration| duration.as_micros() as f64 / 1000.0;
-    let lateness_ms = json!({
-        "count": emulator.relayed_count,
-        "p50": convert_to_ms(emulator.lateness_p50),
-        "p99": convert_to_ms(emulator.lateness_p99),
-        "max": convert_to_ms(emulator.lateness_max),
+    let lateness_ms = emulator.map(|emulator| {
+        json!({
+            "count": emulator.relayed_count,
+            "p50": convert_to_ms(emulator.lateness_p50),
+            "p99": convert_to_ms(emulator.lateness_p99),
+            "max": convert_to_ms(emulator.lateness_max),
+        })
     });
     let figures = [
         ("system_cpu_cores_mean", json!(compute_rate(|counters| counters.system_cpu_s))),
         ("written_bytes_per_s", json!(compute_rate(|counters| counters.written_bytes))),
         ("wakeups_per_s", json!(compute_rate(|counters| counters.wakeup_count))),
-        ("emulator_lateness_ms", lateness_ms),
+        ("emulator_lateness_ms", json!(lateness_ms)),
     ];
-    let overload_note = (emulator.lateness_p99 > MAX_EXPECTED_LATENESS).then(|| {
+    let overload_note = emulator.filter(|emulator| emulator.lateness_p99 > MAX_EXPECTED_LATENESS).map(|emulator| {
         format!(
             "the emulator ran {:?} late at p99, so this machine added latency to the radio's",
             emulator.lateness_p99

@@ -226,7 +226,7 @@ impl Worker {
     }
 
     fn get_pid(&self) -> Option<Pid> {
-        Pid::from_raw(self.process.as_ref()?.get_pid()?.cast_signed())
+        super::get_pid(self.process.as_ref()?)
     }
 
     fn get_copy_path(&self) -> PathBuf {

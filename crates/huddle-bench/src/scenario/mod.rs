@@ -58,11 +58,7 @@ pub struct Scenario {
 impl Scenario {
     /// Parses the TOML `text`, applies `overrides` and validates the result.
     pub fn parse(text: &str, overrides: &[Override]) -> Result<Self> {
-        let mut document = toml::Value::Table(text.parse()?);
-        for assignment in overrides {
-            assignment.apply_to(&mut document)?;
-        }
-        let scenario: Self = document.try_into()?;
+        let scenario: Self = parse_document(text, overrides)?;
         scenario.validate()?;
         Ok(scenario)
     }
@@ -72,6 +68,15 @@ impl Scenario {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         Self::parse(&text, overrides).with_context(|| format!("invalid scenario {}", path.display()))
     }
+}
+
+/// Parses the TOML `text` after applying `overrides`.
+pub(crate) fn parse_document<T: serde::de::DeserializeOwned>(text: &str, overrides: &[Override]) -> Result<T> {
+    let mut document = toml::Value::Table(text.parse()?);
+    for assignment in overrides {
+        assignment.apply_to(&mut document)?;
+    }
+    Ok(document.try_into()?)
 }
 
 /// The `[group]` section.

@@ -8,6 +8,7 @@ mod figures;
 mod history;
 mod intruders;
 mod scenario;
+mod site;
 
 use huddle_bench::report::Report;
 use huddle_bench::scenario::Scenario;

@@ -1,0 +1,135 @@
+//! Starts and stops one device's process as the plan says, and restarts it if it fails.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use huddle_api::{NodeLaunch, NodeProcess};
+use huddle_engine::Phase;
+use huddle_node::transport::{HostTransport, TransportProperties};
+use huddle_node::{KEY_FILE_NAME, Node, NodeConfig, store_key};
+use rustix::process::{Signal, kill_process};
+use tokio::task::JoinSet;
+
+use super::journal::Record;
+use super::session::Session;
+use super::shard::Shard;
+use crate::process::{UsageMeter, get_pid};
+
+const RESTART_DELAY: Duration = Duration::from_secs(2);
+
+pub(super) struct Device {
+    pub index: usize,
+    pub process: Option<NodeProcess>,
+    pub meter: UsageMeter,
+    shard: Arc<Shard>,
+    launch: NodeLaunch,
+}
+
+impl Device {
+    pub fn new(shard: Arc<Shard>, index: usize, launch: NodeLaunch) -> Self {
+        Self {
+            index,
+            process: None,
+            meter: UsageMeter::new(shard.plan.devices[index].behavior.is_none()),
+            shard,
+            launch,
+        }
+    }
+
+    /// Runs the device until it departs or the run ends. In the second case its process is left running.
+    pub async fn follow_plan(mut self) -> Result<Self> {
+        let shard = self.shard.clone();
+        for uptime in &shard.plan.devices[self.index].uptimes {
+            if uptime.interval_s.end <= shard.read_clock_s() {
+                continue;
+            }
+            shard.sleep_until(uptime.interval_s.start).await;
+            tokio::select! {
+                result = self.supervise_process() => result?,
+                () = shard.sleep_until(uptime.interval_s.end) => {}
+            }
+            if uptime.gives_notice {
+                self.give_notice().await;
+            }
+            if uptime.interval_s.end < shard.plan.scenario.get_end_s() {
+                self.kill_process().await?;
+            }
+        }
+        Ok(self)
+    }
+
+    pub async fn kill_process(&mut self) -> Result<()> {
+        let Some(mut process) = self.process.take() else { return Ok(()) };
+        get_pid(&process).into_iter().for_each(|pid| self.meter.record_stop(pid));
+        Ok(process.kill().await?)
+    }
+
+    async fn supervise_process(&mut self) -> Result<()> {
+        while let Err(error) = self.run_process().await {
+            let (time_s, reason) = (self.shard.read_clock_s(), format!("{error:#}"));
+            self.shard.journal.append_record(Record::NodeFailed { device: self.index, time_s, reason });
+            self.kill_process().await?;
+            tokio::time::sleep(RESTART_DELAY).await;
+        }
+        Ok(())
+    }
+
+    async fn run_process(&mut self) -> Result<()> {
+        let (shard, index, launch) = (self.shard.clone(), self.index, self.launch.clone());
+        tokio::task::spawn_blocking(move || prepare_directory(&shard, index, &launch)).await??;
+        self.meter.record_start();
+        let process = self.process.insert(NodeProcess::spawn(&self.launch).await?);
+        let (shard, pid, mut sessions) = (&self.shard, get_pid(process), JoinSet::new());
+        let memberships = shard.plan.list_memberships(index);
+        for &member in &memberships {
+            sessions.spawn(Session::new(shard.clone(), member, process.client()).follow_plan());
+        }
+        let start_load = async {
+            if shard.read_clock_s() < shard.plan.scenario.get_load_start_s() {
+                shard.sleep_until(shard.plan.scenario.get_load_start_s()).await;
+                self.meter.reset_counters(pid);
+            }
+            if let Some(pid) = pid.filter(|_| shard.plan.devices[index].behavior.is_some()) {
+                shard.sleep_until(shard.plan.groups[memberships[0].group].load_s.start).await;
+                kill_process(pid, Signal::USR1)?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(start_load, async { sessions.join_next().await.expect("a placed device has a group")? })
+            .map(drop)
+    }
+
+    async fn give_notice(&self) {
+        let Some(process) = &self.process else { return };
+        for member in self.shard.plan.list_memberships(self.index) {
+            let client = process.client().select_group(self.shard.groups[&member.group].id);
+            // A group that is not joined yet or has ended needs no notice.
+            if client.sleep().await.is_ok() {
+                let _ = client.wait_for_status(|status| status.phase != Phase::Suspending).await;
+            }
+        }
+    }
+}
+
+/// Gives an empty data directory its key and, for a founder, its group. A founder whose shard started after the group
+/// opened may have lost its disk, so it joins like any other member.
+fn prepare_directory(shard: &Shard, device: usize, launch: &NodeLaunch) -> Result<()> {
+    let (plan, key_path) = (&shard.plan, launch.data_directory.join(KEY_FILE_NAME));
+    if key_path.exists() {
+        return Ok(());
+    }
+    std::fs::create_dir_all(&launch.data_directory)?;
+    store_key(&key_path, &plan.derive_device_key(device))?;
+    for member in plan.list_memberships(device) {
+        let group = &plan.groups[member.group];
+        if group.members[0].device == device && shard.started_s < group.open_s {
+            let radio = &plan.scenario.radio;
+            let properties = TransportProperties { medium: radio.medium, max_payload_bytes: radio.max_payload_bytes };
+            let node =
+                Node::open(NodeConfig::new(&launch.data_directory), Arc::new(HostTransport::new(properties, |_| {})))?;
+            node.found_group(plan.derive_new_group(member.group)?)?;
+        }
+    }
+    Ok(())
+}

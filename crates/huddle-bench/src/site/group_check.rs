@@ -1,0 +1,152 @@
+//! Checks one group's results from all shards against each other and against its statement.
+
+use std::collections::BTreeMap;
+
+use huddle_engine::Phase;
+use huddle_ledger::{Proof, VerifiedStatement, verify_proof_file};
+use huddle_types::{AccountStatus, DirectVerifier};
+use serde::{Deserialize, Serialize};
+
+use super::plan::Plan;
+use super::result::{MemberResult, Sample};
+use super::transfers::Schedule;
+use crate::analysis::Distribution;
+
+/// One group's figures.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct GroupReport {
+    pub index: usize,
+    pub is_peak: bool,
+    pub member_count: usize,
+    /// Whether a shard with one of its members, or with its emulator, was lost or restarted.
+    pub is_disrupted: bool,
+    pub scheduled_count: usize,
+    pub accepted_count: usize,
+    pub final_count: usize,
+    /// Members whose final entries sum to their balance in the closing statement.
+    pub reconciled_count: usize,
+    pub expelled_count: usize,
+    pub latency_ms: Distribution,
+}
+
+pub(super) struct GroupCheck<'a> {
+    plan: &'a Plan,
+    index: usize,
+    members: &'a [MemberResult],
+    pub statements: Vec<VerifiedStatement>,
+    pub violations: Vec<String>,
+}
+
+impl<'a> GroupCheck<'a> {
+    pub fn new(plan: &'a Plan, index: usize, members: &'a [MemberResult]) -> Self {
+        Self { plan, index, members, statements: Vec::new(), violations: Vec::new() }
+    }
+
+    /// Fills [`Self::statements`] and [`Self::violations`], and returns the figures.
+    pub fn run_checks(&mut self, is_disrupted: bool) -> GroupReport {
+        let (group, schedule) = (&self.plan.groups[self.index], Schedule::new(self.plan, self.index));
+        self.check_audits();
+        let closing = self.statements.iter().find(|statement| statement.is_closed()).cloned();
+        let accounts = self.statements.first().map(VerifiedStatement::list_accounts).unwrap_or_default();
+        GroupReport {
+            index: self.index,
+            is_peak: group.is_peak,
+            member_count: group.members.len(),
+            is_disrupted,
+            scheduled_count: schedule.transfers.len(),
+            accepted_count: self.members.iter().map(|member| member.accepted_count).sum(),
+            final_count: self.members.iter().map(|member| member.final_count).sum(),
+            expelled_count: accounts
+                .iter()
+                .filter(|account| matches!(account.status, AccountStatus::Expelled(_)))
+                .count(),
+            reconciled_count: closing.map_or(0, |statement| self.check_balances(&statement)),
+            latency_ms: self.check_samples(&schedule),
+        }
+    }
+
+    fn add_violation(&mut self, member: &MemberResult, description: &str) {
+        self.violations.push(format!("group {}, device {}: {description}", self.index, member.device));
+    }
+
+    fn check_audits(&mut self) {
+        let mut roots = BTreeMap::new();
+        for member in self.members {
+            member.violations.iter().for_each(|violation| self.add_violation(member, violation));
+            let Some(audit) = &member.audit else { continue };
+            audit.violations.iter().for_each(|violation| self.add_violation(member, violation));
+            if *roots.entry(audit.head.length).or_insert(audit.head.root) != audit.head.root {
+                self.add_violation(
+                    member,
+                    &format!("P2: another member has another log of length {}", audit.head.length),
+                );
+            }
+            match audit.statement.as_ref().map(|file| verify_proof_file(file.as_bytes(), None, &DirectVerifier)) {
+                Some(Ok(Proof::Statement(statement))) => self.statements.push(*statement),
+                Some(Ok(_)) => self.add_violation(member, "P1: its statement is another kind of proof"),
+                Some(Err(error)) => self.add_violation(member, &format!("P1: its statement is invalid: {error}")),
+                None => {}
+            }
+        }
+    }
+
+    /// Compares the members with the closing `statement`, and returns how many balances match it.
+    fn check_balances(&mut self, statement: &VerifiedStatement) -> usize {
+        let (accounts, checkpoint) = (statement.list_accounts(), &statement.certificate().checkpoint);
+        let mut reconciled_count = 0;
+        for member in self.members {
+            let key = self.plan.derive_device_key(member.device).get_public_key();
+            let account = accounts.iter().find(|account| account.key == key);
+            if account.is_some_and(|account| matches!(account.status, AccountStatus::Expelled(_))) {
+                self.add_violation(member, "P5: an honest member was expelled");
+            }
+            let certified_balance = account.map_or(0, |account| account.balance);
+            reconciled_count += usize::from(account.is_some() && member.balance == certified_balance);
+            let Some(audit) = &member.audit else { continue };
+            let has_closing_log = (audit.head.length, audit.head.root) == (checkpoint.log_length, checkpoint.log_root);
+            if audit.head.length >= checkpoint.log_length && !has_closing_log {
+                self.add_violation(member, "P2: its log differs from the closing checkpoint's");
+            }
+            if (has_closing_log || audit.phase == Phase::Left) && !audit.has_gap && member.balance != certified_balance
+            {
+                let description =
+                    format!("P1: its entries sum to {}, but its balance is {certified_balance}", member.balance);
+                self.add_violation(member, &description);
+            }
+        }
+        reconciled_count
+    }
+
+    /// Checks that payer and payee saw each sampled transfer at one position, and returns the time until both had.
+    /// A transfer that an end which was still running never reported counts as the time until the end of the run.
+    fn check_samples(&mut self, schedule: &Schedule) -> Distribution {
+        let members: BTreeMap<_, _> = self.members.iter().map(|member| (member.device, member)).collect();
+        let mut samples = BTreeMap::<usize, BTreeMap<usize, Sample>>::new();
+        for member in self.members {
+            for &sample in &member.samples {
+                samples.entry(sample.0).or_default().insert(member.device, sample);
+            }
+        }
+        let mut latencies_us = Vec::new();
+        for (index, ends) in samples {
+            let Some(transfer) = schedule.transfers.get(index) else { continue };
+            let devices = [transfer.payer, transfer.payee];
+            if let [Some(first), Some(second)] = devices.map(|device| ends.get(&device)?.1)
+                && first != second
+            {
+                let description = format!("P2: transfer {index} is at {first}, and for its payee at {second}");
+                self.add_violation(members[&transfer.payer], &description);
+            }
+            let [payer_us, payee_us] = devices.map(|device| match ends.get(&device) {
+                Some(Sample(_, Some(_), latency_ms)) => latency_ms.map(|latency_ms| u64::from(latency_ms) * 1000),
+                _ => members
+                    .get(&device)?
+                    .audit
+                    .as_ref()
+                    .map(|_| ((self.plan.scenario.get_end_s() - transfer.time_s) * 1e6) as u64),
+            });
+            latencies_us.extend(payer_us.zip(payee_us).map(|(payer_us, payee_us)| payer_us.max(payee_us)));
+        }
+        Distribution::from_micros(latencies_us.into_iter())
+    }
+}

@@ -1,0 +1,166 @@
+//! The compact file that a shard writes at its end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{BufReader, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use huddle_engine::{LogHead, Phase};
+use serde::{Deserialize, Serialize};
+
+use super::journal::{FinalEntry, Observation, Record};
+use super::scenario::SiteScenario;
+use crate::backend::ResourceUsage;
+
+pub(super) const RESULT_FILE_SUFFIX: &str = ".shard.json.gz";
+/// A result lists about this many of a group's transfers at most, evenly spaced. Counts and sums cover all of them.
+const MAX_SAMPLES_PER_GROUP: usize = 6000;
+
+/// What all shards of one run have in common.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct RunParameters {
+    pub scenario: SiteScenario,
+    pub shard_count: usize,
+    pub start_unix_s: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ShardResult {
+    pub run: RunParameters,
+    pub summary: ShardSummary,
+    pub members: Vec<MemberResult>,
+}
+
+/// One shard's figures about itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ShardSummary {
+    pub index: usize,
+    pub device_count: usize,
+    pub core_count: usize,
+    /// Whether the shard was started, or started again, after the run began.
+    pub was_interrupted: bool,
+    /// How late the shard's timers fired, which delays submissions and observations alike.
+    pub timer_lateness_p99_ms: f64,
+    pub emulator_lateness_p99_ms: f64,
+    pub resources: ResourceUsage,
+    /// The first failure of each process that had one.
+    pub node_failures: BTreeMap<usize, String>,
+}
+
+/// What one honest member reported about one group.
+#[derive(Serialize, Deserialize)]
+pub(super) struct MemberResult {
+    pub group: usize,
+    pub device: usize,
+    pub accepted_count: usize,
+    /// How many of the accepted transfers it reported final.
+    pub final_count: usize,
+    /// The sum of the balance changes of all entries that it reported final.
+    pub balance: i64,
+    pub samples: Vec<Sample>,
+    /// `None` if the member was not running at the end.
+    pub audit: Option<Audit>,
+    pub violations: Vec<String>,
+}
+
+/// A transfer's index and, once final at this member, its position and latency in milliseconds.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Sample(pub usize, pub Option<u64>, pub Option<u32>);
+
+/// A member's state at the end of the run.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Audit {
+    pub phase: Phase,
+    pub head: LogHead,
+    /// Whether the node has yet to fetch part of the log, which may hold entries of its own.
+    pub has_gap: bool,
+    /// The statement file, from two members of each group.
+    pub statement: Option<String>,
+    pub violations: Vec<String>,
+}
+
+/// One member's part of the journal.
+#[derive(Default)]
+pub(super) struct MemberHistory {
+    accepted: BTreeSet<usize>,
+    entries: BTreeMap<u64, FinalEntry>,
+    transfers: BTreeMap<usize, FinalEntry>,
+    pub heads: Vec<LogHead>,
+    violations: Vec<String>,
+}
+
+impl MemberHistory {
+    /// Splits `records` by (group, device).
+    pub fn collect_histories(records: &[Record]) -> BTreeMap<(usize, usize), Self> {
+        let mut histories = BTreeMap::<_, Self>::new();
+        for record in records {
+            if let Record::Member { group, device, observation } = *record {
+                histories.entry((group, device)).or_default().add_observation(observation);
+            }
+        }
+        histories
+    }
+
+    /// Lists the transfers that the node acknowledged and never reported final.
+    pub fn list_pending_transfers(&self) -> impl Iterator<Item = usize> {
+        self.accepted.iter().copied().filter(|index| !self.transfers.contains_key(index))
+    }
+
+    pub fn into_result(
+        self,
+        (group, device): (usize, usize),
+        transfer_count: usize,
+        audit: Option<Audit>,
+    ) -> MemberResult {
+        let stride = transfer_count.div_ceil(MAX_SAMPLES_PER_GROUP);
+        let finals = self.transfers.iter().map(|(&index, entry)| Sample(index, Some(entry.position), entry.latency_ms));
+        let samples = finals.chain(self.list_pending_transfers().map(|index| Sample(index, None, None)));
+        MemberResult {
+            group,
+            device,
+            accepted_count: self.accepted.len(),
+            final_count: self.accepted.len() - self.list_pending_transfers().count(),
+            balance: self.entries.values().map(|entry| entry.balance_change).sum(),
+            samples: samples.filter(|sample| sample.0.is_multiple_of(stride)).collect(),
+            audit,
+            violations: self.violations,
+        }
+    }
+
+    fn add_observation(&mut self, observation: Observation) {
+        match observation {
+            Observation::Accepted(index) => _ = self.accepted.insert(index),
+            Observation::Head(head) => self.heads.push(head),
+            Observation::Final(entry) => {
+                let first = self.entries.entry(entry.position).or_insert(entry);
+                if first.balance_change != entry.balance_change {
+                    self.violations.push(format!("P1: the entry at position {} changed", entry.position));
+                }
+                // A restarted stream repeats entries, and by then a later transfer may have the same fields.
+                let Some(index) = first.transfer else { return };
+                let position = self.transfers.entry(index).or_insert(*first).position;
+                if position != entry.position && entry.latency_ms.is_some() {
+                    self.violations.push(format!("P1: transfer {index} is at {position} and at {}", entry.position));
+                }
+            }
+        }
+    }
+}
+
+impl ShardResult {
+    pub fn write_file(&self, directory: &Path) -> Result<()> {
+        let path = directory.join(format!("{}{RESULT_FILE_SUFFIX}", self.summary.index));
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::best());
+        encoder.write_all(&serde_json::to_vec(self)?)?;
+        std::fs::write(&path, encoder.finish()?).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let read_result = || anyhow::Ok(serde_json::from_reader(BufReader::new(GzDecoder::new(File::open(path)?)))?);
+        read_result().with_context(|| format!("cannot read {}", path.display()))
+    }
+}

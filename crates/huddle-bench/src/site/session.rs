@@ -1,0 +1,180 @@
+//! The client of one member of one group, for one run of its process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use huddle_api::{Client, GroupClient, JoinRequest, StreamQuery, Update, WaitQuery};
+use huddle_engine::{EntryKind, EntryResult, EntryView, Phase, Request, SubmissionId};
+use huddle_types::Invite;
+use tokio::task::JoinSet;
+
+use super::journal::{FinalEntry, Observation, Record};
+use super::plan::Membership;
+use super::result::{Audit, MemberHistory};
+use super::shard::{LocalGroup, Shard};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A transfer that its node still refuses after this long is never submitted.
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub(super) struct Session {
+    shard: Arc<Shard>,
+    member: Membership,
+    node: Client,
+    client: GroupClient,
+}
+
+fn create_transfer_id(index: usize) -> SubmissionId {
+    format!("t{index}").parse().expect("the id is valid")
+}
+
+/// Repeats `call` while it may succeed later, and returns whether it did. A payee is unknown until this node has
+/// ordered its join.
+async fn retry_call<T, F: Future<Output = huddle_api::Result<T>>>(call: impl Fn() -> F) -> bool {
+    loop {
+        match call().await.map(drop) {
+            Err(error) if error.is_retryable() || error.get_code() == "unknown_account" => {}
+            result => return result.is_ok(),
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+impl Session {
+    pub fn new(shard: Arc<Shard>, member: Membership, node: &Client) -> Self {
+        Self { client: node.select_group(shard.groups[&member.group].id), node: node.clone(), shard, member }
+    }
+
+    /// Does the member's part of the plan from now on. Every step is idempotent, so that a restart repeats none.
+    /// Returns only if the node fails.
+    pub async fn follow_plan(self) -> Result<()> {
+        self.shard.sleep_until(self.member.join_s).await;
+        if self.client.get_status().await.is_err() {
+            let LocalGroup { id, invite, .. } = self.get_group();
+            let invite =
+                Invite { secret: Some(self.shard.plan.derive_invite_secret(*id, self.member)), ..invite.clone() };
+            let request = JoinRequest { invite: invite.to_string(), name: format!("d{}", self.member.device) };
+            self.node.join_group(&request).await?;
+        }
+        let send_requests = async { Ok(tokio::join!(self.manage_membership(), self.submit_transfers())) };
+        tokio::try_join!(self.record_updates(), send_requests).map(drop)
+    }
+
+    /// Reads the member's final state, and checks that the node still holds what it reported during the run.
+    pub async fn audit_member(&self, history: &MemberHistory) -> Result<Audit> {
+        let status = self.client.get_status().await?;
+        let mut violations = Vec::new();
+        for &head in &history.heads {
+            // The root of a prefix that ends in a gap is unavailable.
+            let is_changed = self.client.get_log_head(Some(head.length)).await.is_ok_and(|prefix| prefix != head);
+            if is_changed || (status.is_current && head.length > status.log_head.length) {
+                violations.push(format!("P1: the log no longer starts with its first {} entries", head.length));
+            }
+        }
+        for index in history.list_pending_transfers() {
+            let submission = self.client.get_submission(&create_transfer_id(index), WaitQuery::default()).await;
+            if submission.is_err_and(|error| error.get_code() == "unknown_submission") {
+                violations.push(format!("P6: the acknowledged transfer {index} is lost"));
+            }
+        }
+        let statement = if self.is_statement_source() { self.client.export_statement().await.ok() } else { None };
+        let (statement, has_gap) = (statement.map(|view| view.file), status.missing_entry_count > 0);
+        Ok(Audit { phase: status.phase, head: status.log_head, has_gap, statement, violations })
+    }
+
+    /// Returns whether this member is the founder, or the last initial member on another shard than the founder's.
+    fn is_statement_source(&self) -> bool {
+        let group = &self.shard.plan.groups[self.member.group];
+        let get_shard = |member: &Membership| self.shard.placement.devices[&member.device].shard;
+        let mut others = group.members.iter().filter(|member| get_shard(member) != get_shard(&group.members[0]));
+        let backup = others.rfind(|member| member.join_s < group.load_s.start);
+        self.is_founder() || backup.is_some_and(|member| member.device == self.member.device)
+    }
+
+    fn is_founder(&self) -> bool {
+        self.shard.plan.groups[self.member.group].members[0].device == self.member.device
+    }
+
+    async fn manage_membership(&self) {
+        let plan = &self.shard.plan;
+        let parse_id = |text: &str| text.parse().expect("the id is valid");
+        self.submit_request(parse_id("top-up"), plan.derive_top_up(self.get_group().id, self.member.device)).await;
+        if let Some(leave_s) = self.member.leave_s {
+            self.shard.sleep_until(leave_s).await;
+            retry_call(|| self.client.leave()).await;
+        } else if self.is_founder() {
+            self.shard.sleep_until(plan.groups[self.member.group].load_s.end + plan.scenario.drain_s).await;
+            self.submit_request(parse_id("dissolve"), Request::Dissolve {}).await;
+        }
+    }
+
+    async fn submit_transfers(&self) {
+        let (start_s, mut submissions) = (self.shard.read_clock_s(), JoinSet::new());
+        for (index, transfer) in self.get_group().schedule.transfers.iter().enumerate() {
+            if transfer.payer != self.member.device || transfer.time_s < start_s {
+                continue;
+            }
+            self.shard.sleep_until(transfer.time_s).await;
+            let payee = self.get_group().keys[&transfer.payee];
+            let request = Request::Transfer { payee, amount: transfer.amount, reference: String::new() };
+            let session = self.clone();
+            submissions.spawn(tokio::time::timeout(SUBMIT_TIMEOUT, async move {
+                if session.submit_request(create_transfer_id(index), request).await {
+                    session.record_observation(Observation::Accepted(index));
+                }
+            }));
+            while submissions.try_join_next().is_some() {}
+        }
+        submissions.join_all().await;
+    }
+
+    async fn submit_request(&self, id: SubmissionId, request: Request) -> bool {
+        retry_call(|| self.client.submit(&id, &request)).await
+    }
+
+    /// Reads the history from its start, so that what the node reported before a restart is compared again.
+    async fn record_updates(&self) -> Result<()> {
+        let mut stream = self.client.stream_updates(StreamQuery::default()).await?;
+        let mut current_since_s = f64::INFINITY;
+        loop {
+            match stream.read_update().await? {
+                Update::Status(status) if status.is_current && status.phase != Phase::Joining => {
+                    current_since_s = current_since_s.min(self.shard.read_clock_s());
+                    self.record_observation(Observation::Head(status.log_head));
+                }
+                Update::Entry(entry) => {
+                    self.record_observation(Observation::Final(self.describe_entry(&entry, current_since_s)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn describe_entry(&self, entry: &EntryView, current_since_s: f64) -> FinalEntry {
+        let (group, now_s) = (self.get_group(), self.shard.read_clock_s());
+        let [payer, payee] = [&entry.account, &entry.counterparty].map(|label| group.find_device(label.as_ref()?.key?));
+        let amount = entry.amount.unwrap_or(0);
+        let balance_change = match (entry.result, entry.kind) {
+            (EntryResult::Applied, EntryKind::Transfer) if payer == Some(self.member.device) => -amount.cast_signed(),
+            (EntryResult::Applied, EntryKind::Transfer | EntryKind::Deposit) => amount.cast_signed(),
+            _ => 0,
+        };
+        let transfer =
+            payer.zip(payee).and_then(|(payer, payee)| group.schedule.find_transfer(payer, payee, amount, now_s));
+        let scheduled_s = transfer.map(|index| group.schedule.transfers[index].time_s);
+        let latency_ms =
+            scheduled_s.filter(|&time_s| time_s >= current_since_s).map(|time_s| ((now_s - time_s) * 1e3) as u32);
+        FinalEntry { position: entry.position, balance_change, transfer, latency_ms }
+    }
+
+    fn record_observation(&self, observation: Observation) {
+        let Membership { group, device, .. } = self.member;
+        self.shard.journal.append_record(Record::Member { group, device, observation });
+    }
+
+    fn get_group(&self) -> &LocalGroup {
+        &self.shard.groups[&self.member.group]
+    }
+}

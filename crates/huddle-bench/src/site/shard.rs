@@ -1,0 +1,278 @@
+//! One machine's part of a run.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use huddle_node::TransportConfig;
+use huddle_radio::Emulator;
+use huddle_types::{GroupId, Hash, Invite, PeerId, PublicKey};
+use tokio::task::JoinSet;
+
+use super::device::Device;
+use super::journal::{Journal, Record};
+use super::placement::{Location, Placement};
+use super::plan::Plan;
+use super::result::{MemberHistory, MemberResult, RunParameters, ShardResult, ShardSummary};
+use super::scenario::{SiteScenario, SiteTransport};
+use super::session::Session;
+use super::transfers::Schedule;
+use crate::analysis::Distribution;
+use crate::process::{describe_launch, prepare_launcher, summarize_usage};
+use crate::scenario::Override;
+
+const JOURNAL_SYNC_INTERVAL: Duration = Duration::from_millis(250);
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The number of members whose addresses an invite carries on UDP unicast.
+const INVITE_ADDRESS_COUNT: usize = 4;
+
+/// Runs one machine's part of a site scenario. Repeat the command to resume after a crash or a power loss
+#[derive(clap::Args)]
+pub struct ShardOptions {
+    /// Path of the site scenario's TOML file
+    scenario: PathBuf,
+    /// Replaces a value of the scenario, as in group_count=100; repeatable
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<Override>,
+    /// This shard's index in --hosts, from 0
+    #[arg(long)]
+    index: usize,
+    /// Host name or IP address of every shard, separated by commas; the same on every shard
+    #[arg(long, value_delimiter = ',', required = true)]
+    hosts: Vec<String>,
+    /// Unix time at which the run begins, after every shard has started; the same on every shard
+    #[arg(long = "start-at", value_name = "SECONDS")]
+    start_unix_s: u64,
+    /// Local address for UDP sockets
+    #[arg(long = "bind", value_name = "IP", default_value_t = Ipv4Addr::UNSPECIFIED.into())]
+    bind_address: IpAddr,
+    /// First UDP port. A shard uses one per emulator, or on unicast one per node
+    #[arg(long, default_value_t = 10_000)]
+    base_port: u16,
+    /// Distance between the first ports of consecutive shards, for shards that share a host
+    #[arg(long, default_value_t = 0)]
+    port_stride: u16,
+    /// Directory for the nodes' data and logs and the shard's journal; each run gets a subdirectory, which is kept
+    #[arg(long = "data", value_name = "DIR")]
+    data_directory: PathBuf,
+    /// Directory for the shard's result
+    #[arg(long = "output", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Path of the `huddle` binary [default: next to this program]
+    #[arg(long, value_name = "PATH")]
+    huddle: Option<PathBuf>,
+}
+
+/// What a shard's tasks share.
+pub(super) struct Shard {
+    pub plan: Plan,
+    pub placement: Placement,
+    /// The groups that have a member on this shard.
+    pub groups: BTreeMap<usize, LocalGroup>,
+    pub journal: Journal,
+    /// The run's clock at `started_at`. The wall clock is read only then, so a later jump of it has no effect.
+    pub started_s: f64,
+    started_at: Instant,
+}
+
+pub(super) struct LocalGroup {
+    pub id: GroupId,
+    pub invite: Invite,
+    pub schedule: Schedule,
+    /// Each member's key, by device.
+    pub keys: BTreeMap<usize, PublicKey>,
+}
+
+impl ShardOptions {
+    fn get_port(&self, location: Location) -> Result<u16> {
+        let port = usize::from(self.base_port) + usize::from(self.port_stride) * location.shard + location.port_offset;
+        port.try_into().with_context(|| format!("port {port} is out of range; lower --base-port or --port-stride"))
+    }
+
+    fn resolve_address(&self, location: Location) -> Result<SocketAddr> {
+        let host = self.hosts[location.shard].as_str();
+        let addresses = (host, self.get_port(location)?).to_socket_addrs();
+        addresses.ok().and_then(Iterator::min).with_context(|| format!("cannot resolve the host {host:?}"))
+    }
+}
+
+impl LocalGroup {
+    fn new(plan: &Plan, placement: &Placement, index: usize, options: &ShardOptions) -> Result<Self> {
+        let devices = plan.groups[index].members.iter().map(|member| member.device);
+        let mut invite = plan.derive_invite_template(index)?;
+        if plan.scenario.transport == SiteTransport::Unicast {
+            let addresses = devices.clone().map(|device| options.resolve_address(placement.devices[&device]));
+            invite.addresses = addresses.take(INVITE_ADDRESS_COUNT).collect::<Result<_>>()?;
+        }
+        let keys = devices.map(|device| (device, plan.derive_device_key(device).get_public_key())).collect();
+        Ok(Self { id: invite.genesis.compute_group_id(), invite, schedule: Schedule::new(plan, index), keys })
+    }
+
+    pub fn find_device(&self, key: PublicKey) -> Option<usize> {
+        self.keys.iter().find_map(|(&device, &other)| (other == key).then_some(device))
+    }
+}
+
+impl Shard {
+    fn open(run: &RunParameters, options: &ShardOptions, run_directory: &Path) -> Result<Self> {
+        let (started_at, started_s) = (Instant::now(), UNIX_EPOCH.elapsed()?.as_secs_f64() - run.start_unix_s as f64);
+        ensure!(started_s < run.scenario.get_end_s(), "the run that began at --start-at has already ended");
+        let plan = Plan::new(run.scenario.clone());
+        let placement = Placement::new(&plan, run.shard_count);
+        let mut groups = BTreeMap::new();
+        for (index, group) in plan.groups.iter().enumerate() {
+            if group.members.iter().any(|member| placement.devices[&member.device].shard == options.index) {
+                groups.insert(index, LocalGroup::new(&plan, &placement, index, options)?);
+            }
+        }
+        let journal = Journal::open(&run_directory.join("journal.jsonl"))?;
+        Ok(Self { plan, placement, groups, journal, started_s, started_at })
+    }
+
+    pub fn read_clock_s(&self) -> f64 {
+        self.started_s + self.started_at.elapsed().as_secs_f64()
+    }
+
+    pub async fn sleep_until(&self, time_s: f64) {
+        tokio::time::sleep(Duration::from_secs_f64((time_s - self.read_clock_s()).max(0.0))).await;
+    }
+
+    fn start_emulators(&self, options: &ShardOptions) -> Result<Vec<Emulator>> {
+        let scenario = &self.plan.scenario;
+        let mut emulators = Vec::new();
+        for (&channel, &location) in &self.placement.emulators {
+            if location.shard == options.index && scenario.transport == SiteTransport::Radio {
+                let address = SocketAddr::new(options.bind_address, options.get_port(location)?);
+                let emulator = Emulator::start(address, scenario.radio.clone(), scenario.seed ^ channel as u64);
+                emulators.push(emulator.with_context(|| format!("cannot start an emulator on {address}"))?);
+            }
+        }
+        Ok(emulators)
+    }
+
+    fn get_transport(&self, device: usize, options: &ShardOptions) -> Result<TransportConfig> {
+        Ok(match self.plan.scenario.transport {
+            SiteTransport::Radio => {
+                let address = options.resolve_address(self.placement.emulators[&self.plan.devices[device].channel])?;
+                TransportConfig::Radio { address: address.to_string(), station: Some(PeerId(device as u64)) }
+            }
+            SiteTransport::Unicast => {
+                let port = options.get_port(self.placement.devices[&device])?;
+                TransportConfig::Unicast { address: SocketAddr::new(options.bind_address, port) }
+            }
+        })
+    }
+
+    /// Syncs the journal until the run ends, and returns how late this task's timers fired under load.
+    async fn sync_journal(self: Arc<Self>) -> Result<Distribution> {
+        let mut lateness_us = Vec::new();
+        while self.read_clock_s() < self.plan.scenario.get_end_s() {
+            let deadline = tokio::time::Instant::now() + JOURNAL_SYNC_INTERVAL;
+            tokio::time::sleep_until(deadline).await;
+            if self.read_clock_s() >= self.plan.scenario.get_load_start_s() {
+                lateness_us.push(deadline.elapsed().as_micros() as u64);
+            }
+            let shard = self.clone();
+            if let Err(error) = tokio::task::spawn_blocking(move || shard.journal.sync_records()).await? {
+                tracing::warn!("{error:#}");
+            }
+        }
+        Ok(Distribution::from_micros(lateness_us.into_iter()))
+    }
+
+    async fn audit_members(self: &Arc<Self>, devices: &[Device]) -> Vec<MemberResult> {
+        let mut histories = MemberHistory::collect_histories(&self.journal.list_records());
+        let mut audits = BTreeMap::new();
+        for device in devices.iter().filter(|device| self.plan.devices[device.index].behavior.is_none()) {
+            for member in self.plan.list_memberships(device.index) {
+                let (key, mut audit) = ((member.group, member.device), None);
+                if let Some(process) = &device.process {
+                    let session = Session::new(self.clone(), member, process.client());
+                    let result =
+                        tokio::time::timeout(AUDIT_TIMEOUT, session.audit_member(histories.entry(key).or_default()));
+                    audit = result.await.ok().and_then(Result::ok);
+                }
+                audits.insert(key, audit);
+            }
+        }
+        let build_result = |(key, audit): ((usize, usize), _)| {
+            histories.remove(&key).unwrap_or_default().into_result(
+                key,
+                self.groups[&key.0].schedule.transfers.len(),
+                audit,
+            )
+        };
+        audits.into_iter().map(build_result).collect()
+    }
+}
+
+/// Runs a shard to the end of its scenario, and writes its result.
+#[tokio::main(flavor = "current_thread")]
+pub async fn run_shard(options: ShardOptions) -> Result<()> {
+    let (index, shard_count) = (options.index, options.hosts.len());
+    ensure!(index < shard_count, "--index is {index}, but --hosts lists {shard_count} shards");
+    let scenario = SiteScenario::read_file(&options.scenario, &options.overrides)?;
+    let run = RunParameters { scenario, shard_count, start_unix_s: options.start_unix_s };
+    let program =
+        prepare_launcher(&options.huddle.clone().unwrap_or(std::env::current_exe()?.with_file_name("huddle")))?;
+    let run_directory = options.data_directory.join(format!("run-{:.8}-{index}", Hash::compute("site run", &run)));
+    for directory in [&run_directory, &options.output_directory] {
+        std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    }
+    let shard = Arc::new(Shard::open(&run, &options, &run_directory)?);
+    let emulators = shard.start_emulators(&options)?;
+
+    let mut tasks = JoinSet::new();
+    for (&device, _) in shard.placement.devices.iter().filter(|(_, location)| location.shard == index) {
+        let (directory, transport) = (run_directory.join(format!("d{device}")), shard.get_transport(device, &options)?);
+        let launch = describe_launch(&program, &directory, &transport, shard.plan.devices[device].behavior)?;
+        tasks.spawn(Device::new(shard.clone(), device, launch).follow_plan());
+    }
+    let (device_count, remaining_s) = (tasks.len(), run.scenario.get_end_s() - shard.read_clock_s());
+    eprintln!(
+        "shard {index}: {device_count} of {} nodes; the run ends in {remaining_s:.0} s",
+        shard.placement.devices.len()
+    );
+    let timer_lateness = shard.clone().sync_journal().await?;
+    let devices = tasks.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
+    let members = shard.audit_members(&devices).await;
+    let summary = summarize_shard(&shard, index, devices, &emulators, timer_lateness).await?;
+    ShardResult { run, summary, members }.write_file(&options.output_directory)
+}
+
+/// Stops the nodes, and returns the shard's figures.
+async fn summarize_shard(
+    shard: &Shard,
+    index: usize,
+    devices: Vec<Device>,
+    emulators: &[Emulator],
+    timer_lateness: Distribution,
+) -> Result<ShardSummary> {
+    let mut usages = Vec::new();
+    for mut device in devices {
+        device.kill_process().await?;
+        usages.push(device.meter.usage);
+    }
+    let mut node_failures = BTreeMap::new();
+    for record in shard.journal.list_records() {
+        if let Record::NodeFailed { device, time_s, reason } = record {
+            node_failures.entry(device).or_insert_with(|| format!("at {time_s:.1} s: {reason}"));
+        }
+    }
+    let slowest = emulators.iter().map(Emulator::get_statistics).max_by_key(|statistics| statistics.lateness_p99);
+    Ok(ShardSummary {
+        index,
+        device_count: usages.len(),
+        core_count: std::thread::available_parallelism()?.get(),
+        was_interrupted: shard.started_s > 0.0,
+        timer_lateness_p99_ms: timer_lateness.p99,
+        emulator_lateness_p99_ms: slowest
+            .as_ref()
+            .map_or(0.0, |statistics| statistics.lateness_p99.as_secs_f64() * 1e3),
+        resources: summarize_usage(&usages, slowest.as_ref()),
+        node_failures,
+    })
+}
