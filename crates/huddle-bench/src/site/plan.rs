@@ -26,8 +26,10 @@ pub(super) struct GroupPlan {
     pub transfers_per_s: f64,
     /// When the first member other than the founder may join.
     pub open_s: f64,
-    /// When transfers are scheduled. The founder dissolves the group `drain_s` after its end.
+    /// When transfers are scheduled.
     pub load_s: Range<f64>,
+    /// When the founder dissolves the group.
+    pub close_s: f64,
     /// The founder comes first. Empty if `only_groups` excludes the group.
     pub members: Vec<Membership>,
 }
@@ -106,8 +108,9 @@ impl Plan {
         }
         let behavior =
             scenario.behaviors.choose(rng).copied().filter(|_| rng.random_bool(scenario.dishonest_group_ratio));
+        let close_s = load_s.end + scenario.drain_s + rng.random_range(0.0..scenario.get_closing_window_s());
         let join_window_s = scenario.formation_s / 4.0;
-        self.groups.push(GroupPlan { channel, is_peak, transfers_per_s, open_s, load_s, members: Vec::new() });
+        self.groups.push(GroupPlan { channel, is_peak, transfers_per_s, open_s, load_s, close_s, members: Vec::new() });
 
         // Fewer than a third of the members ever cheat, sleep or depart, so the plan alone never removes a quorum.
         let unreliable_count = (size - 1) / 3;

@@ -78,7 +78,7 @@ pub(super) struct Audit {
     pub head: LogHead,
     /// Whether the node has yet to fetch part of the log, which may hold entries of its own.
     pub has_gap: bool,
-    /// The statement file, from two members of each group.
+    /// The statement file, from one member of each group.
     pub statement: Option<String>,
     pub violations: Vec<String>,
 }

@@ -93,9 +93,14 @@ impl SiteScenario {
         self.get_load_start_s() + self.duration_s
     }
 
-    /// Returns the time of the audit: one drain for the last transfers, and one for the dissolution.
+    /// Returns the time of the audit: one drain for the last transfers, the closing window, and another drain.
     pub(super) fn get_end_s(&self) -> f64 {
-        self.get_load_end_s() + 2.0 * self.drain_s
+        self.get_load_end_s() + self.get_closing_window_s() + 2.0 * self.drain_s
+    }
+
+    /// Returns the time over which dissolutions are spread, because a machine cannot run all its groups at full pace.
+    pub(super) fn get_closing_window_s(&self) -> f64 {
+        self.ramp_s / 2.0
     }
 
     pub(super) fn validate(&self) -> Result<()> {

@@ -84,13 +84,18 @@ impl Session {
         Ok(Audit { phase: status.phase, head: status.log_head, has_gap, statement, violations })
     }
 
-    /// Returns whether this member is the founder, or the last initial member on another shard than the founder's.
+    /// Returns whether this is the group's first member that stays to the end, preferring shards that run emulators:
+    /// a test that loses machines spares those.
     fn is_statement_source(&self) -> bool {
-        let group = &self.shard.plan.groups[self.member.group];
-        let get_shard = |member: &Membership| self.shard.placement.devices[&member.device].shard;
-        let mut others = group.members.iter().filter(|member| get_shard(member) != get_shard(&group.members[0]));
-        let backup = others.rfind(|member| member.join_s < group.load_s.start);
-        self.is_founder() || backup.is_some_and(|member| member.device == self.member.device)
+        let Shard { plan, placement, .. } = &*self.shard;
+        let reliable = plan.groups[self.member.group].members.iter().filter(|member| {
+            let device = &plan.devices[member.device];
+            let is_always_up = device.uptimes[0].interval_s.end >= plan.scenario.get_end_s();
+            is_always_up && device.behavior.is_none() && member.leave_s.is_none()
+        });
+        let source =
+            reliable.min_by_key(|member| placement.devices[&member.device].shard % plan.scenario.radio_shard_stride);
+        source.is_some_and(|member| member.device == self.member.device)
     }
 
     fn is_founder(&self) -> bool {
@@ -105,7 +110,7 @@ impl Session {
             self.shard.sleep_until(leave_s).await;
             retry_call(|| self.client.leave()).await;
         } else if self.is_founder() {
-            self.shard.sleep_until(plan.groups[self.member.group].load_s.end + plan.scenario.drain_s).await;
+            self.shard.sleep_until(plan.groups[self.member.group].close_s).await;
             self.submit_request(parse_id("dissolve"), Request::Dissolve {}).await;
         }
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use huddle_node::TransportConfig;
-use huddle_radio::Emulator;
+use huddle_radio::{Emulator, EmulatorStatistics};
 use huddle_types::{GroupId, Hash, Invite, PeerId, PublicKey};
 use tokio::task::JoinSet;
 
@@ -168,11 +168,12 @@ impl Shard {
 
     /// Syncs the journal until the run ends, and returns how late this task's timers fired under load.
     async fn sync_journal(self: Arc<Self>) -> Result<Distribution> {
+        let load_s = self.plan.scenario.get_load_start_s()..self.plan.scenario.get_load_end_s();
         let mut lateness_us = Vec::new();
         while self.read_clock_s() < self.plan.scenario.get_end_s() {
             let deadline = tokio::time::Instant::now() + JOURNAL_SYNC_INTERVAL;
             tokio::time::sleep_until(deadline).await;
-            if self.read_clock_s() >= self.plan.scenario.get_load_start_s() {
+            if load_s.contains(&self.read_clock_s()) {
                 lateness_us.push(deadline.elapsed().as_micros() as u64);
             }
             let shard = self.clone();
@@ -236,10 +237,16 @@ pub async fn run_shard(options: ShardOptions) -> Result<()> {
         "shard {index}: {device_count} of {} nodes; the run ends in {remaining_s:.0} s",
         shard.placement.devices.len()
     );
-    let timer_lateness = shard.clone().sync_journal().await?;
+    let journal_task = tokio::spawn(shard.clone().sync_journal());
+    shard.sleep_until(run.scenario.get_load_start_s()).await;
+    emulators.iter().for_each(Emulator::reset_lateness);
+    shard.sleep_until(run.scenario.get_load_end_s()).await;
+    let slowest_emulator =
+        emulators.iter().map(Emulator::get_statistics).max_by_key(|statistics| statistics.lateness_p99);
+    let timer_lateness = journal_task.await??;
     let devices = tasks.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
     let members = shard.audit_members(&devices).await;
-    let summary = summarize_shard(&shard, index, devices, &emulators, timer_lateness).await?;
+    let summary = summarize_shard(&shard, index, devices, slowest_emulator.as_ref(), timer_lateness).await?;
     ShardResult { run, summary, members }.write_file(&options.output_directory)
 }
 
@@ -248,7 +255,7 @@ async fn summarize_shard(
     shard: &Shard,
     index: usize,
     devices: Vec<Device>,
-    emulators: &[Emulator],
+    slowest_emulator: Option<&EmulatorStatistics>,
     timer_lateness: Distribution,
 ) -> Result<ShardSummary> {
     let mut usages = Vec::new();
@@ -262,17 +269,15 @@ async fn summarize_shard(
             node_failures.entry(device).or_insert_with(|| format!("at {time_s:.1} s: {reason}"));
         }
     }
-    let slowest = emulators.iter().map(Emulator::get_statistics).max_by_key(|statistics| statistics.lateness_p99);
     Ok(ShardSummary {
         index,
         device_count: usages.len(),
         core_count: std::thread::available_parallelism()?.get(),
         was_interrupted: shard.started_s > 0.0,
         timer_lateness_p99_ms: timer_lateness.p99,
-        emulator_lateness_p99_ms: slowest
-            .as_ref()
+        emulator_lateness_p99_ms: slowest_emulator
             .map_or(0.0, |statistics| statistics.lateness_p99.as_secs_f64() * 1e3),
-        resources: summarize_usage(&usages, slowest.as_ref()),
+        resources: summarize_usage(&usages, slowest_emulator),
         node_failures,
     })
 }

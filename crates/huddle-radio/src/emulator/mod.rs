@@ -123,6 +123,11 @@ impl Emulator {
         self.shared.update_relay(Relay::get_statistics)
     }
 
+    /// Forgets the lateness of the frames so far.
+    pub fn reset_lateness(&self) {
+        self.shared.relay.lock().lateness_us.reset();
+    }
+
     fn spawn_thread(&mut self, name: &str, run: impl FnOnce(&Shared) + Send + 'static) -> io::Result<()> {
         let shared = self.shared.clone();
         self.threads.push(thread::Builder::new().name(name.into()).spawn(move || run(&shared))?);

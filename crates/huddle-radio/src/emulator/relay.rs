@@ -37,7 +37,7 @@ pub(super) struct Relay {
     attach_count: u32,
     rejected_count: u64,
     relayed_count: u64,
-    lateness_us: Histogram<u64>,
+    pub lateness_us: Histogram<u64>,
 }
 
 impl Relay {

@@ -1,0 +1,70 @@
+//! A small site on two shards, and the checks of `merge`.
+
+use std::fs::File;
+use std::path::Path;
+use std::process::{Command, Output};
+use std::time::UNIX_EPOCH;
+
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use serde_json::{Value, json};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_huddle-bench");
+const SCENARIO: &str = "group_count = 2\nmembers_min = 4\nmembers_mean = 4\nmembers_max = 6\npeak_group_ratio = 0\n\
+    quiet_transfers_per_s = 10\nsecond_group_ratio = 0.4\nramp_s = 1\nformation_s = 8\nduration_s = 4\ndrain_s = 8\n\
+    [radio]\nlatency_ms = 5\nloss = 0.05\n";
+
+fn run_shards(directory: &Path) {
+    std::fs::write(directory.join("site.toml"), SCENARIO).unwrap();
+    let port = std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let start_unix_s = UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    let shards = [0, 1].map(|index| {
+        let arguments = format!(
+            "shard site.toml --index {index} --hosts 127.0.0.1,127.0.0.1 --bind 127.0.0.1 --base-port {port} \
+             --start-at {start_unix_s} --data data --output results"
+        );
+        Command::new(PROGRAM).current_dir(directory).args(arguments.split(' ')).spawn().unwrap()
+    });
+    assert_eq!(shards.map(|mut shard| shard.wait().unwrap().code()), [Some(0); 2]);
+}
+
+fn merge_results(directory: &Path, paths: &[&str]) -> (Option<i32>, String) {
+    let mut command = Command::new(PROGRAM);
+    let Output { status, stdout, stderr } =
+        command.current_dir(directory).args(["merge", "--report", "report.json"]).args(paths).output().unwrap();
+    (status.code(), String::from_utf8([stdout, stderr].concat()).unwrap())
+}
+
+/// Merges shard 1's result with a copy of shard 0's in which the value at `pointer` is replaced.
+fn merge_altered_result(directory: &Path, pointer: &str, value: Value) -> (Option<i32>, String) {
+    let original = GzDecoder::new(File::open(directory.join("results/0.shard.json.gz")).unwrap());
+    let mut result: Value = serde_json::from_str(&std::io::read_to_string(original).unwrap()).unwrap();
+    *result.pointer_mut(pointer).unwrap() = value;
+    let altered = GzEncoder::new(File::create(directory.join("altered.shard.json.gz")).unwrap(), Compression::fast());
+    serde_json::to_writer(altered, &result).unwrap();
+    merge_results(directory, &["altered.shard.json.gz", "results/1.shard.json.gz"])
+}
+
+#[test]
+fn site_settles_and_merge_detects_altered_or_missing_results() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    run_shards(directory);
+    let (exit_code, text) = merge_results(directory, &["results"]);
+    assert!(exit_code == Some(0) && text.contains("closed=2 ") && text.contains("failed_nodes=0"), "{text}");
+
+    let (exit_code, text) = merge_results(directory, &["results/0.shard.json.gz"]);
+    assert!(exit_code == Some(0) && text.contains("missing=[1]") && text.contains("disrupted"), "{text}");
+
+    for (pointer, value, expected_exit_code, expected_text) in [
+        ("/members/0/balance", json!(1), 1, "P1: its entries sum to 1,"),
+        ("/members/0/audit/head/root", json!("00".repeat(32)), 1, "P2: its log differs"),
+        ("/members/0/samples/0/1", json!(0), 1, "P2: transfer"),
+        ("/members/0/audit/statement", json!("{}"), 1, "P1: its statement is invalid"),
+        ("/run/start_unix_s", json!(0), 2, "is from another run"),
+    ] {
+        let (exit_code, text) = merge_altered_result(directory, pointer, value);
+        assert!(exit_code == Some(expected_exit_code) && text.contains(expected_text), "{pointer}: {text}");
+    }
+}
