@@ -119,7 +119,7 @@ impl Gossip {
             frontier_moved_at: now,
             request_allowed_at: now,
             behind_since: None,
-recent_event_frames: 0,
+            recent_event_frames: 0,
             next_summary_at: now,
             summary_sent_at: now,
             summary_heard_at: now,

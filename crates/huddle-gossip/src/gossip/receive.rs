@@ -134,7 +134,8 @@ impl Gossip {
             }
             self.last_event_at = Some(now);
             self.record_unicast_holder(peer, id);
-            self.pool.insert_compact(now, Origin::Creator(peer), parsed);
+            let origin = if Some(id.voter) == self.own_voter { Origin::Retransmission } else { Origin::Creator };
+            self.pool.insert_compact(now, origin(peer), parsed);
             self.drain_outputs(now);
         }
         if let Some(repair) = frame.repair {

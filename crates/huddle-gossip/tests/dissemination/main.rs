@@ -176,7 +176,7 @@ fn an_idle_group_sends_only_summaries() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(24))]
+    #![proptest_config(ProptestConfig { max_shrink_time: 5000, ..ProptestConfig::with_cases(24) })]
 
     #[test]
     fn arbitrary_frames_do_not_stop_the_group(frames in prop::collection::vec(prop::collection::vec(prop_oneof![0..4_u8, any::<u8>()], 0..160), 300)) {
