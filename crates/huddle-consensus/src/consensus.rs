@@ -248,6 +248,11 @@ impl Consensus {
         Some(Output::BlockEnd(self.state.clone()))
     }
 
+    /// Stops citing `voter`, against which the caller has verified a fork proof.
+    pub fn expose_voter(&mut self, voter: VoterId) {
+        self.forks.expose_voter(self.dag.scope(), voter);
+    }
+
     /// Returns the next proof of a fork. There is at most one per voter id.
     pub fn poll_fork_proof(&mut self) -> Option<ForkProof> {
         self.forks.poll_proof()

@@ -56,13 +56,18 @@ impl ForkDetector {
     pub fn detect_fork(&mut self, scope: &Scope, event: &Event, held_header: Option<SignedHeader>) {
         if let Some(held_header) = held_header
             && held_header.header != event.signed_header().header
-            && let Some(voter) = scope.find_voter(event.id().voter)
-            && self.exposed_voters.insert(voter)
+            && let Some(voter) = self.expose_voter(scope, event.id().voter)
         {
-            self.histories.entry(event.id().voter).or_default().is_exposed = true;
             let key = scope.roster.voters[voter].key;
             self.proofs.push_back(ForkProof::new(self.group, key, [held_header, *event.signed_header()]));
         }
+    }
+
+    /// Returns the roster index of `id`, unless it is retired or was exposed before.
+    pub fn expose_voter(&mut self, scope: &Scope, id: VoterId) -> Option<usize> {
+        let voter = scope.find_voter(id).filter(|&voter| self.exposed_voters.insert(voter))?;
+        self.histories.entry(id).or_default().is_exposed = true;
+        Some(voter)
     }
 
     pub fn exposed_voters(&self) -> VoterSet {

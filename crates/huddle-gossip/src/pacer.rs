@@ -225,7 +225,7 @@ impl Pacer {
     pub fn record_direct_event(&mut self, now: Instant, unverified_count: usize) {
         const DECAY: f64 = 1.0 - 1.0 / 1024.0;
         let previous_count = std::mem::replace(&mut self.unverified_count, unverified_count);
-        if now < self.loss_ignored_until {
+        if self.has_backlog(now) {
             return;
         }
         self.event_count += unverified_count as f64 - previous_count as f64;
@@ -237,6 +237,10 @@ impl Pacer {
     /// when the channel is busiest.
     pub fn ignore_loss(&mut self, now: Instant) {
         self.loss_ignored_until = now + BACKLOG_TIMEOUT;
+    }
+
+    pub fn has_backlog(&self, now: Instant) -> bool {
+        now < self.loss_ignored_until
     }
 
     pub fn record_feedback(&mut self, now: Instant, voter: VoterId, feedback: Feedback) {
@@ -279,9 +283,12 @@ impl Pacer {
         self.repair_ratio = (REPAIR_FACTOR * needed_ratio + surplus).clamp(MIN_REPAIR_RATIO, MAX_REPAIR_RATIO);
     }
 
-    /// Adds this voter's share of the repair data for `chunk_count` more chunks.
-    pub fn add_repair_credit(&mut self, chunk_count: usize) {
-        self.add_symbols(self.repair_ratio * chunk_count as f64);
+    /// Adds this voter's share of the repair data for an event of `chunk_count` chunks.
+    pub fn add_repair_credit(&mut self, now: Instant, chunk_count: usize) {
+        // The next speakers send all symbols for the further chunks, while the window still covers them.
+        let horizon = self.period.min(self.get_base_window() / 2);
+        let weight = if self.next_turn <= now + horizon { self.period.div_duration_f64(horizon) } else { 0.0 };
+        self.add_symbols(self.repair_ratio * (1.0 + weight * (chunk_count as f64 - 1.0)));
     }
 
     /// Adds this voter's share of `group_symbol_count` symbols.

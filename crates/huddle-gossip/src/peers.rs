@@ -3,6 +3,7 @@
 //! Every member holds the group key, so a frame does not prove who sent it. Only signatures decide what is accepted.
 //! The records here decide whose unverified data is worth using early.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_types::{Instant, PeerId, VoterId};
@@ -14,6 +15,10 @@ const BINDING_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer that passes this many audits is forgiven one strike.
 const AUDITS_PER_STRIKE: u32 = 64;
 const MAX_STRIKES: u32 = 10;
+const MUTING_DURATION: Duration = Duration::from_secs(600);
+const ACCUSATION_DURATION: Duration = Duration::from_secs(10);
+/// The number of frames that list the suspects after the list has changed.
+const ANNOUNCEMENT_COUNT: u8 = 2;
 
 #[derive(Default)]
 struct Peer {
@@ -23,6 +28,17 @@ struct Peer {
     /// Consecutive repair symbols that proved correct.
     passed_audit_count: u32,
     is_suspect: bool,
+    /// Consecutive items that this node itself found wrong, and the time of the last.
+    failure_count: u32,
+    failed_at: Instant,
+    muted_until: Instant,
+}
+
+impl Peer {
+    fn add_strike(&mut self) {
+        self.strike_count = (self.strike_count + u32::from(!self.is_suspect)).min(MAX_STRIKES);
+        (self.is_suspect, self.passed_audit_count) = (true, 0);
+    }
 }
 
 #[derive(Default)]
@@ -30,6 +46,9 @@ pub(crate) struct Peers {
     peers: FxHashMap<PeerId, Peer>,
     /// The peer from which each voter's new events verify, and when the last one did.
     bindings: FxHashMap<VoterId, (PeerId, Instant)>,
+    /// The suspects that each voter last listed, in increasing order.
+    accusations: BTreeMap<VoterId, Vec<VoterId>>,
+    pending_announcement_count: u8,
 }
 
 impl Peers {
@@ -73,6 +92,7 @@ impl Peers {
 
     pub fn retain_voters(&mut self, is_retained: impl Fn(VoterId) -> bool) {
         self.bindings.retain(|&voter, _| is_retained(voter));
+        self.accusations.retain(|&voter, _| is_retained(voter));
     }
 
     pub fn is_trusted(&self, peer: PeerId) -> bool {
@@ -85,15 +105,57 @@ impl Peers {
             .is_some_and(|peer| !peer.is_suspect && peer.strike_count == 0 && peer.passed_audit_count > 0)
     }
 
+    /// Records that `peer` sent what no honest member does. A failed audit is no such proof, since a forker can cause one.
+    pub fn mute_peer(&mut self, now: Instant, peer: PeerId) {
+        self.peers.entry(peer).and_modify(|peer| peer.muted_until = now + MUTING_DURATION);
+    }
+
+    pub fn is_muted(&self, now: Instant, peer: PeerId) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| now < peer.muted_until)
+    }
+
+    /// Returns the suspects to list in the next frame: after a change, and otherwise only if `is_repetition_due`.
+    pub fn take_announcement(&mut self, now: Instant, is_repetition_due: bool) -> Option<Vec<VoterId>> {
+        if self.pending_announcement_count == 0 && !is_repetition_due {
+            return None;
+        }
+        self.pending_announcement_count = self.pending_announcement_count.saturating_sub(1);
+        let failing =
+            self.peers.values().filter(|peer| peer.failure_count > 0 && now - peer.failed_at < ACCUSATION_DURATION);
+        let mut suspects: Vec<VoterId> = failing.filter_map(|peer| peer.voter).collect();
+        suspects.sort();
+        Some(suspects).filter(|suspects| !suspects.is_empty())
+    }
+
+    /// Suspects each voter that over a third of `voters`, and so an honest one, has listed. A node whose decoder holds
+    /// wrong data lacks the events with which it could find the sender by itself.
+    pub fn handle_accusation(&mut self, peer: PeerId, mut suspects: Vec<VoterId>, voters: &[VoterId]) {
+        let Some(accuser) = self.get_voter(peer).filter(|_| suspects.len() <= voters.len()) else { return };
+        suspects.retain(|&voter| self.is_voter_trusted(voter));
+        self.accusations.insert(accuser, suspects.clone());
+        for voter in suspects {
+            let lists = voters.iter().filter_map(|accuser| self.accusations.get(accuser));
+            if 3 * lists.filter(|list| list.binary_search(&voter).is_ok()).count() > voters.len()
+                && let Some(accused) = self.bindings.get(&voter).and_then(|(peer, _)| self.peers.get_mut(peer))
+            {
+                accused.add_strike();
+                self.accusations.values_mut().for_each(|list| list.retain(|&other| other != voter));
+            }
+        }
+    }
+
     /// Records whether data from `peer` proved correct. A fork makes honest peers fail once, so a first failure is
     /// soon forgiven; each further one doubles the passes that restore trust.
-    pub fn record_audit(&mut self, peer: PeerId, is_correct: bool) {
+    pub fn record_audit(&mut self, now: Instant, peer: PeerId, is_correct: bool) {
         let Some(peer) = self.peers.get_mut(&peer) else { return };
         if !is_correct {
-            peer.strike_count = (peer.strike_count + u32::from(!peer.is_suspect)).min(MAX_STRIKES);
-            (peer.is_suspect, peer.passed_audit_count) = (true, 0);
-            return;
+            if peer.failure_count == 0 {
+                self.pending_announcement_count = ANNOUNCEMENT_COUNT;
+            }
+            (peer.failure_count, peer.failed_at) = (peer.failure_count.saturating_add(1), now);
+            return peer.add_strike();
         }
+        peer.failure_count = 0;
         peer.passed_audit_count += 1;
         if peer.is_suspect {
             peer.is_suspect = 2 * peer.passed_audit_count < 1 << peer.strike_count;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_types::{EventId, Instant, Sequence, VoterId};
+use huddle_types::{EventId, Hash, Instant, Sequence, VoterId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rustc_hash::FxHashSet;
@@ -21,7 +21,8 @@ const MAX_RELAYED_EVENTS: usize = 32;
 const IN_RANGE_WINDOW: Duration = Duration::from_secs(2);
 const MAX_REQUESTED_EVENTS: usize = 384;
 /// An upper bound on the encoded size of a range without a hash prefix.
-const RANGE_BYTES: usize = 12;
+const RANGE_BYTES: usize = 14;
+const IN_RANGE_WINDOW: Duration = Duration::from_secs(2);
 
 /// Returns when `gap` is next requested.
 fn get_due_time(gap: &Gap, gap_count: usize, pacer: &Pacer) -> Instant {
@@ -98,6 +99,9 @@ pub(crate) fn build_request(
         gap.updated_at = now;
         max_request_count = max_request_count.max(gap.request_count);
     }
+    for range in &mut ranges {
+        range.substitute = select_substitute(now, pool, &range.first);
+    }
     abandoned.iter().for_each(|hint| pool.abandon_gap(now, hint));
     // The relay serves the first ranges, and all requesters overhear it, so they should ask for different ones.
     ranges.shuffle(rng);
@@ -117,6 +121,26 @@ fn list_voters_in_range(pool: &Pool) -> Vec<VoterId> {
     heard().filter(|&(at, _)| last_heard_at - at < IN_RANGE_WINDOW).map(|(_, voter)| voter).collect()
 }
 
+/// Returns the voter that answers for a creator that is a forker, a suspect, or has not answered before. It changes
+/// with each attempt, and is the same for all requesters with the same view.
+fn select_substitute(now: Instant, pool: &Pool, hint: &ParentHint) -> Option<VoterId> {
+    let is_reliable = |&voter: &VoterId| {
+        pool.peers.get_heard_at(voter).is_some_and(|heard_at| now - heard_at < IN_RANGE_WINDOW)
+            && pool.peers.is_voter_trusted(voter)
+            && !pool.forks.is_exposed(voter)
+    };
+    let creator = hint.id.voter;
+    let attempt_index = pool.missing.gaps.get(hint)?.request_count.checked_sub(1 + u32::from(is_reliable(&creator)))?;
+    let mut candidates = pool.forks.list_holders(hint);
+    if candidates.is_empty() {
+        candidates
+            .extend(pool.table.get_voters().iter().copied().filter(|&voter| voter != creator).filter(is_reliable));
+    }
+    // Rendezvous hashing: views that differ in a few candidates mostly still agree.
+    candidates.sort_by_cached_key(|voter| Hash::compute("huddle/substitute", &(voter, creator, &hint.hash_prefix)));
+    candidates.get((attempt_index as usize).checked_rem(candidates.len())?).copied()
+}
+
 fn append_event(ranges: &mut Vec<RequestedRange>, hint: &ParentHint, detail: Detail) {
     let is_continued = |range: &&mut RequestedRange| {
         let next = EventId { sequence: range.first.id.sequence.saturating_add(range.length.into()), ..range.first.id };
@@ -124,7 +148,7 @@ fn append_event(ranges: &mut Vec<RequestedRange>, hint: &ParentHint, detail: Det
     };
     match ranges.last_mut().filter(is_continued) {
         Some(range) => range.length += 1,
-        None => ranges.push(RequestedRange { first: hint.clone(), length: 1, detail }),
+        None => ranges.push(RequestedRange { first: hint.clone(), length: 1, detail, substitute: None }),
     }
 }
 

@@ -10,6 +10,8 @@ use crate::pool::Table;
 use crate::wire::{Detail, ExplicitEvent, ParentHint, Request, RequestedRange, Section};
 
 const MAX_QUEUED_SECTIONS: usize = 256;
+/// From this `relay_limit` on, which a third attempt has, the relay also answers for ranges that have a substitute.
+const MIN_BACKUP_LIMIT: u8 = 8;
 const MAX_SIDES_PER_EVENT: usize = 4;
 /// The bytes that one requester gets from all voters together.
 const REQUESTER_LIMIT: RateLimit = RateLimit { tokens_per_s: 16.0 * 1024.0, burst_tokens: 128.0 * 1024.0 };
@@ -28,8 +30,24 @@ impl Responder {
         self.queue.is_empty()
     }
 
+    /// Returns whether a queued answer is an explicit event of a voter that `predicate` selects.
+    pub fn has_explicit_event(&self, predicate: impl Fn(VoterId) -> bool) -> bool {
+        self.queue
+            .iter()
+            .any(|(_, section)| matches!(section, Section::ExplicitEvent(event) if predicate(event.id.voter)))
+    }
+
     pub fn push_section(&mut self, section: Section) {
         self.queue.push_back((None, section));
+    }
+
+    /// Drops a queued answer that another member has just sent.
+    pub fn cancel_duplicate(&mut self, now: Instant, overheard: &Section) {
+        if let Some(index) = self.queue.iter().position(|(_, queued)| queued == overheard)
+            && let Some((Some(key), _)) = self.queue.remove(index)
+        {
+            self.suppressed_until.insert(key, now);
+        }
     }
 
     /// Queues every side of the event `id`.
@@ -56,9 +74,11 @@ impl Responder {
         let mut relay_limit = if request.relay == own_voter { request.relay_limit } else { 0 };
         for range in &request.ranges {
             let first = range.first.id;
-            let is_relayed = first.voter != own_voter;
+            let is_relayed = first.voter != own_voter && range.substitute != Some(own_voter);
             for sequence in first.sequence..first.sequence.saturating_add(range.length.into()) {
-                if is_relayed && relay_limit == 0 {
+                if is_relayed
+                    && (relay_limit == 0 || range.substitute.is_some() && request.relay_limit < MIN_BACKUP_LIMIT)
+                {
                     break;
                 }
                 let hint = ParentHint { id: EventId { sequence, ..first }, ..range.first.clone() };

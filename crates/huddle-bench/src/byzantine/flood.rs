@@ -21,6 +21,8 @@ const MIN_OFFERED_SHARE: f64 = 0.1;
 const TRANSFERS_PER_RUN: usize = 128;
 
 type Burst = fn(&mut HookContext, Voter);
+/// The first bursts are those that a receiver can find invalid.
+const INVALID_BURST_COUNT: usize = 2;
 const BURSTS: [Burst; 8] = [
     send_random_bytes,
     send_forged_event,
@@ -35,6 +37,7 @@ const BURSTS: [Burst; 8] = [
 /// Sends bursts of a random kind back to back. One kind is a valid event, out of turn and full of valid transfers.
 #[derive(Default)]
 pub(super) struct Flooder {
+    bursts: &'static [Burst],
     next_burst_time: Instant,
     is_event_due: bool,
     next_nonce: Nonce,
@@ -62,7 +65,7 @@ impl Hook for Flooder {
     fn run_timers(&mut self, context: &mut HookContext) -> Option<Instant> {
         if context.now >= self.next_burst_time {
             let victim = context.draw_other_voter()?;
-            BURSTS.choose(context.rng)?(context, victim);
+            self.bursts.choose(context.rng)?(context, victim);
             context.increment_counter("attack_bursts");
             self.is_event_due |= context.rng.random_ratio(1, BURSTS.len() as u32);
             self.next_burst_time = context.now + self.measure_interval(context);
@@ -72,6 +75,10 @@ impl Hook for Flooder {
 }
 
 impl Flooder {
+    pub fn new(has_invalid_bursts: bool) -> Self {
+        Self { bursts: if has_invalid_bursts { &BURSTS } else { &BURSTS[INVALID_BURST_COUNT..] }, ..Self::default() }
+    }
+
     /// Returns the time over which the datagrams since the previous call amount to the offered share.
     fn measure_interval(&mut self, context: &HookContext) -> std::time::Duration {
         let statistics = context.link.get_statistics();
@@ -135,7 +142,7 @@ fn request_events(context: &mut HookContext, relay: Voter) {
     let ranges = creators.map(|&creator| {
         let EventId { voter, sequence } = get_frontier(context, creator);
         let first = EventId { voter, sequence: sequence.saturating_sub(8).max(1) };
-        RequestedRange { first: first.into(), length: 16, detail: Detail::Hashes }
+        RequestedRange { first: first.into(), length: 16, detail: Detail::Hashes, substitute: Some(relay.id) }
     });
     let request = Request { epoch: 0, relay: relay.id, relay_limit: u8::MAX, ranges: ranges.collect() };
     context

@@ -137,6 +137,8 @@ pub enum Behavior {
     Censor,
     /// Orders forged fork proofs, invites, deposits and entries of other members.
     ForgeEntries,
+    /// As `Flood`, with nothing that a receiver could find invalid.
+    ValidFlood,
 }
 
 impl Behavior {

@@ -61,6 +61,7 @@ impl Engine {
 
     pub(super) fn submit_fork_proofs(&mut self) {
         while let Some(proof) = self.gossip.poll_fork_proof().or_else(|| self.consensus.poll_fork_proof()) {
+            self.consensus.expose_voter(proof.headers[0].header.id.voter);
             if !self.evidence.proofs.contains_key(&proof.key) {
                 tracing::warn!(key = %proof.key, "a voter signed two events with one sequence number");
                 self.store.put_row(&FORK_PROOFS, &proof.key, &proof);

@@ -195,6 +195,9 @@ impl Engine {
             LinkEvent::Blob { id, result, .. } => {
                 self.call_catch_up(|catch_up, context| catch_up.handle_blob(context, id, result))?
             }
+            LinkEvent::Message { sender, .. } if self.gossip.is_peer_muted(self.now, sender.peer) => {
+                self.increment_counter("muted_messages")
+            }
             LinkEvent::Message { sender, payload } => self.handle_message(sender, &payload)?,
         }
         Ok(())

@@ -30,6 +30,7 @@ const MAX_COVERED_CHUNKS: usize = 1024;
 const IRREGULAR_DURATION: Duration = Duration::from_secs(2);
 /// Keeps rebuilding the decoder to a few percent of a core.
 const REBUILD_DELAY_PER_CHUNK: Duration = Duration::from_micros(3);
+const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_REJECTED_SOLUTIONS: usize = 64;
 
 /// Which events a repair section covers, and how many symbols it has.
@@ -71,6 +72,8 @@ pub(crate) struct Coder {
     rebuild_allowed_at: Instant,
     irregular_until: Instant,
     audit_until: Instant,
+    /// When symbols were last but one, and last, set aside.
+    failure_times: [Option<Instant>; 2],
 }
 
 fn list_chunks(coverage: &Coverage, chunk_counts: &[u8]) -> Vec<Chunk> {
@@ -146,7 +149,13 @@ impl Coder {
         for repair in self.history.iter_mut().filter(|repair| repair.solutions.contains(&id)) {
             repair.set_aside_for = Some(id);
         }
+        self.failure_times = [self.failure_times[1], Some(now)];
         self.is_tainted = true;
+    }
+
+    /// Returns whether wrong data keeps arriving from an unknown sender, so that requests should not wait for coding.
+    fn has_failed_twice(&self, now: Instant) -> bool {
+        self.failure_times[0].is_some_and(|time| now - time < REPEATED_FAILURE_INTERVAL)
     }
 
     /// Audits the symbols that were set aside for the event `id`, which has verified, or uses them again.
@@ -246,7 +255,12 @@ impl Coder {
                 chain.latest.saturating_sub(chain.direct_at.is_some_and(|at| now - at < pool.period / 2).into())
             })
         };
-        let Some(coverage) = repair.coverage.expand(get_reference) else {
+        // While nothing decodes, `latest` falls behind for each voter whose last few frames were lost.
+        let predict_reference =
+            |voter| pool.table.get_chain(voter).map_or(0, |chain| chain.predict_sequence(now, pool.period));
+        let Some(coverage) =
+            repair.coverage.expand(get_reference).or_else(|| repair.coverage.expand(predict_reference))
+        else {
             self.irregular_until = now + IRREGULAR_DURATION;
             return false;
         };
@@ -271,7 +285,7 @@ impl Coder {
         // A peer's first symbols are checked before any harm is done, if this node holds all that they cover.
         let is_audit_due = now < self.audit_until || !pool.peers.is_proven(peer);
         match is_audit_due.then(|| self.check_repair(&repair)).flatten() {
-            Some(is_correct) => self.record_audit(peer, is_correct, pool),
+            Some(is_correct) => self.record_audit(now, peer, is_correct, pool),
             None => {
                 self.add_equations(now, &mut repair, pool);
                 self.history.push_back(repair);
@@ -301,7 +315,9 @@ impl Coder {
             repair.is_used |= is_useful;
             for (Chunk { id, .. }, _) in terms {
                 match pool.missing.gaps.get_mut(&id.into()) {
-                    Some(gap) if is_useful && gap.request_count == 0 => gap.updated_at = now,
+                    Some(gap) if is_useful && !self.has_failed_twice(now) && gap.request_count == 0 => {
+                        gap.updated_at = now
+                    }
                     Some(_) => {}
                     None => pool.record_held_by_peer(now, id, Duration::ZERO),
                 }
@@ -318,7 +334,7 @@ impl Coder {
                 break;
             }
             if let Some(is_correct) = is_audit_due.then(|| self.check_repair(repair)).flatten() {
-                self.record_audit(repair.peer, is_correct, pool);
+                self.record_audit(now, repair.peer, is_correct, pool);
             }
             self.history.pop_front();
         }
@@ -327,9 +343,9 @@ impl Coder {
         }
     }
 
-    fn record_audit(&mut self, peer: PeerId, is_correct: bool, pool: &mut Pool) {
+    fn record_audit(&mut self, now: Instant, peer: PeerId, is_correct: bool, pool: &mut Pool) {
         self.is_tainted |= !is_correct && self.history.iter().any(|repair| repair.peer == peer && repair.is_used);
-        pool.peers.record_audit(peer, is_correct);
+        pool.peers.record_audit(now, peer, is_correct);
     }
 
     /// Returns whether `repair` is correct, or `None` unless each covered event has one verified encoding.

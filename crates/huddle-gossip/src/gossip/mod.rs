@@ -64,7 +64,6 @@ pub struct Gossip {
     history: FrameHistory,
     events: VecDeque<Arc<Event>>,
     fork_proofs: VecDeque<ForkProof>,
-    exposed_voters: BTreeSet<VoterId>,
     /// The frame of the own event that was just published.
     turn_frame: Option<Frame>,
     /// The last own event that was sent again because nobody cited it.
@@ -109,7 +108,6 @@ impl Gossip {
             history: FrameHistory::default(),
             events: VecDeque::new(),
             fork_proofs: VecDeque::new(),
-            exposed_voters: BTreeSet::new(),
             turn_frame: None,
             repeated_event: None,
             is_active: false,
@@ -171,7 +169,7 @@ impl Gossip {
     pub fn set_roster(&mut self, now: Instant, roster: &Roster, own_voter: Option<VoterId>) {
         self.pool.table.set_roster(roster);
         self.pool.peers.retain_voters(|voter| self.pool.table.get_chain(voter).is_some());
-        self.exposed_voters.retain(|&voter| self.pool.table.get_chain(voter).is_some());
+        self.pool.forks.retain_voters(|voter| self.pool.table.get_chain(voter).is_some());
         self.pacer.set_voters(self.pool.table.get_voters());
         if own_voter != self.own_voter {
             self.pacer.set_phase(now, self.rng.random());

@@ -10,7 +10,7 @@ use rand::RngExt;
 use super::Gossip;
 use crate::coding::Confidence;
 use crate::pool::{Origin, PoolOutput};
-use crate::wire::{Frame, Repair, Request, Section, Summary, WireError};
+use crate::wire::{CompactEvent, Frame, Repair, Request, Section, Summary, WireError};
 
 const HISTORY_DURATION: Duration = Duration::from_secs(8);
 const MAX_HISTORY_BYTES: usize = 512 * 1024;
@@ -69,6 +69,9 @@ impl FrameHistory {
 impl Gossip {
     /// Processes the plaintext of a gossip frame from `peer`.
     pub fn handle_frame(&mut self, now: Instant, peer: PeerId, bytes: &[u8]) {
+        if self.is_peer_muted(now, peer) {
+            return;
+        }
         if !self.is_turn_scheduled() {
             self.pacer.skip_past_turns(now);
         }
@@ -79,7 +82,10 @@ impl Gossip {
         let is_unknown_epoch = frame == Err(WireError::UnknownEpoch);
         let has_event = is_unknown_epoch || frame.as_ref().is_ok_and(|frame| frame.event.is_some());
         self.recent_event_frames = self.recent_event_frames << 1 | u16::from(has_event);
-        let result = frame.and_then(|frame| {
+        let result = frame.and_then(|mut frame| {
+            if self.pool.peers.get_voter(peer).is_some_and(|voter| self.pool.forks.is_exposed(voter)) {
+                frame = Frame { event: frame.event, ..Frame::default() };
+            }
             self.process_lag(now, peer, frame.lag);
             if self.unicast.is_none() && !frame.sections.is_empty() {
                 self.budget.charge_peer(now, peer, self.get_recovery_cost(&frame), self.pool.table.get_voters().len());
@@ -124,16 +130,16 @@ impl Gossip {
         {
             self.pacer.ignore_loss(now);
         }
-        // Nobody cites an exposed forker any more, and those of its events that were cited are requested.
         if let Some(bytes) = frame.event
             && let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?
-            && !self.exposed_voters.contains(&id.voter)
+            && self.may_be_cited(now, id.voter)
         {
             if self.pool.table.record_direct_event(now, id) {
                 self.pacer.record_direct_event(now, self.pool.count_unverified());
             }
             self.last_event_at = Some(now);
             self.record_unicast_holder(peer, id);
+            self.repeat_exposures(now, peer, &parsed.1);
             let origin = if Some(id.voter) == self.own_voter { Origin::Retransmission } else { Origin::Creator };
             self.pool.insert_compact(now, origin(peer), parsed);
             self.drain_outputs(now);
@@ -145,6 +151,34 @@ impl Gossip {
         let result = frame.sections.into_iter().try_for_each(|section| self.process_section(now, peer, section));
         self.drain_outputs(now);
         result
+    }
+
+    /// Returns whether `peer` has sent a forged event, for which it is ignored.
+    pub fn is_peer_muted(&self, now: Instant, peer: PeerId) -> bool {
+        self.pool.peers.is_muted(now, peer)
+    }
+
+    /// Voters cite a forker until its exposure reaches them.
+    fn may_be_cited(&self, now: Instant, voter: VoterId) -> bool {
+        let delay = self.pacer.get_period() + 2 * self.pacer.get_round_trip();
+        self.pool.forks.get_exposure_time(voter).is_none_or(|time| now < time + delay)
+    }
+
+    /// Has a few voters send the proof against a forker that `event` still cites: its creator has missed the exposure.
+    fn repeat_exposures(&mut self, now: Instant, peer: PeerId, event: &CompactEvent) {
+        if let Some(&(forker, _)) = event.parents.iter().find(|&&(voter, _)| !self.may_be_cited(now, voter))
+            && self.pool.peers.get_voter(peer) == Some(event.voter)
+            && self.responder.is_empty()
+            && self.is_drawn(FORK_ANNOUNCER_COUNT / 2.0)
+            && let Some(headers) = self.pool.forks.take_repetition(forker)
+        {
+            self.responder.push_section(Section::Fork(Box::new(headers)));
+        }
+    }
+
+    /// Returns true at `mean_count` of the voters on average.
+    fn is_drawn(&mut self, mean_count: f64) -> bool {
+        self.rng.random::<f64>() * (self.pool.table.get_voters().len() as f64) < mean_count
     }
 
     /// Has the group send one more symbol if the coding window covers `lag` and the recovery budget allows.
@@ -163,6 +197,7 @@ impl Gossip {
 
     fn process_section(&mut self, now: Instant, peer: PeerId, section: Section) -> Result<(), WireError> {
         let origin = Origin::Retransmission(peer);
+        self.responder.cancel_duplicate(now, &section);
         match section {
             Section::Feedback(feedback) => {
                 if let Some(voter) = self.pool.peers.get_voter(peer) {
@@ -172,6 +207,9 @@ impl Gossip {
             Section::Request(request) => self.process_request(now, peer, request),
             Section::Summary(summary) => self.process_summary(now, &summary),
             Section::CompactEvent(bytes) => self.pool.insert_compact(now, origin, self.pool.parse_compact(&bytes)?),
+            Section::CitedSides(sides) => self.pool.handle_cited_sides(now, peer, sides),
+            Section::Fork(headers) => self.pool.handle_fork(*headers),
+            Section::Suspects(voters) => self.pool.peers.handle_accusation(peer, voters, self.pool.table.get_voters()),
             Section::CopyIndex(_) => {}
             Section::Pull(pull) => {
                 if let Some(unicast) = &mut self.unicast {
@@ -200,6 +238,9 @@ impl Gossip {
         if let Some(unicast) = &mut self.unicast {
             return unicast.handle_request(now, peer, &request, &self.pool);
         }
+        if self.pool.peers.is_trusted(peer) {
+            self.pool.missing.defer_requested(now, &request.ranges);
+        }
         let Some(own_voter) = self.serving_voter else { return };
         let round_trip = self.pacer.get_round_trip();
         if request.ranges.is_empty() && request.relay == own_voter {
@@ -227,11 +268,17 @@ impl Gossip {
         if self.unicast.is_none() {
             self.summary_heard_at = now;
         }
+        let is_stalled =
+            self.is_waiting && self.pool.missing.gaps.is_empty() && now - self.frontier_moved_at > Frame::MAX_LAG;
         let known = self.get_epochs().iter().find(|&(epoch, _)| epoch == summary.epoch);
         match known.map(|(_, voters)| voters.to_vec()) {
             Some(voters) => {
                 for (voter, &sequence) in voters.into_iter().zip(&summary.sequences) {
                     self.pool.record_held_by_peer(now, EventId { voter, sequence }, Duration::ZERO);
+                    // A peer may have finished the election with a forker's event that nobody cites.
+                    if self.pool.forks.is_exposed(voter) && is_stalled {
+                        self.pool.add_gaps(now, EventId { voter, sequence }, Duration::ZERO);
+                    }
                 }
             }
             None if summary.epoch > self.pool.table.epoch => self.pool.far_ahead_at = Some(now),
@@ -293,11 +340,15 @@ impl Gossip {
 
     fn process_fork(&mut self, now: Instant, proof: ForkProof) {
         let id = proof.headers[0].header.id;
-        if !self.exposed_voters.insert(id.voter) {
+        if !self.pool.forks.record_fork(now, proof.headers) {
             return;
         }
+        self.pool.stop_seeking(id.voter);
+        if let Some(own_voter) = self.own_voter {
+            self.pool.forks.plan_announcements(&self.pool.table, own_voter, id.voter);
+        }
         self.fork_proofs.push_back(proof);
-        if self.rng.random::<f64>() * (self.pool.table.get_voters().len() as f64) < FORK_ANNOUNCER_COUNT {
+        if self.is_drawn(FORK_ANNOUNCER_COUNT) {
             self.responder.push_unrequested(now, &self.pool.table, id);
         }
     }
@@ -317,7 +368,7 @@ impl Gossip {
         if let Some(chunk_count) = self.coder.insert_event(now, id, compact, confidence)
             && self.own_voter.is_some()
         {
-            self.pacer.add_repair_credit(chunk_count);
+            self.pacer.add_repair_credit(now, chunk_count);
         }
     }
 }

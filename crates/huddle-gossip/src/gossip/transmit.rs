@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{Destination, Event, Instant};
+use huddle_types::{Destination, Event, EventId, Instant, Sequence};
 use rand::RngExt;
 
 use super::Gossip;
@@ -19,6 +19,9 @@ const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(800);
 const MAX_DEFERRAL_PER_PROBER: Duration = Duration::from_millis(100);
 /// A non-voter cannot tell from the roster how many others probe with it.
 const ASSUMED_JOINER_COUNT: u32 = 32;
+/// How many own events lie between two that are repeated unasked. Congestion makes every event overdue, and repeating
+/// them all would sustain it.
+const MIN_REPEAT_DISTANCE: Sequence = 5;
 /// How long a node that is far behind leaves the channel to catch-up before it requests events as well.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -32,8 +35,9 @@ impl Gossip {
     pub fn publish_event(&mut self, now: Instant, event: Arc<Event>) {
         let compact = self.encode_event(&event);
         let mut frame = Frame::default();
-        if let Some(id) = self.pacer.find_overdue_event(now).filter(|&id| self.repeated_event < Some(id))
-            && now - self.probe.0 < self.pacer.get_base_window()
+        if let Some(id) = self.pacer.find_overdue_event(now).filter(|&id| {
+            self.repeated_event < Some(EventId { sequence: id.sequence.saturating_sub(MIN_REPEAT_DISTANCE), ..id })
+        }) && now - self.probe.0 < self.pacer.get_base_window()
         {
             let encoding = self.pool.table.get_records(id).first().and_then(|record| record.compact.as_deref());
             frame.sections.extend(encoding.map(|bytes| Section::CompactEvent(bytes.to_vec())));
@@ -130,13 +134,18 @@ impl Gossip {
             self.add_request(now, &mut frame);
             self.add_summary(now, &mut frame);
         }
-        if is_turn && self.budget.get_total_debt(now) <= 2 * self.pacer.get_period() {
+        // Only after an outage: otherwise a pause causes more requests, and any member could start one with requests.
+        let is_repair_paused =
+            self.pacer.has_backlog(now) && self.budget.get_total_debt(now) > 2 * self.pacer.get_period();
+        if is_turn && !is_repair_paused {
             self.add_repair(now, &mut frame);
         }
         if frame.is_empty() {
             return None;
         }
         frame.sections.extend(feedback.map(Section::Feedback));
+        frame.sections.extend(self.pool.peers.take_announcement(now, feedback.is_some()).map(Section::Suspects));
+        frame.sections.extend(self.pool.forks.take_announcements().map(Section::CitedSides));
         if self.behind_since.is_none() {
             frame.lag = measure_lag(now, &self.pool, &self.coder, &self.pacer);
         }
@@ -158,7 +167,16 @@ impl Gossip {
 
     fn get_response_time(&self) -> Option<Instant> {
         let has_answers = !self.responder.is_empty() || self.unicast.as_ref().is_some_and(Unicast::has_answers);
-        has_answers.then(|| self.budget.get_available_time())
+        // The whole group may wait for a side that only this node holds, and its requests exhaust the budget.
+        let is_urgent =
+            |voter| self.pool.forks.is_exposed(voter) && self.pool.forks.has_recent_fork(self.history.get_last_heard());
+        has_answers.then(|| {
+            if self.responder.has_explicit_event(is_urgent) {
+                Instant::default()
+            } else {
+                self.budget.get_available_time()
+            }
+        })
     }
 
     fn get_request_time(&self) -> Option<Instant> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use huddle_types::{EventId, Instant};
 
-use crate::wire::{Detail, ParentHint};
+use crate::wire::{Detail, ParentHint, RequestedRange};
 
 /// How many sides of one voter's forks are sought at a time.
 const MAX_FORK_SIDES_PER_VOTER: usize = 64;
@@ -16,6 +16,8 @@ pub(crate) struct Gap {
     /// When the gap was found, last requested, or last covered by useful repair data.
     pub updated_at: Instant,
     pub request_count: u32,
+    /// The value of `request_count` when a peer's request last postponed this node's.
+    deferred_count: Option<u32>,
 }
 
 #[derive(Default)]
@@ -29,9 +31,26 @@ impl Missing {
         if !hint.hash_prefix.is_empty() && self.gaps.keys().filter(is_fork_side).count() >= MAX_FORK_SIDES_PER_VOTER {
             return;
         }
-        let gap = self.gaps.entry(hint).or_insert(Gap { detail, expected_at, updated_at: now, request_count: 0 });
+        let gap = self.gaps.entry(hint).or_insert(Gap {
+            detail,
+            expected_at,
+            updated_at: now,
+            request_count: 0,
+            deferred_count: None,
+        });
         if detail > gap.detail {
             (gap.detail, gap.request_count, gap.updated_at) = (detail, 0, now);
+        }
+    }
+
+    /// Waits for the answers to a peer's request for the same events, once per own request.
+    pub fn defer_requested(&mut self, now: Instant, ranges: &[RequestedRange]) {
+        for range in ranges.iter().filter(|range| range.detail > Detail::Compact) {
+            if let Some(gap) = self.gaps.get_mut(&range.first).filter(|gap| gap.detail <= range.detail)
+                && gap.deferred_count.replace(gap.request_count) != Some(gap.request_count)
+            {
+                gap.updated_at = now;
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! The event pool: verifies received events in dependency order, and tracks which events are missing.
 
 mod anchors;
+mod forks;
 mod missing;
 mod orphans;
 mod resolve;
@@ -10,7 +11,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{Event, EventId, ForkProof, GroupId, Instant, Sequence, Verifier, VoterId, codec};
+use huddle_types::{
+    Event, EventId, ForkProof, GroupId, Instant, PeerId, Sequence, SignedHeader, Verifier, VoterId, codec,
+};
 
 pub(crate) use missing::Gap;
 pub(crate) use orphans::Origin;
@@ -18,6 +21,7 @@ pub(crate) use table::Table;
 
 use crate::peers::Peers;
 use crate::wire::{CompactEvent, Detail, ExplicitEvent, ParentHint, WireError, expand_sequence};
+use forks::Forks;
 use missing::Missing;
 use orphans::{Orphan, Orphans};
 use resolve::{Unresolved, WireEvent};
@@ -56,6 +60,7 @@ pub(crate) struct Pool {
     pub table: Table,
     pub peers: Peers,
     pub missing: Missing,
+    pub forks: Forks,
     orphans: Orphans,
     /// Credible events that did not verify. They are tried again when the second side of a fork arrives.
     mismatched: VecDeque<Orphan>,
@@ -76,6 +81,7 @@ impl Pool {
             table: Table::default(),
             peers: Peers::default(),
             missing: Missing::default(),
+            forks: Forks::default(),
             orphans: Orphans::default(),
             mismatched: VecDeque::new(),
             period: Duration::ZERO,
@@ -88,7 +94,11 @@ impl Pool {
     /// Drops all events, and keeps what is known about peers.
     pub fn clear(&mut self) {
         let fresh_since = self.fresh_since;
-        *self = Self { peers: std::mem::take(&mut self.peers), ..Self::new(self.group, self.verifier.clone()) };
+        *self = Self {
+            peers: std::mem::take(&mut self.peers),
+            forks: std::mem::take(&mut self.forks),
+            ..Self::new(self.group, self.verifier.clone())
+        };
         self.fresh_since = fresh_since;
     }
 
@@ -139,8 +149,10 @@ impl Pool {
             Origin::Retransmission(peer) => self.peers.is_trusted(peer) && self.missing.contains(id),
             Origin::Decoder => true,
         };
+        let is_exposed = self.forks.is_exposed(id.voter);
+        let is_credible = is_credible && (!is_exposed || self.missing.contains(id));
         let orphan = Orphan { id, event, compact, byte_count, origin, received_at: now, is_credible };
-        if is_credible {
+        if is_credible && !is_exposed {
             self.add_gaps(now, EventId { sequence: id.sequence.saturating_sub(1), ..id }, self.period);
         }
         if is_credible && self.table.record_skipped_event(now, id, matches!(origin, Origin::Creator(_))) {
@@ -171,20 +183,47 @@ impl Pool {
 
     fn resolve_orphans(&mut self, now: Instant, mut ready: Vec<Orphan>) {
         while let Some(orphan) = ready.pop() {
-            match orphan.event.resolve(orphan.id, &self.table, &self.group, &*self.verifier) {
+            match orphan.event.resolve(orphan.id, &self.table, &self.forks, &self.group, &*self.verifier) {
                 Ok(event) => {
                     ready.extend(self.orphans.take_children(orphan.id));
                     let id = orphan.id;
                     let side_count = self.table.get_records(id).len();
                     self.accept_event(now, event, orphan);
-                    if side_count == 1 && self.table.get_records(id).len() == 2 {
-                        ready.extend(self.mismatched.drain(..).rev());
+                    if (1..self.table.get_records(id).len()).contains(&side_count) {
+                        ready.extend(self.take_mismatched(|orphan| orphan.event.cites_voter(id.voter)));
                     }
                 }
                 Err(Unresolved::MissingParents(parents)) => self.wait_for_parents(now, orphan, parents),
                 Err(Unresolved::Mismatch) => self.reject_event(now, orphan),
             }
         }
+    }
+
+    /// Seeks the `sides` that `peer`'s voter has cited, and tries its ambiguous events again.
+    pub fn handle_cited_sides(&mut self, now: Instant, peer: PeerId, mut sides: Vec<ParentHint>) {
+        let Some(voter) = self.peers.get_voter(peer).filter(|&voter| !self.forks.is_exposed(voter)) else { return };
+        sides.retain(|side| self.forks.record_side(voter, side.clone()));
+        if !sides.is_empty() {
+            sides.into_iter().for_each(|side| self.request_event(now, side));
+            let ambiguous = self.take_mismatched(|orphan| orphan.id.voter == voter);
+            self.resolve_orphans(now, ambiguous);
+        }
+    }
+
+    /// Checks a peer's proof that a voter signed both `headers`.
+    pub fn handle_fork(&mut self, headers: [SignedHeader; 2]) {
+        let voter = headers[0].header.id.voter;
+        let key = self.table.get_chain(voter).and_then(|chain| chain.key).filter(|_| !self.forks.is_exposed(voter));
+        let proof =
+            key.map(|key| ForkProof::new(self.group, key, headers)).filter(|proof| proof.verify(&*self.verifier));
+        self.outputs.extend(proof.map(|proof| PoolOutput::Fork(Box::new(proof))));
+    }
+
+    /// Removes the mismatched events for which `predicate` holds, and returns them newest first.
+    fn take_mismatched(&mut self, predicate: impl Fn(&Orphan) -> bool) -> Vec<Orphan> {
+        let (taken, kept): (VecDeque<_>, _) = self.mismatched.drain(..).partition(predicate);
+        self.mismatched = kept;
+        taken.into_iter().rev().collect()
     }
 
     fn is_in_window(&self, id: EventId) -> bool {
@@ -245,6 +284,13 @@ impl Pool {
         let first_parent = parents[0].id;
         if is_credible {
             for parent in parents {
+                let sender = origin.get_peer().and_then(|peer| self.peers.get_voter(peer));
+                let holder = Some(id.voter).filter(|&voter| !self.forks.is_exposed(voter)).or(sender);
+                if let Some(holder) =
+                    holder.filter(|_| !parent.hash_prefix.is_empty() || self.forks.is_exposed(parent.id.voter))
+                {
+                    self.forks.record_side(holder, parent.clone());
+                }
                 // Peers may have pruned an ordered parent, and it is not needed except for its hash.
                 if self.is_ordered(parent.id) && !self.is_ordered(id) && self.table.get_records(id).is_empty() {
                     self.missing.insert(now, now, id.into(), Detail::Hashes);
@@ -259,9 +305,15 @@ impl Pool {
 
     fn reject_event(&mut self, now: Instant, orphan: Orphan) {
         self.outputs.push_back(PoolOutput::Rejected { id: orphan.id, origin: orphan.origin });
+        // With whole hashes, verification depends on nothing that honest members can disagree about.
+        if let (Detail::Hashes, Some(peer)) = (orphan.event.get_detail(), orphan.origin.get_peer()) {
+            self.peers.mute_peer(now, peer);
+        }
         // A fork among the parents explains why a creator's own event does not verify.
-        if let Origin::Retransmission(peer) = orphan.origin {
-            self.peers.record_audit(peer, false);
+        if let Origin::Retransmission(peer) = orphan.origin
+            && !self.forks.has_recent_fork(now)
+        {
+            self.peers.record_audit(now, peer, false);
         }
         if orphan.is_credible && self.table.get_records(orphan.id).is_empty() {
             self.request_more_detail(now, &orphan);
@@ -274,7 +326,8 @@ impl Pool {
     }
 
     fn request_more_detail(&mut self, now: Instant, orphan: &Orphan) {
-        if !self.is_ordered(orphan.id) && self.table.get_records(orphan.id).is_empty() {
+        let is_needed = !self.forks.is_exposed(orphan.id.voter) || self.orphans.has_children(orphan.id);
+        if is_needed && !self.is_ordered(orphan.id) && self.table.get_records(orphan.id).is_empty() {
             let detail = if orphan.compact.is_some() { Detail::HashPrefixes } else { Detail::Hashes };
             self.missing.insert(now, now, orphan.id.into(), detail);
         }
@@ -287,7 +340,13 @@ impl Pool {
 
     /// Seeks the event that `hint` names: the missing events up to it, or the other side of a fork.
     pub fn request_event(&mut self, now: Instant, hint: ParentHint) {
-        if self.table.get_records(hint.id).is_empty() {
+        if self.forks.is_exposed(hint.id.voter) {
+            if self.table.find_records(&hint).next().is_none()
+                && (self.is_in_window(hint.id) || !hint.hash_prefix.is_empty())
+            {
+                self.missing.insert(now, now, hint, Detail::HashPrefixes);
+            }
+        } else if self.table.get_records(hint.id).is_empty() {
             self.record_held_by_peer(now, hint.id, Duration::ZERO);
         } else if self.table.find_records(&hint).next().is_none() {
             self.missing.insert(now, now, hint, Detail::HashPrefixes);
@@ -310,10 +369,21 @@ impl Pool {
             let turn_count = (now - direct_at).div_duration_f64(self.period / 2) as Sequence;
             last.sequence = last.sequence.min(chain.latest.saturating_add(turn_count).saturating_add(MAX_REORDERING));
         }
-        self.add_gaps(now, last, age);
+        if !self.forks.is_exposed(last.voter) {
+            self.add_gaps(now, last, age);
+        }
     }
 
-    fn add_gaps(&mut self, now: Instant, last: EventId, age: Duration) {
+    /// Stops seeking the events of the exposed `forker`, except those that other events wait for.
+    pub fn stop_seeking(&mut self, forker: VoterId) {
+        self.missing.gaps.retain(|hint, _| {
+            hint.id.voter != forker || !hint.hash_prefix.is_empty() || self.orphans.has_children(hint.id)
+        });
+        self.orphans.revoke_credibility(forker);
+    }
+
+    /// Seeks the missing events of `last.voter` up to `last`.
+    pub fn add_gaps(&mut self, now: Instant, last: EventId, age: Duration) {
         let Some(chain) = self.table.get_chain(last.voter).filter(|chain| last.sequence > chain.ordered) else {
             return;
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{EventId, Instant, PeerId};
+use huddle_types::{EventId, Instant, PeerId, VoterId};
 use rustc_hash::FxHashMap;
 
 use super::resolve::WireEvent;
@@ -72,6 +72,17 @@ impl Orphans {
 
     pub fn get(&self, id: EventId) -> &[Orphan] {
         self.orphans.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    /// Keeps the events of `voter` that nothing waits for from causing further requests.
+    pub fn revoke_credibility(&mut self, voter: VoterId) {
+        let unneeded = self.orphans.iter_mut().filter(|(id, _)| id.voter == voter && !self.children.contains_key(id));
+        unneeded.flat_map(|(_, orphans)| orphans).for_each(|orphan| orphan.is_credible = false);
+    }
+
+    /// Returns whether a credible orphan waits for `parent`.
+    pub fn has_children(&self, parent: EventId) -> bool {
+        self.children.get(&parent).into_iter().flatten().flat_map(|&id| self.get(id)).any(|child| child.is_credible)
     }
 
     /// Removes and returns the orphans that wait for `parent`, with any others of the same ids.

@@ -1,12 +1,13 @@
 //! Turns a wire form into a verified event by filling in its parents' hashes.
 
-use huddle_types::{Event, EventBody, EventId, EventRef, GroupId, Hash, Signature, Verifier};
+use huddle_types::{Event, EventBody, EventId, EventRef, GroupId, Hash, Signature, Verifier, VoterId};
 
+use super::forks::Forks;
 use super::table::{Record, Table};
 use crate::wire::{CompactEvent, Detail, ExplicitEvent, ParentHint};
 
 /// Forked parents make several bodies possible. This many are tried before the explicit form is requested.
-const MAX_GUESSES: u32 = 32;
+const MAX_GUESSES: u32 = 8;
 
 pub(crate) enum WireEvent {
     Compact(CompactEvent),
@@ -29,6 +30,13 @@ impl WireEvent {
         }
     }
 
+    pub fn cites_voter(&self, voter: VoterId) -> bool {
+        match self {
+            Self::Compact(event) => event.voter == voter || event.parents.iter().any(|parent| parent.0 == voter),
+            Self::Explicit(event) => event.parents.iter().any(|parent| parent.id.voter == voter),
+        }
+    }
+
     pub fn get_signature(&self) -> Signature {
         match self {
             Self::Compact(event) => event.signature,
@@ -40,13 +48,22 @@ impl WireEvent {
         &self,
         id: EventId,
         table: &Table,
+        forks: &Forks,
         group: &GroupId,
         verifier: &dyn Verifier,
     ) -> Result<Event, Unresolved> {
         let key = table.get_chain(id.voter).and_then(|chain| chain.key).ok_or(Unresolved::Mismatch)?;
         let mut error = Unresolved::Mismatch;
         for choices in 0..MAX_GUESSES {
-            let mut guess = Guess { table, choices, fork_count: 0, parents: Vec::new(), missing: Vec::new() };
+            let mut guess = Guess {
+                table,
+                forks,
+                creator: id.voter,
+                choices,
+                fork_count: 0,
+                parents: Vec::new(),
+                missing: Vec::new(),
+            };
             let body = match self {
                 Self::Compact(event) => guess.expand_compact(id, event),
                 Self::Explicit(event) => guess.expand_explicit(event),
@@ -73,6 +90,8 @@ fn parse_hash(parent: &ParentHint) -> Option<Hash> {
 /// One choice of a side for each forked parent.
 struct Guess<'a> {
     table: &'a Table,
+    forks: &'a Forks,
+    creator: VoterId,
     /// Bit `i` selects the side of the `i`-th forked parent.
     choices: u32,
     fork_count: u32,
@@ -88,7 +107,12 @@ impl<'a> Guess<'a> {
             self.missing.push(hint);
             return None;
         };
-        if let Some(other_side) = sides.next() {
+        let other_side = sides.next();
+        let claimed_side =
+            other_side.and_then(|_| self.table.find_records(self.forks.find_side(self.creator, hint.id)?).next());
+        if let Some(claimed_side) = claimed_side.filter(|_| hint.hash_prefix.is_empty()) {
+            record = claimed_side;
+        } else if let Some(other_side) = other_side {
             if self.choices >> self.fork_count & 1 == 1 {
                 record = other_side;
             }

@@ -1,6 +1,7 @@
 //! The verified events that this node can cite, expand compact events against, and serve.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use huddle_types::{
     Epoch, Event, EventBody, EventId, EventRef, Frontier, Hash, Instant, PeerId, PublicKey, Roster, Sequence,
@@ -9,6 +10,9 @@ use huddle_types::{
 use rustc_hash::FxHashMap;
 
 use crate::wire::{CompactEvent, CompactTimestamp, EpochTable, ParentHint, Summary};
+
+/// A voter that is silent for longer has probably skipped its turns.
+const MAX_PREDICTED_TURNS: f64 = 8.0;
 
 /// The highest sequence of each voter among an event's ancestors, indexed by [`Chain::column`].
 #[derive(Default)]
@@ -59,6 +63,16 @@ pub(crate) struct Chain {
     /// When an event of this voter last verified.
     pub verified_at: Option<Instant>,
     pub first_fresh: Option<FreshEvent>,
+}
+
+impl Chain {
+    /// Returns the latest sequence that a peer probably held when it sent a frame that arrives at `now`.
+    pub fn predict_sequence(&self, now: Instant, period: Duration) -> Sequence {
+        let turn_count =
+            self.direct_at.map(|at| (now - at).div_duration_f64(period)).filter(|&count| count < MAX_PREDICTED_TURNS);
+        let predicted = turn_count.map_or(0, |count| (f64::from(self.direct) + count - 0.5) as Sequence);
+        predicted.max(self.latest.saturating_sub(1))
+    }
 }
 
 /// The first valid event that a peer sent as its own new one since [`Pool::fresh_since`](super::Pool::fresh_since).

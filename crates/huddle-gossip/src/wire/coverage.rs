@@ -40,11 +40,12 @@ impl Coverage {
 
     /// Restores whole sequences from the receiver's latest sequence of each voter. Returns `None` if the receiver is
     /// too far from the sender for that.
-    pub fn expand(mut self, get_reference: impl Fn(VoterId) -> Sequence) -> Option<Self> {
-        for run in &mut self.runs {
+    pub fn expand(&self, get_reference: impl Fn(VoterId) -> Sequence) -> Option<Self> {
+        let mut expanded = self.clone();
+        for run in &mut expanded.runs {
             run.last_sequence = expand_sequence(run.last_sequence, self.sequence_bits, get_reference(run.voter));
         }
-        (compute_checksum(&self.runs) == self.checksum).then_some(self)
+        (compute_checksum(&expanded.runs) == self.checksum).then_some(expanded)
     }
 
     pub(super) fn count_events(&self) -> usize {

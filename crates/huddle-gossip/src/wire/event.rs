@@ -166,6 +166,11 @@ pub struct ParentHint {
     pub hash_prefix: Vec<u8>,
 }
 
+impl ParentHint {
+    /// The length of a prefix that tells the sides of a fork apart.
+    pub const PREFIX_BYTES: usize = 2;
+}
+
 impl From<EventId> for ParentHint {
     fn from(id: EventId) -> Self {
         Self { id, hash_prefix: Vec::new() }
@@ -192,7 +197,8 @@ pub struct ExplicitEvent {
 impl ExplicitEvent {
     /// Describes `event` with at least `detail`.
     pub fn new(event: &Event, detail: Detail) -> Self {
-        let prefix_length = if detail == Detail::Hashes { size_of::<huddle_types::Hash>() } else { 2 };
+        let prefix_length =
+            if detail == Detail::Hashes { size_of::<huddle_types::Hash>() } else { ParentHint::PREFIX_BYTES };
         let body = event.body();
         let parents = (body.parents.iter())
             .map(|parent| ParentHint { id: parent.id, hash_prefix: parent.hash.0[..prefix_length].to_vec() });

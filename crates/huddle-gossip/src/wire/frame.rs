@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_types::{Epoch, Sequence, VoterId, codec};
+use huddle_types::{Epoch, Sequence, SignedHeader, VoterId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{CompactEvent, Coverage, Detail, EpochTable, ExplicitEvent, ParentHint, Reader, WireError, Writer};
@@ -54,6 +54,8 @@ pub struct RequestedRange {
     pub length: u8,
     /// The form in which to send them.
     pub detail: Detail,
+    /// A voter that answers besides the creator. Requesters derive it alike, so that they share its answer.
+    pub substitute: Option<VoterId>,
 }
 
 /// Asks for events. Each creator answers for its own events, so that equal requests share one answer.
@@ -111,6 +113,12 @@ pub enum Section {
     CopyIndex(u8),
     /// See [`Pull`].
     Pull(Pull),
+    /// The sides of forks that the sender's recent events cite.
+    CitedSides(Vec<ParentHint>),
+    /// The voters whose latest repair data or retransmission the sender found wrong.
+    Suspects(Vec<VoterId>),
+    /// Two conflicting events, in a form that verifies without their parents.
+    Fork(Box<[SignedHeader; 2]>),
 }
 
 /// The plaintext of one gossip datagram.

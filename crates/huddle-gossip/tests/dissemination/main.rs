@@ -152,7 +152,9 @@ fn a_flood_of_requests_gets_bounded_service() {
     let before = network.radio.get_statistics(network.now);
     for sequence in 1..100 {
         let ranges = (1..7).map(|voter| EventId { voter: VoterId(voter), sequence });
-        let ranges = ranges.map(|id| RequestedRange { first: id.into(), length: 16, detail: Detail::Hashes }).collect();
+        let ranges = ranges
+            .map(|id| RequestedRange { first: id.into(), length: 16, detail: Detail::Hashes, substitute: None })
+            .collect();
         let request = Request { epoch: 0, relay: VoterId(1), relay_limit: 255, ranges };
         let frame = Frame { sections: vec![Section::Request(request)], ..Frame::default() };
         for member in &mut network.members {
