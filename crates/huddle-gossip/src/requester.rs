@@ -22,7 +22,6 @@ const IN_RANGE_WINDOW: Duration = Duration::from_secs(2);
 const MAX_REQUESTED_EVENTS: usize = 384;
 /// An upper bound on the encoded size of a range without a hash prefix.
 const RANGE_BYTES: usize = 14;
-const IN_RANGE_WINDOW: Duration = Duration::from_secs(2);
 
 /// Returns when `gap` is next requested.
 fn get_due_time(gap: &Gap, gap_count: usize, pacer: &Pacer) -> Instant {
