@@ -14,6 +14,9 @@ use crate::server::{CheckpointServer, QueryServer};
 use crate::wire::Progress;
 use crate::{CatchUpStatistics, Context, Message, Output};
 
+/// A member that is catching up itself answers a request only after two attempts have found no other.
+const MIN_LAGGING_RESPONDER_COUNT: u8 = 12;
+
 /// The parameters of a [`CatchUp`].
 pub struct CatchUpConfig {
     /// The group's parameters.
@@ -55,6 +58,7 @@ impl CatchUp {
             genesis: config.genesis,
             key: config.key,
             verifier: config.verifier,
+            medium: config.medium,
             // On a mesh, only a few of the selected voters are neighbors.
             initial_responder_count: if config.medium == Medium::Broadcast { 3 } else { 24 },
             rng: SeedableRng::seed_from_u64(config.seed),
@@ -97,6 +101,11 @@ impl CatchUp {
         self.checkpoint_client.is_some()
     }
 
+    /// Returns whether the neighbors are known to be too far ahead for gossip, whose requests then only take airtime.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.checkpoint_client.as_ref().is_some_and(|client| client.needs_checkpoint)
+    }
+
     /// Seeks what revives the archived account `id`, until [`Output::RevivalProof`] or until the account is active.
     /// The own account's proof is sought without this call.
     pub fn request_revival_proof(&mut self, now: Instant, id: AccountId) {
@@ -119,7 +128,9 @@ impl CatchUp {
     pub fn handle_message(&mut self, context: &mut Context, sender: Sender, message: Message) -> Result<()> {
         match message {
             Message::Request(request) => {
-                self.checkpoint_server.handle_request(context, &mut self.shared, sender.peer, request);
+                if !self.is_catching_up() || request.responder_count >= MIN_LAGGING_RESPONDER_COUNT {
+                    self.checkpoint_server.handle_request(context, &mut self.shared, sender.peer, request);
+                }
                 if let Some(client) = &mut self.checkpoint_client {
                     client.handle_overheard_request(context, request);
                 }
@@ -132,6 +143,9 @@ impl CatchUp {
             Message::Query(responders, query) => {
                 if query.get_priority() == Priority::Spare {
                     self.record_client.handle_overheard_backfill(context.now);
+                }
+                if let Some(client) = &mut self.checkpoint_client {
+                    client.handle_overheard_query(context.now, responders, &query);
                 }
                 return self.query_server.handle_query(context, &mut self.shared, sender, responders, &query);
             }

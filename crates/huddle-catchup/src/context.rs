@@ -6,7 +6,7 @@ use std::sync::Arc;
 use huddle_ledger::Ledger;
 use huddle_link::{Link, Recipient};
 use huddle_store::{CertifiedState, Store};
-use huddle_types::{ArchivedAccount, CertificateConflict, Genesis, GroupId, Instant, PublicKey, Verifier};
+use huddle_types::{ArchivedAccount, CertificateConflict, Genesis, GroupId, Instant, Medium, PublicKey, Verifier};
 use rand::rngs::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +63,7 @@ pub(crate) struct Shared {
     pub group: GroupId,
     pub key: PublicKey,
     pub verifier: Arc<dyn Verifier>,
+    pub medium: Medium,
     /// How many responders a first attempt selects.
     pub initial_responder_count: u8,
     pub rng: ChaCha8Rng,

@@ -35,6 +35,11 @@ impl Digest {
         let hash = Hash::compute("huddle/catch-up", value);
         Self(std::array::from_fn(|index| hash.0[index]))
     }
+
+    /// Returns a [`Responders::offset`] that all clients with one query share.
+    pub(crate) fn to_offset(self) -> u16 {
+        u16::from_le_bytes([self.0[0], self.0[1]])
+    }
 }
 
 /// Selects the members that answer a message: `count` consecutive voters of their own roster.
@@ -89,8 +94,8 @@ impl Progress {
 /// The content of [`Message::Request`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
-    /// A receiver adds a multiple of its epoch to the offset, so that clients with offset 0 share their servers.
-    pub responders: Responders,
+    /// The value of [`Responders::count`]. The offset follows from the epoch, so that all clients share their servers.
+    pub responder_count: u8,
     /// `None` for a member without a ledger.
     pub progress: Option<Progress>,
     /// The epoch that the sender trusts. It cannot verify a checkpoint of an earlier one.

@@ -155,7 +155,7 @@ fn send_catch_up_message(context: &mut HookContext, message: wire::Message) {
 
 fn request_checkpoint(context: &mut HookContext, _: Voter) {
     let request = wire::Request {
-        responders: Responders { offset: 0, count: Responders::MAX_COUNT },
+        responder_count: Responders::MAX_COUNT,
         dictionary: wire::Dictionary::default().compute_id(),
         progress: None,
         buffered_ms: 0,

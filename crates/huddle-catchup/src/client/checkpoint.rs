@@ -13,7 +13,7 @@ use super::transfer::{Failure, Transfer};
 use super::trust::Trust;
 use super::{SURVEY_DURATION, SURVEY_RESPONDER_COUNT};
 use crate::context::Shared;
-use crate::wire::{Dictionary, Digest, Offer, Progress, ReplyBody, Request, Responders, to_milliseconds};
+use crate::wire::{Dictionary, Digest, Offer, Progress, Query, ReplyBody, Request, Responders, to_milliseconds};
 use crate::{Context, Message, Output};
 
 /// The interval between requests while none was answered, and once one was.
@@ -25,6 +25,8 @@ const SLOW_REQUEST_DELAY: Duration = Duration::from_secs(6);
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each of this many failures adds half of that.
 const MAX_DEADLINE_EXTENSION_COUNT: u32 = 10;
+/// After this many failures a client no longer relies on a neighbor's survey, which the servers may have ignored.
+const MAX_SHARED_SURVEY_COUNT: u32 = 3;
 /// How long the client collects offers before it concludes that it is close.
 const CLOSE_DELAY: Duration = Duration::from_millis(80);
 /// An offer of a larger state is more likely forged than needed. The limit grows by this much per second.
@@ -33,8 +35,11 @@ const INITIAL_MAX_STATE_BYTES: usize = 128 * 1024;
 pub(crate) struct CheckpointClient {
     start_time: Instant,
     buffer_start: Instant,
-    /// Those of the last request, or of the next if `is_survey_due`.
-    responders: Responders,
+    pub needs_checkpoint: bool,
+    /// The count of the last request that was not a survey.
+    responder_count: u8,
+    /// When this client or a neighbor last selected all members.
+    last_survey_time: Option<Instant>,
     is_survey_due: bool,
     request_time: Instant,
     /// Multiplies the intervals, so that simultaneous clients overhear one request instead of all sending one.
@@ -59,7 +64,9 @@ impl CheckpointClient {
         Self {
             start_time: now,
             buffer_start,
-            responders: Responders { offset: 0, count: shared.initial_responder_count },
+            needs_checkpoint: false,
+            responder_count: shared.initial_responder_count,
+            last_survey_time: None,
             is_survey_due: false,
             request_time: now,
             interval_factor: 1.0,
@@ -75,9 +82,9 @@ impl CheckpointClient {
         }
     }
 
-    fn create_request(&self, context: &Context) -> Request {
+    fn create_request(&self, context: &Context, responder_count: u8) -> Request {
         Request {
-            responders: self.responders,
+            responder_count,
             dictionary: Dictionary::from_ledger(context.ledger, u32::MAX).compute_id(),
             progress: context.ledger.map(Progress::from_ledger).filter(|&own| !self.has_replay_failed(own)),
             min_epoch: self.trust.get_epoch(),
@@ -87,12 +94,13 @@ impl CheckpointClient {
 
     /// Skips the next own request if `other` asks for at least as much, since the offers go to all neighbors.
     pub fn handle_overheard_request(&mut self, context: &Context, other: Request) {
-        if other.progress <= context.ledger.map(Progress::from_ledger)
-            && other.min_epoch >= self.trust.get_epoch()
-            && other.buffered_ms <= to_milliseconds(context.now - self.buffer_start)
-            && context.now - self.start_time < SERVICE_TIMEOUT
-            && !self.is_unanswered
-        {
+        if other.responder_count == Responders::MAX_COUNT && self.failure_count <= MAX_SHARED_SURVEY_COUNT {
+            self.last_survey_time = Some(context.now);
+        }
+        let is_equivalent = other.progress.map(|progress| progress.epoch)
+            <= context.ledger.map(|ledger| ledger.roster().epoch)
+            && other.buffered_ms <= to_milliseconds(context.now - self.buffer_start + REQUEST_INTERVALS.0);
+        if !self.is_unanswered && !self.is_survey_due && (is_equivalent || self.transfer.is_some()) {
             self.request_time = self.request_time.max(context.now + REQUEST_INTERVALS.1.mul_f64(self.interval_factor));
         }
     }
@@ -105,6 +113,10 @@ impl CheckpointClient {
                 self.request_time += (REQUEST_INTERVALS.1 - REQUEST_INTERVALS.0).mul_f64(self.interval_factor);
             }
         }
+    }
+
+    pub fn handle_overheard_query(&mut self, now: Instant, responders: Responders, query: &Query) {
+        self.trust.requester.handle_overheard_query(now, responders, query);
     }
 
     pub fn handle_reply(&mut self, now: Instant, sender: Sender, digest: Digest, body: &ReplyBody) {
@@ -175,6 +187,7 @@ impl CheckpointClient {
         // After a partition many peers are equally far behind. Later the median counts, since the furthest may lie.
         let is_early = context.now - self.start_time < SERVICE_TIMEOUT;
         let furthest = if is_early { progress.last().copied() } else { peer };
+        self.needs_checkpoint = peer.is_some_and(|peer| !self.is_close(context, peer));
         if self.survey_end.is_none() {
             if let Some(peer) = peer.filter(|_| furthest.is_some_and(|furthest| self.is_close(context, furthest))) {
                 let decision_time = self.first_offer_time.unwrap_or(context.now) + CLOSE_DELAY;
@@ -199,7 +212,7 @@ impl CheckpointClient {
         let progress = self.offers.list_progress(false);
         // When a whole group restarts, every member is catching up.
         let is_everyone_selected = context.ledger.is_some_and(|ledger| {
-            usize::from(self.responders.count) >= ledger.roster().voters.len().min(SURVEY_RESPONDER_COUNT.into())
+            usize::from(self.responder_count) >= ledger.roster().voters.len().min(SURVEY_RESPONDER_COUNT.into())
         });
         if progress.is_empty() && is_everyone_selected { self.offers.list_progress(true) } else { progress }
     }
@@ -232,9 +245,14 @@ impl CheckpointClient {
         }
     }
 
+    fn get_survey_deadline(&self) -> Option<Instant> {
+        let is_waiting = self.survey_end.is_none() && !self.transfer.as_ref().is_some_and(Transfer::is_fetching);
+        is_waiting.then(|| self.transfer_deadline + SERVICE_TIMEOUT.mul_f64(self.interval_factor - 1.0))
+    }
+
     fn advance_transfer(&mut self, context: &mut Context, shared: &mut Shared) {
         // The survey retains the transfer if most peers offer its checkpoint.
-        if context.now >= self.transfer_deadline && !self.transfer.as_ref().is_some_and(Transfer::is_fetching) {
+        if self.get_survey_deadline().is_some_and(|deadline| deadline <= context.now) {
             return self.start_survey(context.now);
         }
         let requirements = self.get_requirements(context);
@@ -302,27 +320,33 @@ impl CheckpointClient {
 
     fn send_request(&mut self, context: &Context, shared: &mut Shared) {
         let elapsed = context.now - self.start_time;
-        if std::mem::take(&mut self.is_survey_due) {
-            self.responders = Responders { offset: shared.rng.random(), count: Responders::MAX_COUNT };
+        let is_survey = std::mem::take(&mut self.is_survey_due)
+            && self.last_survey_time.is_none_or(|time| context.now - time >= SERVICE_TIMEOUT / 2);
+        if is_survey {
+            self.last_survey_time = Some(context.now);
         } else if self.transfer.as_ref().is_some_and(|transfer| !transfer.needs_offer()) {
             self.request_time = context.now + REQUEST_INTERVALS.0;
             return;
         } else if !self.is_unanswered {
-            self.responders.count = shared.initial_responder_count;
-        } else if self.responders.count < Responders::MAX_COUNT {
-            self.responders.count = self.responders.count.saturating_mul(2).min(Responders::MAX_COUNT);
+            self.responder_count = (self.responder_count / 2).max(shared.initial_responder_count);
+        } else if self.responder_count < Responders::MAX_COUNT {
+            self.responder_count = self.responder_count.saturating_mul(2).min(Responders::MAX_COUNT);
         } else {
             self.offers.readmit_peers();
         }
+        let responder_count = if is_survey { Responders::MAX_COUNT } else { self.responder_count };
         self.is_unanswered = true;
         let interval = if elapsed < SLOW_REQUEST_DELAY { REQUEST_INTERVALS.0 } else { SLOW_REQUEST_INTERVAL };
         self.interval_factor = shared.rng.random_range(1.0..1.5);
         self.request_time = context.now + interval.mul_f64(self.interval_factor);
-        shared.send_message(Recipient::Neighbors, Message::Request(self.create_request(context)));
+        shared.send_message(Recipient::Neighbors, Message::Request(self.create_request(context, responder_count)));
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        [Some(self.request_time), self.survey_end, self.trust.requester.poll_timeout()].into_iter().flatten().min()
+        [Some(self.request_time), self.survey_end, self.get_survey_deadline(), self.trust.requester.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }
 

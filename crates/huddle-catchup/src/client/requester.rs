@@ -86,6 +86,18 @@ impl Requester {
         }
     }
 
+    /// Counts a neighbor's equal query as the own next attempt, since the replies go to all neighbors.
+    pub fn handle_overheard_query(&mut self, now: Instant, responders: Responders, query: &Query) {
+        if let Some(task) = self
+            .task
+            .as_mut()
+            .filter(|task| task.query == *query && responders.count.min(Responders::MAX_COUNT) > task.responder_count)
+        {
+            task.responder_count = responders.count.min(Responders::MAX_COUNT);
+            task.send_time = now + 2 * URGENT_RETRY_INTERVAL;
+        }
+    }
+
     pub fn handle_reply(&mut self, now: Instant, sender: Sender, digest: Digest, body: &ReplyBody) {
         let Some(task) = self.task.as_mut().filter(|task| task.digest == digest) else { return };
         let is_within_limit = match body {
@@ -174,8 +186,8 @@ impl Requester {
         task.responder_count =
             task.responder_count.saturating_mul(2).clamp(shared.initial_responder_count, Responders::MAX_COUNT);
         let interval = if priority == Priority::Urgent { URGENT_RETRY_INTERVAL } else { SPARE_RETRY_INTERVAL };
-        task.send_time = now + interval * (1 << task.backoff_count);
-        let responders = Responders { offset: shared.rng.random(), count: task.responder_count };
+        task.send_time = now + interval.mul_f64(shared.rng.random_range(1.0..1.5)) * (1 << task.backoff_count);
+        let responders = Responders { offset: task.digest.to_offset(), count: task.responder_count };
         shared.send_message(Recipient::Neighbors, Message::Query(responders, task.query.clone()));
     }
 

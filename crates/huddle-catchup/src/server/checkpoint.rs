@@ -61,7 +61,7 @@ pub(crate) struct CheckpointServer {
     group_offer_limit: TokenBucket,
     own_offer_limit: TokenBucket,
     demand: Option<Demand>,
-    /// The rank in the latest request that selected this node. Only offset 0 gives one below [`UNLIMITED_RANK_COUNT`].
+    /// The rank in the latest request that selected this node.
     rank: u8,
     last_block_time: Instant,
     last_checkpoint_request_time: Option<Instant>,
@@ -132,17 +132,15 @@ impl CheckpointServer {
     pub fn handle_request(&mut self, context: &Context, shared: &mut Shared, peer: PeerId, request: Request) {
         let (now, Some(ledger)) = (context.now, context.ledger) else { return };
         let roster = ledger.roster();
-        let epoch_offset = (roster.epoch as u16).wrapping_mul(UNLIMITED_RANK_COUNT.into());
-        let responders =
-            Responders { offset: request.responders.offset.wrapping_add(epoch_offset), ..request.responders };
+        let offset = (roster.epoch as u16).wrapping_mul(UNLIMITED_RANK_COUNT.into());
+        let responders = Responders { offset, count: request.responder_count };
         if !self.request_limits.get_or_insert(now, peer).try_consume(now, REQUEST_LIMIT, 1.0) {
             shared.statistics.rate_limited_count += 1;
             return;
         }
         let Some(rank) = find_rank(responders, roster, &shared.key) else { return };
         self.follow_store(context);
-        let default_responders = Responders { offset: epoch_offset, count: UNLIMITED_RANK_COUNT };
-        self.rank = find_rank(default_responders, roster, &shared.key).unwrap_or(rank.max(UNLIMITED_RANK_COUNT));
+        self.rank = rank;
         self.schedule_offer(now);
         let own_progress = Progress::from_ledger(ledger);
         if request.progress.is_some_and(|progress| !progress.is_far_behind(own_progress, roster.voters.len())) {

@@ -1,11 +1,13 @@
 //! Answers queries from the store.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use huddle_ledger::Ledger;
 use huddle_link::{PeerTable, Priority, RateLimit, Recipient, Sender, TokenBucket};
 use huddle_store::{Result, Store};
-use huddle_types::{Epoch, codec};
+use huddle_types::{Epoch, Instant, Medium, codec};
 
 use super::find_rank;
 use crate::context::Shared;
@@ -19,6 +21,7 @@ const GROUP_REPLIES_PER_S: f64 = 20.0;
 const SHARED_BURST_COUNT: f64 = 4.0;
 /// A token stands for about one millisecond of work.
 const WORK_LIMIT: RateLimit = RateLimit { tokens_per_s: 2.0, burst_tokens: 100.0 };
+const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(180);
 const RECORDS_PER_TOKEN: f64 = 8192.0;
 /// The total size of the answers that the selected responders may send without being asked for a blob.
 const INLINE_BUDGET_BYTES: usize = 4096;
@@ -38,6 +41,8 @@ pub(crate) struct QueryServer {
     /// By priority, so that a peer's backfill cannot exhaust its limits for urgent queries.
     peer_limits: PeerTable<[PeerLimits; 2]>,
     shared_replies: TokenBucket,
+    /// The queries that were just answered, to all neighbors.
+    answer_times: BTreeMap<Digest, Instant>,
 }
 
 impl QueryServer {
@@ -54,7 +59,9 @@ impl QueryServer {
         let limits = &mut self.peer_limits.get_or_insert(now, sender.peer)[priority as usize];
         let reply_count = voter_count.min(responders.count.into());
         let is_within_peer_limit = limits.replies.try_consume(now, PEER_REPLY_LIMIT, reply_count);
-        if find_rank(responders, ledger.roster(), &shared.key).is_none() {
+        let digest = Digest::compute(query);
+        self.answer_times.retain(|_, time| now - *time < MIN_REPEAT_INTERVAL);
+        if find_rank(responders, ledger.roster(), &shared.key).is_none() || self.answer_times.contains_key(&digest) {
             return Ok(());
         }
         let shared_limit =
@@ -65,6 +72,12 @@ impl QueryServer {
             shared.statistics.rate_limited_count += 1;
             return Ok(());
         }
+        let recipient = if shared.medium == Medium::Broadcast {
+            self.answer_times.insert(digest, now);
+            Recipient::Neighbors
+        } else {
+            Recipient::Member(sender.member)
+        };
         let answer = answer_query(context.store, ledger, query)?;
         if let Query::Slice(slice_query) = query {
             limits.work.try_consume(now, WORK_LIMIT, slice_query.estimate_scan_length() as f64 / RECORDS_PER_TOKEN);
@@ -78,9 +91,7 @@ impl QueryServer {
             context.link.publish_blob(now, &bytes, priority).map(ReplyBody::Blob)
         };
         match body {
-            Ok(body) => {
-                shared.send_message(Recipient::Member(sender.member), Message::Reply(Digest::compute(query), body))
-            }
+            Ok(body) => shared.send_message(recipient, Message::Reply(digest, body)),
             Err(error) => tracing::warn!(%error, ?query, "cannot serve an answer"),
         }
         Ok(())

@@ -24,7 +24,7 @@ fn create_forged_group() -> TestGroup {
 /// Makes a node answer every request and query, selected or not.
 fn select_all(message: &mut Message) {
     match message {
-        Message::Request(request) => request.responders.count = Responders::MAX_COUNT,
+        Message::Request(request) => request.responder_count = Responders::MAX_COUNT,
         Message::Query(responders, _) => responders.count = Responders::MAX_COUNT,
         _ => {}
     }
@@ -154,7 +154,7 @@ fn flooding_peer_gets_bounded_service_and_does_not_block_others() {
     let responders = Responders { offset: u16::MAX, count: u8::MAX };
     for start in 0..400 {
         let request = Message::Request(Request {
-            responders,
+            responder_count: u8::MAX,
             dictionary: Dictionary::default().compute_id(),
             progress: None,
             min_epoch: u32::MAX,

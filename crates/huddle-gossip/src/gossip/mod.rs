@@ -270,6 +270,11 @@ impl Gossip {
         self.is_active && self.turn_frame.is_none() && (self.is_waking || now >= self.pacer.get_next_turn())
     }
 
+    /// Leaves the channel to catch-up for a few more seconds, unless the frontier moves.
+    pub fn postpone_requests(&mut self, now: Instant) {
+        self.behind_since = Some(now);
+    }
+
     /// Returns whether a checkpoint is probably cheaper than the missing events. Peers can fake the evidence.
     pub fn is_behind(&self, now: Instant) -> bool {
         now - self.frontier_moved_at > BEHIND_TIMEOUT && self.is_group_far_ahead(now)
