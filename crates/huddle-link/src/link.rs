@@ -251,7 +251,10 @@ impl Link {
                     None => Ok(()),
                 }
             }
-            (Header::SymbolRequest(request), _) if request.source != self.member => Ok(()),
+            (Header::SymbolRequest(request), _) if request.source != self.member => {
+                self.blob_client.handle_overheard_request(now, request);
+                Ok(())
+            }
             (Header::SymbolRequest(request), _) => {
                 self.blob_server.handle_request(
                     now,
@@ -263,15 +266,15 @@ impl Link {
                 Ok(())
             }
             (Header::Symbol(header), symbol) => {
+                let interval = self.channel.get_symbol_interval(header.priority, symbol.len());
                 if self.medium == Medium::Broadcast {
-                    let interval = self.channel.get_symbol_interval(header.priority, symbol.len());
                     self.blob_server.handle_overheard_symbol(
                         now,
                         header,
                         interval.div_f64(self.channel.get_delivery_ratio()),
                     );
                 }
-                self.events.extend(self.blob_client.handle_symbol(now, peer, header, symbol)?);
+                self.events.extend(self.blob_client.handle_symbol(now, peer, header, symbol, interval)?);
                 Ok(())
             }
             (Header::Probe(header), _) => {

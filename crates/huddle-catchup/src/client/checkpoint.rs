@@ -17,7 +17,7 @@ use crate::wire::{Dictionary, Digest, Offer, Progress, Query, ReplyBody, Request
 use crate::{Context, Message, Output};
 
 /// The interval between requests while none was answered, and once one was.
-const REQUEST_INTERVALS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_millis(400));
+const REQUEST_INTERVALS: (Duration, Duration) = (Duration::from_millis(230), Duration::from_millis(400));
 /// The interval between requests after this much time without success.
 const SLOW_REQUEST_INTERVAL: Duration = Duration::from_millis(1500);
 const SLOW_REQUEST_DELAY: Duration = Duration::from_secs(6);

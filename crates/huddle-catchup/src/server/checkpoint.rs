@@ -17,6 +17,8 @@ const REQUEST_LIMIT: RateLimit = RateLimit { tokens_per_s: 1.0, burst_tokens: 40
 const GROUP_OFFER_LIMIT: RateLimit = RateLimit { tokens_per_s: 10.0, burst_tokens: 24.0 };
 /// How much of that one peer's offers can use.
 const PEER_OFFER_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.25, burst_tokens: 2.0 };
+/// The offers of all servers that only repeated attempts select.
+const SECONDARY_OFFER_LIMIT: RateLimit = RateLimit { tokens_per_s: 16.0, burst_tokens: 36.0 };
 const OWN_OFFER_LIMIT: RateLimit = RateLimit { tokens_per_s: 2.0, burst_tokens: 16.0 };
 const UNLIMITED_RANK_COUNT: u8 = 3;
 const MIN_OFFER_INTERVAL: Duration = Duration::from_millis(100);
@@ -63,6 +65,9 @@ pub(crate) struct CheckpointServer {
     demand: Option<Demand>,
     /// The rank in the latest request that selected this node.
     rank: u8,
+    /// Whether a first attempt selects that rank. Only such servers send offers unasked.
+    is_primary: bool,
+    secondary_limit: TokenBucket,
     last_block_time: Instant,
     last_checkpoint_request_time: Option<Instant>,
     earliest_offer_time: Instant,
@@ -99,7 +104,7 @@ impl CheckpointServer {
     }
 
     fn is_announcing(&self, now: Instant) -> bool {
-        self.demand.is_some_and(|demand| now - demand.last_request_time < ANNOUNCEMENT_DURATION)
+        self.is_primary && self.demand.is_some_and(|demand| now - demand.last_request_time < ANNOUNCEMENT_DURATION)
     }
 
     pub fn handle_overheard_offer(&mut self, now: Instant, peer: PeerId) {
@@ -139,6 +144,12 @@ impl CheckpointServer {
             return;
         }
         let Some(rank) = find_rank(responders, roster, &shared.key) else { return };
+        self.is_primary = rank < shared.initial_responder_count;
+        // In a congested channel the other responders' offers are overheard too late, so each limits its own share.
+        let responder_count = roster.voters.len().min(request.responder_count.into());
+        if !self.is_primary && !self.secondary_limit.try_consume(now, SECONDARY_OFFER_LIMIT, responder_count as f64) {
+            return;
+        }
         self.follow_store(context);
         self.rank = rank;
         self.schedule_offer(now);
@@ -149,7 +160,7 @@ impl CheckpointServer {
         let dictionary = Dictionary::find_in_ledger(Some(ledger), request.dictionary);
         let known_account_count = dictionary.map_or(0, |_| request.dictionary.account_count);
         let buffered = Duration::from_millis(request.buffered_ms.into()).min(MAX_REQUIRED_BUFFER);
-        let earlier = self.demand.filter(|_| self.is_announcing(now));
+        let earlier = self.demand.filter(|demand| now - demand.last_request_time < ANNOUNCEMENT_DURATION);
         self.demand = Some(Demand {
             first_request_time: self.get_demand(now).map_or(now, |demand| demand.first_request_time),
             last_request_time: now,

@@ -79,7 +79,7 @@ fn omitted_own_records_are_fetched_from_other_peers() {
                             *account = AccountId(999);
                         }
                     }
-                    Message::Reply(digest, _) => *digest = original_digest.unwrap(),
+                    Message::Reply(digest, _) => *digest = original_digest.unwrap_or(*digest),
                     _ => {}
                 }
             });

@@ -13,6 +13,8 @@ use crate::packet::Rejection;
 
 /// How long to wait after a stream's last symbol for symbols that it overtook.
 const REORDER_DELAY: Duration = Duration::from_millis(20);
+/// On a busy channel symbols are far apart, and a stream counts as interrupted after this many intervals without one.
+const MAX_SILENT_INTERVAL_COUNT: u32 = 4;
 /// How long the symbols of a failed fetch are kept for a fetch from another source.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -60,6 +62,8 @@ struct Fetch {
     /// Set once symbols from several peers have decoded to wrong bytes.
     is_source_only: bool,
     request_time: Instant,
+    /// Other peers can postpone each request once.
+    is_request_postponed: bool,
     deadline: Instant,
 }
 
@@ -70,17 +74,33 @@ impl Fetch {
         peer: PeerId,
         header: SymbolHeader,
         symbol: &[u8],
+        symbol_interval: Duration,
     ) -> Option<Result<Vec<u8>, FetchError>> {
         let is_from_source = peer == self.source.peer;
         if (self.is_source_only && !is_from_source) || self.symbols.contains_key(&header.index) {
             return None;
         }
+        let retry_interval = self
+            .timing
+            .retry_interval
+            .max(symbol_interval * MAX_SILENT_INTERVAL_COUNT)
+            .min(self.timing.stall_timeout / 3);
         if is_from_source {
-            self.request_time = now + if header.is_last { REORDER_DELAY } else { self.timing.retry_interval };
-            self.deadline = (self.deadline + self.timing.time_per_symbol).min(now + self.timing.stall_timeout);
+            self.is_request_postponed = false;
+            self.request_time = now + if header.is_last { REORDER_DELAY } else { retry_interval };
+        } else {
+            self.postpone_request(now + retry_interval);
         }
+        // Wrong symbols from other peers extend the deadline only until the first attempt to decode.
+        self.deadline = (self.deadline + self.timing.time_per_symbol).min(now + self.timing.stall_timeout);
         self.symbols.insert(header.index, (peer, symbol.to_vec()));
         self.try_decode()
+    }
+
+    fn postpone_request(&mut self, time: Instant) {
+        if !std::mem::replace(&mut self.is_request_postponed, true) {
+            self.request_time = time.max(self.request_time + self.timing.retry_interval);
+        }
     }
 
     fn try_decode(&mut self) -> Option<Result<Vec<u8>, FetchError>> {
@@ -133,9 +153,26 @@ impl BlobClient {
         let symbols = active_symbols.or(failed.map(|failed| failed.symbols)).unwrap_or_default();
         let timing = Timing::new(priority, id.symbol_bytes.into(), channel);
         let deadline = now + timing.stall_timeout;
-        let fetch = Fetch { id, source, priority, timing, symbols, is_source_only: false, request_time: now, deadline };
+        let fetch = Fetch {
+            id,
+            source,
+            priority,
+            timing,
+            symbols,
+            is_source_only: false,
+            request_time: now,
+            is_request_postponed: false,
+            deadline,
+        };
         self.fetches.insert(tag, fetch);
         Ok(())
+    }
+
+    /// Postpones the own request for the same blob, so that a crowd of receivers does not fill the channel.
+    pub fn handle_overheard_request(&mut self, now: Instant, request: SymbolRequest) {
+        if let Some(fetch) = self.fetches.get_mut(&request.tag) {
+            fetch.postpone_request(now + 2 * fetch.timing.retry_interval);
+        }
     }
 
     pub fn cancel_fetch(&mut self, id: &BlobId) {
@@ -149,12 +186,13 @@ impl BlobClient {
         peer: PeerId,
         header: SymbolHeader,
         symbol: &[u8],
+        symbol_interval: Duration,
     ) -> Result<Option<LinkEvent>, Rejection> {
         let Some(fetch) = self.fetches.get_mut(&header.tag) else { return Ok(None) };
         if symbol.len() != usize::from(fetch.id.symbol_bytes) {
             return Err(Rejection::Malformed);
         }
-        let Some(result) = fetch.handle_symbol(now, peer, header, symbol) else { return Ok(None) };
+        let Some(result) = fetch.handle_symbol(now, peer, header, symbol, symbol_interval) else { return Ok(None) };
         let event = LinkEvent::Blob { id: fetch.id, source: fetch.source, result };
         self.fetches.remove(&header.tag);
         Ok(Some(event))
@@ -171,7 +209,7 @@ impl BlobClient {
 
     pub fn poll_request(&mut self, now: Instant, delivery_ratio: f64) -> Option<(PeerId, SymbolRequest)> {
         let (&tag, fetch) = self.fetches.iter_mut().find(|(_, fetch)| fetch.request_time <= now)?;
-        fetch.request_time = now + fetch.timing.retry_interval;
+        (fetch.request_time, fetch.is_request_postponed) = (now + fetch.timing.retry_interval, false);
         let missing_count = fetch.id.get_layout().symbol_count.saturating_sub(fetch.symbols.len()).max(1);
         let send_count = fountain::compute_send_count(missing_count, delivery_ratio, fetch.timing.margin_sigmas);
         let symbol_count = send_count.try_into().unwrap_or(u16::MAX);
