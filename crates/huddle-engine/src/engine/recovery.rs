@@ -161,7 +161,9 @@ impl Engine {
             self.recovery.is_ready = false;
             return;
         }
-        if challenger.send_at <= self.now {
+        // A node that is far behind was probably suspended, and learns that from its checkpoint.
+        let is_useful = !self.catch_up.needs_checkpoint();
+        if is_useful && challenger.send_at <= self.now {
             let interval = 2 * self.gossip.get_round_trip() + CHALLENGE_INTERVAL_PER_VOTER * roster.voters.len() as u32;
             challenger.send_at = self.now + interval.min(MAX_CHALLENGE_INTERVAL);
             challenger.sent_count += 1;
@@ -170,7 +172,7 @@ impl Engine {
             (0..CHALLENGE_COPY_COUNT).for_each(|_| self.send_message(recipient, &message));
             self.increment_counter("sent_challenges");
         }
-        self.set_deadline(Some(challenger.send_at));
+        self.set_deadline(is_useful.then_some(challenger.send_at));
         self.recovery.challenger = Some(challenger);
     }
 

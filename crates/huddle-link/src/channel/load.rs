@@ -22,6 +22,12 @@ const MIN_URGENT_SHARE: f64 = 0.05;
 const MAX_CONTROL_UTILIZATION: f64 = 0.25;
 /// The most that gossip yields to the group's control traffic, which dishonest members can inflate.
 const MAX_CONTROL_FRACTION: f64 = 0.2;
+/// Gossip yields at once to messages beyond this utilization. Otherwise a crowd that catches up overloads the channel,
+/// and the delays cause more messages and more repair.
+const MESSAGE_ALLOWANCE: f64 = 0.05;
+/// Makes room for that repair too, and compensates for the meter's delay.
+const BURST_YIELD_FACTOR: f64 = 2.0;
+const MAX_BURST_FRACTION: f64 = 0.33;
 /// The least fraction of the target that a group claims, however many other senders it hears.
 const MIN_FAIR_FRACTION: f64 = 0.03;
 const TIME_CONSTANT_S: f64 = 1.0;
@@ -116,9 +122,12 @@ impl LoadMeter {
         let group_share = (target - self.foreign_utilization).max(target * fair_fraction.max(MIN_FAIR_FRACTION));
         let regular = foreign + self.compute_utilization(TrafficClass::Gossip, model);
         let control = self.compute_control_utilization(model);
+        let messages = self.compute_utilization(TrafficClass::Message, model);
+        let mean_yield = self.control_utilization.min(MAX_CONTROL_FRACTION * group_share);
+        let burst_yield = (BURST_YIELD_FACTOR * (messages - MESSAGE_ALLOWANCE)).min(MAX_BURST_FRACTION * group_share);
         Shares {
-            gossip: group_share - self.control_utilization.min(MAX_CONTROL_FRACTION * group_share),
-            urgent: self.compute_urgent_share(regular + self.compute_utilization(TrafficClass::Message, model), model),
+            gossip: group_share - mean_yield.max(burst_yield),
+            urgent: self.compute_urgent_share(regular + messages, model),
             spare: (target - SPARE_MARGIN - regular - control).max(MIN_SPARE_SHARE),
         }
     }
