@@ -164,7 +164,7 @@ pub enum Query {
 impl Query {
     pub(crate) fn get_priority(&self) -> Priority {
         match self {
-            Self::Slice(SliceQuery { filter: None, .. }) | Self::EpochRuns(_) => Priority::Spare,
+            Self::Slice(SliceQuery { filter: None | Some((_, 0)), .. }) | Self::EpochRuns(_) => Priority::Spare,
             _ => Priority::Urgent,
         }
     }

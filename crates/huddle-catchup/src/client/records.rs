@@ -140,8 +140,7 @@ impl RecordClient {
         let history_length = store.get_history_length();
         if history_length == store.get_log_length() {
             self.history_sources.clear();
-            let gap = store.get_log_gaps().last().filter(|_| store.has_unlinked_gap())?;
-            return Some(Query::Slice(SliceQuery { range: gap.clone(), filter }));
+            return None;
         }
         if store.get_log_gaps().last()?.end <= self.history_cursor {
             // The pass found too few records, so one of its sources omitted some.
@@ -190,7 +189,10 @@ impl RecordClient {
         let epochs = store.get_missing_epochs();
         let gaps = if store.are_foreign_records_discarded() { &[] } else { store.get_log_gaps() };
         let slices = gaps.iter().rev().map(|gap| Query::Slice(SliceQuery { range: gap.clone(), filter: None }));
-        let mut queries = (!epochs.is_empty()).then_some(Query::EpochRuns(epochs)).into_iter().chain(slices);
+        let unlinked_gap = gaps.last().filter(|_| store.has_unlinked_gap()).zip(store.get_own_account());
+        let empty_slice = unlinked_gap.map(|(gap, id)| SliceQuery { range: gap.clone(), filter: Some((id, 0)) });
+        let runs = (!epochs.is_empty()).then_some(Query::EpochRuns(epochs));
+        let mut queries = empty_slice.map(Query::Slice).into_iter().chain(runs).chain(slices);
         self.backfill_offset = self.backfill_offset.checked_rem(queries.size_hint().0)?;
         queries.nth(self.backfill_offset)
     }

@@ -13,6 +13,8 @@ use crate::wire::{Answer, Digest, Query, ReplyBody, Responders};
 use crate::{Context, Message};
 
 const URGENT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// How long the first reply waits for one that holds the answer itself.
+const INLINE_REPLY_TIMEOUT: Duration = Duration::from_millis(40);
 const SPARE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// After every member was selected in vain, the interval doubles up to this many times.
 const MAX_BACKOFF_COUNT: [u32; 2] = [8, 4];
@@ -50,10 +52,10 @@ pub(super) struct Requester {
 }
 
 impl Requester {
-    /// Replaces the query, unless it is equal.
-    pub fn set_query(&mut self, now: Instant, link: &mut Link, query: Option<Query>) {
+    /// Replaces the query, unless it is equal. Returns whether it did.
+    pub fn set_query(&mut self, now: Instant, link: &mut Link, query: Option<Query>) -> bool {
         if self.task.as_ref().map(|task| &task.query) == query.as_ref() {
-            return;
+            return false;
         }
         self.cancel_query(link);
         self.task = query.map(|query| Task {
@@ -63,10 +65,11 @@ impl Requester {
             backoff_count: 0,
             send_time: now,
             replies: BTreeMap::new(),
-            survey_duration: Duration::ZERO,
+            survey_duration: INLINE_REPLY_TIMEOUT,
             choice_time: now,
             choice: None,
         });
+        true
     }
 
     pub fn cancel_query(&mut self, link: &mut Link) {
@@ -208,8 +211,11 @@ impl Task {
         if self.choice.is_some() || context.now < self.choice_time {
             return true;
         }
+        let is_preferred = |body| self.survey_duration < SURVEY_DURATION && matches!(body, &ReplyBody::Inline(_));
         let count_support = |body| self.replies.values().filter(|(_, other)| other == body).count();
-        let Some((sender, body)) = self.replies.values().max_by_key(|(_, body)| count_support(body)).cloned() else {
+        let Some((sender, body)) =
+            self.replies.values().max_by_key(|(_, body)| (is_preferred(body), count_support(body))).cloned()
+        else {
             return true;
         };
         let (bytes, result) = match &body {

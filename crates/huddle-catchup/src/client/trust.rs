@@ -1,13 +1,19 @@
 //! The newest roster that a client trusts, and its advance along a chain of certificates.
 
+use std::time::Duration;
+
 use huddle_ledger::{Ledger, verify_chain};
 use huddle_store::Result;
 use huddle_types::{Certificate, Epoch, Roster, RosterPin};
+use rand::RngExt;
 
 use super::requester::Requester;
 use crate::Context;
 use crate::context::Shared;
 use crate::wire::{Answer, Query};
+
+/// Lets one client of a crowd ask for all. The wait for the checkpoint hides the delay.
+const MAX_QUERY_DELAY: Duration = Duration::from_millis(300);
 
 pub(super) struct Trust {
     pin: RosterPin,
@@ -54,7 +60,9 @@ impl Trust {
             let target_epoch = target_epoch.filter(|&target_epoch| target_epoch > epoch);
             let is_needed = target_epoch.is_some() || (!self.is_recent && peer_epoch > Some(epoch));
             let query = is_needed.then_some(Query::Chain { epoch, needs_roster: self.roster.is_none(), target_epoch });
-            self.requester.set_query(context.now, context.link, query);
+            if self.requester.set_query(context.now, context.link, query) && target_epoch.is_none() {
+                self.requester.postpone_send(context.now + MAX_QUERY_DELAY.mul_f64(shared.rng.random()));
+            }
             let Some((_, answer)) = self.requester.poll_answer(context, shared) else { return Ok(()) };
             let chain = self.verify_answer(shared, answer).filter(|chain| target_epoch.is_none() || !chain.is_empty());
             self.requester.finish_answer(context.now, shared, chain.is_some());

@@ -23,8 +23,8 @@ const SHARED_BURST_COUNT: f64 = 4.0;
 const WORK_LIMIT: RateLimit = RateLimit { tokens_per_s: 2.0, burst_tokens: 100.0 };
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(180);
 const RECORDS_PER_TOKEN: f64 = 8192.0;
-/// The total size of the answers that the selected responders may send without being asked for a blob.
-const INLINE_BUDGET_BYTES: usize = 4096;
+/// Only the first responder sends a longer answer without being asked for its blob.
+const MAX_REDUNDANT_INLINE_BYTES: usize = 64;
 /// An upper bound on what the layers below add to an inline answer.
 const REPLY_OVERHEAD_BYTES: usize = 48;
 /// A list of certificates or runs ends with the element that takes it past this size.
@@ -61,7 +61,8 @@ impl QueryServer {
         let is_within_peer_limit = limits.replies.try_consume(now, PEER_REPLY_LIMIT, reply_count);
         let digest = Digest::compute(query);
         self.answer_times.retain(|_, time| now - *time < MIN_REPEAT_INTERVAL);
-        if find_rank(responders, ledger.roster(), &shared.key).is_none() || self.answer_times.contains_key(&digest) {
+        let rank = find_rank(responders, ledger.roster(), &shared.key);
+        if rank.is_none() || self.answer_times.contains_key(&digest) {
             return Ok(());
         }
         let shared_limit =
@@ -84,7 +85,7 @@ impl QueryServer {
         }
         let Some(bytes) = answer.as_ref().map(codec::encode) else { return Ok(()) };
         let is_short = bytes.len() + REPLY_OVERHEAD_BYTES <= context.link.get_max_frame_bytes()
-            && bytes.len() * usize::from(responders.count) <= INLINE_BUDGET_BYTES;
+            && (rank == Some(0) || bytes.len() <= MAX_REDUNDANT_INLINE_BYTES);
         let body = if is_short && is_within_peer_limit && priority == Priority::Urgent {
             Ok(ReplyBody::Inline(bytes))
         } else {
