@@ -23,7 +23,7 @@ const SLOW_REQUEST_INTERVAL: Duration = Duration::from_millis(1500);
 const SLOW_REQUEST_DELAY: Duration = Duration::from_secs(6);
 /// How long the selected servers get to produce a checkpoint, or its signatures, before more servers are selected.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Each of this many failures adds half of that.
+/// Each of this many failures adds a quarter of that.
 const MAX_DEADLINE_EXTENSION_COUNT: u32 = 10;
 /// After this many failures a client no longer relies on a neighbor's survey, which the servers may have ignored.
 const MAX_SHARED_SURVEY_COUNT: u32 = 3;
@@ -134,7 +134,7 @@ impl CheckpointClient {
     }
 
     fn extend_deadline(&mut self, now: Instant) {
-        self.transfer_deadline = now + SERVICE_TIMEOUT / 2 * (1 + self.failure_count.min(MAX_DEADLINE_EXTENSION_COUNT));
+        self.transfer_deadline = now + SERVICE_TIMEOUT / 4 * (3 + self.failure_count.min(MAX_DEADLINE_EXTENSION_COUNT));
     }
 
     fn handle_failure(&mut self, context: &mut Context, shared: &mut Shared, failure: Failure) {
@@ -246,14 +246,17 @@ impl CheckpointClient {
     }
 
     fn get_survey_deadline(&self) -> Option<Instant> {
-        let is_waiting = self.survey_end.is_none() && !self.transfer.as_ref().is_some_and(Transfer::is_fetching);
+        let is_waiting = self.survey_end.is_none()
+            && !self.transfer.as_ref().is_some_and(Transfer::is_fetching)
+            && !self.trust.requester.is_fetching();
         is_waiting.then(|| self.transfer_deadline + SERVICE_TIMEOUT.mul_f64(self.interval_factor - 1.0))
     }
 
     fn advance_transfer(&mut self, context: &mut Context, shared: &mut Shared) {
-        // The survey retains the transfer if most peers offer its checkpoint.
         if self.get_survey_deadline().is_some_and(|deadline| deadline <= context.now) {
-            return self.start_survey(context.now);
+            // No chain leads to a roster that a peer invented. Any other transfer continues if the survey supports it.
+            let is_unendorsed = self.transfer.as_ref().is_some_and(|transfer| transfer.signed.is_some());
+            return if is_unendorsed { self.reject_transfer(context, shared) } else { self.start_survey(context.now) };
         }
         let requirements = self.get_requirements(context);
         if self.transfer.is_none()
@@ -286,7 +289,11 @@ impl CheckpointClient {
         if signed.is_none() || target_epoch.is_some() {
             // Further signatures, if any are being fetched, may make a chain unnecessary.
             let target_epoch = target_epoch.filter(|_| !self.transfer.as_ref().is_some_and(Transfer::is_fetching));
+            let trusted_epoch = self.trust.get_epoch();
             self.trust.advance(context, shared, peer.map(|peer| peer.epoch), target_epoch)?;
+            if self.trust.get_epoch() > trusted_epoch {
+                self.transfer_deadline = self.transfer_deadline.max(context.now + SERVICE_TIMEOUT);
+            }
         }
         let Some(signed) = signed else { return Ok(None) };
         let checkpoint = &signed.certificate.checkpoint;
@@ -328,7 +335,8 @@ impl CheckpointClient {
             self.request_time = context.now + REQUEST_INTERVALS.0;
             return;
         } else if !self.is_unanswered {
-            self.responder_count = (self.responder_count / 2).max(shared.initial_responder_count);
+            self.responder_count =
+                (self.responder_count / 2).max(shared.initial_responder_count << self.failure_count.min(2));
         } else if self.responder_count < Responders::MAX_COUNT {
             self.responder_count = self.responder_count.saturating_mul(2).min(Responders::MAX_COUNT);
         } else {

@@ -17,7 +17,7 @@ const URGENT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const INLINE_REPLY_TIMEOUT: Duration = Duration::from_millis(40);
 const SPARE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// After every member was selected in vain, the interval doubles up to this many times.
-const MAX_BACKOFF_COUNT: [u32; 2] = [8, 4];
+const MAX_BACKOFF_COUNT: u32 = 3;
 /// No honest answer is longer.
 const MAX_ANSWER_BYTES: usize = 64 * 1024;
 const MAX_INLINE_BYTES: usize = 4096;
@@ -81,6 +81,10 @@ impl Requester {
     /// Returns whether [`Self::poll_answer`] would send the query at `now`.
     pub fn is_send_due(&self, now: Instant) -> bool {
         self.task.as_ref().is_some_and(|task| task.choice.is_none() && task.replies.is_empty() && task.send_time <= now)
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.task.as_ref().is_some_and(|task| task.choice.is_some())
     }
 
     pub fn postpone_send(&mut self, time: Instant) {
@@ -168,11 +172,14 @@ impl Requester {
         self.excluded.extend(peers);
     }
 
-    /// Discards the other replies too: dishonest peers reply first and unselected, so only a survey outnumbers them.
     fn restart_without(&mut self, now: Instant, peers: impl IntoIterator<Item = PeerId>) {
         self.exclude_peers(peers);
         let Some(task) = &mut self.task else { return };
         task.choice = None;
+        if task.survey_duration == SURVEY_DURATION {
+            return task.replies.retain(|peer, _| !self.excluded.contains(peer));
+        }
+        // Dishonest peers reply first and unselected, so only a survey outnumbers them.
         task.replies.clear();
         task.survey_duration = SURVEY_DURATION;
         task.responder_count = task.responder_count.clamp(SURVEY_RESPONDER_COUNT / 2, SURVEY_RESPONDER_COUNT);
@@ -183,8 +190,10 @@ impl Requester {
         let Some(task) = &mut self.task else { return };
         let priority = task.query.get_priority();
         if task.responder_count == Responders::MAX_COUNT {
-            task.backoff_count = (task.backoff_count + 1).min(MAX_BACKOFF_COUNT[priority as usize]);
-            self.excluded.clear();
+            if task.backoff_count > 0 {
+                self.excluded.clear();
+            }
+            task.backoff_count = (task.backoff_count + 2).min(MAX_BACKOFF_COUNT);
         }
         task.responder_count =
             task.responder_count.saturating_mul(2).clamp(shared.initial_responder_count, Responders::MAX_COUNT);
