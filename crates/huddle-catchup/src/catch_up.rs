@@ -132,7 +132,7 @@ impl CatchUp {
                     self.checkpoint_server.handle_request(context, &mut self.shared, sender.peer, request);
                 }
                 if let Some(client) = &mut self.checkpoint_client {
-                    client.handle_overheard_request(context, request);
+                    client.handle_overheard_request(context, sender.peer, request);
                 }
             }
             Message::Offer(offer) => {
@@ -183,6 +183,7 @@ impl CatchUp {
             return self.record_client.advance(context, &mut self.shared);
         };
         if let Some(output) = client.advance(context, &mut self.shared)? {
+            self.record_client.delay_history(context.now, &mut self.shared, client.other_clients.len());
             self.shared.outputs.push_back(output);
             self.stop(context);
         }

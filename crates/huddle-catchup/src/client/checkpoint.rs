@@ -1,11 +1,12 @@
 //! Finds out how far behind the node is, and fetches and verifies a checkpoint if gossip cannot close the distance.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use huddle_ledger::Ledger;
 use huddle_link::{BlobId, Link, Recipient, Sender};
 use huddle_store::{CertifiedState, Result, Store};
-use huddle_types::{CertificateConflict, Height, Instant, RosterPin};
+use huddle_types::{CertificateConflict, Height, Instant, PeerId, RosterPin};
 use rand::RngExt;
 
 use super::offers::{Offers, Requirements};
@@ -27,6 +28,7 @@ const SERVICE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DEADLINE_EXTENSION_COUNT: u32 = 10;
 /// After this many failures a client no longer relies on a neighbor's survey, which the servers may have ignored.
 const MAX_SHARED_SURVEY_COUNT: u32 = 3;
+const MAX_COUNTED_CLIENTS: usize = 24;
 /// How long the client collects offers before it concludes that it is close.
 const CLOSE_DELAY: Duration = Duration::from_millis(80);
 /// An offer of a larger state is more likely forged than needed. The limit grows by this much per second.
@@ -36,6 +38,8 @@ pub(crate) struct CheckpointClient {
     start_time: Instant,
     buffer_start: Instant,
     pub needs_checkpoint: bool,
+    /// Up to [`MAX_COUNTED_CLIENTS`] neighbors that are catching up too.
+    pub other_clients: BTreeSet<PeerId>,
     /// The count of the last request that was not a survey.
     responder_count: u8,
     /// When this client or a neighbor last selected all members.
@@ -65,6 +69,7 @@ impl CheckpointClient {
             start_time: now,
             buffer_start,
             needs_checkpoint: false,
+            other_clients: BTreeSet::new(),
             responder_count: shared.initial_responder_count,
             last_survey_time: None,
             is_survey_due: false,
@@ -93,7 +98,10 @@ impl CheckpointClient {
     }
 
     /// Skips the next own request if `other` asks for at least as much, since the offers go to all neighbors.
-    pub fn handle_overheard_request(&mut self, context: &Context, other: Request) {
+    pub fn handle_overheard_request(&mut self, context: &Context, peer: PeerId, other: Request) {
+        if self.other_clients.len() < MAX_COUNTED_CLIENTS {
+            self.other_clients.insert(peer);
+        }
         if other.responder_count == Responders::MAX_COUNT && self.failure_count <= MAX_SHARED_SURVEY_COUNT {
             self.last_survey_time = Some(context.now);
         }

@@ -20,6 +20,8 @@ const MAX_REVIVAL_COUNT: usize = 64;
 const BACKFILL_SETUP_DURATION: Duration = Duration::from_millis(400);
 /// The longest random delay per voter with which members compete for the spare airtime.
 const BACKFILL_JITTER_PER_VOTER: Duration = Duration::from_millis(25);
+/// The longest random delay of the first history query, per member that caught up at the same time.
+const HISTORY_JITTER_PER_CLIENT: Duration = Duration::from_millis(100);
 /// The pause after a query that no member could answer. It doubles with each further one.
 const BACKFILL_PAUSE: Duration = Duration::from_secs(2);
 const MAX_PAUSE_DOUBLING_COUNT: u32 = 8;
@@ -40,6 +42,8 @@ pub(crate) struct RecordClient {
     history_cursor: Position,
     /// The peers that answered in this pass.
     history_sources: BTreeSet<PeerId>,
+    /// No history query is sent before this time.
+    history_time: Instant,
     revivals: Vec<AccountId>,
     /// How many of the missing parts, newest first, are skipped because no member could supply them.
     backfill_offset: usize,
@@ -54,6 +58,12 @@ impl RecordClient {
         let is_added = self.revivals.len() < MAX_REVIVAL_COUNT && !self.revivals.contains(&id);
         self.revivals.extend(is_added.then_some(id));
         is_added
+    }
+
+    /// Spreads the history queries of this client and `other_client_count` others that share its checkpoint.
+    pub fn delay_history(&mut self, now: Instant, shared: &mut Shared, other_client_count: usize) {
+        self.history_time =
+            now + HISTORY_JITTER_PER_CLIENT.mul_f64(other_client_count as f64 * shared.rng.random::<f64>());
     }
 
     pub fn handle_overheard_backfill(&mut self, now: Instant) {
@@ -99,6 +109,9 @@ impl RecordClient {
         };
         let requester = &mut self.requesters[kind as usize];
         requester.set_query(context.now, context.link, query.clone());
+        if kind == Kind::History && context.now < self.history_time {
+            requester.postpone_send(self.history_time);
+        }
         if kind == Kind::Backfill && requester.is_send_due(context.now) {
             let free_time = self.backfill_time.max(context.link.get_spare_airtime_free_time());
             if context.now < free_time {

@@ -15,9 +15,10 @@ use crate::{Context, Message};
 const URGENT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// How long the first reply waits for one that holds the answer itself.
 const INLINE_REPLY_TIMEOUT: Duration = Duration::from_millis(40);
-const SPARE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// After every member was selected in vain, the interval doubles up to this many times.
-const MAX_BACKOFF_COUNT: u32 = 3;
+const SPARE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Each attempt lengthens the interval by this factor, since congestion may be delaying the replies.
+const BACKOFF_FACTOR: f64 = 1.5;
+const MAX_BACKOFF_COUNT: i32 = 5;
 /// No honest answer is longer.
 const MAX_ANSWER_BYTES: usize = 64 * 1024;
 const MAX_INLINE_BYTES: usize = 4096;
@@ -35,7 +36,7 @@ struct Task {
     digest: Digest,
     /// The count of the last message; 0 before the first.
     responder_count: u8,
-    backoff_count: u32,
+    attempt_count: i32,
     send_time: Instant,
     replies: BTreeMap<PeerId, (Sender, ReplyBody)>,
     /// How long to collect replies from the first one on.
@@ -62,7 +63,7 @@ impl Requester {
             digest: Digest::compute(&query),
             query,
             responder_count: 0,
-            backoff_count: 0,
+            attempt_count: 0,
             send_time: now,
             replies: BTreeMap::new(),
             survey_duration: INLINE_REPLY_TIMEOUT,
@@ -190,15 +191,14 @@ impl Requester {
         let Some(task) = &mut self.task else { return };
         let priority = task.query.get_priority();
         if task.responder_count == Responders::MAX_COUNT {
-            if task.backoff_count > 0 {
-                self.excluded.clear();
-            }
-            task.backoff_count = (task.backoff_count + 2).min(MAX_BACKOFF_COUNT);
+            self.excluded.clear();
         }
         task.responder_count =
             task.responder_count.saturating_mul(2).clamp(shared.initial_responder_count, Responders::MAX_COUNT);
         let interval = if priority == Priority::Urgent { URGENT_RETRY_INTERVAL } else { SPARE_RETRY_INTERVAL };
-        task.send_time = now + interval.mul_f64(shared.rng.random_range(1.0..1.5)) * (1 << task.backoff_count);
+        task.send_time =
+            now + interval.mul_f64(shared.rng.random_range(1.0..1.5) * BACKOFF_FACTOR.powi(task.attempt_count));
+        task.attempt_count = (task.attempt_count + 1).min(MAX_BACKOFF_COUNT);
         let responders = Responders { offset: task.digest.to_offset(), count: task.responder_count };
         shared.send_message(Recipient::Neighbors, Message::Query(responders, task.query.clone()));
     }
