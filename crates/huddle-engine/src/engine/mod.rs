@@ -28,7 +28,7 @@ use huddle_gossip::Gossip;
 use huddle_ledger::Ledger;
 use huddle_link::{Link, LinkEvent, Recipient, Sender};
 use huddle_store::{Result as StoreResult, Store};
-use huddle_types::{Account, Instant, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
+use huddle_types::{Account, Instant, Medium, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
 use rand::rngs::ChaCha20Rng;
 
 pub use self::hook::{Hook, HookContext};
@@ -57,6 +57,7 @@ pub struct Engine {
     /// The time of the present call.
     now: Instant,
     wall_clock: WallClock,
+    medium: Medium,
 
     store: Store,
     ticket_store: Option<Arc<dyn TicketStore>>,

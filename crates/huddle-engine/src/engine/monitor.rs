@@ -5,13 +5,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_link::{MemberId, PeerTable, RateLimit, Recipient, Sender, TokenBucket};
-use huddle_types::{Instant, Item, MAX_VOTERS, PeerId, Roster, Voter, VoterId};
+use huddle_types::{Instant, Item, MAX_VOTERS, Medium, PeerId, Roster, Voter, VoterId};
 
 use super::Engine;
 use crate::message::Message;
 
 /// How long the successor may be silent before it is pinged.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(27);
+/// Every other voter pings this much earlier. Its own monitor overhears that ping, and so needs to send none.
+const EARLY_PING_LEAD: Duration = Duration::from_secs(3);
+/// Later pings are relayed, in case the successor is several hops away.
+const NEIGHBOR_PING_COUNT: u32 = 4;
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PING_COUNT: u32 = 14;
 const NON_VOTER_TIMEOUT: Duration = Duration::from_secs(8);
@@ -27,6 +31,7 @@ pub(super) struct Monitor {
     /// The start of the successor's silence, and the number of pings since.
     silent_since: Instant,
     ping_count: u32,
+    silence_timeout: Duration,
     ping_buckets: PeerTable<TokenBucket>,
 }
 
@@ -38,6 +43,7 @@ impl Monitor {
         self.heard_at = members.map(|member| (member, *self.heard_at.get(&member).unwrap_or(&added_at))).collect();
         let own_index = own_voter.and_then(|id| roster.find_index(id)).filter(|_| roster.voters.len() > 1);
         self.successor = own_index.map(|index| roster.voters[(index + 1) % roster.voters.len()]);
+        self.silence_timeout = SILENCE_TIMEOUT - EARLY_PING_LEAD * own_index.map_or(0, |index| index as u32 % 2);
         (self.silent_since, self.ping_count) = (now, 0);
     }
 }
@@ -69,17 +75,22 @@ impl Engine {
         if let Some(heard_at) = self.get_last_heard(&successor).filter(|&at| at > self.monitor.silent_since) {
             (self.monitor.silent_since, self.monitor.ping_count) = (heard_at, 0);
         }
-        while self.check_timer(self.monitor.silent_since + SILENCE_TIMEOUT + PING_INTERVAL * self.monitor.ping_count) {
+        while self.check_timer(
+            self.monitor.silent_since + self.monitor.silence_timeout + PING_INTERVAL * self.monitor.ping_count,
+        ) {
             if self.monitor.ping_count == MAX_PING_COUNT {
                 tracing::debug!(voter = ?successor.id, "waking the group because a voter does not answer");
                 self.submit_item(Item::RequestCheckpoint);
                 (self.monitor.silent_since, self.monitor.ping_count) = (self.now, 0);
             } else {
                 // After a pause of this process, the pings must still be spread over time.
-                let scheduled_silence = SILENCE_TIMEOUT + PING_INTERVAL * self.monitor.ping_count;
+                let scheduled_silence = self.monitor.silence_timeout + PING_INTERVAL * self.monitor.ping_count;
                 self.monitor.silent_since = self.now.saturating_sub(scheduled_silence);
                 self.monitor.ping_count += 1;
-                self.send_message(Recipient::Member((&successor.key).into()), &Message::Ping(successor.id));
+                let is_relayed = self.monitor.ping_count > NEIGHBOR_PING_COUNT || self.medium != Medium::Broadcast;
+                let recipient =
+                    if is_relayed { Recipient::Member((&successor.key).into()) } else { Recipient::Neighbors };
+                self.send_message(recipient, &Message::Ping(successor.id));
             }
         }
     }

@@ -146,6 +146,7 @@ impl Engine {
             key,
             verifier,
             rng,
+            medium,
             now,
             store,
             link,
