@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use huddle_engine::{Request, Status, SubmissionId, SubmissionState, SubmissionView};
+use huddle_engine::{MemberView, Request, Status, SubmissionId, SubmissionState, SubmissionView};
 use huddle_types::{PublicKey, Rejection};
 
 use super::context::{Context, GroupContext};
@@ -172,20 +172,32 @@ pub async fn list_pending_submissions(context: &Context) -> Result<()> {
         return context.output.print_value(&submissions, "Nothing is pending.");
     }
     let members = group.client.list_members().await?;
-    let describe_credit = |key: &PublicKey, amount: u64| {
-        let member = members.iter().find(|member| member.key == *key);
-        let account = member.map_or_else(|| key.to_string(), |member| format_account(&member.name, member.id));
-        format!("{} to {account}", format_money(&group.currency, amount))
-    };
-    let rows = submissions.iter().map(|submission| {
-        let description = match &submission.request {
-            Request::Transfer { payee, amount, .. } => format!("transfer of {}", describe_credit(payee, *amount)),
-            Request::Deposit { account, amount } => format!("deposit of {}", describe_credit(account, *amount)),
-            request => serde_json::json!(request).to_string(),
-        };
-        [submission.id.to_string(), description]
-    });
+    let rows = submissions.iter().map(|view| [view.id.to_string(), describe_request(&group, &members, &view.request)]);
     let mut lines = vec![format_table(&["ID", "REQUEST"], rows)];
     lines.extend(describe_wait_reason(&group.status));
     context.output.print_value(&submissions, lines.join("\n"))
+}
+
+fn describe_request(group: &GroupContext, members: &[MemberView], request: &Request) -> String {
+    let format_amount = |amount: &u64| format_money(&group.currency, *amount);
+    let format_key = |key: &PublicKey| {
+        let member = members.iter().find(|member| member.key == *key);
+        member.map_or_else(|| key.to_string(), |member| format_account(&member.name, member.id))
+    };
+    match request {
+        Request::Transfer { payee, amount, .. } => format!("pay {} to {}", format_amount(amount), format_key(payee)),
+        Request::Deposit { account, amount } => {
+            format!("deposit {} for {}", format_amount(amount), format_key(account))
+        }
+        Request::AppointHost { account } => format!("appoint {} as a host", format_key(account)),
+        Request::RequestPayment { payer, amount, .. } => {
+            format!("ask {} for {}", format_key(payer), format_amount(amount))
+        }
+        Request::Split { total, .. } => format!("split {}", format_amount(total)),
+        Request::PayRequest { position, .. } => format!("pay the request at position {position}"),
+        Request::CancelRequest { position } => format!("cancel the request at position {position}"),
+        Request::Refund { position, .. } => format!("refund the payment at position {position}"),
+        Request::TopUp { .. } => "redeem a top-up".into(),
+        Request::Dissolve {} => "dissolve the group".into(),
+    }
 }

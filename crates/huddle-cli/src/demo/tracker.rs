@@ -149,3 +149,31 @@ fn summarize_latency(histogram: &Histogram<u64>) -> Option<Latency> {
     (!histogram.is_empty())
         .then(|| Latency { p50_ms: histogram.value_at_quantile(0.5), p99_ms: histogram.value_at_quantile(0.99) })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAYMENT: Payment = Payment { payer_index: 0, payee: PublicKey([2; 32]), amount: 100 };
+
+    fn build_report(amount: u64, submission_id: Option<SubmissionId>) -> EntryView {
+        let entry = serde_json::json!({
+            "position": 7, "unix_time_ms": 0, "kind": "transfer", "result": "applied", "reference": "",
+            "counterparty": { "id": 1, "key": PAYMENT.payee, "name": "Ben" },
+            "amount": amount, "submission_id": submission_id,
+        });
+        serde_json::from_value(entry).unwrap()
+    }
+
+    #[test]
+    fn payment_is_final_only_once_the_payee_reports_the_same_amount() {
+        for (payee_amount, is_expected_final) in [(PAYMENT.amount, true), (PAYMENT.amount + 1, false)] {
+            let mut tracker = PaymentTracker::new();
+            let id = tracker.record_submission(PAYMENT);
+            tracker.record_entry(build_report(PAYMENT.amount, Some(id))).unwrap();
+            assert_eq!(tracker.get_totals().pending_count, 1);
+            assert_eq!(tracker.record_entry(build_report(payee_amount, None)).is_ok(), is_expected_final);
+            assert_eq!(tracker.get_totals().final_count, u64::from(is_expected_final));
+        }
+    }
+}
