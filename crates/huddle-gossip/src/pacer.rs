@@ -26,6 +26,9 @@ const MAX_PERIOD: Duration = Duration::from_secs(10);
 /// A node that sends more than this multiple of its unicast share postpones its turn until the period has adapted.
 const MAX_UNICAST_OVERLOAD: f64 = 1.3;
 const SHARE_TOLERANCE: f64 = 1.05;
+const HEARD_TURN_COUNT: usize = 31;
+/// High enough that the signatures of a checkpoint do not change the period, which would reorder the speakers.
+const MAX_TURN_OVERLOAD: f64 = 1.7;
 const TURNS_PER_FEEDBACK: u64 = 8;
 const INITIAL_FRAME_BYTES: f64 = 140.0;
 const INITIAL_LOSS: f64 = 0.2;
@@ -58,6 +61,7 @@ pub(crate) struct Pacer {
     /// The airtime of what this node sent since its last event, in bytes.
     turn_bytes: f64,
     mean_turn_bytes: f64,
+    heard_turn_bytes: VecDeque<usize>,
     round_trip: Duration,
     round_trip_samples: VecDeque<Duration>,
     /// The own events that no other voter has cited yet.
@@ -90,6 +94,7 @@ impl Pacer {
             last_turn_at: now,
             turn_bytes: 0.0,
             mean_turn_bytes: INITIAL_FRAME_BYTES + channel.frame_overhead_bytes,
+            heard_turn_bytes: VecDeque::from([0; HEARD_TURN_COUNT]),
             round_trip: INITIAL_ROUND_TRIP,
             round_trip_samples: VecDeque::new(),
             uncited: VecDeque::new(),
@@ -192,9 +197,11 @@ impl Pacer {
 
     /// Takes a turn. Returns the feedback to send in it, if that is due.
     pub fn start_turn(&mut self, now: Instant) -> Option<Feedback> {
+        let is_overloaded = self.compute_overload_period() >= self.period;
         if self.turn_bytes > 0.0 {
             // The cap keeps the frames of an idle hour, or one burst of retransmissions, from setting the period.
-            self.mean_turn_bytes += (self.turn_bytes.min(4.0 * self.mean_turn_bytes) - self.mean_turn_bytes) / 16.0;
+            let weight = if is_overloaded { 0.5 } else { 0.0625 };
+            self.mean_turn_bytes += weight * (self.turn_bytes.min(4.0 * self.mean_turn_bytes) - self.mean_turn_bytes);
         }
         self.turn_bytes = 0.0;
         self.update_rates();
@@ -203,7 +210,7 @@ impl Pacer {
         self.skip_past_turns(now);
         self.turn_count += 1;
         self.last_turn_at = now;
-        (self.turn_count % TURNS_PER_FEEDBACK == 2).then(|| self.get_own_feedback())
+        (is_overloaded || self.turn_count % TURNS_PER_FEEDBACK == 2).then(|| self.get_own_feedback())
     }
 
     /// Records another voter's verified event, and the own event that it cites.
@@ -265,6 +272,21 @@ impl Pacer {
         }
     }
 
+    /// Records the length of an overheard frame with a new event.
+    pub fn record_heard_turn(&mut self, byte_count: usize) {
+        self.heard_turn_bytes.push_front(byte_count);
+        self.heard_turn_bytes.truncate(HEARD_TURN_COUNT);
+    }
+
+    /// Returns the period below which turns like the latest ones overload the channel. Unlike feedback, which takes
+    /// many turns, it follows a surge of entries within one.
+    fn compute_overload_period(&self) -> Duration {
+        let mut byte_counts = Vec::from(self.heard_turn_bytes.clone());
+        byte_counts.sort_unstable();
+        let interval = self.channel.get_frame_interval(byte_counts[HEARD_TURN_COUNT / 2] as f64);
+        interval.div_f64(MAX_TURN_OVERLOAD) * self.voter_count
+    }
+
     fn update_rates(&mut self) {
         let own = self.get_own_feedback();
         let reports = || self.feedback.values().chain([&own]);
@@ -272,7 +294,7 @@ impl Pacer {
         let busy_period = Duration::from_secs_f64(periods.iter().sum::<f64>() / periods.len() as f64);
         let min_period = (self.round_trip.mul_f64(MIN_PERIOD_PER_ROUND_TRIP).min(5 * MIN_PERIOD))
             .max(Duration::from_secs_f64(f64::from(self.voter_count) / MAX_EVENTS_PER_S));
-        self.period = busy_period.max(min_period).clamp(MIN_PERIOD, MAX_PERIOD);
+        self.period = busy_period.max(min_period).max(self.compute_overload_period()).clamp(MIN_PERIOD, MAX_PERIOD);
 
         let losses = sort_and_clamp(reports().map(|feedback| f64::from(feedback.loss_percent.min(90)) / 100.0));
         let loss = losses[losses.len() * 15 / 16];

@@ -12,6 +12,8 @@ use super::Engine;
 pub(super) const MAX_ENTRY_BYTES: usize = 1024;
 /// Bounds the events that a voter creates while it lags.
 const MAX_LAGGING_EVENT_COUNT: Sequence = 40;
+/// By how much a voter's entries may grow from one event to the next, so that the period can follow a surge of load.
+const ENTRY_BYTES_STEP: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Creator {
@@ -22,6 +24,7 @@ pub(super) struct Creator {
     is_active: bool,
     /// The first nonce that no event of `voter` holds, as far as this run knows.
     unsent_nonce: Nonce,
+    last_entry_bytes: usize,
     signed_checkpoint: Option<Height>,
 }
 
@@ -136,9 +139,9 @@ impl Engine {
             self.creator.signed_checkpoint = Some(height);
             payload.items.extend(self.ledger.sign_checkpoint(&self.secret_key));
         }
-        if let Some(entries) =
-            self.outbox.build_entries(self.get_own_account(), self.creator.unsent_nonce, MAX_ENTRY_BYTES)
-        {
+        let max_bytes = (std::mem::take(&mut self.creator.last_entry_bytes) + ENTRY_BYTES_STEP).min(MAX_ENTRY_BYTES);
+        if let Some(entries) = self.outbox.build_entries(self.get_own_account(), self.creator.unsent_nonce, max_bytes) {
+            self.creator.last_entry_bytes = huddle_types::codec::get_encoded_size(&entries);
             let end_nonce = entries.first_nonce + entries.operations.len() as u64;
             if payload.try_push(Item::Own(entries)).is_ok() {
                 self.creator.unsent_nonce = end_nonce;

@@ -82,6 +82,9 @@ impl Gossip {
         let is_unknown_epoch = frame == Err(WireError::UnknownEpoch);
         let has_event = is_unknown_epoch || frame.as_ref().is_ok_and(|frame| frame.event.is_some());
         self.recent_event_frames = self.recent_event_frames << 1 | u16::from(has_event);
+        if has_event && self.unicast.is_none() {
+            self.pacer.record_heard_turn(bytes.len());
+        }
         let result = frame.and_then(|mut frame| {
             if self.pool.peers.get_voter(peer).is_some_and(|voter| self.pool.forks.is_exposed(voter)) {
                 frame = Frame { event: frame.event, ..Frame::default() };
