@@ -66,10 +66,10 @@ impl RecoveryBudget {
     }
 
     /// Charges any own frame.
-    pub fn charge_total(&mut self, now: Instant, cost: Duration, member_count: usize) {
+    pub fn charge_total(&mut self, now: Instant, cost: Duration, member_count: usize, period: Duration) {
         let drained_at =
             self.total_drained_at.unwrap_or(now).max(now) + cost.mul_f64(member_count as f64 / MAX_TOTAL_SHARE);
-        self.total_drained_at = Some(drained_at.min(now + MAX_GROUP_DEBT));
+        self.total_drained_at = Some(drained_at.min(now + MAX_GROUP_DEBT.max(4 * period)));
     }
 
     /// Returns for how long this node must send nothing to be within [`MAX_TOTAL_SHARE`].

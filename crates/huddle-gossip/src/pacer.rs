@@ -35,13 +35,13 @@ const INITIAL_LOSS: f64 = 0.2;
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(5);
 /// Scales the repair symbols beyond those that mean loss needs. Like a queue's backlog, the best surplus grows with the
 /// square root of that need (`journal/coded-repair.md`).
-const REPAIR_SURPLUS: f64 = 0.7;
-/// Not every symbol helps, because its sender lacks some of the same events.
-const REPAIR_FACTOR: f64 = 1.7;
+const REPAIR_SURPLUS: f64 = 0.8;
+/// At high loss many symbols do not help, because their senders lack the same events.
+const REPAIR_WASTE: f64 = 0.35;
 const MIN_REPAIR_RATIO: f64 = 0.02;
 const MAX_REPAIR_RATIO: f64 = 8.0;
 /// A repair symbol covers about this many events unless a receiver reports a longer lag.
-const WINDOW_EVENTS: f64 = 32.0;
+const WINDOW_EVENTS: f64 = 36.0;
 const MAX_WINDOW_EVENTS: u32 = 480;
 /// Fades vary in length, so the window is a multiple of the common lag.
 const WINDOW_PER_LAG: f64 = 3.0;
@@ -302,7 +302,8 @@ impl Pacer {
         // Repair data lengthens the period, and its lack costs a round trip.
         let surplus =
             REPAIR_SURPLUS * needed_ratio.sqrt() * self.round_trip.div_duration_f64(self.period).max(0.5).cbrt();
-        self.repair_ratio = (REPAIR_FACTOR * needed_ratio + surplus).clamp(MIN_REPAIR_RATIO, MAX_REPAIR_RATIO);
+        self.repair_ratio =
+            (needed_ratio + REPAIR_WASTE * needed_ratio.powi(2) + surplus).clamp(MIN_REPAIR_RATIO, MAX_REPAIR_RATIO);
     }
 
     /// Adds this voter's share of the repair data for an event of `chunk_count` chunks.

@@ -16,7 +16,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::GossipStatistics;
 use crate::budget::RecoveryBudget;
-use crate::coding::Coder;
+use crate::coding::{Coder, RepairPlan};
 use crate::pacer::Pacer;
 use crate::pool::Pool;
 use crate::responder::Responder;
@@ -68,6 +68,8 @@ pub struct Gossip {
     turn_frame: Option<Frame>,
     /// The last own event that was sent again because nobody cited it.
     repeated_event: Option<EventId>,
+    /// The symbols of this turn that did not fit in its frame.
+    unsent_repair: Option<RepairPlan>,
     is_active: bool,
     is_waiting: bool,
     /// Whether the next turn is now, because this node wakes a quiet group.
@@ -110,6 +112,7 @@ impl Gossip {
             fork_proofs: VecDeque::new(),
             turn_frame: None,
             repeated_event: None,
+            unsent_repair: None,
             is_active: false,
             is_waiting: false,
             is_waking: false,

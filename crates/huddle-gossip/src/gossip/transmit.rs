@@ -7,7 +7,7 @@ use huddle_types::{Destination, Event, EventId, Instant, Sequence};
 use rand::RngExt;
 
 use super::Gossip;
-use crate::coding::Confidence;
+use crate::coding::{Confidence, RepairPlan};
 use crate::requester::{address_request, build_request, get_next_request_time, measure_lag};
 use crate::unicast::Unicast;
 use crate::wire::{Detail, ExplicitEvent, Frame, Section};
@@ -92,7 +92,7 @@ impl Gossip {
         }
         if self.unicast.is_none() && self.own_voter.is_some() {
             let cost = self.pacer.channel.get_frame_interval(bytes.len() as f64);
-            self.budget.charge_total(now, cost, self.pool.table.get_voters().len());
+            self.budget.charge_total(now, cost, self.pool.table.get_voters().len(), self.pacer.get_period());
         }
         self.statistics.sent_frames += 1;
         self.statistics.sent_bytes += bytes.len() as u64;
@@ -138,7 +138,10 @@ impl Gossip {
         let is_repair_paused =
             self.pacer.has_backlog(now) && self.budget.get_total_debt(now) > 2 * self.pacer.get_period();
         if is_turn && !is_repair_paused {
-            self.add_repair(now, &mut frame);
+            self.unsent_repair = self.pacer.plan_repair(now, self.rng.random());
+        }
+        if let Some(plan) = self.unsent_repair.take() {
+            self.add_repair(now, plan, &mut frame);
         }
         if frame.is_empty() {
             return None;
@@ -229,8 +232,7 @@ impl Gossip {
         frame.sections.push(Section::Summary(summary));
     }
 
-    fn add_repair(&mut self, now: Instant, frame: &mut Frame) {
-        let Some(plan) = self.pacer.plan_repair(now, self.rng.random()) else { return };
+    fn add_repair(&mut self, now: Instant, plan: RepairPlan, frame: &mut Frame) {
         // In a mesh the neighbors lag too far behind each other for one coding window. Redundant relays cover the loss.
         // A node with long events leaves the repair to nodes with room on their links.
         if self.unicast.as_ref().is_some_and(|unicast| unicast.is_mesh() || self.pacer.is_above_share()) {
@@ -242,5 +244,10 @@ impl Gossip {
         frame.repair = self.coder.build_repair(now, &self.pool.table, &plan, free_bytes);
         let symbols = frame.repair.iter().flat_map(|repair| &repair.symbols);
         self.statistics.sent_repair_bytes += symbols.map(|symbol| symbol.len() as u64).sum::<u64>();
+        let sent_count = frame.repair.as_ref().map_or(plan.symbol_count, |repair| repair.symbols.len());
+        if sent_count < plan.symbol_count && self.unicast.is_none() {
+            let symbol_count = plan.symbol_count - sent_count;
+            self.unsent_repair = Some(RepairPlan { symbol_count, salt: self.rng.random(), frame_event: None, ..plan });
+        }
     }
 }

@@ -166,11 +166,15 @@ impl Frame {
             bytes[0] |= HAS_REPAIR;
             let mut writer = Writer::new();
             repair.coverage.write(&mut writer, epochs);
-            let is_chunked = repair.chunk_counts.iter().any(|&count| count > 1);
-            writer.write_flag(is_chunked);
-            if is_chunked {
-                repair.chunk_counts.iter().for_each(|&count| writer.write_gamma(u32::from(count) - 1));
+            // Each longer event is written after the number of single-chunk events before it.
+            for segment in repair.chunk_counts.split_inclusive(|&count| count > 1) {
+                if let [single_chunk_events @ .., count @ (2..)] = segment {
+                    writer.write_flag(true);
+                    writer.write_gamma(single_chunk_events.len() as u32);
+                    writer.write_gamma(u32::from(count - 2));
+                }
             }
+            writer.write_flag(false);
             writer.write_bits(u8::BITS, repair.salt.into());
             writer.write_gamma(repair.symbols.len().saturating_sub(1) as u32);
             bytes.extend(writer.finish());
@@ -204,10 +208,10 @@ fn parse_repair(bytes: &[u8], epochs: &EpochTable) -> Result<Repair, WireError> 
     let mut reader = Reader::new(bytes);
     let coverage = Coverage::read(&mut reader, epochs)?;
     let mut chunk_counts = vec![1; coverage.count_events()];
-    if reader.read_flag()? {
-        for count in &mut chunk_counts {
-            *count += reader.read_gamma()?.min(u32::from(Repair::MAX_CHUNKS) - 1) as u8;
-        }
+    let mut remaining_counts = chunk_counts.iter_mut();
+    while reader.read_flag()? {
+        let count = remaining_counts.nth(reader.read_gamma()? as usize).ok_or(WireError::Malformed)?;
+        *count = reader.read_gamma()?.saturating_add(2).min(Repair::MAX_CHUNKS.into()) as u8;
     }
     let salt = reader.read_bits(u8::BITS)? as u8;
     let symbol_count = (reader.read_gamma()? as usize).saturating_add(1);
