@@ -14,8 +14,9 @@ const UNICAST_TARGET: f64 = 0.44;
 const MIN_SPARE_SHARE: f64 = 0.01;
 /// Spare-priority blobs stop this far below the target, so that they yield before gossip reaches it.
 const SPARE_MARGIN: f64 = 0.1;
-/// Urgent blobs fill the channel up to this utilization.
-const URGENT_TARGET: f64 = 0.97;
+/// Urgent blobs fill the channel up to this utilization. The rest is for the signatures of the checkpoint that a
+/// catch-up starts (`journal/peak-latency.md`).
+const URGENT_TARGET: f64 = 0.87;
 /// Slower than this, receivers time out.
 const MIN_URGENT_SHARE: f64 = 0.05;
 /// The most that one burst of control traffic counts toward its mean.
