@@ -1,7 +1,7 @@
 //! The messages and requests for tickets, top-ups, payment requests, statements, receipts and exports.
 
-use huddle_engine::{HeldTicket, PaymentRequestView, StatementView, SubmissionId, SubmissionView};
-use huddle_types::{DoubleDrawProof, GroupId, PublicKey};
+use huddle_engine::{PaymentRequestView, StatementView, SubmissionId, SubmissionView, TicketView};
+use huddle_types::{DoubleDrawProof, GroupId};
 use reqwest::{Method, Response};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -15,33 +15,6 @@ use crate::{Client, GroupClient, InviteView, Result, Scope};
 pub struct NewTicket {
     /// The ticket's text, `huddle-ticket:...`.
     pub ticket: String,
-}
-
-/// A prepaid ticket that the device holds. Amounts are in minor units.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct TicketView {
-    /// The ticket's public key, which identifies it.
-    #[schema(value_type = String)]
-    pub key: PublicKey,
-    /// The issuer's key.
-    #[schema(value_type = String)]
-    pub issuer: PublicKey,
-    /// Currency code, such as `EUR`.
-    pub currency: String,
-    /// Number of decimal digits in one major unit of the currency.
-    pub decimal_places: u8,
-    /// The prepaid amount.
-    pub value: u64,
-    /// The part of `value` that this device has not signed over to any group.
-    pub remaining: u64,
-}
-
-impl From<HeldTicket> for TicketView {
-    fn from(held: HeldTicket) -> Self {
-        let (remaining, ticket) = (held.get_remaining_value(), held.bearer.ticket);
-        let (currency, decimal_places) = (ticket.currency.code().to_owned(), ticket.currency.minor_digits());
-        Self { key: ticket.key, issuer: ticket.issuer, currency, decimal_places, value: ticket.value, remaining }
-    }
 }
 
 /// A payment to the founder of a stall that the device need not have joined.

@@ -27,6 +27,7 @@ pub struct Config {
 /// What a founder chooses. The genesis record fixes it for the life of the group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 #[serde(default, deny_unknown_fields)]
 pub struct GroupSettings {
     /// Display name of the group.

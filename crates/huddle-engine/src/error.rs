@@ -49,6 +49,7 @@ pub enum Error {
 
 /// Coarse category of an [`Error`], for mapping to HTTP statuses and exit codes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
 pub enum ErrorClass {
     /// The arguments are wrong.
     InvalidInput,

@@ -3,6 +3,8 @@
 //! [`Engine`] has no sockets, threads, clock or ambient randomness. The daemon, the mobile bindings
 //! and the simulator drive it through the same calls.
 
+#[cfg(feature = "uniffi")]
+pub mod bindings;
 mod carry;
 mod challenge;
 mod clock;
@@ -23,3 +25,6 @@ pub use error::{Error, ErrorClass, Result};
 pub use request::{Participant, Request, SubmissionId};
 pub use ticket_store::{HeldTicket, TicketStore};
 pub use view::*;
+
+#[cfg(feature = "uniffi")]
+uniffi::setup_scaffolding!();

@@ -1,11 +1,13 @@
 //! The data directory: its lock, the identity key and the files of each group.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use huddle_types::{GroupId, SecretKey};
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
 
 use crate::error::{Error, PathContext, Result};
 
@@ -50,15 +52,16 @@ impl DataDirectory {
         DirBuilder::new().recursive(true).mode(0o700).create(&groups_path).with_path(&groups_path)?;
         let lock_path = path.join(LOCK_FILE_NAME);
         let lock_file = create_private_file(&lock_path).with_path(&lock_path)?;
-        match lock_file.try_lock() {
+        // `File::try_lock` always fails on Android.
+        match flock(&lock_file, FlockOperation::NonBlockingLockExclusive) {
             Ok(()) => Ok(Self { groups_path, lock_file }),
-            Err(TryLockError::WouldBlock) => Err(Error::DirectoryInUse(path.to_owned())),
-            Err(TryLockError::Error(cause)) => Err(Error::File { path: lock_path, cause }),
+            Err(Errno::WOULDBLOCK) => Err(Error::DirectoryInUse(path.to_owned())),
+            Err(errno) => Err(Error::File { path: lock_path, cause: errno.into() }),
         }
     }
 
     pub fn release_lock(&self) -> io::Result<()> {
-        self.lock_file.unlock()
+        Ok(flock(&self.lock_file, FlockOperation::Unlock)?)
     }
 
     pub fn get_path(&self, group_id: GroupId, file: GroupFile) -> PathBuf {

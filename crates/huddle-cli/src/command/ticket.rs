@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
-use huddle_api::{Client, GroupSubmission, NewTicket, StallPayment, TicketView, TopUpRedemption};
+use huddle_api::{Client, GroupSubmission, NewTicket, StallPayment, TopUpRedemption};
+use huddle_engine::TicketView;
 use huddle_ledger::{Proof, verify_proof_file};
 use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, Invite};
 

@@ -1,8 +1,8 @@
 //! Routes for prepaid tickets, top-ups and double-draw proofs.
 
 use axum::extract::State;
-use huddle_api::{GroupSubmission, InviteView, NewTicket, StallPayment, TicketBlock, TicketView, TopUpRedemption};
-use huddle_engine::Request;
+use huddle_api::{GroupSubmission, InviteView, NewTicket, StallPayment, TicketBlock, TopUpRedemption};
+use huddle_engine::{Request, TicketView};
 use huddle_node::Node;
 use huddle_types::{DoubleDrawProof, TopUp};
 use utoipa_axum::router::OpenApiRouter;

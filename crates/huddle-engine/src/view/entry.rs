@@ -8,6 +8,7 @@ use crate::{Request, SubmissionId};
 /// What an entry does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
 #[serde(rename_all = "snake_case")]
 pub enum EntryKind {
     /// `account` pays `amount` to `counterparty`.
@@ -53,6 +54,7 @@ pub enum EntryKind {
 /// The result of a final entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
 #[serde(rename_all = "snake_case")]
 pub enum EntryResult {
     /// The entry took effect.
@@ -64,6 +66,7 @@ pub enum EntryResult {
 /// An account as an entry names it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct AccountLabel {
     /// Index of the account within the group.
     pub id: u32,
@@ -77,6 +80,7 @@ pub struct AccountLabel {
 /// A final entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct EntryView {
     /// Zero-based index in the log, the same at every member.
     pub position: u64,
@@ -107,6 +111,7 @@ pub struct EntryView {
 /// Consecutive results of a paged read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct EntryPage {
     /// The entries, in the requested direction.
     pub entries: Vec<EntryView>,
@@ -133,6 +138,7 @@ impl PageQuery {
 /// A commitment to a prefix of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct LogHead {
     /// Number of entries in the prefix.
     pub length: u64,
@@ -144,6 +150,7 @@ pub struct LogHead {
 /// How far a submission has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
 #[serde(rename_all = "snake_case")]
 pub enum SubmissionState {
     /// Stored on this device and not final. It may still complete.
@@ -159,6 +166,7 @@ pub enum SubmissionState {
 /// A submission and its outcome.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct SubmissionView {
     /// The client's id.
     pub id: SubmissionId,

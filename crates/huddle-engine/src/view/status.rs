@@ -10,6 +10,7 @@ use crate::{GroupSettings, LogHead};
 /// What this node is doing in the group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
     /// Its `Join` entry is not final yet.
@@ -39,6 +40,7 @@ pub enum Phase {
 /// Why a node has halted a group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Fault {
     /// `join_rejected`, `storage_failed` or `conflicting_certificates`.
     pub code: String,
@@ -49,6 +51,7 @@ pub struct Fault {
 /// A summary of this node and its group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Status {
     /// The group's id.
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
@@ -92,6 +95,7 @@ pub struct Status {
 /// This account's money, in minor units.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Balance {
     /// The balance after all final entries.
     #[serde(rename = "final")]
@@ -107,6 +111,7 @@ pub struct Balance {
 /// An account's standing in the group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
 #[serde(rename_all = "snake_case")]
 pub enum MemberState {
     /// In the roster.
@@ -122,6 +127,7 @@ pub enum MemberState {
 /// One account of the group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct MemberView {
     /// Index of the account within the group.
     pub id: u32,
@@ -141,6 +147,7 @@ pub struct MemberView {
 /// Evidence that a key signed two conflicting events.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct ForkProofView {
     /// The accused key.
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
@@ -157,6 +164,7 @@ pub struct ForkProofView {
 /// Diagnostic values by `snake_case` name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Metrics {
     /// Totals since the engine started, such as dropped datagrams.
     pub counters: BTreeMap<String, u64>,

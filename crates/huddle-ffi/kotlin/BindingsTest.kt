@@ -1,0 +1,196 @@
+// Tests the bindings on the JVM. Arguments: TEMPORARY_DIRECTORY HUDDLE_PROGRAM
+package test
+
+import huddle.HuddleGroup
+import huddle.HuddleNode
+import huddle.engine.EntryKind
+import huddle.engine.ErrorClass
+import huddle.engine.HuddleException
+import huddle.engine.Participant
+import huddle.engine.Phase
+import huddle.engine.Request
+import huddle.engine.SubmissionState
+import huddle.formatMoney
+import huddle.getDefaultSettings
+import huddle.parseAmount
+import huddle.previewInvite
+import huddle.verifyProof
+import kotlinx.coroutines.CoroutineStart
+import kotlinx.coroutines.coroutineScope
+import kotlinx.coroutines.delay
+import kotlinx.coroutines.launch
+import kotlinx.coroutines.runBlocking
+import kotlinx.coroutines.withTimeout
+import kotlinx.coroutines.withTimeoutOrNull
+import java.nio.file.Files
+import java.nio.file.Path
+import java.util.UUID
+
+/** Bounds each test, so that a hang fails it. It is not a speed target. */
+private const val TIMEOUT_MS: Long = 120_000
+private const val POLL_INTERVAL_MS: Long = 50
+
+private fun <T> assertEquals(expected: T, actual: T): Unit =
+    check(expected == actual) { "expected $expected, got $actual" }
+
+private inline fun assertFails(expectedCode: String, call: () -> Unit) {
+    val error = runCatching(call).exceptionOrNull()
+    check(error is HuddleException.Failed && error.code == expectedCode) { "expected $expectedCode, got $error" }
+}
+
+/** Repeats [query] until it neither returns null nor throws a retryable error. */
+private suspend fun <T> pollValue(query: () -> T?): T {
+    while (true) {
+        try {
+            query()?.let { return it }
+        } catch (error: HuddleException.Failed) {
+            if (error.errorClass != ErrorClass.RETRYABLE) throw error
+        }
+        delay(POLL_INTERVAL_MS)
+    }
+}
+
+private suspend fun HuddleGroup.waitUntilApplied(id: String): ULong {
+    val submission = waitForSubmission(id)
+    check(submission.state == SubmissionState.APPLIED) { "expected an applied submission, got $submission" }
+    return checkNotNull(submission.position)
+}
+
+private suspend fun HuddleGroup.applyRequest(request: Request): ULong =
+    waitUntilApplied(submitRequest(UUID.randomUUID().toString(), request).id)
+
+private suspend fun HuddleGroup.waitForBalance(expected: Long): Unit = watchChanges().use { watcher ->
+    while (getBalance().finalBalance != expected) watcher.waitForChange()
+}
+
+private suspend fun formKitty(founder: HuddleNode, member: HuddleNode): List<HuddleGroup> {
+    val founded = founder.createGroup(getDefaultSettings().copy(founderName = "Ann", creditLimit = 10_000u))
+    val groups = listOf(founded, member.joinGroup(founded.createInvite(), "Zoë 🎪"))
+    return groups.onEach { it.waitForPhase(listOf(Phase.VOTING)) }
+}
+
+private suspend fun testKitty(network: Network) {
+    val (ann, zoe) = formKitty(network.openHostedNode(0u), network.openHostedNode(1u))
+    assertEquals(listOf("Ann", "Zoë 🎪"), zoe.listMembers().map { it.name })
+
+    val position = ann.applyRequest(Request.Split(1001u, zoe.listMembers().map { Participant(it.key, 1u) }, "Tent"))
+    val request = pollValue { zoe.listPaymentRequests().singleOrNull() }
+    assertEquals(position to 500uL, request.position to request.shares.single().amount)
+    val paymentPosition = zoe.applyRequest(Request.PayRequest(position))
+    val payment = ann.subscribeToHistory(paymentPosition).use { it.readNextEntry() }
+    assertEquals(EntryKind.TRANSFER to 500uL, payment.kind to payment.amount)
+    assertEquals(listOf(payment), ann.readHistory(paymentPosition + 1u, 1u, isDescending = true).entries)
+    ann.applyRequest(Request.Refund(paymentPosition, 200u, ""))
+    zoe.waitForBalance(-300)
+
+    val receipt = pollValue { ann.exportReceipt(paymentPosition) }
+    check("5.00 EUR" in verifyProof(receipt, ann.getId()))
+    assertFails("invalid_proof") { verifyProof(receipt, "00".repeat(32)) }
+
+    ann.applyRequest(Request.Dissolve)
+    val statement = pollValue { zoe.exportStatement().takeIf { it.isClosed } }
+    assertEquals(listOf(300L, -300L), statement.balances.map { it.balance })
+    val (annHead, zoeHead) = listOf(ann, zoe).map { pollValue { it.getLogHeadAt(statement.logLength) } }
+    assertEquals(annHead, zoeHead)
+}
+
+private fun runProgram(vararg command: String): String {
+    val process = ProcessBuilder(*command).redirectError(ProcessBuilder.Redirect.INHERIT).start()
+    return process.inputStream.reader().readText().trim().also { assertEquals(0, process.waitFor()) }
+}
+
+private suspend fun testStall(network: Network, program: String) {
+    val keyFile = "${network.directory}/issuer.key"
+    val issuer = runProgram(program, "issuer", "create-key", keyFile)
+    val stall = network.openUdpNode("stall").createGroup(getDefaultSettings().copy(name = "Tacos", issuer = issuer))
+    val code = stall.createStallCode()
+    assertEquals("Tacos" to true, previewInvite(code).let { it.settings.name to it.isStallCode })
+
+    val customer = network.openUdpNode("customer")
+    assertFails("invalid_invite") { customer.payStall(code, "Ada", "order-1", 1250u, "") }
+    customer.addTicket(runProgram(program, "issuer", "ticket", "50", "--key", keyFile))
+    repeat(2) { customer.payStall(code, "Ada", "order-1", 1250u, "").waitUntilApplied("order-1") }
+    assertEquals(3750uL, customer.listTickets().single().remaining)
+    stall.waitForBalance(1250)
+
+    val options = arrayOf("--key", keyFile, "--group", stall.getId(), "--account", customer.getPublicKey())
+    val group = customer.redeemTopUp("top-up-1", runProgram(program, "issuer", "top-up", "20", *options))
+    group.waitForBalance(2000)
+    group.leaveGroup()
+    group.waitForPhase(listOf(Phase.LEFT))
+}
+
+private suspend fun testBackgroundAndRestart(network: Network) {
+    val (payerNode, payeeNode) = listOf(0uL, 1uL).map(network::openHostedNode)
+    val (payer, payee) = formKitty(payerNode, payeeNode)
+    payeeNode.enterBackground()
+    assertEquals(Phase.ASLEEP, payee.getStatus().phase)
+
+    // The roster cannot shrink below min_voters, so the payer has no quorum.
+    payer.submitRequest("ride", Request.Transfer(payeeNode.getPublicKey(), 700u, ""))
+    assertEquals(null, withTimeoutOrNull(1000) { payer.waitForSubmission("ride") })
+    coroutineScope {
+        launch(start = CoroutineStart.UNDISPATCHED) {
+            assertFails("group_unavailable") { payer.waitForSubmission("ride") }
+        }
+        payerNode.stopNode()
+    }
+
+    val restarted = network.openHostedNode(0u).listGroups().single()
+    assertEquals(listOf("ride"), restarted.listPendingSubmissions().map { it.id })
+    payeeNode.enterForeground()
+    restarted.waitUntilApplied("ride")
+    payee.waitForBalance(700)
+}
+
+private suspend fun testThrowingSender(network: Network) {
+    val (payer, payee) = formKitty(network.openHostedNode(0u), network.openHostedNode(1u))
+    network.isFailing = true
+    payer.submitRequest("lunch", Request.Transfer(payee.getStatus().key, 100u, ""))
+    pollValue { network.failedSendCount.get().takeIf { it > 0 } }
+    network.isFailing = false
+    payer.waitUntilApplied("lunch")
+}
+
+private fun testBadInput(network: Network) {
+    val node = network.openHostedNode(0u)
+    val transport = network.transports.getValue(0u)
+    assertFails("directory_in_use") { network.openHostedNode(0u) }
+    assertFails("invalid_argument") { HuddleNode.openHosted("${network.directory}/other", transport) }
+    assertFails("invalid_argument") { HuddleNode.openUdp("${network.directory}/other", "bluetooth") }
+    assertFails("invalid_invite") { node.joinGroup("huddle-invite:0", "Ben") }
+    assertFails("invalid_argument") { node.addTicket("huddle-ticket:0") }
+    assertFails("invalid_argument") { node.redeemTopUp("id", "huddle-topup:0") }
+    assertFails("unknown_group") { node.getGroup("00".repeat(32)) }
+    assertEquals(listOf(true, false), listOf(180, 181).map { transport.deliverFrame(1u, ByteArray(it)) })
+
+    val group = node.createGroup(getDefaultSettings())
+    val deposit = Request.Deposit(node.getPublicKey(), 1u)
+    assertFails("invalid_argument") { group.submitRequest("id", deposit.copy(account = "not a key")) }
+    assertFails("invalid_argument") { group.submitRequest("", deposit) }
+    assertFails("invalid_argument") { runBlocking { group.waitForSubmission("") } }
+    group.submitRequest("id", deposit)
+    assertFails("submission_id_conflict") { group.submitRequest("id", deposit.copy(amount = 2u)) }
+
+    assertEquals(8640uL, parseAmount("86,40", "EUR", 2u))
+    assertFails("invalid_amount") { parseAmount("1,250", "EUR", 2u) }
+    assertEquals("-12.50 EUR", formatMoney(-1250, "EUR", 2u))
+}
+
+fun main(arguments: Array<String>): Unit = runBlocking {
+    val (temporaryDirectory, program) = arguments
+    val tests: Map<String, suspend (Network) -> Unit> = mapOf(
+        "bad_input" to { testBadInput(it) },
+        "kitty" to { testKitty(it) },
+        "stall" to { testStall(it, program) },
+        "background_and_restart" to { testBackgroundAndRestart(it) },
+        "throwing_sender" to { testThrowingSender(it) },
+    )
+    for ((name, test) in tests) {
+        println("test $name")
+        Network(Files.createTempDirectory(Path.of(temporaryDirectory), name)).use { network ->
+            withTimeout(TIMEOUT_MS) { test(network) }
+        }
+    }
+    println("kotlin: ${tests.size} passed, 0 failed")
+}

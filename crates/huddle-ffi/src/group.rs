@@ -1,0 +1,187 @@
+//! One group, and its streams of entries and changes.
+
+use huddle_engine::{
+    Balance, Engine, EntryPage, EntryView, ForkProofView, LogHead, MemberView, Metrics, PageQuery, PaymentRequestView,
+    Phase, Request, StatementView, Status, SubmissionId, SubmissionView,
+};
+use huddle_node::{Feed, Group, Subscription};
+use huddle_types::{GroupId, Instant};
+use tokio::sync::{Mutex, watch};
+
+use crate::{Result, convert_error};
+
+/// One group that the device is, or was, a member of. Amounts are in minor units.
+#[derive(uniffi::Object)]
+pub struct HuddleGroup(pub(crate) Group);
+
+#[uniffi::export]
+impl HuddleGroup {
+    /// Returns the group's id.
+    pub fn get_id(&self) -> GroupId {
+        self.0.get_id()
+    }
+
+    /// Returns this node's phase and the state of the quorum.
+    pub fn get_status(&self) -> Result<Status> {
+        self.0.get_status().map_err(convert_error)
+    }
+
+    /// Returns this account's final and spendable balance.
+    pub fn get_balance(&self) -> Result<Balance> {
+        self.read_engine(|engine| Ok(engine.get_balance()))
+    }
+
+    /// Lists the accounts that are not archived.
+    pub fn list_members(&self) -> Result<Vec<MemberView>> {
+        self.read_engine(|engine| Ok(engine.list_members()))
+    }
+
+    /// Signs a single-use invite, as a host.
+    pub fn create_invite(&self) -> Result<String> {
+        Ok(self.0.create_invite().map_err(convert_error)?.to_string())
+    }
+
+    /// Returns a reusable code with which ticket holders join, as a host.
+    pub fn create_stall_code(&self) -> Result<String> {
+        Ok(self.0.create_stall_code().map_err(convert_error)?.to_string())
+    }
+
+    /// Stores `request` durably and queues it for ordering. Repeating a call with the same `id` never pays twice.
+    /// `id` is 1 to 64 ASCII letters, digits, `-`, `_` or `:`, such as a UUID.
+    pub fn submit_request(&self, id: SubmissionId, request: Request) -> Result<SubmissionView> {
+        self.0.submit(id, request).map_err(convert_error)
+    }
+
+    /// Returns the present state of the submission `id`.
+    pub fn get_submission(&self, id: SubmissionId) -> Result<SubmissionView> {
+        self.read_engine(|engine| engine.get_submission(&id))
+    }
+
+    /// Lists the pending submissions, oldest first.
+    pub fn list_pending_submissions(&self) -> Result<Vec<SubmissionView>> {
+        self.read_engine(|engine| Ok(engine.list_pending_submissions()))
+    }
+
+    /// Waits until the submission `id` is no longer pending, which takes indefinitely long without a quorum.
+    /// Cancelling the wait does not cancel the submission.
+    pub async fn wait_for_submission(&self, id: SubmissionId) -> Result<SubmissionView> {
+        self.0.wait_for_submission(&id).await.map_err(convert_error)
+    }
+
+    /// Waits until the phase is one of `phases`, and returns it.
+    pub async fn wait_for_phase(&self, phases: Vec<Phase>) -> Result<Phase> {
+        self.0.wait_for_phase(|phase| phases.contains(&phase)).await.map_err(convert_error)
+    }
+
+    /// Lists the open payment requests to or from this account, oldest first.
+    pub fn list_payment_requests(&self) -> Result<Vec<PaymentRequestView>> {
+        self.read_engine(Engine::list_payment_requests)
+    }
+
+    /// Reads up to `limit` (at most 1,000) final entries that involve this account: those at or above the position
+    /// `cursor` or, if `is_descending`, those below it.
+    pub fn read_history(&self, cursor: u64, limit: u16, is_descending: bool) -> Result<EntryPage> {
+        self.read_engine(|engine| engine.read_history(PageQuery { cursor, limit: limit.into(), is_descending }))
+    }
+
+    /// Like `readHistory`, for every entry of the group.
+    pub fn read_log(&self, cursor: u64, limit: u16, is_descending: bool) -> Result<EntryPage> {
+        self.read_engine(|engine| engine.read_log(PageQuery { cursor, limit: limit.into(), is_descending }))
+    }
+
+    /// Subscribes to the final entries that involve this account, from the position `cursor` on.
+    pub fn subscribe_to_history(&self, cursor: u64) -> EntrySubscription {
+        EntrySubscription(self.0.subscribe(Feed::History, cursor).into())
+    }
+
+    /// Subscribes to every final entry of the group, from the position `cursor` on.
+    pub fn subscribe_to_log(&self, cursor: u64) -> EntrySubscription {
+        EntrySubscription(self.0.subscribe(Feed::Log, cursor).into())
+    }
+
+    /// Watches for changes of status and for all new final entries.
+    pub fn watch_changes(&self) -> ChangeWatcher {
+        ChangeWatcher(self.0.watch_changes().into())
+    }
+
+    /// Like `watchChanges`, but ignores entries that do not involve this account.
+    pub fn watch_own_changes(&self) -> ChangeWatcher {
+        ChangeWatcher(self.0.watch_own_changes().into())
+    }
+
+    /// Returns the Merkle root of the first `length` entries, which is the same at every member.
+    pub fn get_log_head_at(&self, length: u64) -> Result<LogHead> {
+        self.read_engine(|engine| engine.get_log_head_at(length))
+    }
+
+    /// Lists one proof file for each key that signed conflicting events.
+    pub fn list_fork_proofs(&self) -> Result<Vec<ForkProofView>> {
+        self.read_engine(|engine| Ok(engine.list_fork_proofs()))
+    }
+
+    /// Returns the proof file of the final entry at `position`. Until a checkpoint covers the entry, this requests one
+    /// and fails with the retryable code `not_certified`.
+    pub fn export_receipt(&self, position: u64) -> Result<String> {
+        self.update_engine(|engine, now| engine.export_receipt(now, position))
+    }
+
+    /// Returns the statement at the latest certified checkpoint. It needs no quorum.
+    pub fn export_statement(&self) -> Result<StatementView> {
+        self.update_engine(Engine::export_statement)
+    }
+
+    /// Gives notice of sleep to this group only, for example on walking away from a stall.
+    pub fn start_sleep(&self) -> Result<()> {
+        self.update_engine(Engine::sleep)
+    }
+
+    /// Wakes this group only.
+    pub fn end_sleep(&self) -> Result<()> {
+        self.update_engine(Engine::wake)
+    }
+
+    /// Starts closing the account, after its pending submissions.
+    pub fn leave_group(&self) -> Result<()> {
+        self.update_engine(Engine::leave)
+    }
+
+    /// Returns the group's diagnostic counters and gauges.
+    pub fn get_metrics(&self) -> Result<Metrics> {
+        self.read_engine(|engine| Ok(engine.get_metrics()))
+    }
+}
+
+impl HuddleGroup {
+    fn read_engine<T>(&self, query: impl FnOnce(&Engine) -> huddle_engine::Result<T>) -> Result<T> {
+        self.0.read(|engine, _| query(engine)).map_err(convert_error)
+    }
+
+    fn update_engine<T>(&self, command: impl FnOnce(&mut Engine, Instant) -> huddle_engine::Result<T>) -> Result<T> {
+        self.0.update(command).map_err(convert_error)
+    }
+}
+
+/// Final entries in log order, each exactly once. To resume, subscribe with the last processed position plus 1.
+#[derive(uniffi::Object)]
+pub struct EntrySubscription(Mutex<Subscription>);
+
+#[uniffi::export]
+impl EntrySubscription {
+    /// Waits for the next entry. A cancelled call may have consumed one, so subscribe again after cancelling.
+    pub async fn read_next_entry(&self) -> Result<EntryView> {
+        self.0.lock().await.next_entry().await.map_err(convert_error)
+    }
+}
+
+/// Signals when to redraw. Create it before the first query, so that no change is missed.
+#[derive(uniffi::Object)]
+pub struct ChangeWatcher(Mutex<watch::Receiver<()>>);
+
+#[uniffi::export]
+impl ChangeWatcher {
+    /// Waits for a change since the previous call. Stopping the node counts as one; the group's queries then fail.
+    pub async fn wait_for_change(&self) {
+        // An error means that the node and every handle to the group are gone.
+        let _ = self.0.lock().await.changed().await;
+    }
+}

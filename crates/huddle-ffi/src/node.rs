@@ -1,0 +1,125 @@
+//! One device.
+
+use std::sync::Arc;
+
+use huddle_engine::bindings::parse_argument;
+use huddle_engine::{GroupSettings, Metrics, Request, SubmissionId, TicketView};
+use huddle_ledger::Proof;
+use huddle_node::{Node, NodeConfig, Transport, TransportConfig};
+use huddle_types::{GroupId, PublicKey, TopUp};
+
+use crate::group::HuddleGroup;
+use crate::offline::parse_invite;
+use crate::transport::HostTransport;
+use crate::{Result, convert_error};
+
+/// One device, with one key, in any number of groups. Ordinary calls may sync the disk, so keep them off the UI thread.
+#[derive(uniffi::Object)]
+pub struct HuddleNode(Node);
+
+#[uniffi::export]
+impl HuddleNode {
+    /// Opens `data_directory` and restarts its groups on UDP. Exclude the directory from backups.
+    ///
+    /// `transport` is `multicast[:GROUP:PORT[@INTERFACE]]`, `unicast[:IP:PORT]` or `radio:HOST:PORT`. `quota_bytes`
+    /// limits the size of all groups' files, and defaults to 200 MB.
+    #[uniffi::constructor(default(quota_bytes = None))]
+    pub fn open_udp(data_directory: String, transport: &str, quota_bytes: Option<u64>) -> Result<Self> {
+        let transport = parse_argument::<TransportConfig>("transport", transport)?.open().map_err(convert_error)?;
+        open_node(data_directory, transport, quota_bytes)
+    }
+
+    /// Like `openUdp`, but the app carries the frames. Each call needs a new `transport`.
+    #[uniffi::constructor(default(quota_bytes = None))]
+    pub fn open_hosted(data_directory: String, transport: &HostTransport, quota_bytes: Option<u64>) -> Result<Self> {
+        open_node(data_directory, transport.claim_transport()?, quota_bytes)
+    }
+
+    /// Returns the key that identifies this device's account in every group.
+    pub fn get_public_key(&self) -> PublicKey {
+        self.0.get_public_key()
+    }
+
+    /// Founds a group with this device as its only member.
+    pub fn create_group(&self, settings: GroupSettings) -> Result<HuddleGroup> {
+        self.0.create_group(settings).map(HuddleGroup).map_err(convert_error)
+    }
+
+    /// Starts joining the group of `invite` under the display name `name`, and returns without waiting for the group.
+    pub fn join_group(&self, invite: &str, name: &str) -> Result<HuddleGroup> {
+        self.0.join_group(&parse_invite(invite)?, name).map(HuddleGroup).map_err(convert_error)
+    }
+
+    /// Returns the group with `group_id`.
+    pub fn get_group(&self, group_id: GroupId) -> Result<HuddleGroup> {
+        self.0.get_group(group_id).map(HuddleGroup).map_err(convert_error)
+    }
+
+    /// Lists every stored group, including those that the device has left.
+    pub fn list_groups(&self) -> Vec<Arc<HuddleGroup>> {
+        self.0.list_groups().into_iter().map(HuddleGroup).map(Arc::new).collect()
+    }
+
+    /// Stores the prepaid `ticket`, `huddle-ticket:...`. Adding it again changes nothing.
+    pub fn add_ticket(&self, ticket: &str) -> Result<TicketView> {
+        self.0.add_ticket(parse_argument("ticket", ticket)?).map(TicketView::from).map_err(convert_error)
+    }
+
+    /// Lists this device's tickets, oldest first.
+    pub fn list_tickets(&self) -> Vec<TicketView> {
+        self.0.list_tickets().into_iter().map(TicketView::from).collect()
+    }
+
+    /// Joins or wakes the group of the stall's `code` and pays its founder from a ticket. Returns the group in which to
+    /// wait for the submission `id`. Repeating a call with the same `id` never pays twice.
+    pub fn pay_stall(
+        &self,
+        code: &str,
+        name: &str,
+        id: SubmissionId,
+        amount: u64,
+        reference: String,
+    ) -> Result<HuddleGroup> {
+        let code = parse_invite(code)?;
+        self.0.pay_stall(&code, name, id, amount, reference).map_err(convert_error)?;
+        self.get_group(code.genesis.compute_group_id())
+    }
+
+    /// Submits `top_up`, `huddle-topup:...`, under `id` to the group that it names, and returns that group.
+    pub fn redeem_top_up(&self, id: SubmissionId, top_up: TopUp) -> Result<HuddleGroup> {
+        let group = self.get_group(top_up.group)?;
+        group.submit_request(id, Request::TopUp { top_up })?;
+        Ok(group)
+    }
+
+    /// Returns one proof file for each ticket that this device's groups show to have been drawn twice.
+    pub fn list_double_draw_proofs(&self) -> Vec<String> {
+        self.0.list_double_draw_proofs().into_iter().map(|proof| Proof::DoubleDraw(proof.into()).to_json()).collect()
+    }
+
+    /// Gives every group notice of sleep, which takes a few seconds at most. The app may then be suspended.
+    pub async fn enter_background(&self) {
+        self.0.enter_background().await;
+    }
+
+    /// Wakes every group, which then catches up and returns to the roster.
+    pub fn enter_foreground(&self) {
+        self.0.enter_foreground();
+    }
+
+    /// Returns the device's traffic counters.
+    pub fn get_metrics(&self) -> Metrics {
+        self.0.get_metrics()
+    }
+
+    /// Stops the node without notice and unlocks its data directory. Pending waits fail with `group_unavailable`.
+    pub fn stop_node(&self) {
+        self.0.close();
+    }
+}
+
+fn open_node(data_directory: String, transport: Arc<dyn Transport>, quota_bytes: Option<u64>) -> Result<HuddleNode> {
+    let quota_bytes = quota_bytes.unwrap_or(NodeConfig::DEFAULT_QUOTA_BYTES);
+    let config = NodeConfig { quota_bytes, ..NodeConfig::new(data_directory) };
+    Node::open(config, transport).map(HuddleNode).map_err(convert_error)
+}
