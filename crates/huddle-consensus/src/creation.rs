@@ -9,11 +9,14 @@ use crate::voter_set::{VoterIndex, VoterSet};
 const PIPELINE_EVENT_COUNT: usize = 640;
 const MIN_PIPELINE_DEPTH: usize = 8;
 const MAX_PIPELINE_DEPTH: usize = 16;
+/// Exposed forkers can certify events although nobody cites them, so certification alone does not bound the DAG.
+const MAX_LIVE_PIPELINE_COUNT: usize = 6;
 
 /// Returns whether `creator` has few enough uncertified events to create one for the sake of later blocks.
 pub(crate) fn has_pipeline_capacity(dag: &Dag, creator: VoterIndex) -> bool {
     let depth = (PIPELINE_EVENT_COUNT / dag.scope().voter_count()).clamp(MIN_PIPELINE_DEPTH, MAX_PIPELINE_DEPTH);
-    dag.iter_voter(creator).nth_back(depth - 1).is_none_or(|id| dag.is_certified(id))
+    let mut events = dag.iter_voter(creator);
+    events.len() < MAX_LIVE_PIPELINE_COUNT * depth && events.nth_back(depth - 1).is_none_or(|id| dag.is_certified(id))
 }
 
 /// The latest complete live event of each voter that is not exposed as a forker. A new event descends from all of them.

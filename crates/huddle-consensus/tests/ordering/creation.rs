@@ -40,6 +40,24 @@ fn dag_stops_growing_without_a_quorum_and_ordering_resumes() {
     }
 }
 
+#[test]
+fn dag_stops_growing_when_only_an_exposed_forker_completes_the_quorum() {
+    let mut network = Network::new(&Membership::new(4));
+    let twin = network.fork_member(2);
+    network.exchange_events(&[0, 1, 2, twin]);
+    network.members.pop();
+    let payment = network.create_edited_event(0, |body| body.payload = build_payload());
+    for _ in 0..20 {
+        network.run_until_idle(|voter| voter < 2);
+        network.deliver_all(2);
+        network.create_event(2);
+    }
+    assert!(network.events.iter().all(|event| event.id().sequence <= 100));
+
+    network.run_until_idle(|voter| voter != 2);
+    assert!(network.members[3].has_ordered(&payment));
+}
+
 /// Certification returns pipeline capacity, which hides the rule's other half unless voters spend it in isolation.
 #[test]
 fn election_completes_when_every_pipeline_is_full() {
