@@ -8,7 +8,8 @@ use huddle_catchup::CatchUp;
 use huddle_consensus::{Insertion, Output};
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    AccountId, Checkpoint, Event, EventId, Instant, LogRecord, OrderingState, Roster, Sequence, SignedHeader, VoterId,
+    AccountId, Checkpoint, Event, EventId, EventRef, Instant, LogRecord, OrderingState, Roster, Sequence, SignedHeader,
+    VoterId,
 };
 
 use super::Engine;
@@ -29,6 +30,8 @@ pub(super) struct OrderState {
     pub recently_ordered: VecDeque<Arc<Event>>,
     /// Events of voters whose admission this node has not executed yet.
     early_events: BTreeMap<EventId, Arc<Event>>,
+    /// The sorted events that consensus lacked at `missing_requested_at`.
+    missing_events: Vec<EventRef>,
     missing_requested_at: Instant,
 }
 
@@ -63,10 +66,7 @@ impl Engine {
 
     pub(super) fn order_received_events(&mut self) -> StoreResult<()> {
         if self.now - self.order.missing_requested_at >= MISSING_EVENT_INTERVAL {
-            self.order.missing_requested_at = self.now;
-            for event in self.consensus.list_missing_events() {
-                self.gossip.request_event(self.now, event);
-            }
+            self.request_missing_events();
         }
         while let Some(event) = self.take_admitted_event().or_else(|| self.gossip.poll_event()) {
             if event.id().voter >= self.ledger.next_voter_id() && event.id().sequence <= MAX_EARLY_SEQUENCE {
@@ -83,8 +83,19 @@ impl Engine {
             self.catch_up.handle_event(self.now, &event);
             self.record_carried_entries(&event);
             self.execute_ordered_events()?;
+            // A chain of refused events is admitted from its end, each event revealing the next.
+            if self.order.missing_events.binary_search(&event.to_ref()).is_ok() {
+                self.request_missing_events();
+            }
         }
         Ok(())
+    }
+
+    fn request_missing_events(&mut self) {
+        (self.order.missing_events, self.order.missing_requested_at) = (self.consensus.list_missing_events(), self.now);
+        for &event in &self.order.missing_events {
+            self.gossip.request_event(self.now, event);
+        }
     }
 
     /// Takes the next early event whose voter id has been assigned since it arrived.
