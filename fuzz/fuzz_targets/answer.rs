@@ -1,0 +1,61 @@
+//! Decodes and verifies the answers of catch-up, and answers its queries.
+
+#![no_main]
+
+use std::cell::RefCell;
+
+use huddle_catchup::wire::{Answer, Query};
+use huddle_fuzz::SAMPLE_GROUP;
+use huddle_fuzz::ledger_support::{ALICE, AcceptingVerifier};
+use huddle_ledger::verify_chain;
+use huddle_store::testing::Replica;
+use huddle_store::{SliceQuery, Store};
+use huddle_types::codec;
+
+thread_local! {
+    static SERVER: Store = {
+        let mut replica = Replica::new(&SAMPLE_GROUP, ALICE);
+        replica.follow_group(&SAMPLE_GROUP);
+        replica.store
+    };
+    static CLIENT: RefCell<Store> = RefCell::new(create_client());
+}
+
+/// Returns a store whose log is one gap.
+fn create_client() -> Store {
+    let mut replica = Replica::new(&SAMPLE_GROUP, ALICE);
+    SERVER.with(|server| replica.install_checkpoint(&SAMPLE_GROUP, server.get_certified_state().unwrap()));
+    replica.store
+}
+
+fn list_seeds() -> Vec<Vec<u8>> {
+    let chain = Answer::Chain(None, SAMPLE_GROUP.select_chain(&SAMPLE_GROUP.ledger.genesis().get_initial_roster()));
+    let runs = Answer::EpochRuns(Vec::from_iter(SERVER.with(|server| server.read_epoch_run(0)).unwrap()));
+    let slices = [None, Some((ALICE, 3))].map(|filter| {
+        let query = SliceQuery { range: create_client().get_log_gaps()[0].clone(), filter };
+        let slice = SERVER.with(|server| server.read_slice(&query)).unwrap().unwrap();
+        (Query::Slice(query), Answer::Slice(slice))
+    });
+    let others = [chain, runs].map(|answer| (Query::EpochRuns(0..1), answer));
+    slices.iter().chain(&others).map(codec::encode).collect()
+}
+
+fn check_input(input: &[u8]) {
+    let roster = SAMPLE_GROUP.ledger.genesis().get_initial_roster();
+    match codec::decode(input) {
+        Ok((Query::Slice(query), Answer::Slice(slice))) => {
+            SERVER.with(|server| server.read_slice(&query)).unwrap();
+            if CLIENT.with_borrow_mut(|client| client.insert_slice(&query, slice.clone())).unwrap() {
+                assert!(slice.records.iter().all(|(position, record)| SAMPLE_GROUP.log[*position as usize] == *record));
+                CLIENT.set(create_client());
+            }
+        }
+        Ok((_, Answer::Chain(pinned, chain))) => {
+            let _ = verify_chain(SAMPLE_GROUP.ledger.group(), &pinned.unwrap_or(roster), &chain, &AcceptingVerifier);
+        }
+        Ok((_, Answer::EpochRuns(runs))) => runs.iter().for_each(|run| _ = run.follows_roster(&roster)),
+        _ => {}
+    }
+}
+
+huddle_fuzz::define_target!(list_seeds, check_input);
