@@ -81,15 +81,19 @@ impl Engine {
         if self.now < self.contact.stale_until {
             return;
         }
-        let timeout = CONTACT_TIMEOUT.max(4 * self.gossip.get_period());
-        if self.now - std::mem::replace(&mut self.contact.last_frame_at, self.now) > timeout {
+        let was_far_ahead = self.gossip.is_group_far_ahead(self.now);
+        self.gossip.handle_frame(self.now, peer, frame);
+        // The members on this side of a partition were audible all along, but the rest of the group was not.
+        let is_first_from_ahead = !was_far_ahead && self.gossip.is_group_far_ahead(self.now);
+        let last_contact = if is_first_from_ahead { self.contact.since } else { self.contact.last_frame_at };
+        self.contact.last_frame_at = self.now;
+        if self.now - last_contact > CONTACT_TIMEOUT.max(4 * self.gossip.get_period()) {
             self.contact.since = self.now;
-            if self.catch_up.is_catching_up() && self.recovery.is_ready {
+            if self.catch_up.is_catching_up() && (self.recovery.is_ready || is_first_from_ahead) {
                 self.reset_contact();
                 self.start_catch_up();
             }
         }
-        self.gossip.handle_frame(self.now, peer, frame);
         self.creator.is_rule_stale = true;
     }
 
