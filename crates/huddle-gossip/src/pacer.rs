@@ -29,6 +29,8 @@ const SHARE_TOLERANCE: f64 = 1.05;
 const HEARD_TURN_COUNT: usize = 31;
 /// High enough that the signatures of a checkpoint do not change the period, which would reorder the speakers.
 const MAX_TURN_OVERLOAD: f64 = 1.7;
+/// A long period follows a change in frame size within about this time.
+const ADAPTATION_TIME: Duration = Duration::from_secs(5);
 const TURNS_PER_FEEDBACK: u64 = 8;
 const INITIAL_FRAME_BYTES: f64 = 140.0;
 const INITIAL_LOSS: f64 = 0.2;
@@ -200,7 +202,7 @@ impl Pacer {
         let is_overloaded = self.compute_overload_period() >= self.period;
         if self.turn_bytes > 0.0 {
             // The cap keeps the frames of an idle hour, or one burst of retransmissions, from setting the period.
-            let weight = if is_overloaded { 0.5 } else { 0.0625 };
+            let weight = if is_overloaded { 0.5 } else { self.period.div_duration_f64(ADAPTATION_TIME).clamp(0.0625, 0.5) };
             self.mean_turn_bytes += weight * (self.turn_bytes.min(4.0 * self.mean_turn_bytes) - self.mean_turn_bytes);
         }
         self.turn_bytes = 0.0;
@@ -210,7 +212,7 @@ impl Pacer {
         self.skip_past_turns(now);
         self.turn_count += 1;
         self.last_turn_at = now;
-        (is_overloaded || self.turn_count % TURNS_PER_FEEDBACK == 2).then(|| self.get_own_feedback())
+        (is_overloaded || self.period > ADAPTATION_TIME / 8 || self.turn_count % TURNS_PER_FEEDBACK == 2).then(|| self.get_own_feedback())
     }
 
     /// Records another voter's verified event, and the own event that it cites.

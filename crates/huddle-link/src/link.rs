@@ -130,7 +130,7 @@ impl Link {
             }
             report => self.send_packet(destination, Header::Gossip(report), frame),
         }
-        self.send_train_if_due(destination);
+        self.send_train_if_due(destination, TrafficClass::Gossip);
         Ok(())
     }
 
@@ -139,7 +139,9 @@ impl Link {
         check_length(payload, MAX_MESSAGE_BYTES)?;
         self.run_maintenance(now);
         let forwarding = self.router.originate_message(now, recipient, self.channel.get_topology());
+        let destination = forwarding.destination;
         self.forward_message(forwarding, payload);
+        self.send_train_if_due(destination, TrafficClass::Message);
         Ok(())
     }
 
@@ -325,8 +327,8 @@ impl Link {
         }
     }
 
-    fn send_train_if_due(&mut self, destination: Destination) {
-        let Some(plan) = self.channel.poll_train(destination, self.max_payload_bytes) else { return };
+    fn send_train_if_due(&mut self, destination: Destination, class: TrafficClass) {
+        let Some(plan) = self.channel.poll_train(destination, class, self.max_payload_bytes) else { return };
         for index in 0..plan.probe_count {
             let mut packet = encode_packet(Header::Probe(ProbeHeader { train_id: plan.train_id, index }), &[]);
             packet.resize(plan.datagram_bytes.saturating_sub(SEAL_OVERHEAD_BYTES).max(packet.len()), 0);

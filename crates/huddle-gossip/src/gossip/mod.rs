@@ -106,7 +106,7 @@ impl Gossip {
             pacer: Pacer::new(now, channel, rng.random()),
             responder: Responder::default(),
             budget: RecoveryBudget::default(),
-            unicast: (config.medium != Medium::Broadcast).then(|| Unicast::new(config.max_frame_bytes)),
+            unicast: (config.medium != Medium::Broadcast).then(|| Unicast::new(config.medium, config.max_frame_bytes)),
             history: FrameHistory::default(),
             events: VecDeque::new(),
             fork_proofs: VecDeque::new(),
@@ -245,8 +245,8 @@ impl Gossip {
     /// Updates the estimate from which the period is derived.
     pub fn set_channel(&mut self, channel: ChannelEstimate) {
         self.pacer.channel = channel;
-        if self.config.medium == Medium::SharedUnicast {
-            self.pacer.channel.airtime_share /= self.pool.table.get_voters().len().max(1) as f64;
+        if let Some(unicast) = &self.unicast {
+            self.pacer.channel.airtime_share *= unicast.get_share_factor(&self.pool);
         }
     }
 

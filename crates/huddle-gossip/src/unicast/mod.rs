@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{Destination, EventId, Instant, PeerId};
+use huddle_types::{Destination, EventId, Instant, Medium, PeerId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -25,8 +25,10 @@ use relay::{RelayLog, RelayedEvent};
 const FIRST_TURN_OFFSET: f64 = 0.55;
 /// With links to at least this fraction of the other voters, coded repair supplies the events of the rest.
 const MIN_DIRECT_FRACTION: f64 = 0.6;
-/// How much of a turn's copies may wait in the transport, whose queue is short and delays all other traffic.
+/// How much may wait in the transport, whose queue is short and delays all other traffic.
 const MAX_TRANSPORT_BACKLOG: Duration = Duration::from_millis(30);
+/// While most neighbors are non-voters, the group is forming, and its few voters use more of their links.
+const FORMATION_SHARE_FACTOR: f64 = 1.7;
 const MAX_QUEUED_COPIES: usize = 512;
 /// The fraction of a node's airtime that the frame overhead of relayed batches takes, which sets their interval.
 const RELAY_OVERHEAD_SHARE: f64 = 0.25;
@@ -40,6 +42,7 @@ const MIN_PULL_INTERVAL: Duration = Duration::from_millis(20);
 const PULL_ROUND_TRIPS: u32 = 8;
 
 pub(crate) struct Unicast {
+    medium: Medium,
     max_frame_bytes: usize,
     neighbors: Neighbors,
     is_voter: bool,
@@ -54,15 +57,16 @@ pub(crate) struct Unicast {
     frames: VecDeque<(Destination, Vec<u8>)>,
     /// Copies of frames for all neighbors, which are released at the bitrate of the link.
     copies: VecDeque<(Destination, Vec<u8>)>,
-    /// When the transport will have sent the released copies.
-    copies_sent_at: Instant,
+    /// When the transport will have sent the released frames.
+    transport_idle_at: Instant,
     /// The neighbor that was answered last. Answers rotate among the neighbors.
     answered_peer: PeerId,
 }
 
 impl Unicast {
-    pub fn new(max_frame_bytes: usize) -> Self {
+    pub fn new(medium: Medium, max_frame_bytes: usize) -> Self {
         Self {
+            medium,
             max_frame_bytes,
             neighbors: Neighbors::default(),
             is_voter: false,
@@ -74,13 +78,31 @@ impl Unicast {
             pull_count: 0,
             frames: VecDeque::new(),
             copies: VecDeque::new(),
-            copies_sent_at: Instant::default(),
+            transport_idle_at: Instant::default(),
             answered_peer: PeerId(0),
         }
     }
 
     pub fn restart_discovery(&mut self, now: Instant) {
         self.neighbors.restart_hellos(now);
+    }
+
+    /// Returns the factor that turns the link layer's share into this node's.
+    pub fn get_share_factor(&self, pool: &Pool) -> f64 {
+        let voter_count = pool.table.get_voters().len().max(1);
+        match self.medium {
+            Medium::SharedUnicast => (voter_count as f64).recip(),
+            _ if self.is_voter && self.neighbors.peers.len() > 4 * voter_count => FORMATION_SHARE_FACTOR,
+            _ => 1.0,
+        }
+    }
+
+    /// Returns the interval at which hellos would use all of the airtime. Non-voters send them too.
+    fn compute_hello_cost(&self, pool: &Pool, pacer: &Pacer) -> Duration {
+        let sender_count = if self.medium == Medium::SharedUnicast { self.count_neighbors() + 1 } else { 1 };
+        pacer.channel.get_frame_interval(0.0).mul_f64(self.get_share_factor(pool))
+            * self.count_neighbors()
+            * sender_count
     }
 
     pub fn count_neighbors(&self) -> u32 {
@@ -229,11 +251,12 @@ impl Unicast {
     /// Returns when the next hello, batch, pull or copy is due.
     pub fn poll_timeout(&self, pacer: &Pacer) -> Instant {
         let max_delay = self.get_batch_delay(pacer);
-        let queues = self.neighbors.peers.values().map(|neighbor| &neighbor.relay_queue);
+        let release_time = self.transport_idle_at.saturating_sub(MAX_TRANSPORT_BACKLOG / 3);
+let queues = self.neighbors.peers.values().map(|neighbor| &neighbor.relay_queue);
         queues
             .filter_map(|queue| queue.get_due_time(self.max_frame_bytes, max_delay))
-            .chain(self.get_pull_time(pacer))
-            .chain(self.copies.front().map(|_| self.copies_sent_at.saturating_sub(MAX_TRANSPORT_BACKLOG / 3)))
+            .map(|due| due.max(release_time)).chain(self.get_pull_time(pacer))
+            .chain(self.copies.front().map(|_| release_time))
             .fold(self.neighbors.next_hello_at, Instant::min)
     }
 
@@ -245,26 +268,20 @@ impl Unicast {
         rng: &mut impl Rng,
     ) -> Option<(Destination, Vec<u8>)> {
         if now >= self.neighbors.next_hello_at {
-            self.neighbors.record_hello(
-                now,
-                pacer.channel.get_frame_interval(0.0) * self.count_neighbors(),
-                pool.table.get_voters(),
-                rng,
-            );
+            self.neighbors.record_hello(now, self.compute_hello_cost(pool, pacer), pool.table.get_voters(), rng);
             self.send_sections(Destination::Broadcast, Vec::new(), pool);
         }
         if self.get_pull_time(pacer).is_some_and(|due| due <= now) {
             self.send_pull(now, pool, pacer);
         }
-        if self.frames.is_empty() {
+        // Events that wait here rather than in the transport are dropped once the neighbor turns out to hold them.
+let has_room = self.transport_idle_at - now <= MAX_TRANSPORT_BACKLOG;
+if has_room && self.frames.is_empty() && self.copies.is_empty() {
             self.send_batch(now, pool, pacer);
         }
-        self.frames.pop_front().or_else(|| {
-            let (destination, bytes) =
-                self.copies.pop_front_if(|_| self.copies_sent_at - now <= MAX_TRANSPORT_BACKLOG)?;
-            self.copies_sent_at = self.copies_sent_at.max(now) + compute_airtime(bytes.len(), pacer);
+        let (destination, bytes) = self.frames.pop_front().or_else(|| self.copies.pop_front_if(|_| has_room))?;
+            self.transport_idle_at = self.transport_idle_at.max(now) + compute_airtime(bytes.len(), pacer);
             Some((destination, bytes))
-        })
     }
 
     fn get_pull_time(&self, pacer: &Pacer) -> Option<Instant> {

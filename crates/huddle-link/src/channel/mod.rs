@@ -35,6 +35,8 @@ use crate::seal::SEAL_OVERHEAD_BYTES;
 const FRAMES_PER_TRAIN: [u32; 7] = [50, 100, 250, 600, 1500, 4000, 10_000];
 /// Trains are this many times rarer while another one may be in progress, because overlapping trains bias the fit.
 const OVERLAP_BACKOFF: u32 = 6;
+/// A message counts as this many gossip frames toward the next train, less the number of samples held.
+const MESSAGE_TRAIN_WEIGHT: u32 = 4;
 const TRAIN_AIRTIME_S: f64 = 0.06;
 /// One in this many trains has large probes, which separate the overhead of a frame from the cost of its bytes.
 const LARGE_TRAIN_PERIOD: u32 = 4;
@@ -193,14 +195,24 @@ impl ChannelEstimator {
         Some(Report::new(now, self.broadcast_count.wrapping_add(unicast_count), self.local_model, self.samples.len()))
     }
 
-    /// Returns the train to send after a gossip frame, if one is due. So probing costs nothing while the group is idle.
-    pub fn poll_train(&mut self, destination: Destination, max_datagram_bytes: usize) -> Option<TrainPlan> {
+    /// Returns the train to send after a datagram of `class`, if one is due. So an idle group sends no probes.
+    pub fn poll_train(
+        &mut self,
+        destination: Destination,
+        class: TrafficClass,
+        max_datagram_bytes: usize,
+    ) -> Option<TrainPlan> {
         let frames_per_train = FRAMES_PER_TRAIN[self.pooled_sample_count];
         let may_overlap =
             self.medium == Medium::SharedUnicast || self.neighbors.values().any(|peer| peer.train.is_some());
         let frames_per_train = frames_per_train.max(u32::from(may_overlap) * OVERLAP_BACKOFF * FRAMES_PER_TRAIN[0]);
+        // A crowd of joiners paces its messages by the estimate before there is any gossip.
+        let weight = match class {
+            TrafficClass::Gossip => 1,
+            _ => MESSAGE_TRAIN_WEIGHT.saturating_sub(self.pooled_sample_count as u32),
+        };
         let is_copied = destination == Destination::Broadcast && self.medium != Medium::Broadcast;
-        if is_copied || self.neighbors.len() == 0 || !self.rng.random_ratio(1, frames_per_train) {
+        if is_copied || self.neighbors.len() == 0 || !self.rng.random_ratio(weight, frames_per_train) {
             return None;
         }
         let mut datagram_bytes = self.mean_gossip_bytes as usize;
@@ -282,7 +294,8 @@ impl ChannelEstimator {
 
     /// Turns finished trains into samples, and returns whether there was one.
     fn collect_samples(&mut self, now: Instant) -> bool {
-        let rate_in_range = self.load.get_rate(TrafficClass::Gossip) * self.get_topology().get_hidden_factor().recip();
+        let rate_in_range = (self.load.get_rate(TrafficClass::Gossip) + self.load.get_rate(TrafficClass::Message))
+            * self.get_topology().get_hidden_factor().recip();
         let mut has_new_sample = false;
         for (peer, neighbor) in self.neighbors.iter_mut() {
             let train = neighbor.train.take_if(|train| train.is_finished(now));

@@ -43,7 +43,7 @@ impl Topology {
         match self.medium {
             Medium::Broadcast => (other_count / self.neighbor_count.max(1) as f64).clamp(1.0, MAX_HIDDEN_FACTOR),
             Medium::Unicast => 1.0,
-            Medium::SharedUnicast => other_count,
+            Medium::SharedUnicast => other_count.max(self.neighbor_count as f64),
         }
     }
 }

@@ -14,6 +14,8 @@ pub(super) const MAX_PROBE_COUNT: u8 = 80;
 const MIN_ARRIVAL_COUNT: usize = 4;
 /// The silence that ends a train.
 const TRAIN_TIMEOUT: Duration = Duration::from_millis(600);
+/// On an overloaded channel a train trickles in, and is split into samples of this length.
+const MAX_TRAIN_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct ProbeHeader {
@@ -66,7 +68,14 @@ impl TrainReceiver {
     }
 
     pub fn is_finished(&self, now: Instant) -> bool {
-        self.arrivals.last().is_none_or(|arrival| now - arrival.time >= TRAIN_TIMEOUT)
+        let Some((first, last)) = self.arrivals.first().zip(self.arrivals.last()) else { return true };
+        let mean_interval = (last.time - first.time) / self.arrivals.len() as u32;
+        let timeout = if self.arrivals.len() < MIN_ARRIVAL_COUNT {
+            MAX_TRAIN_DURATION
+        } else {
+            TRAIN_TIMEOUT.max(4 * mean_interval)
+        };
+        now - last.time >= timeout || self.arrivals.len() >= MIN_ARRIVAL_COUNT && now - first.time >= MAX_TRAIN_DURATION
     }
 
     /// Regresses arrival time and cross traffic on the probe index, which is independent of the jitter.
