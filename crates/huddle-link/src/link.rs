@@ -121,6 +121,7 @@ impl Link {
         check_length(frame, MAX_GOSSIP_BYTES)?;
         self.run_maintenance(now);
         let destination = self.resolve_destination(destination);
+        self.channel.record_gossip_frame(frame.len() + SEAL_OVERHEAD_BYTES, self.max_payload_bytes);
         // A report must not be the cause of fragmentation.
         let free_bytes = self.get_max_frame_bytes().checked_sub(frame.len());
         let has_room = free_bytes.is_none_or(|free_bytes| free_bytes >= REPORT_HEADER_BYTES);

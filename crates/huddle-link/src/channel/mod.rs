@@ -27,7 +27,7 @@ pub(crate) use train::ProbeHeader;
 use train::{MAX_PROBE_COUNT, MIN_PROBE_COUNT, TrainReceiver};
 
 use crate::api::Priority;
-use crate::packet::REPORT_HEADER_BYTES;
+
 use crate::peer_table::PeerTable;
 use crate::seal::SEAL_OVERHEAD_BYTES;
 
@@ -53,6 +53,9 @@ const MIN_RELATIVE_TRAIN_DELIVERY: f64 = 0.7;
 const SATURATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A saturated channel's throughput is measured with some error, so the fitted airtime may be this fraction of it.
 const SATURATION_TOLERANCE: f64 = 0.8;
+/// The cost of reports and fragmentation is averaged over at least this many frames, and decays by this per update.
+const EXPANSION_WINDOW_FRAMES: f64 = 16.0;
+const EXPANSION_DECAY: f64 = 0.9;
 const INITIAL_GOSSIP_BYTES: f64 = 128.0;
 const GOSSIP_BYTES_GAIN: f64 = 1.0 / 16.0;
 
@@ -83,6 +86,9 @@ pub(crate) struct ChannelEstimator {
     heard: Traffic,
     /// Datagrams sent to all neighbors, modulo 2^16. It starts at random so that receivers notice a restart.
     broadcast_count: u16,
+    /// Decaying sums of the gossip frames sent, as if each were one datagram, and of the datagrams that they took.
+    gossip_frames: Traffic,
+    gossip_datagrams: Traffic,
     mean_gossip_bytes: f64,
     frames_since_report: u32,
     is_latest_report_delayed: bool,
@@ -111,6 +117,8 @@ impl ChannelEstimator {
             shares: load.compute_shares(AirtimeModel::INITIAL, Topology { medium, voter_count: 0, neighbor_count: 0 }),
             load,
             heard: Traffic::default(),
+            gossip_frames: Traffic::from_datagram(0),
+            gossip_datagrams: Traffic::from_datagram(0),
             mean_gossip_bytes: INITIAL_GOSSIP_BYTES,
             frames_since_report: 0,
             is_latest_report_delayed: false,
@@ -146,6 +154,13 @@ impl ChannelEstimator {
         }
     }
 
+    /// Accounts for a gossip frame that would take `datagram_bytes` without a report or fragmentation.
+    pub fn record_gossip_frame(&mut self, datagram_bytes: usize, max_datagram_bytes: usize) {
+        self.mean_gossip_bytes +=
+            GOSSIP_BYTES_GAIN * (datagram_bytes.min(max_datagram_bytes) as f64 - self.mean_gossip_bytes);
+        self.gossip_frames += Traffic::from_datagram(datagram_bytes);
+    }
+
     pub fn record_sent(&mut self, destination: Destination, class: TrafficClass, datagram_bytes: usize) {
         let copy_count = self.get_topology().count_copies(destination);
         self.load.record_traffic(class, Traffic::from_datagram(datagram_bytes) * copy_count as f64);
@@ -155,7 +170,7 @@ impl ChannelEstimator {
                 * (self.delivery_ratio / self.get_topology().get_hidden_factor());
         }
         if class == TrafficClass::Gossip {
-            self.mean_gossip_bytes += GOSSIP_BYTES_GAIN * (datagram_bytes as f64 - self.mean_gossip_bytes);
+            self.gossip_datagrams += Traffic::from_datagram(datagram_bytes);
         }
         match destination {
             Destination::Broadcast => self.broadcast_count = self.broadcast_count.wrapping_add(1),
@@ -233,6 +248,10 @@ impl ChannelEstimator {
         {
             self.delivery_ratio = ratio.clamp(MIN_DELIVERY_RATIO, 1.0);
         }
+        if self.gossip_frames.frame_count > EXPANSION_WINDOW_FRAMES {
+            self.gossip_frames = self.gossip_frames * EXPANSION_DECAY;
+            self.gossip_datagrams = self.gossip_datagrams * EXPANSION_DECAY;
+        }
         self.samples.remove_expired(now);
         self.detect_saturation(now);
         let expired_saturation = self.saturation.take_if(|(time, _)| now - *time >= SATURATION_TIMEOUT);
@@ -280,12 +299,12 @@ impl ChannelEstimator {
         ((TRAIN_AIRTIME_S / self.pooled_model.compute_airtime_s(probe)) as u8).clamp(MIN_PROBE_COUNT, MAX_PROBE_COUNT)
     }
 
-    /// Returns the expected airtime of probes and reports, as a fraction of gossip's.
+    /// Returns the expected airtime of probes, reports and fragmentation, as a fraction of gossip's.
     fn compute_relative_cost(&self) -> f64 {
         let probe_count = f64::from(self.compute_probe_count(self.get_mean_frame()));
-        let report_cost = REPORT_HEADER_BYTES as f64 / (self.mean_gossip_bytes + self.pooled_model.overhead_bytes);
-        probe_count / f64::from(FRAMES_PER_TRAIN[self.pooled_sample_count])
-            + report_cost / f64::from(FRAMES_PER_REPORT[self.pooled_sample_count])
+        let expansion = self.pooled_model.compute_airtime_s(self.gossip_datagrams)
+            / self.pooled_model.compute_airtime_s(self.gossip_frames);
+        probe_count / f64::from(FRAMES_PER_TRAIN[self.pooled_sample_count]) + expansion - 1.0
     }
 
     fn get_mean_frame(&self) -> Traffic {
