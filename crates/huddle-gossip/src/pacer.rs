@@ -202,7 +202,8 @@ impl Pacer {
         let is_overloaded = self.compute_overload_period() >= self.period;
         if self.turn_bytes > 0.0 {
             // The cap keeps the frames of an idle hour, or one burst of retransmissions, from setting the period.
-            let weight = if is_overloaded { 0.5 } else { self.period.div_duration_f64(ADAPTATION_TIME).clamp(0.0625, 0.5) };
+            let weight =
+                if is_overloaded { 0.5 } else { self.period.div_duration_f64(ADAPTATION_TIME).clamp(0.0625, 0.5) };
             self.mean_turn_bytes += weight * (self.turn_bytes.min(4.0 * self.mean_turn_bytes) - self.mean_turn_bytes);
         }
         self.turn_bytes = 0.0;
@@ -212,7 +213,8 @@ impl Pacer {
         self.skip_past_turns(now);
         self.turn_count += 1;
         self.last_turn_at = now;
-        (is_overloaded || self.period > ADAPTATION_TIME / 8 || self.turn_count % TURNS_PER_FEEDBACK == 2).then(|| self.get_own_feedback())
+        (is_overloaded || self.period > ADAPTATION_TIME / 8 || self.turn_count % TURNS_PER_FEEDBACK == 2)
+            .then(|| self.get_own_feedback())
     }
 
     /// Records another voter's verified event, and the own event that it cites.

@@ -252,10 +252,11 @@ impl Unicast {
     pub fn poll_timeout(&self, pacer: &Pacer) -> Instant {
         let max_delay = self.get_batch_delay(pacer);
         let release_time = self.transport_idle_at.saturating_sub(MAX_TRANSPORT_BACKLOG / 3);
-let queues = self.neighbors.peers.values().map(|neighbor| &neighbor.relay_queue);
+        let queues = self.neighbors.peers.values().map(|neighbor| &neighbor.relay_queue);
         queues
             .filter_map(|queue| queue.get_due_time(self.max_frame_bytes, max_delay))
-            .map(|due| due.max(release_time)).chain(self.get_pull_time(pacer))
+            .map(|due| due.max(release_time))
+            .chain(self.get_pull_time(pacer))
             .chain(self.copies.front().map(|_| release_time))
             .fold(self.neighbors.next_hello_at, Instant::min)
     }
@@ -275,13 +276,13 @@ let queues = self.neighbors.peers.values().map(|neighbor| &neighbor.relay_queue)
             self.send_pull(now, pool, pacer);
         }
         // Events that wait here rather than in the transport are dropped once the neighbor turns out to hold them.
-let has_room = self.transport_idle_at - now <= MAX_TRANSPORT_BACKLOG;
-if has_room && self.frames.is_empty() && self.copies.is_empty() {
+        let has_room = self.transport_idle_at - now <= MAX_TRANSPORT_BACKLOG;
+        if has_room && self.frames.is_empty() && self.copies.is_empty() {
             self.send_batch(now, pool, pacer);
         }
         let (destination, bytes) = self.frames.pop_front().or_else(|| self.copies.pop_front_if(|_| has_room))?;
-            self.transport_idle_at = self.transport_idle_at.max(now) + compute_airtime(bytes.len(), pacer);
-            Some((destination, bytes))
+        self.transport_idle_at = self.transport_idle_at.max(now) + compute_airtime(bytes.len(), pacer);
+        Some((destination, bytes))
     }
 
     fn get_pull_time(&self, pacer: &Pacer) -> Option<Instant> {

@@ -101,7 +101,7 @@ impl RelayQueue {
     /// Forgets an event that has left the log.
     pub fn remove_event(&mut self, id: EventId) {
         self.sends.remove(&id);
-self.events.retain(|event| event.id != id);
+        self.events.retain(|event| event.id != id);
     }
 
     /// Returns when the next batch is due: once it fills a frame, or one of its events is `max_delay` old.

@@ -41,7 +41,11 @@ const TIME_CONSTANT_S: f64 = 1.0;
 /// Long enough that one sender's burst does not lower the effective number of senders.
 const SENDER_TIME_CONSTANT_S: f64 = 8.0;
 /// Airtime that other groups release is taken slowly, because all remaining groups take it at once.
-const RELEASE_TIME_CONSTANT_S: f64 = 8.0;
+const RELEASE_TIME_CONSTANT_S: f64 = 15.0;
+/// Below this utilization a group's gossip counts as idle.
+const IDLE_UTILIZATION: f64 = 0.03;
+/// The most of the target that an idle group sets aside for other groups, which may wake when it does.
+const MAX_RESERVED_FRACTION: f64 = 0.7;
 /// Control traffic comes in bursts, whose cost gossip repays slowly.
 const CONTROL_TIME_CONSTANT_S: f64 = 30.0;
 
@@ -91,7 +95,7 @@ impl LoadMeter {
         }
     }
 
-    pub fn update_rates(&mut self, now: Instant, elapsed_s: f64, model: AirtimeModel) {
+    pub fn update_rates(&mut self, now: Instant, elapsed_s: f64, model: AirtimeModel, voter_count: usize) {
         self.foreign_senders.remove_expired(now);
         for (_, meter) in self.foreign_senders.iter_mut() {
             meter.update_rate(elapsed_s, SENDER_TIME_CONSTANT_S);
@@ -104,6 +108,12 @@ impl LoadMeter {
         let weight = 1.0 - (-elapsed_s / CONTROL_TIME_CONSTANT_S).exp();
         self.control_utilization += weight * (utilization - self.control_utilization);
         let foreign = self.compute_utilization(TrafficClass::Foreign, model).min(1.0);
+        if self.compute_utilization(TrafficClass::Gossip, model) < IDLE_UTILIZATION {
+            let foreign_fraction =
+                self.foreign_senders.len() as f64 / (self.foreign_senders.len() + voter_count).max(1) as f64;
+            self.foreign_utilization =
+                self.foreign_utilization.max(SHARED_TARGET * foreign_fraction.min(MAX_RESERVED_FRACTION));
+        }
         let own = self.compute_utilization(TrafficClass::Gossip, model)
             + self.compute_utilization(TrafficClass::Message, model);
         let backoff_rate = if foreign + own > FULL_UTILIZATION { BACKOFF_RATES.0 } else { BACKOFF_RATES.1 };

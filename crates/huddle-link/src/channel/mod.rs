@@ -242,7 +242,7 @@ impl ChannelEstimator {
 
     /// Recomputes the estimate from the observations of the last `elapsed`, which must be positive.
     pub fn update_estimate(&mut self, now: Instant, elapsed: Duration) {
-        self.load.update_rates(now, elapsed.as_secs_f64(), self.pooled_model);
+        self.load.update_rates(now, elapsed.as_secs_f64(), self.pooled_model, self.voter_count);
         if let Some(ratio) =
             compute_median(self.neighbors.values().filter_map(|peer| peer.reports.get_delivery_ratio()))
         {
