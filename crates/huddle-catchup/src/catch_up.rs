@@ -11,7 +11,7 @@ use rand::SeedableRng;
 use crate::client::{CheckpointClient, RecordClient};
 use crate::context::Shared;
 use crate::server::{CheckpointServer, QueryServer};
-use crate::wire::Progress;
+use crate::wire::{Progress, Query};
 use crate::{CatchUpStatistics, Context, Message, Output};
 
 /// A member that is catching up itself answers a request only after two attempts have found no other.
@@ -143,6 +143,8 @@ impl CatchUp {
             Message::Query(responders, query) => {
                 if query.get_priority() == Priority::Spare {
                     self.record_client.handle_overheard_backfill(context.now);
+                } else if matches!(query, Query::Slice(_)) {
+                    self.record_client.handle_overheard_history_query(context.now);
                 }
                 if let Some(client) = &mut self.checkpoint_client {
                     client.handle_overheard_query(context.now, responders, &query);
@@ -183,7 +185,7 @@ impl CatchUp {
             return self.record_client.advance(context, &mut self.shared);
         };
         if let Some(output) = client.advance(context, &mut self.shared)? {
-            self.record_client.delay_history(context.now, &mut self.shared, client.other_clients.len());
+            self.record_client.delay_history(context.now, client.other_clients.len() as u32);
             self.shared.outputs.push_back(output);
             self.stop(context);
         }

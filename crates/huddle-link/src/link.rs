@@ -172,10 +172,10 @@ impl Link {
         self.blob_client.cancel_fetch(id);
     }
 
-    /// Returns when the spare-priority transfers in range are presumed to have ended. Starting a fetch only then keeps
+    /// Returns when the transfers of `priority` in range are presumed to have ended. Starting a fetch only then keeps
     /// the number of simultaneous senders low, each of which has a minimum rate.
-    pub fn get_spare_airtime_free_time(&self) -> Instant {
-        self.blob_server.get_free_time(Priority::Spare)
+    pub fn get_airtime_free_time(&self, priority: Priority) -> Instant {
+        self.blob_server.get_free_time(priority)
     }
 
     /// Returns the next output for the layers above.

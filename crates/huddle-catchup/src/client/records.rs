@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use huddle_ledger::Ledger;
-use huddle_link::{BlobId, Sender};
+use huddle_link::{BlobId, Priority, Sender};
 use huddle_store::{EpochRun, LogSlice, Result, SliceQuery, Store};
 use huddle_types::{AccountId, Instant, PeerId, Position};
 use rand::RngExt;
@@ -16,12 +16,14 @@ use crate::wire::{Answer, Digest, Query, ReplyBody};
 use crate::{Context, Output};
 
 const MAX_REVIVAL_COUNT: usize = 64;
-/// The time from a neighbor's backfill query until the symbols that answer it occupy the spare airtime.
-const BACKFILL_SETUP_DURATION: Duration = Duration::from_millis(400);
+/// The time from a neighbor's query until the symbols that answer it occupy the channel.
+const TRANSFER_SETUP_DURATION: Duration = Duration::from_millis(400);
 /// The longest random delay per voter with which members compete for the spare airtime.
 const BACKFILL_JITTER_PER_VOTER: Duration = Duration::from_millis(25);
-/// The longest random delay of the first history query, per member that caught up at the same time.
+/// The longest random delay of a history query, per member that caught up at the same time.
 const HISTORY_JITTER_PER_CLIENT: Duration = Duration::from_millis(100);
+/// How long, per such member, a history query yields to other transfers at most.
+const HISTORY_DEFERRAL_PER_CLIENT: Duration = Duration::from_secs(2);
 /// The pause after a query that no member could answer. It doubles with each further one.
 const BACKFILL_PAUSE: Duration = Duration::from_secs(2);
 const MAX_PAUSE_DOUBLING_COUNT: u32 = 8;
@@ -44,6 +46,9 @@ pub(crate) struct RecordClient {
     history_sources: BTreeSet<PeerId>,
     /// No history query is sent before this time.
     history_time: Instant,
+    /// Until this time, history queries wait for other members' transfers to end.
+    history_deadline: Instant,
+    max_history_jitter: Duration,
     revivals: Vec<AccountId>,
     /// How many of the missing parts, newest first, are skipped because no member could supply them.
     backfill_offset: usize,
@@ -60,14 +65,20 @@ impl RecordClient {
         is_added
     }
 
-    /// Spreads the history queries of this client and `other_client_count` others that share its checkpoint.
-    pub fn delay_history(&mut self, now: Instant, shared: &mut Shared, other_client_count: usize) {
-        self.history_time =
-            now + HISTORY_JITTER_PER_CLIENT.mul_f64(other_client_count as f64 * shared.rng.random::<f64>());
+    /// Makes this client and `other_client_count` others that share its checkpoint fetch their histories one at a time,
+    /// after their pending entries. Together they would overload the channel.
+    pub fn delay_history(&mut self, now: Instant, other_client_count: u32) {
+        self.max_history_jitter = HISTORY_JITTER_PER_CLIENT * other_client_count;
+        self.history_time = now + self.max_history_jitter;
+        self.history_deadline = now + HISTORY_DEFERRAL_PER_CLIENT * other_client_count;
+    }
+
+    pub fn handle_overheard_history_query(&mut self, now: Instant) {
+        self.history_time = self.history_time.max(now + TRANSFER_SETUP_DURATION);
     }
 
     pub fn handle_overheard_backfill(&mut self, now: Instant) {
-        self.backfill_time = self.backfill_time.max(now + BACKFILL_SETUP_DURATION);
+        self.backfill_time = self.backfill_time.max(now + TRANSFER_SETUP_DURATION);
     }
 
     pub fn handle_reply(&mut self, now: Instant, sender: Sender, digest: Digest, body: &ReplyBody) {
@@ -109,11 +120,14 @@ impl RecordClient {
         };
         let requester = &mut self.requesters[kind as usize];
         requester.set_query(context.now, context.link, query.clone());
-        if kind == Kind::History && context.now < self.history_time {
-            requester.postpone_send(self.history_time);
+        if kind == Kind::History && context.now < self.history_deadline && requester.is_send_due(context.now) {
+            let free_time = self.history_time.max(context.link.get_airtime_free_time(Priority::Urgent));
+            if context.now < free_time {
+                requester.postpone_send(free_time + self.max_history_jitter.mul_f64(shared.rng.random()));
+            }
         }
         if kind == Kind::Backfill && requester.is_send_due(context.now) {
-            let free_time = self.backfill_time.max(context.link.get_spare_airtime_free_time());
+            let free_time = self.backfill_time.max(context.link.get_airtime_free_time(Priority::Spare));
             if context.now < free_time {
                 let max_jitter = BACKFILL_JITTER_PER_VOTER * ledger.roster().voters.len() as u32;
                 requester.postpone_send(free_time + max_jitter.mul_f64(shared.rng.random()));

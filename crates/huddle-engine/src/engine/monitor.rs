@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_link::{MemberId, PeerTable, RateLimit, Recipient, Sender, TokenBucket};
-use huddle_types::{Instant, Item, MAX_VOTERS, Medium, PeerId, Roster, Voter, VoterId};
+use huddle_types::{Instant, Item, Medium, Roster, Voter, VoterId};
 
 use super::Engine;
 use crate::message::Message;
@@ -25,8 +25,8 @@ const PING_LIMIT: RateLimit = RateLimit { tokens_per_s: 4.0, burst_tokens: 8.0 }
 pub(super) struct Monitor {
     /// When a message last came from each voter.
     heard_at: BTreeMap<MemberId, Option<Instant>>,
-    /// The members outside the roster that sent a message recently.
-    non_voters: BTreeMap<PeerId, (MemberId, Instant)>,
+    /// The origin and time of each peer's last message.
+    senders: PeerTable<Option<(MemberId, Instant)>>,
     successor: Option<Voter>,
     /// The start of the successor's silence, and the number of pings since.
     silent_since: Instant,
@@ -50,18 +50,15 @@ impl Monitor {
 
 impl Engine {
     pub(super) fn record_heard_member(&mut self, sender: Sender) {
-        let Monitor { heard_at, non_voters, .. } = &mut self.monitor;
-        non_voters.retain(|_, (member, at)| self.now - *at < NON_VOTER_TIMEOUT && !heard_at.contains_key(member));
-        match heard_at.get_mut(&sender.member) {
-            Some(heard_at) => *heard_at = Some(self.now),
-            None if non_voters.len() < MAX_VOTERS => drop(non_voters.insert(sender.peer, (sender.member, self.now))),
-            None => {}
-        }
+        *self.monitor.senders.get_or_insert(self.now, sender.peer) = Some((sender.member, self.now));
+        self.monitor.heard_at.entry(sender.member).and_modify(|heard_at| *heard_at = Some(self.now));
     }
 
     /// Estimates how many other members are joining or returning at the same time as this one.
     pub(super) fn count_other_non_voters(&self) -> usize {
-        self.monitor.non_voters.len()
+        let recent =
+            self.monitor.senders.values().flatten().filter(|(_, heard_at)| self.now - *heard_at < NON_VOTER_TIMEOUT);
+        recent.filter(|(member, _)| !self.monitor.heard_at.contains_key(member)).count()
     }
 
     pub(super) fn get_last_heard(&self, voter: &Voter) -> Option<Instant> {
