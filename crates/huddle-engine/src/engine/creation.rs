@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{Event, EventBody, EventId, EventRef, Height, Item, Nonce, Payload, Sequence, VoterId};
+use huddle_types::{Event, EventBody, EventId, EventRef, Height, Item, Nonce, Payload, Sequence, VoterId, codec};
 use rand::RngExt;
 
 use super::Engine;
@@ -14,6 +14,8 @@ pub(super) const MAX_ENTRY_BYTES: usize = 1024;
 const MAX_LAGGING_EVENT_COUNT: Sequence = 40;
 /// By how much a voter's entries may grow from one event to the next, so that the period can follow a surge of load.
 const ENTRY_BYTES_STEP: usize = 64;
+/// Beyond this the group is at its capacity: more would lengthen the period and add little throughput.
+const MAX_PAYLOAD_BYTES_PER_PERIOD: f64 = 8192.0;
 
 #[derive(Default)]
 pub(super) struct Creator {
@@ -25,10 +27,26 @@ pub(super) struct Creator {
     /// The first nonce that no event of `voter` holds, as far as this run knows.
     unsent_nonce: Nonce,
     last_entry_bytes: usize,
+    /// A moving average over the other voters' events.
+    mean_payload_bytes: f64,
     signed_checkpoint: Option<Height>,
 }
 
 impl Creator {
+    pub fn record_payload(&mut self, payload: &Payload) {
+        self.mean_payload_bytes += (codec::get_encoded_size(payload) as f64 - self.mean_payload_bytes) / 32.0;
+    }
+
+    /// Returns how many bytes of own entries the next event may hold.
+    fn take_entry_budget(&mut self, voter_count: usize) -> usize {
+        let last_bytes = std::mem::take(&mut self.last_entry_bytes);
+        if self.mean_payload_bytes * voter_count as f64 > MAX_PAYLOAD_BYTES_PER_PERIOD {
+            (last_bytes * 3 / 4).max(ENTRY_BYTES_STEP)
+        } else {
+            (last_bytes + ENTRY_BYTES_STEP).min(MAX_ENTRY_BYTES)
+        }
+    }
+
     pub fn set_voter(&mut self, voter: Option<VoterId>) {
         if voter != self.voter {
             *self = Self { voter, is_rule_stale: true, ..Self::default() };
@@ -139,9 +157,9 @@ impl Engine {
             self.creator.signed_checkpoint = Some(height);
             payload.items.extend(self.ledger.sign_checkpoint(&self.secret_key));
         }
-        let max_bytes = (std::mem::take(&mut self.creator.last_entry_bytes) + ENTRY_BYTES_STEP).min(MAX_ENTRY_BYTES);
+        let max_bytes = self.creator.take_entry_budget(self.ledger.roster().voters.len());
         if let Some(entries) = self.outbox.build_entries(self.get_own_account(), self.creator.unsent_nonce, max_bytes) {
-            self.creator.last_entry_bytes = huddle_types::codec::get_encoded_size(&entries);
+            self.creator.last_entry_bytes = codec::get_encoded_size(&entries);
             let end_nonce = entries.first_nonce + entries.operations.len() as u64;
             if payload.try_push(Item::Own(entries)).is_ok() {
                 self.creator.unsent_nonce = end_nonce;

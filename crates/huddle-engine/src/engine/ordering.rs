@@ -82,6 +82,7 @@ impl Engine {
             }
             self.catch_up.handle_event(self.now, &event);
             self.record_carried_entries(&event);
+            self.creator.record_payload(&event.body().payload);
             self.execute_ordered_events()?;
             // A chain of refused events is admitted from its end, each event revealing the next.
             if self.order.missing_events.binary_search(&event.to_ref()).is_ok() {
