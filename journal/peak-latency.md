@@ -1,0 +1,46 @@
+# Latency under churn
+
+## Problem
+
+With no faults, 80 members reached p99 0.91 s as soon as the whole system ran. With churn (`peak.toml`, 300 s, about 25
+returns from sleep) the simulator gave 1.9 and 3.3 s on two seeds, with stalls of 9.5 and 6.8 s. A 120 s run had shown
+0.92 s and hidden this, because few sleepers wake that early. Plotting period, requests and latency per second showed
+that every slow second followed a catch-up.
+
+## Steps
+
+Each row adds to the one above. Figures are p99 in ms from `huddle-bench sim`, seed 1, with seed 2 in parentheses. Other
+fixes landed between rows, and any change reshuffles a run, which moves p99 by about 5%, or more while catch-ups
+overload the channel.
+
+| Change | p99 | Cause |
+| --- | --- | --- |
+| Start | 1929 (3251) | |
+| Widen the coding window only when over a third of the neighbours lag; restart a full decoder | 1157 (1197) | One returner's lag widened every symbol to 720 events. The next returner's decoder filled with events that it did not need and stayed full. The period went from 270 to 580 ms. |
+| Urgent bulk transfer fills the channel to 87%, not 97% | 984 | The checkpoint's signatures arrive at the same time and add half to a period's bytes. Each catch-up raised the group's median to 1.2 to 1.6 s for two seconds. |
+
+The second step is a trade-off. On seven returns in 90 s:
+
+| Bulk target | p99, ms | Catch-up p50, ms |
+| --- | --- | --- |
+| 97% | 1280 | 2196 |
+| 85% | 951 | 2667 |
+| 78% | 941 | 3306 |
+
+## What did not help
+
+| Attempt | Result |
+| --- | --- |
+| Half of the voters sign a checkpoint one turn later | 1223 against 1080 on `peak.toml`, and 1280 against 1212 on seven returns. Removed before it was committed. |
+| A load meter of 0.3 s instead of 1 s for the bulk rate | 998 against 984 |
+| Gossip does not yield to bursts of messages | 1381 against 1223 |
+| 68% instead of 67% airtime, with half that yield | 1198, and 70.1% airtime |
+| Repair surplus of 1.1 instead of 0.8; with a window of 52 events | 1019; 1017 |
+| Four extra symbols per lag report instead of one, on `fading.toml` | 23,600 against 9,902 |
+
+## Where the time goes
+
+At 80 voters a turn takes about 290 bytes of airtime: 100 of radio overhead, 9 of encryption, 64 of signature, about 25
+of header, parents and entries, and the rest repair. That gives a period of about 275 ms. A payment waits up to one
+period for its payer's turn, and then takes two or three phases of a link delay and part of a period each. The fixed 173
+bytes alone would give a period of 165 ms, so repair data is the largest item that is left.
