@@ -54,6 +54,8 @@ pub struct Gossip {
     own_voter: Option<VoterId>,
     /// The id under which this node answers requests. It outlasts the node's term in the roster.
     serving_voter: Option<VoterId>,
+    /// Its earlier ids, by which members in earlier epochs still address it.
+    former_voters: Vec<VoterId>,
     pool: Pool,
     coder: Coder,
     pacer: Pacer,
@@ -101,6 +103,7 @@ impl Gossip {
             config,
             own_voter: None,
             serving_voter: None,
+            former_voters: Vec::new(),
             pool: Pool::new(config.group, verifier),
             coder: Coder::default(),
             pacer: Pacer::new(now, channel, rng.random()),
@@ -182,7 +185,9 @@ impl Gossip {
             unicast.set_roster(own_voter.is_some(), &self.pool);
         }
         self.budget.total_drained_at.take_if(|_| own_voter.is_none());
-        self.serving_voter = own_voter.or(self.serving_voter);
+        let previous_voter = own_voter.and_then(|voter| self.serving_voter.replace(voter));
+        self.former_voters.extend(previous_voter.filter(|_| previous_voter != own_voter));
+        self.former_voters.retain(|&voter| self.pool.table.get_chain(voter).is_some());
         self.replay_unread_frames();
     }
 

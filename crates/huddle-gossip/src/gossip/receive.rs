@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use huddle_types::{Event, EventId, ForkProof, Instant, PeerId, VoterId};
 use rand::RngExt;
+use rustc_hash::FxHashSet;
 
 use super::Gossip;
 use crate::coding::Confidence;
@@ -25,6 +26,7 @@ struct HeardFrame {
     peer: PeerId,
     bytes: Box<[u8]>,
     is_read: bool,
+    has_event: bool,
 }
 
 impl HeardFrame {
@@ -54,6 +56,12 @@ impl FrameHistory {
 
     pub fn get_last_heard(&self) -> Instant {
         self.frames.back().map_or(Instant::default(), |frame| frame.heard_at)
+    }
+
+    /// Returns whether the latest events came from more peers than can be dishonest among `voter_count` voters.
+    fn has_honest_creator(&self, voter_count: usize) -> bool {
+        let recent = self.frames.iter().rev().take(2 * voter_count).filter(|frame| frame.has_event);
+        3 * recent.map(|frame| frame.peer).collect::<FxHashSet<_>>().len() >= voter_count
     }
 
     fn is_mostly_unread(&self) -> bool {
@@ -100,14 +108,17 @@ impl Gossip {
         }
         let is_read = result != Err(WireError::UnknownEpoch);
         self.statistics.malformed_frames += u64::from(result.is_err());
-        self.history.push(HeardFrame { heard_at: now, peer, bytes: bytes.into(), is_read });
+        self.history.push(HeardFrame { heard_at: now, peer, bytes: bytes.into(), is_read, has_event });
         // A few frames of an unknown epoch more likely come from members that are behind.
         if !is_read && self.history.is_mostly_unread() {
             self.pool.far_ahead_at = Some(now);
         }
         // A group that keeps creating events can certify a checkpoint, and outruns any replay.
-        let is_group_busy = self.recent_event_frames.count_ones() > 3 * u16::BITS / 4;
-        if self.is_behind(now) && (is_group_busy || self.behind_since.is_none()) {
+        let is_group_busy = || {
+            self.recent_event_frames.count_ones() > 3 * u16::BITS / 4
+                && self.history.has_honest_creator(self.pool.table.get_voters().len())
+        };
+        if self.is_behind(now) && (is_group_busy() || self.behind_since.is_none()) {
             self.behind_since = Some(now);
         }
     }
@@ -244,7 +255,10 @@ impl Gossip {
         if self.pool.peers.is_trusted(peer) {
             self.pool.missing.defer_requested(now, &request.ranges);
         }
-        let Some(own_voter) = self.serving_voter else { return };
+        let Some(serving_voter) = self.serving_voter else { return };
+        let request_voters = self.get_epochs().get_voters(request.epoch.into()).unwrap_or_default();
+        let own_voter =
+            *self.former_voters.iter().find(|voter| request_voters.contains(voter)).unwrap_or(&serving_voter);
         let round_trip = self.pacer.get_round_trip();
         if request.ranges.is_empty() && request.relay == own_voter {
             self.summary_epoch = Some(request.epoch).filter(|&epoch| epoch < self.pool.table.epoch);
