@@ -3,19 +3,21 @@
 use std::time::Duration;
 
 use huddle_types::{
-    AccountId, AccountStatus, Admission, ArchivedAccount, Instant, Invite, InviteSecret, Join, KeySeed, Operation,
-    Rejection, RosterPin,
+    AccountId, AccountStatus, Admission, ArchivedAccount, Credential, EventId, Instant, Invite, InviteSecret, Join,
+    KeySeed, Operation, Rejection, RosterPin,
 };
 use rand::RngExt;
 
 use super::Engine;
-use crate::outbox::Submission;
+use crate::outbox::{Submission, SubmissionIndex};
 use crate::{Error, Notification, Phase, Result};
 
 /// How long a node that gave notice of sleep waits for its suspension.
 const SLEEP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a node that is no longer needed still answers requests, so that slower members can finish the last block.
 const HANDOVER_TIME: Duration = Duration::from_secs(2);
+/// How long a joiner waits for its inviter to become a host. An idle group orders nothing that would make it current.
+const HOST_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Lifecycle {
     pub phase: Phase,
@@ -25,6 +27,9 @@ pub(super) struct Lifecycle {
     pub outbox_retry_at: Option<Instant>,
     /// The archived account that the next entry needs.
     pub revival: Option<Box<ArchivedAccount>>,
+    /// An own event that is newer than the submissions up to this index.
+    pub barrier: Option<(SubmissionIndex, EventId)>,
+    host_deadline: Option<Instant>,
     sleep_deadline: Option<Instant>,
     handover_deadline: Option<Instant>,
     /// The number of missing voters, while ordering is stalled.
@@ -38,6 +43,8 @@ impl Default for Lifecycle {
             is_outbox_stale: true,
             outbox_retry_at: None,
             revival: None,
+            barrier: None,
+            host_deadline: None,
             sleep_deadline: None,
             handover_deadline: None,
             missing_count: None,
@@ -158,7 +165,9 @@ impl Engine {
     /// Queues the `Join` if the account is not open yet. Halts if the ledger would refuse it.
     pub(super) fn queue_join(&mut self) {
         let Some(join) = self.local.join.clone() else { return };
-        match self.ledger.check_join(&self.key, &join.admission) {
+        let result = self.ledger.check_join(&self.key, &join.admission);
+        let is_premature = result == Err(Rejection::InvalidInvite) && self.may_lack_host(&join.admission);
+        match if is_premature { Ok(()) } else { result } {
             Ok(()) if self.find_pending_membership_operation().is_none() => {
                 self.queue_operation(Operation::Join(Box::new(join)));
             }
@@ -172,6 +181,15 @@ impl Engine {
                 self.halt("join_rejected", format!("the group refuses the join: {rejection}"));
             }
         }
+    }
+
+    /// Returns whether the inviter's appointment may be newer than this node's ledger.
+    fn may_lack_host(&mut self, admission: &Admission) -> bool {
+        let deadline = *self.lifecycle.host_deadline.get_or_insert(self.now + HOST_TIMEOUT);
+        let is_unknown = matches!(&admission.credential, Credential::Invite(grant) if !self.ledger.is_host(grant.host));
+        self.lifecycle.outbox_retry_at = (is_unknown && !self.is_current() && self.now < deadline).then_some(deadline);
+        self.set_deadline(self.lifecycle.outbox_retry_at);
+        self.lifecycle.outbox_retry_at.is_some()
     }
 
     /// Queues a `Resume` if this node is awake and neither has nor is about to get a voter id that it can use.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{AccountId, EntryRecord, Instant, Item, LogRecord, Nonce, Operation, Position, Rejection};
+use huddle_types::{
+    AccountId, EntryRecord, EventId, Instant, Item, LogRecord, MAX_VOTERS, Nonce, Operation, Position, Rejection,
+};
 
 use super::Engine;
 use super::requests::Unprepared;
@@ -170,14 +172,36 @@ impl Engine {
                 Err(Unprepared::Invalid(Error::LogUnavailable { .. })) if !self.local.missed_ranges.is_empty() => {
                     return Ok(());
                 }
-                Err(Unprepared::Invalid(error)) if self.can_judge_requests() => self.fail_submission(index, &error),
+                Err(Unprepared::Invalid(error)) if self.can_judge_requests() => {
+                    if matches!(error, Error::UnknownAccount(_)) && !self.check_barrier(index) {
+                        return Ok(());
+                    }
+                    self.fail_submission(index, &error);
+                }
                 Err(Unprepared::Invalid(_)) => {
-                    self.lifecycle.outbox_retry_at = self.progress.get_contact_time().filter(|&time| time > self.now);
+                    let contact_time = self.progress.get_contact_time().filter(|&time| time > self.now);
+                    self.lifecycle.outbox_retry_at = contact_time.or(self.lifecycle.outbox_retry_at);
                     self.set_deadline(self.lifecycle.outbox_retry_at);
                     return Ok(());
                 }
             }
         }
+    }
+
+    /// Returns whether the ledger holds everything that was final anywhere before submission `index`, which an own
+    /// later event proves once it is ordered. Requests that event if necessary.
+    fn check_barrier(&mut self, index: SubmissionIndex) -> bool {
+        let Some(voter) = self.creator.voter else {
+            return self.ledger.roster().voters.len() == MAX_VOTERS || self.local.is_leaving;
+        };
+        if let Some((_, event)) = self.lifecycle.barrier.filter(|&(last, event)| index <= last && event.voter == voter)
+        {
+            return self.get_ordered_sequence(voter) >= event.sequence;
+        }
+        let event = EventId { voter, sequence: self.get_last_event_id(voter).sequence + 1 };
+        self.lifecycle.barrier = self.outbox.list_indices().last().map(|&last| (last, event));
+        self.submit_item(Item::RequestCheckpoint);
+        false
     }
 
     fn request_revival(&mut self, account: AccountId) -> StoreResult<()> {
