@@ -117,8 +117,8 @@ pub enum Content {
     Depart { cause: FaultKind, is_permanent: bool },
     /// The node is back.
     Return { cause: FaultKind },
-    /// The node enters the partition `side`, or with `None` rejoins the rest.
-    Partition { side: Option<u32> },
+    /// The node enters the partition `side`, or with `None` rejoins the rest. With `one_way` it still hears the rest.
+    Partition { side: Option<u32>, one_way: bool },
     /// The node turns dishonest.
     Attack { behavior: Behavior },
     /// The airtime of the group's requests, replies and urgent bulk data since the previous such record. It is

@@ -32,11 +32,13 @@ pub(super) struct Member {
     pub is_present: bool,
     /// Whether the voters on its side that send anything form a quorum.
     pub has_quorum: bool,
-    /// Since when its side has lacked a quorum, even with every dishonest voter, and has gained no member.
+    /// Since when the voters that hear it, dishonest ones included, have lacked a quorum and gained no member.
     pub isolated_since_us: Option<u64>,
     /// From when on nothing in the scenario justifies its suspension.
     undisturbed_from_us: u64,
     side: Option<u32>,
+    /// Whether it also hears the members outside any partition.
+    is_one_way: bool,
     catch_up: Option<CatchUp>,
 }
 
@@ -85,6 +87,7 @@ impl Members {
                     isolated_since_us: None,
                     undisturbed_from_us: 0,
                     side: None,
+                    is_one_way: false,
                     catch_up: is_honest.then(|| self.start_catch_up(false)),
                 };
                 self.by_node.insert(node, member);
@@ -98,7 +101,9 @@ impl Members {
             Content::Depart { .. } | Content::Crash { .. } => {
                 self.update_member(node, false, |member| (member.is_present, member.catch_up) = (false, None));
             }
-            &Content::Partition { side } => self.update_member(node, true, |member| member.side = side),
+            &Content::Partition { side, one_way } => {
+                self.update_member(node, true, |member| (member.side, member.is_one_way) = (side, one_way))
+            }
             &Content::Attack { behavior } => {
                 self.update_member(node, false, |member| member.attack = Some((behavior, record.time_us)));
             }
@@ -186,12 +191,15 @@ impl Members {
             *present_count += 1;
             *sending_count += usize::from(!matches!(voter.attack, Some((Behavior::Silent, _))));
         }
+        let listener_count = voters().filter(|voter| voter.is_present && voter.is_one_way).count();
         for member in self.by_node.values_mut() {
             let side_counts = counts.get(&member.side).filter(|_| member.is_present);
             let (present_count, sending_count) = side_counts.copied().unwrap_or_default();
             member.has_quorum = sending_count >= quorum;
             let since_us = member.isolated_since_us.filter(|_| !can_enable_progress).unwrap_or(self.now_us);
-            member.isolated_since_us = (present_count < quorum).then_some(since_us);
+            let reached_count =
+                present_count + if member.is_present && member.side.is_none() { listener_count } else { 0 };
+            member.isolated_since_us = (reached_count < quorum).then_some(since_us);
         }
         let has_quorum = counts.values().any(|&(_, sending_count)| sending_count >= quorum);
         self.quorum_since_us = has_quorum.then(|| self.quorum_since_us.unwrap_or(self.now_us));

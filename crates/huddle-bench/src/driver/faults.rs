@@ -169,8 +169,8 @@ impl Group {
         let command = match kind {
             FaultKind::Partition => {
                 let side = planned.map(|planned| planned.index);
-                self.add_record(self.now, node, Content::Partition { side });
                 let one_way = fault.one_way.unwrap_or(false);
+                self.add_record(self.now, node, Content::Partition { side, one_way });
                 Command::SetRadioFault(RadioFault::Partition(side.map(|id| Partition { id, one_way })))
             }
             FaultKind::Degrade => Command::SetRadioFault(RadioFault::Degrade(fault.loss)),

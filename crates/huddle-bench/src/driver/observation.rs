@@ -91,7 +91,10 @@ impl Group {
         member.has_account |= matches!(phase, Phase::Resuming | Phase::Voting);
         member.status = Some(status);
         if let Presence::Stopping { kind, is_permanent } = member.presence
-            && matches!((kind, phase), (FaultKind::Sleep, Phase::Asleep) | (FaultKind::Leave, Phase::Left))
+            && matches!(
+                (kind, phase),
+                (FaultKind::Sleep, Phase::Asleep) | (FaultKind::Leave, Phase::Left | Phase::Dissolved)
+            )
         {
             self.remove_member(node, kind, is_permanent);
         }

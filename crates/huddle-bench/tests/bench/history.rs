@@ -71,7 +71,7 @@ impl History {
     }
 
     pub fn set_side(&mut self, node: u32, side: Option<u32>) -> &mut Self {
-        self.add_record(node, Content::Partition { side })
+        self.add_record(node, Content::Partition { side, one_way: false })
     }
 
     pub fn compute_findings(&mut self) -> Findings {
