@@ -215,6 +215,9 @@ impl Gossip {
         if content.is_none() && self.get_probe_time().is_some_and(|due| due <= now) {
             (self.probe, self.probe_jitter) = ((now, self.probe.1 + 1), self.rng.random());
             content = Some((Vec::new(), 0));
+            if self.probe.1 > 2 {
+                self.pool.request_blocked_events(now, &mut self.rng);
+            }
         }
         let request = content.and_then(|content| address_request(&self.pool, self.own_voter, content, &mut self.rng));
         self.statistics.sent_requests += u64::from(request.is_some());

@@ -14,6 +14,8 @@ use std::time::Duration;
 use huddle_types::{
     Event, EventId, ForkProof, GroupId, Instant, PeerId, Sequence, SignedHeader, Verifier, VoterId, codec,
 };
+use rand::Rng;
+use rand::seq::IteratorRandom;
 
 pub(crate) use missing::Gap;
 pub(crate) use orphans::Origin;
@@ -30,6 +32,8 @@ use resolve::{Unresolved, WireEvent};
 const MAX_REPLAYED_EVENTS: usize = 1280;
 /// Further sides of a fork are accepted only on this node's own request.
 const MAX_UNREQUESTED_SIDES: usize = 2;
+const BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_BLOCKED_REQUEST_COUNT: usize = 3;
 const MAX_MISMATCHED_EVENTS: usize = 128;
 /// By how many events a voter's later event may overtake an earlier one.
 const MAX_REORDERING: Sequence = 2;
@@ -405,6 +409,21 @@ impl Pool {
         self.missing.gaps.remove(hint);
         for child in self.orphans.take_children(hint.id) {
             self.request_more_detail(now, &child);
+        }
+    }
+
+    /// Requests with whole hashes a few events that have long waited for parents although their self-parents are held.
+    /// Misread parents can form a cycle, or name an event that nobody holds, and then no gap remains to be requested.
+    pub fn request_blocked_events(&mut self, now: Instant, rng: &mut impl Rng) {
+        let next_ids = self.table.get_voters().iter().filter_map(|&voter| {
+            Some(EventId { voter, sequence: self.table.get_chain(voter)?.complete.checked_add(1)? })
+        });
+        let is_blocked = |&id: &EventId| {
+            !self.forks.is_exposed(id.voter)
+                && self.orphans.get(id).iter().any(|orphan| now - orphan.received_at > BLOCKED_TIMEOUT)
+        };
+        for id in next_ids.filter(is_blocked).sample(rng, MAX_BLOCKED_REQUEST_COUNT) {
+            self.missing.insert(now, now, id.into(), Detail::Hashes);
         }
     }
 
