@@ -45,6 +45,8 @@ pub fn generate_scenario(seed: u64, member_count: Option<usize>) -> Scenario {
     let duration_s =
         choose_weighted(&mut rng, &[(10.0, 4), (20.0, 4), (if member_count > 13 { 15.0 } else { 60.0 }, 2)]);
     let mut generator = Generator { rng, member_count, leave_count, faulty_count, dishonest_count, duration_s };
+    let radio = generator.generate_radio();
+    let is_single_hop = radio.hop_count == 1 && radio.max_links == 0;
     Scenario {
         name: format!("campaign-{seed}"),
         seed,
@@ -52,9 +54,9 @@ pub fn generate_scenario(seed: u64, member_count: Option<usize>) -> Scenario {
         drain_s: DRAIN_S,
         formation_timeout_s: FORMATION_TIMEOUT_S,
         group: generator.generate_group(),
-        radio: generator.generate_radio(),
+        radio,
         load: generator.generate_load(),
-        churn: generator.generate_churn(),
+        churn: generator.generate_churn(is_single_hop),
         faults: generator.generate_faults(),
         byzantine: generator.generate_attacks(),
         scheduler: generator.generate_scheduler(),
@@ -137,9 +139,10 @@ impl Generator {
         Load { transfers_per_s: self.choose_value(&rates), phases, ..Load::default() }
     }
 
-    fn generate_churn(&mut self) -> Churn {
-        // Random departures have no upper bound, so they give notice and occur only without faulty members.
-        let has_turnover = self.faulty_count + self.leave_count == 0 && self.member_count >= 4 && self.rng.random();
+    fn generate_churn(&mut self, is_single_hop: bool) -> Churn {
+        // Random departures have no upper bound, so they give notice, and occur only if no member is faulty or relays.
+        let has_turnover =
+            self.faulty_count + self.leave_count == 0 && self.member_count >= 4 && self.rng.random() && is_single_hop;
         let changes_per_s = if has_turnover { self.choose_value(&[(0.2, 1), (0.5, 1)]) } else { 0.0 };
         Churn {
             hourly_ratio: (changes_per_s * 3600.0 / self.member_count as f64).round(),
