@@ -144,6 +144,20 @@ fn nothing_is_confirmed_without_a_quorum() {
 }
 
 #[test]
+fn a_one_way_partition_isolates_only_the_side_that_is_not_heard() {
+    let submit_after_split = |nodes: [u32; 2]| {
+        let mut history = History::new();
+        nodes
+            .iter()
+            .for_each(|&node| _ = history.add_record(node, Content::Partition { side: Some(1), one_way: true }));
+        history.advance_ms(1000).add_submit(0);
+        history
+    };
+    submit_after_split([0, 1]).add_final(1, 0, 5).assert_violation(P4, "no quorum");
+    submit_after_split([1, 2]).add_final(1, 0, 5).assert_no_violation();
+}
+
+#[test]
 fn forkers_are_exposed_by_valid_proofs() {
     History::new().start_forking().assert_violation(P5, "no honest member holds a proof");
     History::new().add_fork_proof(0, DISHONEST_NODE, [true, true]).assert_violation(P5, "is invalid");

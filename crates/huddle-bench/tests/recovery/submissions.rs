@@ -2,7 +2,8 @@
 
 use huddle_bench::backend::NodeId;
 use huddle_bench::scenario::FaultKind;
-use huddle_engine::{Error, ErrorClass, Phase, SubmissionState};
+use huddle_engine::{Engine, Error, ErrorClass, Phase, Request, SubmissionState};
+use huddle_types::PublicKey;
 
 use crate::TestGroup;
 
@@ -59,6 +60,20 @@ fn a_payee_that_joined_while_the_payer_was_out_of_range_is_paid() {
     group.submit_transfer(1, "second", 5, 40).unwrap();
     group.wait_until(20.0, |group| group.get_submission_state(1, "second") != SubmissionState::Pending);
     assert_eq!(group.get_submission_state(1, "second"), SubmissionState::Applied);
+}
+
+#[test]
+fn an_accepted_transfer_fails_for_its_unknown_payee_only_after_a_later_block() {
+    let mut group = TestGroup::form(4, 0.0, 1);
+    group.run_for(60.0);
+    group.start_fault(FaultKind::Kill, 0.01, [1]);
+    let height = group.get_status(0).height;
+    let request = Request::Transfer { payee: PublicKey([7; 32]), amount: 1, reference: String::new() };
+    let submit = |engine: &mut Engine, now| engine.submit(now, "unknown".parse().unwrap(), request);
+    group.0.backend.call_engine(NodeId(1), submit).unwrap().unwrap();
+    group.wait_until(20.0, |group| group.get_submission_state(1, "unknown") == SubmissionState::Failed);
+    group.run_for(2.0);
+    assert!(group.get_status(0).height > height);
 }
 
 #[test]
