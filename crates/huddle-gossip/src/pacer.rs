@@ -222,7 +222,8 @@ impl Pacer {
         self.event_count += f64::from(now >= self.loss_ignored_until);
         while let Some((id, sent_at)) = self.uncited.pop_front_if(|&mut (id, _)| Some(id) <= cited) {
             if Some(id) == cited {
-                self.round_trip_samples.push_front(now - sent_at);
+                // The first samples after a restart may span an outage.
+                self.round_trip_samples.push_front((now - sent_at).min(4 * self.round_trip).min(MAX_ROUND_TRIP));
                 self.round_trip_samples.truncate(ROUND_TRIP_SAMPLE_COUNT);
                 // Loss lengthens samples. Without the cap, timeouts would grow just when they are needed.
                 let mut samples = Vec::from(self.round_trip_samples.clone());

@@ -34,6 +34,7 @@ const MAX_REPLAYED_EVENTS: usize = 1280;
 const MAX_UNREQUESTED_SIDES: usize = 2;
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_BLOCKED_REQUEST_COUNT: usize = 3;
+const MAX_UNVERIFIED_ATTEMPTS: u32 = 4;
 const MAX_MISMATCHED_EVENTS: usize = 128;
 /// By how many events a voter's later event may overtake an earlier one.
 const MAX_REORDERING: Sequence = 2;
@@ -174,6 +175,14 @@ impl Pool {
         }
         if !self.is_duplicate(&orphan) {
             self.resolve_orphans(now, vec![orphan]);
+        }
+        // Only whole hashes make a suspect's answer verify by itself, and after a fork every holder may be a suspect.
+        let is_overdue = |gap: &Gap| gap.request_count >= MAX_UNVERIFIED_ATTEMPTS;
+        if !is_credible
+            && matches!(origin, Origin::Retransmission(_))
+            && self.missing.gaps.get(&id.into()).is_some_and(is_overdue)
+        {
+            self.missing.insert(now, now, id.into(), Detail::Hashes);
         }
     }
 
