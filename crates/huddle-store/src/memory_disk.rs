@@ -36,6 +36,22 @@ impl MemoryDisk {
         Self::default()
     }
 
+    /// Returns a disk with the content of a store's file.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let mut state = State { length: bytes.len(), synced_length: bytes.len(), ..State::default() };
+        state.write_bytes(0, bytes);
+        state.undo_log.clear();
+        Self(Arc::new(Mutex::new(state)))
+    }
+
+    /// Returns the file's content.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let state = self.lock_state();
+        let mut bytes = vec![0; state.length];
+        state.read_bytes(0, &mut bytes);
+        bytes
+    }
+
     /// Returns an independent disk with this one's synced content, like a backup. The two share unchanged pages.
     pub fn create_copy(&self) -> Self {
         let mut state = self.lock_state().clone();

@@ -1,0 +1,74 @@
+//! The stores of a group of two, as an earlier build wrote them. Every later build must open them.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use huddle_engine::{Engine, PageQuery, Phase, SubmissionState};
+use huddle_store::{FORMAT_VERSION, MemoryDisk, Store};
+
+use crate::network::Network;
+
+/// The amounts of the transfers below the last certified checkpoint, which fill more than one chunk of the log.
+const CERTIFIED_AMOUNTS: std::ops::Range<u64> = 1..81;
+/// The amount of a final transfer that only the journal holds.
+const JOURNALED_AMOUNT: u64 = 200;
+const PENDING_AMOUNT: u64 = 300;
+
+fn get_fixture_path(version: u32, device_index: usize) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/v{version}-member{device_index}.redb.gz"))
+}
+
+fn read_fixture(version: u32, device_index: usize) -> MemoryDisk {
+    let mut bytes = Vec::new();
+    GzDecoder::new(File::open(get_fixture_path(version, device_index)).unwrap()).read_to_end(&mut bytes).unwrap();
+    MemoryDisk::from_bytes(&bytes)
+}
+
+#[test]
+#[ignore = "writes the fixture of a new format version"]
+fn write_fixture() {
+    let mut network = Network::form_group(2);
+    for amount in CERTIFIED_AMOUNTS {
+        network.submit_transfer(1, &amount.to_string(), 0, amount);
+    }
+    network.run_for(Duration::from_secs(60));
+    network.complete_transfer(1, &JOURNALED_AMOUNT.to_string(), 0, JOURNALED_AMOUNT);
+    network.submit_transfer(1, &PENDING_AMOUNT.to_string(), 0, PENDING_AMOUNT);
+    for (index, device) in network.devices.iter().enumerate() {
+        let file = File::create_new(get_fixture_path(FORMAT_VERSION, index)).unwrap();
+        let mut encoder = GzEncoder::new(file, Compression::best());
+        encoder.write_all(&device.disk.create_copy().to_bytes()).unwrap();
+        encoder.finish().unwrap();
+    }
+}
+
+#[test]
+fn group_continues_from_the_stores_of_every_format_version() {
+    for version in 1..=FORMAT_VERSION {
+        let certified_length = Store::open_memory(&read_fixture(version, 1)).unwrap().get_log_length();
+        let mut network = Network::default();
+        (0..2).for_each(|index| network.add_device(read_fixture(version, index), Engine::open));
+        let get_submission =
+            |engine: &Engine, amount: u64| engine.get_submission(&amount.to_string().parse().unwrap()).unwrap();
+        let payer = &network.devices[1].engine;
+        assert_eq!(get_submission(payer, JOURNALED_AMOUNT).position, Some(certified_length));
+        assert_eq!(get_submission(payer, PENDING_AMOUNT).state, SubmissionState::Pending);
+
+        network.wait_until(1, |engine| get_submission(engine, PENDING_AMOUNT).state == SubmissionState::Applied);
+        network.wait_for_phase(0, Phase::Voting);
+        let newcomer = network.add_member();
+        network.run_for(Duration::from_secs(20));
+        let expected: Vec<u64> = CERTIFIED_AMOUNTS.chain([JOURNALED_AMOUNT, PENDING_AMOUNT]).collect();
+        let query = PageQuery { cursor: 0, limit: PageQuery::MAX_LIMIT, is_descending: false };
+        let get_engine = |index: usize| &network.devices[index].engine;
+        for page in [get_engine(0).read_history(query), get_engine(newcomer).read_log(query)] {
+            assert_eq!(Vec::from_iter(page.unwrap().entries.iter().filter_map(|entry| entry.amount)), expected);
+        }
+        assert_eq!(get_engine(0).get_balance().final_balance, expected.iter().sum::<u64>().cast_signed());
+    }
+}
