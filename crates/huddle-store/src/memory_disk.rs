@@ -26,7 +26,6 @@ struct State {
     generation: u64,
     is_full: bool,
     operations_until_power_loss: Option<u64>,
-    sync_count: u64,
     written_bytes: u64,
 }
 
@@ -92,11 +91,6 @@ impl MemoryDisk {
     /// Returns the file's length.
     pub fn get_size_bytes(&self) -> u64 {
         self.lock_state().length as u64
-    }
-
-    /// Returns the number of syncs so far.
-    pub fn get_sync_count(&self) -> u64 {
-        self.lock_state().sync_count
     }
 
     /// Returns the total length of all writes so far.
@@ -217,7 +211,6 @@ impl StorageBackend for Connection {
         let mut state = self.lock_for_writing()?;
         state.undo_log.clear();
         state.synced_length = state.length;
-        state.sync_count += 1;
         Ok(())
     }
 
