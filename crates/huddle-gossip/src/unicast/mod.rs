@@ -35,8 +35,9 @@ const RELAY_OVERHEAD_SHARE: f64 = 0.25;
 
 /// The fraction of a node's airtime that its pulls take, which sets their interval.
 const PULL_SHARE: f64 = 0.08;
-/// The fraction of its airtime with which a node that is linked to most voters answers pulls.
-const HUB_SHARE: f64 = 0.25;
+/// The fraction of its airtime with which a node answers pulls. Unlimited answers from all neighbors overflow the
+/// link of a node that lags, which then keeps lagging.
+const PULL_ANSWER_SHARE: f64 = 0.25;
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(20);
 /// A node pulls for this many round trips after its last new event. Probes and requests take over from there.
 const PULL_ROUND_TRIPS: u32 = 8;
@@ -50,7 +51,7 @@ pub(crate) struct Unicast {
     log: RelayLog,
     /// Events logged since the last turn.
     logged_count: u32,
-    /// When this node next answers a pull, if it is not in a mesh.
+    /// When this node next answers a pull.
     pull_allowed_at: Instant,
     next_pull_at: Instant,
     pull_count: usize,
@@ -178,10 +179,10 @@ impl Unicast {
     pub fn handle_pull(&mut self, now: Instant, peer: PeerId, pull: &Pull, pool: &Pool, pacer: &Pacer) {
         let Some(neighbor) = self.neighbors.peers.get_mut(&peer) else { return };
 
-        if self.is_mesh || now >= self.pull_allowed_at {
+        if now >= self.pull_allowed_at {
             let byte_count =
                 neighbor.relay_queue.push_missing(now, pacer.get_round_trip(), self.log.iter_missing(pull, pool));
-            self.pull_allowed_at = now + pacer.get_byte_cost(byte_count as f64).div_f64(HUB_SHARE);
+            self.pull_allowed_at = now + pacer.get_byte_cost(byte_count as f64).div_f64(PULL_ANSWER_SHARE);
         }
     }
 
