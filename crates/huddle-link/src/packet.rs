@@ -36,7 +36,7 @@ impl Header {
         match self {
             Self::Gossip(_) | Self::Fragment(FragmentHeader { is_gossip: true, .. }) => TrafficClass::Gossip,
             Self::Probe(_) | Self::Symbol(SymbolHeader { priority: Priority::Spare, .. }) => TrafficClass::Spare,
-            Self::Symbol(_) => TrafficClass::Urgent,
+            Self::Symbol(_) | Self::SymbolRequest(_) => TrafficClass::Urgent,
             _ => TrafficClass::Message,
         }
     }

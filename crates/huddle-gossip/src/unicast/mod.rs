@@ -38,6 +38,8 @@ const PULL_SHARE: f64 = 0.08;
 /// The fraction of its airtime with which a node answers pulls. Unlimited answers from all neighbors overflow the
 /// link of a node that lags, which then keeps lagging.
 const PULL_ANSWER_SHARE: f64 = 0.25;
+/// The same for a neighbor that is pushed every event, and so lacks only lost ones.
+const TARGET_ANSWER_SHARE: f64 = 0.05;
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(20);
 /// A node pulls for this many round trips after its last new event. Probes and requests take over from there.
 const PULL_ROUND_TRIPS: u32 = 8;
@@ -182,7 +184,8 @@ impl Unicast {
         if now >= self.pull_allowed_at {
             let byte_count =
                 neighbor.relay_queue.push_missing(now, pacer.get_round_trip(), self.log.iter_missing(pull, pool));
-            self.pull_allowed_at = now + pacer.get_byte_cost(byte_count as f64).div_f64(PULL_ANSWER_SHARE);
+            let share = if self.is_mesh && neighbor.is_target { TARGET_ANSWER_SHARE } else { PULL_ANSWER_SHARE };
+self.pull_allowed_at = now + pacer.get_byte_cost(byte_count as f64).div_f64(share);
         }
     }
 
