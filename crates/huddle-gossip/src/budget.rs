@@ -3,6 +3,7 @@
 //! Without a limit they cause congestion collapse: queues delay the answers, so every member asks again. A node may
 //! spend its own fair share whatever others do, and beyond that whatever the whole group leaves unused.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_link::{PeerTable, RateLimit, TokenBucket};
@@ -33,6 +34,7 @@ pub(crate) struct RecoveryBudget {
     own_drained_at: Instant,
     group_drained_at: Instant,
     jitter: Duration,
+    request_times: BTreeMap<PeerId, Instant>,
     peer_buckets: PeerTable<TokenBucket>,
 }
 
@@ -49,6 +51,13 @@ impl RecoveryBudget {
             self.charge_group(now, cost);
         }
         is_charged
+    }
+
+    /// Records a request by `peer`, and returns how many peers have sent one in the last `interval`.
+    pub fn count_requester(&mut self, now: Instant, peer: PeerId, interval: Duration) -> usize {
+        self.request_times.insert(peer, now);
+        self.request_times.retain(|_, &mut time| now - time < interval);
+        self.request_times.len()
     }
 
     fn charge_group(&mut self, now: Instant, cost: Duration) {

@@ -15,7 +15,7 @@ const BINDING_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer that passes this many audits is forgiven one strike.
 const AUDITS_PER_STRIKE: u32 = 64;
 const MAX_STRIKES: u32 = 10;
-const MUTING_DURATION: Duration = Duration::from_secs(600);
+const MUTING_DURATION: Duration = Duration::from_secs(300);
 const ACCUSATION_DURATION: Duration = Duration::from_secs(10);
 /// The number of frames that list the suspects after the list has changed.
 const ANNOUNCEMENT_COUNT: u8 = 2;

@@ -97,6 +97,11 @@ impl Link {
         }
     }
 
+    /// Accounts for a datagram that the caller drops because of its sender. Gossip does not yield to such traffic.
+    pub fn record_ignored_datagram(&mut self, now: Instant, peer: PeerId, datagram_bytes: usize) {
+        self.channel.record_received(now, peer, TrafficClass::Spare, datagram_bytes);
+    }
+
     /// Sends what is due at `now`.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.run_maintenance(now);

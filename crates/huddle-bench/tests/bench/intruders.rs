@@ -114,25 +114,26 @@ struct KeyMisuse {
     key: SecretKey,
     group: GroupId,
     includes_proof: bool,
-    is_done: bool,
+    has_sent_entries: bool,
+    has_sent_events: bool,
+}
+
+impl KeyMisuse {
+    fn sign_event(&self, voter: u32, coin: bool) -> Event {
+        let id = EventId { voter: VoterId(voter), sequence: 1 };
+        let body = EventBody { id, timestamp_ms: 0, coin, parents: Vec::new(), payload: Payload::default() };
+        Event::sign(&self.group, body, &self.key)
+    }
 }
 
 impl Hook for KeyMisuse {
     fn should_force_event(&mut self, _: Instant) -> bool {
-        !self.is_done
+        !self.has_sent_entries
     }
 
     fn edit_event(&mut self, context: &mut HookContext, body: &mut EventBody) {
-        if std::mem::replace(&mut self.is_done, true) {
+        if std::mem::replace(&mut self.has_sent_entries, true) {
             return;
-        }
-        let sign_event = |voter, coin| {
-            let id = EventId { voter: VoterId(voter), sequence: 1 };
-            let body = EventBody { id, timestamp_ms: 0, coin, parents: Vec::new(), payload: Payload::default() };
-            Event::sign(&self.group, body, &self.key)
-        };
-        for voter in 0..=context.ledger.next_voter_id().0 {
-            context.send_frame(Destination::Broadcast, &build_explicit_frame(&sign_event(voter, true), Detail::Hashes));
         }
         let account = context.ledger.find_account(&self.key.get_public_key()).unwrap();
         let payment = Operation::new_transfer(context.get_own_account().unwrap().id, 500);
@@ -140,7 +141,7 @@ impl Hook for KeyMisuse {
         let entries = Entries::new(account.next_nonce, account.spent_total, operations);
         body.payload.items.push(Item::Carried(Box::new(SignedEntries::sign(&self.group, entries, &self.key))));
         if self.includes_proof {
-            let headers = [false, true].map(|coin| *sign_event(1, coin).signed_header());
+            let headers = [false, true].map(|coin| *self.sign_event(1, coin).signed_header());
             body.payload.items.push(Item::Expel(Box::new(ForkProof::new(self.group, account.key, headers))));
         }
     }
@@ -152,6 +153,17 @@ impl Hook for KeyMisuse {
                 |item| matches!(item, Item::Carried(signed) if signed.key == key && signed.entries.spent_total == 500),
             )
         });
+        // Receivers mute the sender of a forged event, so the events follow once the entries are ordered.
+        if context.counters.get("attack_ordered_events") == Some(&1)
+            && !std::mem::replace(&mut self.has_sent_events, true)
+        {
+            for voter in 0..=context.ledger.next_voter_id().0 {
+                context.send_frame(
+                    Destination::Broadcast,
+                    &build_explicit_frame(&self.sign_event(voter, true), Detail::Hashes),
+                );
+            }
+        }
         None
     }
 }
@@ -163,8 +175,13 @@ fn assert_misuse_has_no_effect(mut driver: Driver<Simulation>, group: GroupId, i
         Vec::from_iter(members.iter().map(|member| (member.balance, member.state == MemberState::Voter)))
     };
     let accounts = list_accounts(&driver);
-    let misuse =
-        KeyMisuse { key: driver.backend.get_secret_key(VICTIM).clone(), group, includes_proof, is_done: false };
+    let misuse = KeyMisuse {
+        key: driver.backend.get_secret_key(VICTIM).clone(),
+        group,
+        includes_proof,
+        has_sent_entries: false,
+        has_sent_events: false,
+    };
     driver.backend.call_engine(ACCOMPLICE, |engine, now| engine.set_hook(now, Box::new(misuse)));
     driver.run_for(SETTLING_TIME).unwrap();
     assert_eq!(get_counter(&driver, ACCOMPLICE, "engine_attack_ordered_events"), 1);

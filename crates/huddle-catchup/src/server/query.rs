@@ -16,9 +16,11 @@ use crate::{Context, Message};
 
 /// The replies that one peer can always draw from the whole group. Every node counts them, selected or not.
 const PEER_REPLY_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.25, burst_tokens: 60.0 };
+/// The most replies to one query that count toward that limit.
+const GUARANTEED_RANK_COUNT: u8 = 12;
 /// The further replies that all peers share.
-const GROUP_REPLIES_PER_S: f64 = 20.0;
-const SHARED_BURST_COUNT: f64 = 4.0;
+const GROUP_REPLIES_PER_S: f64 = 8.0;
+const SHARED_BURST_COUNT: f64 = 1.0;
 /// A token stands for about one millisecond of work.
 const WORK_LIMIT: RateLimit = RateLimit { tokens_per_s: 2.0, burst_tokens: 100.0 };
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(180);
@@ -57,7 +59,7 @@ impl QueryServer {
         let (now, Some(ledger)) = (context.now, context.ledger) else { return Ok(()) };
         let (priority, voter_count) = (query.get_priority(), ledger.roster().voters.len() as f64);
         let limits = &mut self.peer_limits.get_or_insert(now, sender.peer)[priority as usize];
-        let reply_count = voter_count.min(responders.count.into());
+        let reply_count = voter_count.min(responders.count.min(GUARANTEED_RANK_COUNT).into());
         let is_within_peer_limit = limits.replies.try_consume(now, PEER_REPLY_LIMIT, reply_count);
         let digest = Digest::compute(query);
         self.answer_times.retain(|_, time| now - *time < MIN_REPEAT_INTERVAL);
@@ -65,6 +67,7 @@ impl QueryServer {
         if rank.is_none() || self.answer_times.contains_key(&digest) {
             return Ok(());
         }
+        let is_within_peer_limit = is_within_peer_limit && rank < Some(GUARANTEED_RANK_COUNT);
         let shared_limit =
             RateLimit { tokens_per_s: GROUP_REPLIES_PER_S / voter_count, burst_tokens: SHARED_BURST_COUNT };
         if !(limits.work.try_consume(now, WORK_LIMIT, 1.0)

@@ -97,7 +97,10 @@ impl Engine {
     /// Processes a datagram from `source`. Pass every datagram that the device hears: invalid ones and those of other
     /// groups are counted and dropped. Here `now` is the arrival time, which may precede the `now` of earlier calls.
     pub fn handle_datagram(&mut self, now: Instant, source: PeerId, datagram: &[u8]) {
-        if self.is_radio_on() {
+        if self.gossip.is_peer_muted(now, source) {
+            self.link.record_ignored_datagram(now, source, datagram.len());
+            self.increment_counter("muted_datagrams");
+        } else if self.is_radio_on() {
             self.begin_call(now);
             self.call_hook(|hook, _| hook.observe_datagram(datagram));
             self.link.handle_datagram(now, source, datagram);
@@ -195,9 +198,6 @@ impl Engine {
             LinkEvent::Gossip { peer, frame } => self.handle_gossip_frame(peer, &frame),
             LinkEvent::Blob { id, result, .. } => {
                 self.call_catch_up(|catch_up, context| catch_up.handle_blob(context, id, result))?
-            }
-            LinkEvent::Message { sender, .. } if self.gossip.is_peer_muted(self.now, sender.peer) => {
-                self.increment_counter("muted_messages")
             }
             LinkEvent::Message { sender, payload } => self.handle_message(sender, &payload)?,
         }

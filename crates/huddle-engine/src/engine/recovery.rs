@@ -15,6 +15,7 @@ const CHALLENGE_COPY_COUNT: usize = 2;
 /// Allows for the replies of a whole group that restarts together.
 const CHALLENGE_INTERVAL_PER_VOTER: Duration = Duration::from_millis(10);
 const MAX_CHALLENGE_INTERVAL: Duration = Duration::from_secs(2);
+const MEAN_REFUTER_COUNT: u32 = 6;
 const MAX_REFUTATION_COUNT: usize = 8;
 
 #[derive(Default)]
@@ -225,11 +226,22 @@ impl Engine {
     pub(super) fn answer_challenges(&mut self) {
         let claims = self.replies.take_due_claims(self.now, self.ledger.roster().voters.len());
         self.set_deadline(self.replies.send_at);
+        let voter_count = self.ledger.roster().voters.len() as u32;
+        let is_refuter = claims.is_some() && self.rng.random_range(0..voter_count) < MEAN_REFUTER_COUNT;
         let (mut confirmed, mut refutations) = (Vec::new(), Vec::new());
         for claim in claims.into_iter().flatten().filter(|claim| !self.is_retired(claim.last_event.voter)) {
             let EventId { voter, sequence } = claim.last_event;
             match self.order.latest_headers.get(&voter).filter(|latest| latest.header.id.sequence > sequence) {
-                Some(&latest) if refutations.len() < MAX_REFUTATION_COUNT => refutations.push(latest),
+                Some(&latest) if refutations.len() < MAX_REFUTATION_COUNT => {
+                    // One refutation is enough, and every voter holds one against a voter that it keeps hearing.
+                    let is_common = self
+                        .gossip
+                        .get_last_heard(voter)
+                        .is_some_and(|time| self.now - time < 4 * self.gossip.get_period());
+                    if !is_common || is_refuter {
+                        refutations.push(latest);
+                    }
+                }
                 None if sequence >= self.get_ordered_sequence(voter) => confirmed.push(claim),
                 _ => {}
             }

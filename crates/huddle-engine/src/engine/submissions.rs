@@ -114,7 +114,8 @@ impl Engine {
 
     /// Returns whether this node's ledger is recent enough to refuse a request, for example for its unknown payee.
     fn can_judge_requests(&self) -> bool {
-        self.is_current() && self.progress.is_in_contact(self.now)
+        // A joiner counts as current before it has executed the joins that just preceded its own.
+        self.is_current() && self.order.own_account.is_some() && self.progress.is_in_contact(self.now)
     }
 
     /// Returns the account's next nonce in the ledger.

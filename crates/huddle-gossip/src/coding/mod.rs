@@ -247,7 +247,14 @@ impl Coder {
 
     /// Feeds `repair` to the decoder if `peer` is trusted, and tells `pool` which events it reveals as missing. Returns
     /// whether its coverage was readable.
-    pub fn handle_repair(&mut self, now: Instant, peer: PeerId, repair: Repair, pool: &mut Pool) -> bool {
+    pub fn handle_repair(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        repair: Repair,
+        own_voter: Option<VoterId>,
+        pool: &mut Pool,
+    ) -> bool {
         // An event that has only just arrived here had not reached the sender yet.
         let get_reference = |voter| {
             let chain = pool.table.get_chain(voter);
@@ -255,9 +262,17 @@ impl Coder {
                 chain.latest.saturating_sub(chain.direct_at.is_some_and(|at| now - at < pool.period / 2).into())
             })
         };
-        // While nothing decodes, `latest` falls behind for each voter whose last few frames were lost.
-        let predict_reference =
-            |voter| pool.table.get_chain(voter).map_or(0, |chain| chain.predict_sequence(now, pool.period));
+        // While nothing decodes, `latest` falls behind for each voter whose last few frames were lost. Own frames
+        // can wait in a queue.
+        let predict_reference = |voter| {
+            pool.table.get_chain(voter).map_or(0, |chain| {
+                if Some(voter) == own_voter {
+                    chain.latest.saturating_sub(2)
+                } else {
+                    chain.predict_sequence(now, pool.period)
+                }
+            })
+        };
         let Some(coverage) =
             repair.coverage.expand(get_reference).or_else(|| repair.coverage.expand(predict_reference))
         else {

@@ -291,6 +291,7 @@ impl Gossip {
     /// Returns whether a peer has just named an event or an epoch that is too far ahead to replay.
     pub fn is_group_far_ahead(&self, now: Instant) -> bool {
         self.pool.far_ahead_at.is_some_and(|at| now - at < BEHIND_TIMEOUT)
+            && !self.pool.table.is_level_with_majority(now.saturating_sub(BEHIND_TIMEOUT))
     }
 
     /// Makes [`Self::count_fresh_senders`] consider only the events that arrive from `now` on.

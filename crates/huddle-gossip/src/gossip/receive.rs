@@ -19,6 +19,7 @@ const MAX_HISTORY_BYTES: usize = 512 * 1024;
 const FORK_ANNOUNCER_COUNT: f64 = 6.0;
 /// Events that are missing after this long without any were cut off, and say nothing about the loss rate.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_PROMPT_REQUESTERS: usize = 8;
 const SYMBOLS_PER_LAG_REPORT: f64 = 1.0;
 
 struct HeardFrame {
@@ -77,9 +78,6 @@ impl FrameHistory {
 impl Gossip {
     /// Processes the plaintext of a gossip frame from `peer`.
     pub fn handle_frame(&mut self, now: Instant, peer: PeerId, bytes: &[u8]) {
-        if self.is_peer_muted(now, peer) {
-            return;
-        }
         if !self.is_turn_scheduled() {
             self.pacer.skip_past_turns(now);
         }
@@ -159,7 +157,7 @@ impl Gossip {
             self.drain_outputs(now);
         }
         if let Some(repair) = frame.repair {
-            let is_readable = self.coder.handle_repair(now, peer, repair, &mut self.pool);
+            let is_readable = self.coder.handle_repair(now, peer, repair, self.own_voter, &mut self.pool);
             self.statistics.unreadable_repairs += u64::from(!is_readable);
         }
         let result = frame.sections.into_iter().try_for_each(|section| self.process_section(now, peer, section));
@@ -167,7 +165,7 @@ impl Gossip {
         result
     }
 
-    /// Returns whether `peer` has sent a forged event, for which it is ignored.
+    /// Returns whether `peer` has sent a forged event, for which the caller should drop its datagrams.
     pub fn is_peer_muted(&self, now: Instant, peer: PeerId) -> bool {
         self.pool.peers.is_muted(now, peer)
     }
@@ -251,6 +249,10 @@ impl Gossip {
     fn process_request(&mut self, now: Instant, peer: PeerId, mut request: Request) {
         if let Some(unicast) = &mut self.unicast {
             return unicast.handle_request(now, peer, &request, &self.pool);
+        }
+        // When many members miss events at once, the cause is congestion. Requests then wait for the next turn's frame.
+        if self.is_active && self.budget.count_requester(now, peer, self.pacer.get_period()) > MAX_PROMPT_REQUESTERS {
+            self.request_allowed_at = now + 2 * self.pacer.get_period();
         }
         if self.pool.peers.is_trusted(peer) {
             self.pool.missing.defer_requested(now, &request.ranges);

@@ -35,8 +35,9 @@ impl Gossip {
     pub fn publish_event(&mut self, now: Instant, event: Arc<Event>) {
         let compact = self.encode_event(&event);
         let mut frame = Frame::default();
+        let repeat_distance = if self.unicast.is_some() { 0 } else { MIN_REPEAT_DISTANCE };
         if let Some(id) = self.pacer.find_overdue_event(now).filter(|&id| {
-            self.repeated_event < Some(EventId { sequence: id.sequence.saturating_sub(MIN_REPEAT_DISTANCE), ..id })
+            self.repeated_event < Some(EventId { sequence: id.sequence.saturating_sub(repeat_distance), ..id })
         }) && now - self.probe.0 < self.pacer.get_base_window()
         {
             let encoding = self.pool.table.get_records(id).first().and_then(|record| record.compact.as_deref());
@@ -205,12 +206,17 @@ impl Gossip {
     }
 
     fn add_request(&mut self, now: Instant, frame: &mut Frame) {
+        // An overdue own event is the first sign of congestion, in which every member would request at once.
+        if frame.is_empty() && self.is_active && self.unicast.is_none() && self.pacer.find_overdue_event(now).is_some()
+        {
+            self.request_allowed_at = self.request_allowed_at.max(self.pacer.get_next_turn());
+        }
         let is_allowed = !frame.is_empty() || now >= self.request_allowed_at;
         let mut content = None;
         if is_allowed && self.get_request_time().is_some_and(|due| due <= now) {
             let max_bytes = self.config.max_frame_bytes * 3 / 4;
             content = build_request(now, &mut self.pool, &self.coder, &self.pacer, max_bytes, &mut self.rng);
-            self.request_allowed_at = now + self.pacer.get_round_trip() / 2;
+            self.request_allowed_at = self.request_allowed_at.max(now + self.pacer.get_round_trip() / 2);
         }
         if content.is_none() && self.get_probe_time().is_some_and(|due| due <= now) {
             (self.probe, self.probe_jitter) = ((now, self.probe.1 + 1), self.rng.random());

@@ -138,6 +138,15 @@ impl Table {
         std::mem::replace(&mut chain.direct, id.sequence) != id.sequence
     }
 
+    /// Returns whether most voters have been heard since `start`, each with an event that verified or follows one.
+    pub fn is_level_with_majority(&self, start: Instant) -> bool {
+        let chains = self.get_voters().iter().filter_map(|&voter| self.get_chain(voter));
+        let level = chains.filter(|chain| {
+            chain.direct_at.min(chain.verified_at) > Some(start) && chain.direct <= chain.complete.saturating_add(3)
+        });
+        2 * level.count() > self.get_voters().len()
+    }
+
     pub fn add_roster(&mut self, roster: &Roster) {
         self.add_epoch(roster.epoch, roster.voters.iter().map(|voter| voter.id).collect());
         for voter in &roster.voters {
