@@ -3,7 +3,9 @@
 //! A symbol is a combination over GF(256) of the chunks of compact events, padded with zeros. Repair data is not signed, so
 //! what it yields is verified like any other event, and its senders are audited against events that verified.
 
+mod audit;
 mod decoder;
+mod encoder;
 mod field;
 mod window;
 
@@ -14,24 +16,16 @@ use std::time::Duration;
 use huddle_types::{EventId, Instant, PeerId, Sequence, VoterId, codec};
 
 use crate::pool::{Pool, Table};
-use crate::wire::{Coverage, CoverageRun, Repair};
+use crate::wire::{Coverage, Repair};
 use decoder::{Chunk, Decoder, Sources};
-use field::{add_scaled, is_zero};
+use field::add_scaled;
 pub(crate) use window::Confidence;
 use window::Window;
 
-/// How many used repair sections are kept, to find the sender of wrong data once decoding has failed.
-const MAX_HISTORY_LENGTH: usize = 768;
-/// How long after a decoding failure all repair data is audited.
-const AUDIT_DURATION: Duration = Duration::from_secs(10);
 /// Bounds the work and memory per repair section. Sender and receiver both ignore further chunks.
 const MAX_COVERED_CHUNKS: usize = 1024;
 /// How long this node sends more bits per sequence after it could not read a coverage, as peers may have that trouble too.
 const IRREGULAR_DURATION: Duration = Duration::from_secs(2);
-/// Keeps rebuilding the decoder to a few percent of a core.
-const REBUILD_DELAY_PER_CHUNK: Duration = Duration::from_micros(3);
-const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_REJECTED_SOLUTIONS: usize = 64;
 
 /// Which events a repair section covers, and how many symbols it has.
 pub(crate) struct RepairPlan {
@@ -131,97 +125,6 @@ impl Coder {
         self.decoder.remove_unknowns(is_obsolete);
     }
 
-    /// Handles a solution for `id` that does not parse or verify. The symbols that gave it are set aside: the surplus
-    /// ones then yield the true event without a round trip, and the audit finds whose symbol was wrong.
-    pub fn reject_solution(&mut self, now: Instant, id: EventId) {
-        self.audit_until = now + AUDIT_DURATION;
-        if self.is_tainted {
-            return;
-        }
-        // If other symbols give the same bytes, the cause is a forked parent or the event's creator.
-        if let Some(solution) = self.window.get(id).map(|encoding| encoding.bytes.clone()) {
-            if self.rejected_solutions.contains(&solution) {
-                return;
-            }
-            self.rejected_solutions.push_front(solution);
-            self.rejected_solutions.truncate(MAX_REJECTED_SOLUTIONS);
-        }
-        for repair in self.history.iter_mut().filter(|repair| repair.solutions.contains(&id)) {
-            repair.set_aside_for = Some(id);
-        }
-        self.failure_times = [self.failure_times[1], Some(now)];
-        self.is_tainted = true;
-    }
-
-    /// Returns whether wrong data keeps arriving from an unknown sender, so that requests should not wait for coding.
-    fn has_failed_twice(&self, now: Instant) -> bool {
-        self.failure_times[0].is_some_and(|time| now - time < REPEATED_FAILURE_INTERVAL)
-    }
-
-    /// Audits the symbols that were set aside for the event `id`, which has verified, or uses them again.
-    pub fn release_symbols(&mut self, now: Instant, id: EventId, pool: &mut Pool) {
-        while let Some(index) = self.history.iter().position(|repair| repair.set_aside_for == Some(id))
-            && let Some(repair) = self.history.remove(index)
-        {
-            self.admit_repair(now, ReceivedRepair { set_aside_for: None, ..repair }, pool);
-        }
-    }
-
-    /// Decodes the recent repair data again without what is suspect, if wrong data has been found in it.
-    pub fn rebuild_if_tainted(&mut self, now: Instant, pool: &mut Pool) -> bool {
-        if !self.is_tainted || now < self.rebuild_allowed_at {
-            return false;
-        }
-        let chunk_count: usize = self.history.iter().map(|repair| repair.chunks.len() * repair.symbols.len()).sum();
-        self.rebuild_allowed_at = now + REBUILD_DELAY_PER_CHUNK * chunk_count as u32;
-        (self.is_tainted, self.decoder) = (false, Decoder::default());
-        pool.discard_decoded(now);
-        self.window.remove_second_hand();
-        let mut history = std::mem::take(&mut self.history);
-        history.iter_mut().for_each(|repair| self.add_equations(now, repair, pool));
-        self.history = history;
-        true
-    }
-
-    fn select_coverage(&self, now: Instant, table: &Table, plan: &RepairPlan) -> Coverage {
-        let max_length = (plan.window.div_duration_f64(plan.period).ceil() as u32).clamp(1, CoverageRun::MAX_LENGTH);
-        let mut runs = Vec::new();
-        // The most events of one voter that a receiver may hold beyond the last one covered.
-        let mut max_lead = 1;
-        for (run, arrived_at) in
-            self.window.select_runs(now, now.saturating_sub(plan.window), table.get_voters(), max_length)
-        {
-            let last = EventId { voter: run.voter, sequence: run.last_sequence };
-            if Some(last) == plan.frame_event {
-                // If a collision took the previous own event from every receiver, nobody else can repair it.
-                runs.extend(self.window.find_run(now, EventId { sequence: last.sequence - 1, ..last }, max_length));
-                continue;
-            }
-            let known_lead = get_latest(table, run.voter).saturating_sub(last.sequence);
-            let expected_lead = (now - arrived_at + plan.round_trip.mul_f64(1.5)).div_duration_f64(plan.period);
-            max_lead = max_lead.max(known_lead + 1).max(expected_lead as u32);
-            runs.push(run);
-        }
-        Coverage::new(
-            table.epoch.into(),
-            (max_lead.ilog2() + if now < self.irregular_until { 4 } else { 2 }).min(u8::BITS),
-            runs,
-        )
-    }
-
-    /// Builds repair symbols that together take at most `max_bytes`, or one symbol if none fits.
-    pub fn build_repair(&self, now: Instant, table: &Table, plan: &RepairPlan, max_bytes: usize) -> Option<Repair> {
-        let coverage = self.select_coverage(now, table, plan);
-        let encodings: Vec<_> = coverage.iter_ids().filter_map(|id| self.window.get(id)).collect();
-        let chunk_counts: Vec<u8> = encodings.iter().map(|encoding| encoding.count_chunks() as u8).collect();
-        let symbol_bytes = encodings.iter().map(|encoding| encoding.bytes.len()).max()?.min(Repair::CHUNK_BYTES);
-        let symbol_count = plan.symbol_count.min(max_bytes / symbol_bytes).clamp(1, Repair::MAX_SYMBOLS);
-        let chunks = list_chunks(&coverage, &chunk_counts);
-        let symbols =
-            self.combine_known(&chunks, plan.salt, vec![Vec::new(); symbol_count]).map(|(_, sum)| sum).collect();
-        Some(Repair { coverage, chunk_counts, salt: plan.salt, symbols })
-    }
-
     /// Adds to each of `symbols` its combination of the held ones among `chunks`. Yields the terms that are left, and
     /// the sum. Starting from empty symbols this encodes; starting from received ones it cancels what is known.
     fn combine_known(
@@ -295,19 +198,6 @@ impl Coder {
         true
     }
 
-    fn admit_repair(&mut self, now: Instant, mut repair: ReceivedRepair, pool: &mut Pool) {
-        let peer = repair.peer;
-        // A peer's first symbols are checked before any harm is done, if this node holds all that they cover.
-        let is_audit_due = now < self.audit_until || !pool.peers.is_proven(peer);
-        match is_audit_due.then(|| self.check_repair(&repair)).flatten() {
-            Some(is_correct) => self.record_audit(now, peer, is_correct, pool),
-            None => {
-                self.add_equations(now, &mut repair, pool);
-                self.history.push_back(repair);
-            }
-        }
-    }
-
     fn add_equations(&mut self, now: Instant, repair: &mut ReceivedRepair, pool: &mut Pool) {
         repair.is_used = false;
         repair.solutions.clear();
@@ -338,38 +228,5 @@ impl Coder {
                 }
             }
         }
-    }
-
-    /// Checks earlier repair data once its events have verified: after a failure all of it, else that of unproven peers.
-    fn audit_history(&mut self, now: Instant, pool: &mut Pool) {
-        while let Some(repair) = self.history.front() {
-            let is_audit_due = now < self.audit_until || !pool.peers.is_proven(repair.peer);
-            let is_settled = |id| !pool.table.get_records(id).is_empty() || pool.is_ordered(id);
-            if !repair.iter_ids().all(is_settled) {
-                break;
-            }
-            if let Some(is_correct) = is_audit_due.then(|| self.check_repair(repair)).flatten() {
-                self.record_audit(now, repair.peer, is_correct, pool);
-            }
-            self.history.pop_front();
-        }
-        if self.history.len() > MAX_HISTORY_LENGTH {
-            self.history.pop_front();
-        }
-    }
-
-    fn record_audit(&mut self, now: Instant, peer: PeerId, is_correct: bool, pool: &mut Pool) {
-        self.is_tainted |= !is_correct && self.history.iter().any(|repair| repair.peer == peer && repair.is_used);
-        pool.peers.record_audit(now, peer, is_correct);
-    }
-
-    /// Returns whether `repair` is correct, or `None` unless each covered event has one verified encoding.
-    fn check_repair(&self, repair: &ReceivedRepair) -> Option<bool> {
-        let is_verified =
-            |id| self.window.get(id).is_some_and(|held| held.confidence == Confidence::Verified && !held.is_ambiguous);
-        repair.iter_ids().all(is_verified).then(|| {
-            self.combine_known(&repair.chunks, repair.salt, repair.symbols.clone())
-                .all(|(_, residual)| is_zero(&residual))
-        })
     }
 }

@@ -185,7 +185,7 @@ impl Unicast {
             let byte_count =
                 neighbor.relay_queue.push_missing(now, pacer.get_round_trip(), self.log.iter_missing(pull, pool));
             let share = if self.is_mesh && neighbor.is_target { TARGET_ANSWER_SHARE } else { PULL_ANSWER_SHARE };
-self.pull_allowed_at = now + pacer.get_byte_cost(byte_count as f64).div_f64(share);
+            self.pull_allowed_at = now + pacer.get_byte_cost(byte_count as f64).div_f64(share);
         }
     }
 

@@ -1,0 +1,48 @@
+//! Chooses the events that a repair section covers, and combines them.
+
+use huddle_types::{EventId, Instant};
+
+use super::{Coder, RepairPlan, get_latest, list_chunks};
+use crate::pool::Table;
+use crate::wire::{Coverage, CoverageRun, Repair};
+
+impl Coder {
+    fn select_coverage(&self, now: Instant, table: &Table, plan: &RepairPlan) -> Coverage {
+        let max_length = (plan.window.div_duration_f64(plan.period).ceil() as u32).clamp(1, CoverageRun::MAX_LENGTH);
+        let mut runs = Vec::new();
+        // The most events of one voter that a receiver may hold beyond the last one covered.
+        let mut max_lead = 1;
+        for (run, arrived_at) in
+            self.window.select_runs(now, now.saturating_sub(plan.window), table.get_voters(), max_length)
+        {
+            let last = EventId { voter: run.voter, sequence: run.last_sequence };
+            if Some(last) == plan.frame_event {
+                // If a collision took the previous own event from every receiver, nobody else can repair it.
+                runs.extend(self.window.find_run(now, EventId { sequence: last.sequence - 1, ..last }, max_length));
+                continue;
+            }
+            let known_lead = get_latest(table, run.voter).saturating_sub(last.sequence);
+            let expected_lead = (now - arrived_at + plan.round_trip.mul_f64(1.5)).div_duration_f64(plan.period);
+            max_lead = max_lead.max(known_lead + 1).max(expected_lead as u32);
+            runs.push(run);
+        }
+        Coverage::new(
+            table.epoch.into(),
+            (max_lead.ilog2() + if now < self.irregular_until { 4 } else { 2 }).min(u8::BITS),
+            runs,
+        )
+    }
+
+    /// Builds repair symbols that together take at most `max_bytes`, or one symbol if none fits.
+    pub fn build_repair(&self, now: Instant, table: &Table, plan: &RepairPlan, max_bytes: usize) -> Option<Repair> {
+        let coverage = self.select_coverage(now, table, plan);
+        let encodings: Vec<_> = coverage.iter_ids().filter_map(|id| self.window.get(id)).collect();
+        let chunk_counts: Vec<u8> = encodings.iter().map(|encoding| encoding.count_chunks() as u8).collect();
+        let symbol_bytes = encodings.iter().map(|encoding| encoding.bytes.len()).max()?.min(Repair::CHUNK_BYTES);
+        let symbol_count = plan.symbol_count.min(max_bytes / symbol_bytes).clamp(1, Repair::MAX_SYMBOLS);
+        let chunks = list_chunks(&coverage, &chunk_counts);
+        let symbols =
+            self.combine_known(&chunks, plan.salt, vec![Vec::new(); symbol_count]).map(|(_, sum)| sum).collect();
+        Some(Repair { coverage, chunk_counts, salt: plan.salt, symbols })
+    }
+}
