@@ -38,7 +38,7 @@ impl Timing {
                 retry_interval: Duration::from_millis(150) + 4 * symbol_airtime,
                 stall_timeout: Duration::from_millis(1500) + 32 * symbol_airtime,
                 time_per_symbol: Duration::from_millis(50) + 32 * symbol_airtime,
-                margin_sigmas: 1.5,
+                margin_sigmas: 2.5,
             },
             Priority::Spare => Self {
                 retry_interval: Duration::from_millis(400) + 3 * channel.get_symbol_interval(priority, symbol_bytes),
