@@ -13,7 +13,7 @@ use crate::context::Shared;
 use crate::wire::{CheckpointOffer, Dictionary, DictionaryId, Digest, to_milliseconds};
 
 /// Gossip repairs this many missing events faster than the group certifies another checkpoint.
-const MAX_MISSED_EVENT_COUNT: usize = 96;
+const MAX_MISSED_EVENT_COUNT: usize = 16;
 /// A client's older roster needs more than a bare quorum of this one, so the server waits this long for the others.
 const LATE_SIGNATURE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The link drops an unused blob after 30 s.
