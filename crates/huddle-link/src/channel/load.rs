@@ -147,7 +147,9 @@ impl LoadMeter {
         let control = self.compute_control_utilization(model);
         let messages = self.compute_utilization(TrafficClass::Message, model);
         let mean_yield = self.control_utilization.min(MAX_CONTROL_FRACTION * group_share);
-        let burst_yield = (BURST_YIELD_FACTOR * (messages - MESSAGE_ALLOWANCE)).min(MAX_BURST_FRACTION * group_share);
+        // Urgent blobs count half, since they are paced and messages are not.
+        let burst = messages.midpoint(control);
+        let burst_yield = (BURST_YIELD_FACTOR * (burst - MESSAGE_ALLOWANCE)).min(MAX_BURST_FRACTION * group_share);
         Shares {
             gossip: group_share - mean_yield.max(burst_yield).max(self.backoff * group_share),
             urgent: self.compute_urgent_share(regular + messages, model),
