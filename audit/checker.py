@@ -1,0 +1,221 @@
+"""One check per promise. Each yields a message per violation."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from statistics import median_low
+
+from .history import Json
+from .model import FINAL_STATES, Model, get_keys
+
+Check = Callable[[Model], Iterator[str]]
+
+EXIT_STATUS_BY_STATE = {"applied": 0, "rejected": 3, "failed": 3, "pending": 4, None: 1}
+REFUSAL_CODES = {"submission_id_conflict", "not_member", "dissolved", "halted", "overloaded", "unknown_account"}
+"""Errors that tell the client that the request has no effect."""
+
+
+def is_in_log(model: Model, entry: Json) -> bool:
+    position, local_fields = entry["position"], {"submission_id": None}
+    return position < len(model.log) and bool(entry | local_fields == model.log[position] | local_fields)
+
+
+def check_results(model: Model) -> Iterator[str]:
+    """P1: a reported result is in the final log at the reported position, and belongs to one id only."""
+    id_by_position: dict[int, str] = {}
+    for submission in model.submissions:
+        for call in submission.get_calls(*FINAL_STATES):
+            answer, position = call.response, call.response["position"]
+            transfer = (call.request.get("body") or answer["request"])["transfer"]
+            keys = (model.keys[call.node], transfer["payee"])
+            expected = (keys, transfer["amount"], transfer["reference"], answer["state"], answer["reason"])
+            entries = model.log[position : position + 1]
+            if [(get_keys(e), e["amount"], e["reference"], e["result"], e["reason"]) for e in entries] != [expected]:
+                yield f"{submission.id} was reported as {answer}, but the log has {entries}"
+            if id_by_position.setdefault(position, submission.id) != submission.id:
+                yield f"{submission.id} and {id_by_position[position]} were both reported at position {position}"
+
+
+def check_durability(model: Model) -> Iterator[str]:
+    """P1, P6: on an intact disk an acknowledged submission gets a result, and keeps it."""
+    for submission in (submission for submission in model.submissions if not submission.loss_count):
+        previous = None
+        for call in submission.calls:
+            outcome = (call.response.get("state"), call.response.get("position"))
+            if previous and call.operation == "outcome" and outcome[0] in (None, "pending"):
+                yield f"{submission.id} was acknowledged, and ended as {call.response}"
+            elif previous and previous[0] != "pending" and outcome[0] and outcome != previous:
+                yield f"{submission.id} changed from {previous} to {outcome} at {call.end:.2f} s"
+            previous = outcome if outcome[0] else previous
+
+
+def check_idempotency(model: Model) -> Iterator[str]:
+    """Each transfer was requested, and an id pays at most once, or never if it was refused or failed."""
+    permitted: Counter[tuple[str, str, int, str]] = Counter()
+    for submission in model.submissions:
+        submits = [call for call in submission.calls if call.operation == "submit"]
+        requested = Counter(
+            (model.keys[call.node], transfer["payee"], transfer["amount"], transfer["reference"])
+            for call in submits
+            if call.error_code not in REFUSAL_CODES and (transfer := call.request["body"]["transfer"])
+        )
+        if submission.loss_count or not submission.get_calls("failed"):
+            permitted.update({fields: min(count, 1 + submission.loss_count) for fields, count in requested.items()})
+        accepted = [call.request["body"]["transfer"] for call in submits if not call.error_code]
+        if not submission.loss_count and any(transfer != submission.transfer for transfer in accepted):
+            yield f"{submission.id} was accepted with two different requests"
+    executed = Counter((*get_keys(e), e["amount"], e["reference"]) for e in model.log if e["kind"] == "transfer")
+    for fields in executed - permitted:
+        yield f"the transfer {fields} executed {executed[fields]} times; at most {permitted[fields]} are permitted"
+
+
+def check_agreement(model: Model) -> Iterator[str]:
+    """P2: every entry that any node ever showed is in the final log, and equal lengths have equal roots."""
+    for node in model.final_nodes:
+        for scope in ("all", "own"):
+            entries = model.get_entries(node, scope)
+            if not all(is_in_log(model, entry) for entry in entries):
+                yield f"node {node} ends with other entries in scope {scope}"
+            if missing := get_positions(model, node, scope) - {entry["position"] for entry in entries}:
+                yield f"node {node} ends without {len(missing)} entries of scope {scope}, from {min(missing)}"
+    for record in model.get_records("stream"):
+        if not is_in_log(model, record.response):
+            yield f"node {record.node} streamed {record.response}, which is not in the log"
+    root_by_length: dict[int, str] = {}
+    for record in model.get_answers("status", "final_status"):
+        head = record.response["log_head"]
+        if root_by_length.setdefault(head["length"], head["root"]) != head["root"] or head["length"] > len(model.log):
+            yield f"node {record.node} reported the conflicting head {head} at {record.end:.2f} s"
+
+
+def get_positions(model: Model, node: int | None, scope: str) -> set[int]:
+    """Returns the positions in a node's `scope`. A deposit's recipient sees only the `funded` entry that follows."""
+    return {
+        entry["position"]
+        for entry in model.log
+        if scope == "all" or model.keys[node] in get_keys(entry)[: 1 if entry["kind"] == "deposit" else 2]
+    }
+
+
+def check_streams(model: Model) -> Iterator[str]:
+    """A resumed stream delivers each entry once and in order, and skips none."""
+    streams = defaultdict(list)
+    for record in model.get_records("stream"):
+        streams[record.node, record.request["scope"]].append(record.response["position"])
+    for (node, scope), positions in streams.items():
+        expected = sorted(get_positions(model, node, scope))[: len(positions)]
+        if positions != expected:
+            yield f"the {scope} stream of node {node} differs at {sorted(set(positions) ^ set(expected))[:5]}"
+
+
+def check_rosters(model: Model) -> Iterator[str]:
+    """P3: a reported roster is the one that the log's membership entries give at the reported length."""
+    for record in model.get_answers("status"):
+        length, voters = record.response["log_head"]["length"], frozenset(record.response["voters"])
+        if length == 0 and not record.response["is_current"]:
+            continue
+        if model.rosters[length : length + 1] != [voters] or record.response["quorum"] != 2 * len(voters) // 3 + 1:
+            yield f"node {record.node} reported another roster for length {length} at {record.end:.2f} s"
+
+
+def check_quorums(model: Model) -> Iterator[str]:
+    """P1, P4: a payment that was sent and confirmed within one outage had a quorum on its side."""
+    shown_times: dict[int, float] = {}
+    for record in model.get_answers("stream", "submit"):
+        shown_times.setdefault(record.response["position"], record.end)
+    first_calls = {submission.id: submission.calls[0] for submission in model.submissions}
+    outages = model.get_records("outage")
+    for entry, roster in zip(model.log, model.rosters, strict=False):
+        if not (call := first_calls.get(entry["reference"])) or entry["position"] not in shown_times:
+            continue
+        for outage in (o for o in outages if o.start < call.start and shown_times[entry["position"]] < o.end):
+            keys = {model.keys[node] for side in outage.request["sides"] if call.node in side for node in side}
+            if 3 * len(keys & roster) <= 2 * len(roster):
+                yield f"{entry['reference']} became final with {len(keys & roster)} of {len(roster)} voters in range"
+
+
+def check_accusations(model: Model) -> Iterator[str]:
+    """P5, P6: only cloned keys are accused, and every member that holds a proof sees the key expelled."""
+    cloned = {model.keys[node] for node in model.clone_times}
+    expelled = {get_keys(entry)[0] for entry in model.log if entry["kind"] == "expel"}
+    for key in expelled - cloned:
+        yield f"the honest key {key} was expelled"
+    for record in model.get_answers("proofs"):
+        if (accused := {proof["accused"] for proof in record.response["items"]}) != expelled:
+            yield f"node {record.node} holds proofs against {accused}, but the log expels {expelled}"
+
+
+def check_restarts(model: Model) -> Iterator[str]:
+    """P2, P6: an intact disk never reports a shorter log, and a restarted node is current only after catching up."""
+    longest: dict[int | None, int] = defaultdict(int)
+    stored: dict[int | None, int] = defaultdict(int)
+    required: dict[int | None, tuple[int, int]] = {}
+    for record in model.get_answers("status", "start", "disk_loss"):
+        node = record.node
+        if record.operation == "disk_loss":
+            stored[node] = 0
+        elif record.operation == "start":
+            required[node] = (stored[node], max(longest[node], median_low(longest.values())))
+        else:
+            length, is_current = record.response["log_head"]["length"], record.response["is_current"]
+            if length < (minimum := required[node][is_current]):
+                yield f"node {node} reported length {length} < {minimum} with {is_current=} at {record.end:.2f} s"
+            longest[node], stored[node] = max(longest[node], length), max(stored[node], length)
+
+
+def check_money(model: Model) -> Iterator[str]:
+    """Results, reported balances and closing statements follow from the log."""
+    for entry, balances in zip(model.log, model.balances, strict=False):
+        if entry["kind"] == "transfer" and entry["reason"] in (None, "insufficient_funds"):
+            is_covered = balances.get(get_keys(entry)[0], 0) >= entry["amount"]
+            if is_covered != (entry["result"] == "applied"):
+                yield f"position {entry['position']} is {entry['result']} with {is_covered=}"
+    for record in model.get_answers("balance"):
+        key, lengths = model.keys[record.node], range(record.request["earlier_length"], len(model.balances))
+        if not any(model.balances[length].get(key, 0) == record.response["final"] for length in lengths):
+            yield f"node {record.node} reported {record.response} at {record.end:.2f} s, which fits no later prefix"
+    for record in model.get_answers("statement"):
+        balances = {row["account"]["key"]: row["balance"] for row in record.response["balances"]}
+        if balances != model.balances[-1] or not record.response["is_closed"]:
+            yield f"the statement of node {record.node} is not closed with the log's balances"
+
+
+def check_exit_statuses(model: Model) -> Iterator[str]:
+    """`huddle pay` exits with 0 only for an applied payment."""
+    for record in model.get_records("submit"):
+        expected = EXIT_STATUS_BY_STATE[record.response.get("state")]
+        if record.response.get("exit_status", expected) != expected:
+            yield f"`huddle pay` must exit with {expected}, but gave {record.response}"
+
+
+def check_liveness(model: Model) -> Iterator[str]:
+    """The group recovers unaided, no node crashes, and every command outside the payment load succeeds."""
+    for record in model.get_records("timeout"):
+        yield record.response["message"]
+    for record in model.get_records("stop"):
+        if record.response["earlier_exit_status"] is not None:
+            yield f"node {record.node} had exited by itself with {record.response}"
+    commands = ("join", "deposit", "sleep", "wake", "leave", "dissolve", "save", "proofs", "verify")
+    for record in model.get_records(*commands, "page", "statement", "final_status"):
+        if record.error_code or record.response.get("exit_status"):
+            yield f"{record.operation} failed at node {record.node} at {record.end:.2f} s: {record.response}"
+
+
+CHECKS: list[Check] = [
+    check_liveness,
+    check_results,
+    check_durability,
+    check_idempotency,
+    check_agreement,
+    check_streams,
+    check_rosters,
+    check_quorums,
+    check_accusations,
+    check_restarts,
+    check_money,
+    check_exit_statuses,
+]
+
+
+def find_violations(model: Model) -> dict[str, list[str]]:
+    """Returns the messages of each check that failed."""
+    return {check.__name__: messages for check in CHECKS if (messages := list(check(model)))}

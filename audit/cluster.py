@@ -1,0 +1,81 @@
+"""The radio emulator and the nodes of one group."""
+
+import re
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from .history import Json, Recorder
+from .node import Node
+from .relay import LOOPBACK, Relay
+
+RECOVERY_TIMEOUT_SECONDS = 90
+
+
+class Cluster:
+    def __init__(self, binary: Path, output_directory: Path, radio_options: list[str]) -> None:
+        self.output_directory = output_directory
+        self.recorder = Recorder(output_directory / "history.jsonl")
+        self.nodes: list[Node] = []
+        self.members: list[Node] = []
+        """The honest nodes that have joined and have not left."""
+        self._binary = binary
+        command = [str(binary), "radio", f"--listen={LOOPBACK}:0", *radio_options]
+        self._radio = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        first_line = self._radio.stdout.readline() if self._radio.stdout else ""
+        if not (address := re.search(rf"{LOOPBACK}:(\d+)", first_line)):
+            self._radio.kill()
+            raise ChildProcessError(f"huddle radio printed no address: {first_line!r}")
+        self.relay = Relay(int(address[1]))
+
+    def close(self) -> None:
+        for node in self.nodes:
+            node.process.kill()
+            node.process.wait()
+        self._radio.kill()
+        self._radio.wait()
+
+    def get_next_directory(self) -> Path:
+        return self.output_directory / f"node{len(self.nodes)}"
+
+    def start_node(self) -> Node:
+        index = len(self.nodes)
+        node = Node(index, self._binary, self.get_next_directory(), self.relay.get_transport(index), self.recorder)
+        self.nodes.append(node)
+        return node
+
+    def add_member(self) -> Node:
+        """Starts a node that founds or joins the group, and credits it with 100.00."""
+        node = self.start_node()
+        if self.members:
+            status = self.join_group(node)
+        else:
+            status = node.run_command("join", ["create", "Audit", "--name=node0"])
+        if "error" in status:
+            raise ChildProcessError(f"node {node.index} did not join: {status}")
+        node.group_id, node.key = status["group_id"], status["key"]
+        self.members.append(node)
+        self.wait_until_voting()
+        self.nodes[0].run_command("deposit", ["deposit", "100", f"--to={node.key}"])
+        return node
+
+    def join_group(self, node: Node) -> Json:
+        invite = self.nodes[0].run_command("invite", ["invite"])["invite"]
+        return node.run_command("join", ["join", invite, f"--name=node{node.index}"])
+
+    def wait_until(self, description: str, predicate: Callable[[Json], bool]) -> None:
+        """Waits until every member's status satisfies `predicate`."""
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+        while True:
+            statuses = {node.index: node.call_api("status", "") for node in self.members}
+            failing = {index: s.get("phase", s) for index, s in statuses.items() if "error" in s or not predicate(s)}
+            if not failing:
+                return
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"nodes are not {description} after {RECOVERY_TIMEOUT_SECONDS} s: {failing}")
+            time.sleep(0.25)
+
+    def wait_until_voting(self) -> None:
+        keys = {node.key for node in self.members}
+        self.wait_until("voting", lambda status: status["phase"] == "voting" and keys <= set(status["voters"]))

@@ -1,0 +1,211 @@
+"""The faults. Each method injects one, and ends it before it returns."""
+
+import os
+import random
+import resource
+import shutil
+import signal
+import time
+from collections.abc import Callable, Sequence
+
+from .cluster import Cluster
+from .node import Node
+from .workload import Workload
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, workload: Workload, seed: int) -> None:
+        self._cluster = cluster
+        self._workload = workload
+        self._recorder = cluster.recorder
+        self._generator = random.Random(seed)
+
+    def kill_minority(self) -> None:
+        self._restart_nodes(self._sample_minority(), signal.SIGKILL)
+
+    def kill_half(self) -> None:
+        self._restart_nodes(self._sample_half(), signal.SIGKILL)
+
+    def kill_all(self) -> None:
+        self._restart_nodes(self._cluster.members, signal.SIGKILL)
+
+    def terminate_minority(self) -> None:
+        self._restart_nodes(self._sample_minority(), signal.SIGTERM)
+
+    def kill_repeatedly(self) -> None:
+        nodes = self._sample_half()
+        for _ in range(15):
+            node = self._generator.choice(nodes)
+            node.stop_process(signal.SIGKILL)
+            node.start_process()
+            time.sleep(self._generator.uniform(0, 0.6))
+
+    def kill_all_during_epoch_change(self) -> None:
+        node = self._choose_joiner()
+        node.run_command("sleep", ["sleep", "--no-wait"])
+        time.sleep(self._generator.uniform(0.3, 1.5))
+        self.kill_all()
+        node.run_command("wake", ["wake"])
+
+    def pause_minority(self) -> None:
+        self._pause_nodes(self._sample_minority())
+
+    def pause_half(self) -> None:
+        self._pause_nodes(self._sample_half())
+
+    def partition_minority(self) -> None:
+        self._partition_nodes(self._sample_minority())
+        self._cluster.relay.set_partition([])
+
+    def partition_half(self) -> None:
+        self._partition_nodes(self._sample_half())
+        self._cluster.relay.set_partition([])
+
+    def partition_and_kill(self) -> None:
+        """Restarts the whole group while it is partitioned, and then moves the partition."""
+        self._partition_nodes(self._sample_minority())
+        self.kill_all()
+        time.sleep(self._generator.uniform(0, 5))
+        self.partition_minority()
+
+    def sleep_half(self) -> None:
+        nodes = self._sample_half()
+        for node in nodes:
+            node.run_command("sleep", ["sleep", "--no-wait"])
+        time.sleep(self._draw_duration())
+        for node in nodes:
+            node.run_command("wake", ["wake", "--no-wait"])
+
+    def replace_member(self) -> None:
+        node = self._choose_joiner()
+        node.run_command("leave", ["leave"])
+        self._cluster.members.remove(node)
+        self._workload.start_clients(self._cluster.add_member())
+
+    def fill_disks(self) -> None:
+        nodes = self._generator.choice([self._sample_minority, self._sample_half])()
+        for node in nodes:
+            resource.prlimit(node.process.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        self._hold_outage(nodes)
+        # The restart loses whatever this node acknowledged without writing it.
+        nodes[0].stop_process(signal.SIGKILL)
+        nodes[0].start_process()
+        for node in nodes:
+            resource.prlimit(node.process.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+
+    def wipe_disk(self) -> None:
+        self._damage_store(lambda node: node.get_store_path().unlink())
+
+    def truncate_store(self) -> None:
+        self._damage_store(lambda node: os.truncate(node.get_store_path(), self._generator.choice([0, 5000, 50000])))
+
+    def corrupt_store(self) -> None:
+        def flip_bits(node: Node) -> None:
+            content = bytearray(node.get_store_path().read_bytes())
+            for _ in range(self._generator.choice([5, 500])):
+                content[self._generator.randrange(len(content))] ^= 1 << self._generator.randrange(8)
+            node.get_store_path().write_bytes(content)
+
+        self._damage_store(flip_bits)
+
+    def roll_back_disk(self) -> None:
+        self._restore_backup(self._generator.choice(self._cluster.members), [])
+
+    def roll_back_and_kill_all(self) -> None:
+        node = self._generator.choice(self._cluster.members)
+        self._restore_backup(node, self._get_others([node]))
+
+    def clone_member(self) -> None:
+        """Runs one key on two copies of its disk, so that it can sign two events with one sequence."""
+        cluster, node = self._cluster, self._choose_joiner()
+        cluster.members.remove(node)
+        self._recorder.append_record("clone", node.index, self._recorder.get_time(), {}, {})
+        node.stop_process(signal.SIGKILL)
+        shutil.copytree(node.directory, cluster.get_next_directory())
+        # Both challenges must be answered before either copy signs.
+        cluster.relay.set_partition([[node.index], [len(cluster.nodes)]])
+        clone = cluster.start_node()
+        clone.group_id = node.group_id
+        node.start_process()
+        for member in cluster.members:
+            member.process.send_signal(signal.SIGSTOP)
+        cluster.relay.set_partition([])
+        time.sleep(1)
+        for member in cluster.members:
+            member.process.send_signal(signal.SIGCONT)
+        time.sleep(8)
+        for instance in (node, clone):
+            instance.stop_process(signal.SIGKILL)
+
+    def _restore_backup(self, node: Node, restarted_peers: Sequence[Node]) -> None:
+        backup_time = self._recorder.get_time()
+        node.stop_process(signal.SIGKILL)
+        backup = node.get_store_path().read_bytes()
+        node.start_process()
+        self._cluster.wait_until_voting()
+        time.sleep(1 + self._draw_duration())
+        for stopped in (node, *restarted_peers):
+            stopped.stop_process(signal.SIGKILL)
+        node.get_store_path().write_bytes(backup)
+        self._recorder.append_record("disk_loss", node.index, backup_time, {}, {})
+        for stopped in (node, *restarted_peers):
+            stopped.start_process()
+
+    def _damage_store(self, damage: Callable[[Node], None]) -> None:
+        node = self._choose_joiner()
+        node.stop_process(signal.SIGKILL)
+        damage(node)
+        self._recorder.append_record("disk_loss", node.index, 0, {}, {})
+        node.start_process()
+        if "error" in node.call_api("status", ""):
+            self._cluster.join_group(node)
+
+    def _restart_nodes(self, nodes: Sequence[Node], signal_number: int) -> None:
+        for node in nodes:
+            node.stop_process(signal_number)
+        self._hold_outage(nodes)
+        for node in nodes:
+            node.start_process()
+
+    def _pause_nodes(self, nodes: Sequence[Node]) -> None:
+        for node in nodes:
+            node.process.send_signal(signal.SIGSTOP)
+        self._hold_outage(nodes)
+        for node in nodes:
+            node.process.send_signal(signal.SIGCONT)
+
+    def _partition_nodes(self, nodes: Sequence[Node]) -> None:
+        self._cluster.relay.set_partition([[node.index for node in nodes]])
+        self._hold_sides([nodes, self._get_others(nodes)])
+
+    def _hold_outage(self, nodes: Sequence[Node]) -> None:
+        self._hold_sides([self._get_others(nodes)])
+
+    def _hold_sides(self, sides: Sequence[Sequence[Node]]) -> None:
+        """Waits, and records that meanwhile only nodes on the same side could exchange new events."""
+        start = self._recorder.get_time()
+        time.sleep(self._draw_duration())
+        request = {"sides": [[node.index for node in side] for side in sides]}
+        self._recorder.append_record("outage", None, start, request, {})
+
+    def _draw_duration(self) -> float:
+        """Returns seconds well below, near or well above the 4 s after which a silent voter is suspended."""
+        return self._generator.uniform(*self._generator.choice([(0.5, 3), (4, 6), (8, 12)]))
+
+    def _sample_minority(self) -> list[Node]:
+        return self._generator.sample(self._cluster.members, (len(self._cluster.members) - 1) // 3)
+
+    def _sample_half(self) -> list[Node]:
+        """Returns from the fewest members whose absence prevents a quorum up to half of the members."""
+        count = len(self._cluster.members)
+        return self._generator.sample(self._cluster.members, self._generator.randint((count + 2) // 3, count // 2))
+
+    def _choose_joiner(self) -> Node:
+        """Returns a member other than the founder, who issues the invites."""
+        return self._generator.choice(self._cluster.members[1:])
+
+    def _get_others(self, nodes: Sequence[Node]) -> list[Node]:
+        return [node for node in self._cluster.members if node not in nodes]
+
+
+FAULT_NAMES = [name for name in vars(Faults) if not name.startswith("_")]
