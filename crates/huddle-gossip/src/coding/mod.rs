@@ -18,7 +18,7 @@ use huddle_types::{EventId, Instant, PeerId, Sequence, VoterId, codec};
 use crate::pool::{Pool, Table};
 use crate::wire::{Coverage, Repair};
 use decoder::{Chunk, Decoder, Sources};
-use field::add_scaled;
+use field::{Combination, PaddedChunk};
 pub(crate) use window::Confidence;
 use window::Window;
 
@@ -134,16 +134,20 @@ impl Coder {
         symbols: Vec<Vec<u8>>,
     ) -> impl Iterator<Item = (Vec<(Chunk, u8)>, Vec<u8>)> {
         let mut generator = blake3::Hasher::new().update(&codec::encode(&(salt, chunks))).finalize_xof();
+        let find_held = |chunk: &Chunk| Some(PaddedChunk::new(chunk.slice(&self.window.get(chunk.id)?.bytes)));
+        let held_chunks: Vec<_> = chunks.iter().map(find_held).collect();
         symbols.into_iter().map(move |mut sum| {
             let mut coefficients = vec![0; chunks.len()];
             generator.fill(&mut coefficients);
             let mut unknown_terms = Vec::new();
-            for (&chunk, coefficient) in chunks.iter().zip(coefficients) {
-                match self.window.get(chunk.id) {
-                    Some(encoding) => add_scaled(&mut sum, chunk.slice(&encoding.bytes), coefficient.max(1)),
+            let mut combination = Combination::default();
+            for ((&chunk, held), coefficient) in chunks.iter().zip(&held_chunks).zip(coefficients) {
+                match held {
+                    Some(held) => combination.add_term(held, coefficient.max(1)),
                     None => unknown_terms.push((chunk, coefficient.max(1))),
                 }
             }
+            combination.add_sum_to(&mut sum);
             (unknown_terms, sum)
         })
     }
