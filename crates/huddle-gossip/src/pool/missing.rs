@@ -62,7 +62,7 @@ impl Missing {
     /// Closes the gaps that an event with this `id` and `hash` fills.
     pub fn remove_verified(&mut self, id: EventId, hash: &[u8]) {
         let hints = ParentHint::from(id)..=ParentHint { id, hash_prefix: hash.to_vec() };
-        self.gaps.extract_if(hints, |hint, _| hash.starts_with(&hint.hash_prefix)).for_each(drop);
+        self.gaps.extract_if(hints, |hint, _| hint.matches_hash(hash)).for_each(drop);
     }
 
     /// Closes the gap that an unverified event with this `id` and `detail` fills.

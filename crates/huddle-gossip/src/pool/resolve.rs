@@ -102,7 +102,7 @@ struct Guess<'a> {
 impl<'a> Guess<'a> {
     fn add_parent(&mut self, hint: ParentHint) -> Option<&'a Record> {
         let records = self.table.get_records(hint.id).iter();
-        let mut sides = records.filter(|record| record.hash.0.starts_with(&hint.hash_prefix));
+        let mut sides = records.filter(|record| hint.matches_hash(&record.hash.0));
         let Some(mut record) = sides.next() else {
             self.missing.push(hint);
             return None;

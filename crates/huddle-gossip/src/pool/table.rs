@@ -123,7 +123,7 @@ impl Table {
     }
 
     pub fn find_records(&self, hint: &ParentHint) -> impl Iterator<Item = &Record> + Clone {
-        self.get_records(hint.id).iter().filter(|record| record.hash.0.starts_with(&hint.hash_prefix))
+        self.get_records(hint.id).iter().filter(|record| hint.matches_hash(&record.hash.0))
     }
 
     pub fn find_record(&self, event: &EventRef) -> Option<&Record> {

@@ -169,6 +169,12 @@ pub struct ParentHint {
 impl ParentHint {
     /// The length of a prefix that tells the sides of a fork apart.
     pub const PREFIX_BYTES: usize = 2;
+
+    /// Returns whether `hash` starts with the hint's prefix.
+    pub(crate) fn matches_hash(&self, hash: &[u8]) -> bool {
+        // The prefix is nearly always empty, and `memcmp` is slow on the dangling pointer of an empty `Vec`.
+        self.hash_prefix.is_empty() || hash.starts_with(&self.hash_prefix)
+    }
 }
 
 impl From<EventId> for ParentHint {
