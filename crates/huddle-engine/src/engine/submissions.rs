@@ -271,6 +271,10 @@ impl Engine {
                 matching_index = Some(index);
                 break;
             }
+            // Nonces are assigned in order, so a later request was not executed before this valid one.
+            if !matches!(self.prepare_operation(&client.request), Err(Unprepared::Invalid(_))) {
+                break;
+            }
         }
         matching_index.into_iter().for_each(|index| self.outbox.set_assignment(index, (nonce, operation.clone())));
         Ok(())
