@@ -117,8 +117,9 @@ impl ChannelEstimator {
             shares: load.compute_shares(AirtimeModel::INITIAL, Topology { medium, voter_count: 0, neighbor_count: 0 }),
             load,
             heard: Traffic::default(),
-            gossip_frames: Traffic::from_datagram(0),
-            gossip_datagrams: Traffic::from_datagram(0),
+            // The ratio of their airtimes must be defined even if peers report no overhead.
+            gossip_frames: Traffic::from_datagram(1),
+            gossip_datagrams: Traffic::from_datagram(1),
             mean_gossip_bytes: INITIAL_GOSSIP_BYTES,
             frames_since_report: 0,
             is_latest_report_delayed: false,
