@@ -139,14 +139,25 @@ fn a_fork_whose_sides_reach_different_members_is_exposed() {
     }
 }
 
+/// Returns the fraction of slots that votes decided. One run has only about five, so this pools eight seeds.
+fn measure_contested_fraction(overrides: &[&str]) -> f64 {
+    let reports = std::thread::scope(|scope| {
+        let threads: [_; 8] = std::array::from_fn(|index| {
+            scope.spawn(move || simulate_scenario(&[overrides, &[&format!("seed={}", index + 1)]].concat()))
+        });
+        threads.map(|thread| thread.join().unwrap())
+    });
+    let sum_counters = |prefix: &str| -> f64 {
+        let counters = reports.iter().flat_map(|report| &report.engine.counters);
+        counters.filter(|(name, _)| name.starts_with(prefix)).map(|(_, &count)| count as f64).sum()
+    };
+    sum_counters("consensus_slots_voted") / sum_counters("consensus_slots_")
+}
+
 #[test]
 fn a_scheduler_that_splits_votes_only_delays_agreement() {
     let overrides =
         ["group.members=7", "duration_s=20", "byzantine=[{behavior='collude',count=2,at_s=12}]", "scheduler={}"];
-    let [undisturbed, split] = [&overrides[..3], &overrides].map(|overrides| {
-        let counters = simulate_scenario(overrides).engine.counters;
-        let slots = counters.iter().filter(|(name, _)| name.starts_with("consensus_slots_"));
-        counters["consensus_slots_voted"] as f64 / slots.map(|(_, &count)| count as f64).sum::<f64>()
-    });
+    let [undisturbed, split] = [&overrides[..3], &overrides].map(measure_contested_fraction);
     assert!(split > 2.0 * undisturbed, "contested fraction of elections: {split}, without the scheduler {undisturbed}");
 }
