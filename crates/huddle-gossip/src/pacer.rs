@@ -40,6 +40,7 @@ const BACKLOG_TIMEOUT: Duration = Duration::from_secs(5);
 const REPAIR_SURPLUS: f64 = 0.8;
 /// At high loss many symbols do not help, because their senders lack the same events.
 const REPAIR_WASTE: f64 = 0.35;
+const FADING_SURPLUS_FACTOR: f64 = 4.0;
 const MIN_REPAIR_RATIO: f64 = 0.02;
 const MAX_REPAIR_RATIO: f64 = 8.0;
 /// A repair symbol covers about this many events unless a receiver reports a longer lag.
@@ -307,6 +308,10 @@ impl Pacer {
         // Repair data lengthens the period, and its lack costs a round trip.
         let surplus =
             REPAIR_SURPLUS * needed_ratio.sqrt() * self.round_trip.div_duration_f64(self.period).max(0.5).cbrt();
+        // After a fade a receiver stays behind until the surplus has made up for all that it missed.
+        let is_fading = self.reported_window > 4 * self.get_base_window();
+        let fading_factor = FADING_SURPLUS_FACTOR * self.round_trip.div_duration_f64(self.period).clamp(0.25, 1.0);
+        let surplus = if is_fading { surplus * fading_factor } else { surplus };
         self.repair_ratio =
             (needed_ratio + REPAIR_WASTE * needed_ratio.powi(2) + surplus).clamp(MIN_REPAIR_RATIO, MAX_REPAIR_RATIO);
     }
