@@ -28,10 +28,17 @@ impl PeerLags {
         *state = PeerLag { heard_at: now, max_lag };
     }
 
+    fn iter_neighbors(&self, now: Instant) -> impl Iterator<Item = &PeerLag> {
+        self.0.values().filter(move |state| now - state.heard_at < NEIGHBOR_TIMEOUT)
+    }
+
+    pub fn count_neighbors(&self, now: Instant) -> usize {
+        self.iter_neighbors(now).count()
+    }
+
     /// Returns the longest lag that more than a third of the neighbors have had recently.
     pub fn compute_common_lag(&self, now: Instant) -> Duration {
-        let neighbors = self.0.values().filter(|state| now - state.heard_at < NEIGHBOR_TIMEOUT);
-        let mut lags: Vec<Duration> = neighbors.map(|state| state.max_lag).collect();
+        let mut lags: Vec<Duration> = self.iter_neighbors(now).map(|state| state.max_lag).collect();
         lags.sort_unstable();
         lags.iter().rev().nth(lags.len() / 3).copied().unwrap_or_default()
     }

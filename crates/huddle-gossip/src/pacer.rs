@@ -310,8 +310,7 @@ impl Pacer {
             REPAIR_SURPLUS * needed_ratio.sqrt() * self.round_trip.div_duration_f64(self.period).max(0.5).cbrt();
         // After a fade a receiver stays behind until the surplus has made up for all that it missed.
         let is_fading = self.reported_window > 4 * self.get_base_window();
-        let fading_factor = FADING_SURPLUS_FACTOR * self.round_trip.div_duration_f64(self.period).clamp(0.25, 1.0);
-        let surplus = if is_fading { surplus * fading_factor } else { surplus };
+        let surplus = if is_fading { surplus * FADING_SURPLUS_FACTOR } else { surplus };
         self.repair_ratio =
             (needed_ratio + REPAIR_WASTE * needed_ratio.powi(2) + surplus).clamp(MIN_REPAIR_RATIO, MAX_REPAIR_RATIO);
     }
@@ -336,6 +335,11 @@ impl Pacer {
 
     pub fn record_lag(&mut self, now: Instant, peer: PeerId, lag: Duration) {
         self.lags.record_lag(now, peer, lag);
+    }
+
+    /// Returns how many members share the recovery budget. While a crowd joins, most of them are not voters.
+    pub fn count_members(&self, now: Instant) -> usize {
+        self.lags.count_neighbors(now).max(self.voter_count as usize)
     }
 
     /// Returns how long an event stays covered.

@@ -155,7 +155,7 @@ impl Gossip {
         }
         let cost = self.get_recovery_cost(&frame);
         if !cost.is_zero() {
-            self.budget.charge_own(now, cost, self.pool.table.get_voters().len(), self.rng.random());
+            self.budget.charge_own(now, cost, self.pacer.count_members(now), self.rng.random());
         }
         Some(frame)
     }
