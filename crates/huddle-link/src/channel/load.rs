@@ -31,12 +31,6 @@ const BURST_YIELD_FACTOR: f64 = 2.0;
 const MAX_BURST_FRACTION: f64 = 0.33;
 /// The least fraction of the target that a group claims, however many other senders it hears.
 const MIN_FAIR_FRACTION: f64 = 0.03;
-/// Above this utilization, blobs and probes aside, gossip backs off to leave room for its own retransmissions.
-const FULL_UTILIZATION: f64 = 0.92;
-/// The limit of the backoff, which is all that flooders can take from gossip.
-const MAX_BACKOFF: f64 = 0.3;
-/// The change of the backoff per second while the channel is full, and while it is not.
-const BACKOFF_RATES: (f64, f64) = (0.6, -0.06);
 const TIME_CONSTANT_S: f64 = 1.0;
 /// Long enough that one sender's burst does not lower the effective number of senders.
 const SENDER_TIME_CONSTANT_S: f64 = 8.0;
@@ -77,8 +71,6 @@ pub(super) struct LoadMeter {
     senders: PeerTable<RateMeter>,
     control_utilization: f64,
     foreign_utilization: f64,
-    /// The fraction of its share that gossip gives up because the channel is full.
-    backoff: f64,
 }
 
 impl LoadMeter {
@@ -114,10 +106,6 @@ impl LoadMeter {
             self.foreign_utilization =
                 self.foreign_utilization.max(SHARED_TARGET * foreign_fraction.min(MAX_RESERVED_FRACTION));
         }
-        let own = self.compute_utilization(TrafficClass::Gossip, model)
-            + self.compute_utilization(TrafficClass::Message, model);
-        let backoff_rate = if foreign + own > FULL_UTILIZATION { BACKOFF_RATES.0 } else { BACKOFF_RATES.1 };
-        self.backoff = (self.backoff + backoff_rate * elapsed_s).clamp(0.0, MAX_BACKOFF);
         self.foreign_utilization =
             foreign + (self.foreign_utilization - foreign).max(0.0) * (-elapsed_s / RELEASE_TIME_CONSTANT_S).exp();
     }
@@ -151,7 +139,7 @@ impl LoadMeter {
         let burst = messages.midpoint(control);
         let burst_yield = (BURST_YIELD_FACTOR * (burst - MESSAGE_ALLOWANCE)).min(MAX_BURST_FRACTION * group_share);
         Shares {
-            gossip: group_share - mean_yield.max(burst_yield).max(self.backoff * group_share),
+            gossip: group_share - mean_yield.max(burst_yield),
             urgent: self.compute_urgent_share(regular + messages, model),
             spare: (target - SPARE_MARGIN - regular - control).max(MIN_SPARE_SHARE),
         }

@@ -128,5 +128,5 @@ fn flooding_members_and_outsiders_do_not_starve_gossip() {
         network.run_for(0.05);
     }
     let rate = measure_gossip_rates(&mut network, 3.0)[39];
-    assert!(network.get_statistics().overflow_count > 0 && rate > 0.65 * expected_rate, "{rate} of {expected_rate}");
+    assert!(network.get_statistics().overflow_count > 0 && rate > 0.85 * expected_rate, "{rate} of {expected_rate}");
 }
