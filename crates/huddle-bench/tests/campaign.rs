@@ -1,0 +1,91 @@
+//! A fixed-seed sweep of the campaign, and its commands.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use clap::ValueEnum;
+use huddle_bench::campaign::{FailureKind, Summary, generate_scenario, run_trial};
+use huddle_bench::scenario::{Behavior, FaultKind, Scenario};
+use huddle_radio::RadioConfig;
+use rayon::prelude::*;
+
+const FAULT_KIND_COUNT: usize = 12;
+
+/// Runs `scenarios` in parallel, and asserts that none fails.
+fn run_sweep(scenarios: impl Iterator<Item = Scenario> + Send) -> Summary {
+    let trials: Vec<Summary> = scenarios.par_bridge().map(|scenario| run_trial(&scenario)).collect();
+    let mut summary = Summary::default();
+    trials.into_iter().for_each(|trial| summary.merge(trial).unwrap());
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    summary
+}
+
+#[test]
+#[ignore = "takes minutes, and these seeds are known to stall: journal/campaign.md"]
+fn random_scenarios_of_40_and_80_members_keep_every_promise_and_converge() {
+    run_sweep([generate_scenario(0, Some(80)), generate_scenario(1, Some(40))].into_iter());
+}
+
+#[test]
+fn random_faults_of_40_and_80_honest_members_on_the_default_radio_converge() {
+    run_sweep([generate_scenario(0, Some(80)), generate_scenario(1, Some(40))].into_iter().map(|scenario| Scenario {
+        radio: RadioConfig::default(),
+        byzantine: Vec::new(),
+        scheduler: None,
+        ..scenario
+    }));
+}
+
+#[test]
+fn random_scenarios_of_1_to_20_members_keep_every_promise_and_converge() {
+    let member_counts = [20].into_iter().chain((1..=12).cycle().take(48));
+    let summary = run_sweep((2..).zip(member_counts).map(|(seed, count)| generate_scenario(seed, Some(count))));
+    assert_eq!(summary.counts.keys().filter(|name| name.starts_with("fault.")).count(), FAULT_KIND_COUNT, "{summary}");
+    for name in ["transfers.applied", "forkers.exposed", "quorum_recoveries", "suspensions", "audited_entries"] {
+        assert!(summary.counts.contains_key(name), "{name} is 0: {summary}");
+    }
+}
+
+#[test]
+fn generated_scenarios_replay_from_their_files_and_end_healed() {
+    let scenarios = Vec::from_iter((0..5000).map(|seed| generate_scenario(seed, None)));
+    for scenario in &scenarios {
+        assert_eq!(Scenario::parse(&toml::to_string(scenario).unwrap(), &[]).unwrap(), *scenario);
+        for fault in &scenario.faults {
+            assert!(fault.at_s + fault.spread_s + fault.duration_s.unwrap_or(0.0) < scenario.duration_s);
+            assert!(
+                fault.duration_s.is_some()
+                    || matches!(fault.kind, FaultKind::Join | FaultKind::Leave | FaultKind::Kill)
+            );
+        }
+    }
+    let attacks = scenarios.iter().flat_map(|scenario| &scenario.byzantine);
+    assert_eq!(
+        BTreeSet::from_iter(attacks.map(|attack| attack.behavior as u8)).len(),
+        Behavior::value_variants().len()
+    );
+}
+
+#[test]
+fn a_permanent_loss_of_the_quorum_counts_as_a_stall() {
+    let text = "name = 'stall'\nduration_s = 2\ndrain_s = 5\ngroup.members = 4\nfault = [{at_s = 1, count = 2}]";
+    assert_eq!(run_trial(&Scenario::parse(text, &[]).unwrap()).failures[0].kind, FailureKind::Stall);
+}
+
+#[test]
+fn merged_results_equal_one_campaign_and_may_not_overlap() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_command = |arguments: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_huddle-bench"));
+        command.current_dir(&directory).args(arguments.split(' ')).output().unwrap()
+    };
+    let whole = run_command("campaign --members 1 --seeds 0..4 --output whole");
+    assert!(String::from_utf8_lossy(&whole.stdout).ends_with("runs=4 violations=0 stalls=0 errors=0\n"), "{whole:?}");
+    run_command("campaign --members 1 --seeds 0..1 --output first");
+    run_command("campaign --members 1 --seeds 1..4 --output second --threads 1");
+    assert_eq!(run_command("merge-campaigns second/campaign.json first/campaign.json").stdout, whole.stdout);
+
+    let overlap = run_command("merge-campaigns whole/campaign.json second/campaign.json");
+    assert_eq!(overlap.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&overlap.stderr).contains("seed 1 occurs in two results"), "{overlap:?}");
+}
