@@ -31,6 +31,7 @@ run, so a seed that passes after a fix is weak evidence.
 | A lagging voter never requested events | One withholder's frames made the group look busy. | That takes a third of the senders. |
 | Round trips of 16 and 74 s | The first sample after a restart spanned an outage. | Samples are capped. |
 | Orphans with no gap, or answered only by suspects | Parents misread after a fork or a restart. | They are requested with whole hashes. |
+| A catch-up got offers without checkpoints (seed 230023, after eb2881b) | Client and server judged the distance with rosters of different sizes. | A client that needs a checkpoint omits its progress. |
 | A panic in the channel estimate, found by the fuzzer | Peers reported no overhead, which gave 0/0. | A positive initial value. |
 
 ## Open failures at eb2881b
@@ -43,7 +44,6 @@ run, so a seed that passes after a fix is weak evidence.
 | One hop, with cheats, 40% loss or 250 kbit/s | 19 |
 | One hop, none of those | 9 |
 
-Three of the last class were traced without finding the cause. In seed 230023 a paused voter's catch-up never fetches the
-checkpoint of the group that waits for it. In 220392 a restored voter receives the events that it requests and verifies
-none. In 210195 a restarted member neither finishes catch-up nor requests events. Seed 0 at 80 members and seed 1 at 40
-also stall.
+Two of the last class were traced without finding the cause. In 220392 a restored voter receives the events that it
+requests and verifies none. In 210195 a restarted member neither finishes catch-up nor requests events. Seed 0 at 80
+members and seed 1 at 40 also stall.

@@ -91,7 +91,11 @@ impl CheckpointClient {
         Request {
             responder_count,
             dictionary: Dictionary::from_ledger(context.ledger, u32::MAX).compute_id(),
-            progress: context.ledger.map(Progress::from_ledger).filter(|&own| !self.has_replay_failed(own)),
+            // A server with a smaller roster could judge this node to be close, and offer nothing.
+            progress: context
+                .ledger
+                .map(Progress::from_ledger)
+                .filter(|&own| !self.needs_checkpoint && !self.has_replay_failed(own)),
             min_epoch: self.trust.get_epoch(),
             buffered_ms: to_milliseconds(context.now - self.buffer_start),
         }
