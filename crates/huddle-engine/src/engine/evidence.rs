@@ -1,10 +1,10 @@
 //! Keeps and orders proofs of forks, and halts on conflicting certificates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_store::{Direction, Result as StoreResult};
-use huddle_types::{CertificateConflict, ForkProof, Instant, Item, PublicKey};
+use huddle_types::{CertificateConflict, Event, ForkProof, Instant, Item, PublicKey};
 use rand::RngExt;
 
 use super::Engine;
@@ -21,6 +21,8 @@ pub(super) struct Evidence {
     proofs: BTreeMap<PublicKey, ForkProof>,
     /// When to submit the proof of each key that may not be expelled yet.
     submit_at: BTreeMap<PublicKey, Instant>,
+    /// The keys of `proofs` whose submission was postponed, which happens once only.
+    postponed: BTreeSet<PublicKey>,
 }
 
 impl Engine {
@@ -57,6 +59,19 @@ impl Engine {
         let spread = SUBMISSION_SPREAD_PER_VOTER * self.ledger.roster().voters.len() as u32;
         self.evidence.submit_at.insert(proof.key, self.now + spread.mul_f64(self.rng.random()));
         self.evidence.proofs.insert(proof.key, proof);
+    }
+
+    /// Postpones the proofs that `event` already carries. Otherwise every voter sends every proof while ordering is slow.
+    pub(super) fn record_carried_proofs(&mut self, event: &Event) {
+        for item in &event.body().payload.items {
+            if let Item::Expel(proof) = item
+                && let Some(submit_at) = self.evidence.submit_at.get_mut(&proof.key)
+                && self.ledger.has_effect(item)
+                && self.evidence.postponed.insert(proof.key)
+            {
+                *submit_at += 2 * RESUBMISSION_INTERVAL;
+            }
+        }
     }
 
     pub(super) fn submit_fork_proofs(&mut self) {

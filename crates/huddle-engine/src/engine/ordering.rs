@@ -82,6 +82,7 @@ impl Engine {
             }
             self.catch_up.handle_event(self.now, &event);
             self.record_carried_entries(&event);
+            self.record_carried_proofs(&event);
             self.creator.record_payload(&event.body().payload);
             self.execute_ordered_events()?;
             // A chain of refused events is admitted from its end, each event revealing the next.
