@@ -47,6 +47,10 @@ impl Hook for HistoryRewriter {
                 self.next_offer_time = context.now + OFFER_INTERVAL;
                 (Recipient::Neighbors, forge_offer(context))
             }
+            // Others' offers reveal a request that was lost. Reacting to every offer would never end among colluders.
+            wire::Message::Offer(_) if !context.counters.contains_key("attack_forged_answers") => {
+                (Recipient::Neighbors, forge_offer(context))
+            }
             wire::Message::Query(_, query) => (Recipient::Member(sender.member), forge_reply(context, &query)),
             _ => return,
         };

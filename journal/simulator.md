@@ -1,0 +1,28 @@
+# One driver for processes and simulation
+
+## Problem
+
+`run` and `sim` must apply the same load and faults and reach their verdicts in the same way, and a simulation must replay
+from its seed. At first 48 s of an 80-member group took 63 s of CPU, nearly all of it inside the engines.
+
+## Decisions
+
+- **Commands and observations in steps of 50 ms.** Commands keep their exact times; only the driver's reactions wait for
+  the next step. An asynchronous driver would have needed a deterministic executor.
+- **Parallel windows.** No node can affect another within the radio's latency, so nodes run a window independently and
+  their frames are merged by time and id. A test compares whole histories at 1 and 3 threads.
+- **Verdicts from the history alone.** The checker reads only records, so `huddle-bench check` repeats it offline and each
+  check has a synthetic history that fails it.
+- **Matching transfers without a reference.** An id in the memo would have more than doubled an entry's size. The payee's report is
+  matched by payer, payee and amount if that is unique, and otherwise by the position that the payer reports.
+- **Funding by top-up.** With the founder as issuer, joiners could not be funded once it had left.
+- **`catch_up_bytes` from captured frames.** Nodes' counters are not an outside measurement. Frames do not say whom they
+  serve, so the figure includes all control traffic of the interval.
+
+## What went wrong
+
+The checker first assumed that one node's statuses arrive in order, which a stream and a poll over HTTP do not guarantee.
+It now compares heads that are at least 3 s apart.
+
+A P6 report that an acknowledged transfer was neither pending nor final was traced to a joiner that judged a payment to an
+account opened just before its own on a ledger that lacked that account.
