@@ -55,6 +55,9 @@ up to 134% of the channel:
 
 ## What remains
 
+- `dishonest.toml` misses its limits in `sim`: no violation and all 9 forkers exposed, but p50 1.3 s, p99 88 s, 119 transfers
+  pending and 9 suspensions of present voters. Its first 90 s, before the two joins, gave a p99 of 2.95 s. Both runs
+  preceded two additions to `flood`: six catch-up requests per burst, and no forged event until a full valid one is ordered.
 - `valid_flood` cannot be muted. At 3 of 80 it did not converge before the last remedies, and was not run again.
 - A third of the roster forking at once stalls ordering for 8 to 18 s.
 - On a saturated channel a snapshot gets one sender's share, so a join took over 10 s.

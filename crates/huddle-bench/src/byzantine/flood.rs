@@ -18,6 +18,9 @@ use super::{AttackContext, build_explicit_frame};
 /// The fraction of the channel that the attacker offers, unless an equal share among the voters is larger. The radio's
 /// fair queuing decides how much of it is transmitted.
 const MIN_OFFERED_SHARE: f64 = 0.1;
+/// How many full events are ordered before the first forged one.
+const VALID_EVENT_COUNT: u64 = 1;
+const REQUESTS_PER_BURST: usize = 6;
 const TRANSFERS_PER_RUN: usize = 128;
 
 type Burst = fn(&mut HookContext, Voter);
@@ -124,7 +127,12 @@ fn send_event_as(context: &mut HookContext, voter: Voter) {
 }
 
 fn send_forged_event(context: &mut HookContext, victim: Voter) {
-    send_event_as(context, victim);
+    // Receivers mute the sender of a forged event, so its valid events go first.
+    if context.counters.get("attack_ordered_events").is_some_and(|&count| count >= VALID_EVENT_COUNT) {
+        send_event_as(context, victim);
+    } else {
+        send_random_bytes(context, victim);
+    }
 }
 
 fn send_orphan_event(context: &mut HookContext, victim: Voter) {
@@ -161,7 +169,7 @@ fn request_checkpoint(context: &mut HookContext, _: Voter) {
         buffered_ms: 0,
         min_epoch: 0,
     };
-    send_catch_up_message(context, wire::Message::Request(request));
+    (0..REQUESTS_PER_BURST).for_each(|_| send_catch_up_message(context, wire::Message::Request(request)));
 }
 
 fn request_log(context: &mut HookContext, victim: Voter) {

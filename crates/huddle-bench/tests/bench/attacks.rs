@@ -27,9 +27,18 @@ fn assert_attack_arrived(behavior: Behavior, report: &Report) {
         Behavior::RewriteHistory => vec![ordered_count, get_attacker_count("engine_attack_forged_answers")],
         Behavior::CorruptRepair => vec![get_honest_count("gossip_decoder_resets")],
         Behavior::Flood => {
-            vec![get_honest_count("gossip_rejected_events"), get_honest_count("engine_muted_datagrams")]
+            vec![
+                ordered_count,
+                get_honest_count("engine_malformed_messages"),
+                get_honest_count("gossip_rejected_events"),
+                get_honest_count("engine_muted_datagrams"),
+            ]
         }
-        Behavior::ValidFlood => vec![ordered_count, get_honest_count("engine_refused_challenges")],
+        Behavior::ValidFlood => vec![
+            ordered_count,
+            get_honest_count("engine_refused_challenges"),
+            get_honest_count("catch_up_rate_limited_count"),
+        ],
         Behavior::Silent => vec![get_attacker_count("engine_attack_suspensions")],
         Behavior::Censor => vec![ordered_count, get_attacker_count("engine_attack_omitted_parents")],
         Behavior::FalseFeedback => vec![ordered_count, get_attacker_count("engine_attack_false_reports")],
