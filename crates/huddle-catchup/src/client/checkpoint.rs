@@ -29,6 +29,8 @@ const MAX_DEADLINE_EXTENSION_COUNT: u32 = 10;
 /// After this many failures a client no longer relies on a neighbor's survey, which the servers may have ignored.
 const MAX_SHARED_SURVEY_COUNT: u32 = 3;
 const MAX_COUNTED_CLIENTS: usize = 24;
+/// An offer that arrives sooner after the start waited in the socket while the process was suspended.
+const MIN_OFFER_DELAY: Duration = Duration::from_millis(15);
 /// How long the client collects offers before it concludes that it is close.
 const CLOSE_DELAY: Duration = Duration::from_millis(80);
 /// An offer of a larger state is more likely forged than needed. The limit grows by this much per second.
@@ -119,7 +121,7 @@ impl CheckpointClient {
 
     pub fn handle_offer(&mut self, now: Instant, sender: Sender, offer: Offer) {
         let is_catching_up = offer.is_catching_up;
-        if self.offers.insert_offer(now, sender, offer) {
+        if now - self.start_time >= MIN_OFFER_DELAY && self.offers.insert_offer(now, sender, offer) {
             self.first_offer_time.get_or_insert(now);
             if !is_catching_up && std::mem::take(&mut self.is_unanswered) {
                 self.request_time += (REQUEST_INTERVALS.1 - REQUEST_INTERVALS.0).mul_f64(self.interval_factor);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use huddle_link::{PeerTable, RateLimit, Recipient, TokenBucket};
-use huddle_types::{Certificate, Event, EventId, Height, Instant, Item, PeerId, Signature, VoterId};
+use huddle_types::{Certificate, Event, EventId, Height, Instant, Item, PeerId, Roster, Signature, VoterId};
 
 use super::find_rank;
 use super::served::{Freshness, ServedCheckpoint};
@@ -20,6 +20,8 @@ const PEER_OFFER_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.25, burst_tokens
 /// The offers of all servers that only repeated attempts select.
 const SECONDARY_OFFER_LIMIT: RateLimit = RateLimit { tokens_per_s: 16.0, burst_tokens: 36.0 };
 const OWN_OFFER_LIMIT: RateLimit = RateLimit { tokens_per_s: 2.0, burst_tokens: 16.0 };
+/// The first responders change this rarely, since a new one knows nothing of the transfers in progress.
+const EPOCHS_PER_ROTATION: u32 = 8;
 const UNLIMITED_RANK_COUNT: u8 = 3;
 const MIN_OFFER_INTERVAL: Duration = Duration::from_millis(100);
 /// Each rank delays an offer by this much, so that simultaneous clients choose the same server.
@@ -36,6 +38,8 @@ const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Gossip buffers frames for 8 s, and the transfer takes a part of that.
 const MAX_REQUIRED_BUFFER: Duration = Duration::from_secs(4);
+/// Servers see events arrive at different times, and each must offer the checkpoint that a client got from another.
+const FRESHNESS_TOLERANCE: Duration = Duration::from_millis(500);
 /// Exceeds the number of unordered events of a group of 128.
 const MAX_ARRIVAL_COUNT: usize = 2048;
 
@@ -73,6 +77,13 @@ pub(crate) struct CheckpointServer {
     earliest_offer_time: Instant,
     offer_time: Option<Instant>,
     signature_time: Option<Instant>,
+}
+
+/// Starts the responders in the older half of the roster: a voter that has just returned estimates the channel badly.
+fn compute_request_offset(roster: &Roster) -> u16 {
+    let rotation_count = (roster.epoch / EPOCHS_PER_ROTATION) as usize;
+    let first_index = rotation_count * usize::from(UNLIMITED_RANK_COUNT) % roster.voters.len().div_ceil(2);
+    (roster.voters.len() - first_index) as u16
 }
 
 impl CheckpointServer {
@@ -137,8 +148,7 @@ impl CheckpointServer {
     pub fn handle_request(&mut self, context: &Context, shared: &mut Shared, peer: PeerId, request: Request) {
         let (now, Some(ledger)) = (context.now, context.ledger) else { return };
         let roster = ledger.roster();
-        let offset = (roster.epoch as u16).wrapping_mul(UNLIMITED_RANK_COUNT.into());
-        let responders = Responders { offset, count: request.responder_count };
+        let responders = Responders { offset: compute_request_offset(roster), count: request.responder_count };
         if !self.request_limits.get_or_insert(now, peer).try_consume(now, REQUEST_LIMIT, 1.0) {
             shared.statistics.rate_limited_count += 1;
             return;
@@ -221,7 +231,8 @@ impl CheckpointServer {
         let demand = self.get_demand(now);
         let is_stalled =
             demand.is_some_and(|demand| now - demand.first_request_time.max(self.last_block_time) >= STALL_TIMEOUT);
-        let max_buffer = demand.map(|demand| (now - demand.earliest_buffer_start).min(MAX_REQUIRED_BUFFER));
+        let max_buffer =
+            demand.map(|demand| (now - demand.earliest_buffer_start).min(MAX_REQUIRED_BUFFER) + FRESHNESS_TOLERANCE);
         let checkpoints = [&mut self.certified, &mut self.pending].map(|served| {
             let is_useful =
                 |served: &ServedCheckpoint| is_stalled || Some(served.get_required_buffer(now)) <= max_buffer;
