@@ -21,12 +21,14 @@ pub(super) struct Trust {
     roster: Option<Roster>,
     /// Whether a neighbor answered that `roster` endorses its latest certificate.
     is_recent: bool,
+    /// The latest epoch to reach. It outlives its checkpoint, so that the search for a rare chain is not restarted.
+    target_epoch: Option<Epoch>,
     pub requester: Requester,
 }
 
 impl Trust {
     pub fn new(pin: RosterPin) -> Self {
-        Self { pin, roster: None, is_recent: false, requester: Requester::default() }
+        Self { pin, roster: None, is_recent: false, target_epoch: None, requester: Requester::default() }
     }
 
     pub fn get_epoch(&self) -> Epoch {
@@ -55,9 +57,10 @@ impl Trust {
         {
             self.roster = Some(roster.clone());
         }
+        self.target_epoch = target_epoch.or(self.target_epoch);
         loop {
             let epoch = self.get_epoch();
-            let target_epoch = target_epoch.filter(|&target_epoch| target_epoch > epoch);
+            let target_epoch = self.target_epoch.filter(|&target_epoch| target_epoch > epoch);
             let is_needed = target_epoch.is_some() || (!self.is_recent && peer_epoch > Some(epoch));
             let query = is_needed.then_some(Query::Chain { epoch, needs_roster: self.roster.is_none(), target_epoch });
             if self.requester.set_query(context.now, context.link, query) && target_epoch.is_none() {
