@@ -209,15 +209,28 @@ impl Unicast {
         }
     }
 
-    /// Sends the request in `frame` to one neighbor, and the rest of it to all of them.
+    /// Sends `request` to its relay or another neighbor, and each range that names a substitute to that voter too. One
+    /// side of a fork may have no other honest holder.
+    fn send_request(&mut self, mut request: Request, pool: &Pool, rng: &mut impl Rng) {
+        request.relay_limit = u8::MAX;
+        let peers = || self.neighbors.peers.keys().copied();
+        let relay_peer =
+            peers().find(|&peer| pool.peers.get_voter(peer) == Some(request.relay)).or_else(|| peers().choose(rng));
+        for peer in Vec::from_iter(peers()) {
+            let (is_relay, voter) = (Some(peer) == relay_peer, pool.peers.get_voter(peer));
+            let ranges = request.ranges.iter().filter(|range| is_relay || voter.is_some() && range.substitute == voter);
+            let part = Request { ranges: ranges.cloned().collect(), ..request };
+            if is_relay || !part.ranges.is_empty() {
+                self.send_sections(Destination::Peer(peer), vec![Section::Request(part)], pool);
+            }
+        }
+    }
+
+    /// Sends the request in `frame` to few neighbors, and the rest of it to all of them.
     pub fn send_frame(&mut self, now: Instant, mut frame: Frame, pool: &Pool, pacer: &Pacer, rng: &mut impl Rng) {
-        for mut section in frame.sections.extract_if(.., |section| matches!(section, Section::Request(_))) {
-            let Section::Request(request) = &mut section else { continue };
-            request.relay_limit = u8::MAX;
-            let peers = || self.neighbors.peers.keys().copied();
-            let relay_peer = peers().find(|&peer| pool.peers.get_voter(peer) == Some(request.relay));
-            if let Some(peer) = relay_peer.or_else(|| peers().choose(rng)) {
-                self.send_sections(Destination::Peer(peer), vec![section], pool);
+        for section in frame.sections.extract_if(.., |section| matches!(section, Section::Request(_))) {
+            if let Section::Request(request) = section {
+                self.send_request(request, pool, rng);
             }
         }
         if frame.is_empty() {
