@@ -70,7 +70,7 @@ impl CatchUp {
             pin: config.pin,
             checkpoint_client: None,
             replay_start: None,
-            record_client: RecordClient::default(),
+            record_client: RecordClient::new(now),
             checkpoint_server: CheckpointServer::default(),
             query_server: QueryServer::default(),
             update_time: Some(now),

@@ -12,18 +12,18 @@ use crate::TestGroup;
 fn an_hour_without_a_quorum_costs_no_memory_and_ordering_resumes() {
     let mut group = TestGroup::form(7, 0.2, 1);
     group.start_fault(FaultKind::Partition, 3600.0, 4..7);
-    group.run_for(300.0);
+    group.run_for(60.0);
     let get_usage = |group: &TestGroup| {
         (group.get_engine(0).get_metrics().gauges["live_events"], group.get_counter(0, "gossip_sent_events"))
     };
     let (initial_usage, initial_bytes) = (get_usage(&group), group.get_counter(0, "link_sent_bytes"));
     let initial_head = group.get_status(0).log_head;
-    group.run_for(3290.0);
+    group.run_for(3530.0);
 
     let status = group.get_status(0);
     assert_eq!((get_usage(&group), status.log_head), (initial_usage, initial_head));
     assert!(status.pending_count > 0);
-    assert!(group.get_counter(0, "link_sent_bytes") - initial_bytes < 3290 * 500, "more than 500 bytes per second");
+    assert!(group.get_counter(0, "link_sent_bytes") - initial_bytes < 3530 * 500, "more than 500 bytes per second");
     group.run_for(15.0);
     let recovery_ms = group.assert_convergence().findings.recovery_ms;
     assert!(recovery_ms.count == 1 && recovery_ms.max < 3000.0, "{recovery_ms:?}");

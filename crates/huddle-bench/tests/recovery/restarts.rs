@@ -42,7 +42,7 @@ fn an_old_disk_in_the_same_epoch_is_detected_and_gets_a_new_voter_id() {
         group.run_for(2.2);
         group.wait_for_phase(2, Phase::Voting);
         assert_eq!(group.get_counter(2, "engine_abandoned_voter_ids"), 1);
-        assert!(group.get_status(2).epoch > epoch);
+        assert_eq!(group.get_status(2).epoch, epoch + 1);
         group.run_for(2.0);
         group.assert_convergence();
     }

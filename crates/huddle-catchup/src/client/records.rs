@@ -24,6 +24,8 @@ const BACKFILL_JITTER_PER_VOTER: Duration = Duration::from_millis(25);
 const HISTORY_JITTER_PER_CLIENT: Duration = Duration::from_millis(100);
 /// How long, per such member, a history query yields to other transfers at most.
 const HISTORY_DEFERRAL_PER_CLIENT: Duration = Duration::from_secs(2);
+/// When a whole group restarts, its members must not all begin to backfill while they recover.
+const INITIAL_BACKFILL_DELAY: Duration = Duration::from_secs(5);
 /// The pause after a query that no member could answer. It doubles with each further one.
 const BACKFILL_PAUSE: Duration = Duration::from_secs(2);
 const MAX_PAUSE_DOUBLING_COUNT: u32 = 8;
@@ -58,6 +60,10 @@ pub(crate) struct RecordClient {
 }
 
 impl RecordClient {
+    pub fn new(now: Instant) -> Self {
+        Self { backfill_time: now + INITIAL_BACKFILL_DELAY, ..Self::default() }
+    }
+
     /// Returns whether `id` is new.
     pub fn add_revival(&mut self, id: AccountId) -> bool {
         let is_added = self.revivals.len() < MAX_REVIVAL_COUNT && !self.revivals.contains(&id);
@@ -70,6 +76,8 @@ impl RecordClient {
     pub fn delay_history(&mut self, now: Instant, other_client_count: u32) {
         self.max_history_jitter = HISTORY_JITTER_PER_CLIENT * other_client_count;
         self.history_time = now + self.max_history_jitter;
+        // Catch-up has just succeeded, so the group is not restarting.
+        self.backfill_time = self.backfill_time.min(now + TRANSFER_SETUP_DURATION);
         self.history_deadline = now + HISTORY_DEFERRAL_PER_CLIENT * other_client_count;
     }
 

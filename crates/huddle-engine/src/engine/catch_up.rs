@@ -26,8 +26,8 @@ pub(super) struct Contact {
     /// Since when frames have been arriving without a long interruption.
     since: Instant,
     last_frame_at: Instant,
-    /// Frames before this time waited in the socket while the process was stopped.
-    stale_until: Instant,
+    /// Datagrams before this time waited in the socket while the process was stopped.
+    pub stale_until: Instant,
     /// When a catch-up was last in progress.
     checked_at: Option<Instant>,
     /// From 0 to 1. It spreads the checks of members that stalled at the same moment.
@@ -62,25 +62,24 @@ impl Engine {
         self.catch_up.start(self.now, self.contact.since);
     }
 
-    /// Drops the frames that the socket buffered during a long stop. They would pass for recent ones.
-    pub(super) fn skip_buffered_frames(&mut self) {
+    /// Drops the datagrams that the socket buffered during a long stop. They would pass for recent ones.
+    pub(super) fn skip_buffered_datagrams(&mut self) {
         self.contact.stale_until = self.now + SOCKET_DRAIN_TIME;
     }
 
     /// Checks at once how far the group is, if the process was stopped for longer than gossip can make up for.
-    pub(super) fn detect_pause(&mut self) {
+    pub(super) fn detect_pause(&mut self, previous_call_at: Instant) {
         let timeout = PAUSE_TIMEOUT.max(4 * self.gossip.get_period());
-        if self.deadline.take_if(|deadline| self.now - *deadline > timeout).is_some() && self.is_radio_on() {
-            self.skip_buffered_frames();
+        if self.deadline.is_some_and(|deadline| self.now - deadline.max(previous_call_at) > timeout)
+            && self.is_radio_on()
+        {
+            self.skip_buffered_datagrams();
             self.reset_contact();
             self.start_catch_up();
         }
     }
 
     pub(super) fn handle_gossip_frame(&mut self, peer: PeerId, frame: &[u8]) {
-        if self.now < self.contact.stale_until {
-            return;
-        }
         let was_far_ahead = self.gossip.is_group_far_ahead(self.now);
         self.gossip.handle_frame(self.now, peer, frame);
         // The members on this side of a partition were audible all along, but the rest of the group was not.

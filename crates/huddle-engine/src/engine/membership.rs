@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use huddle_types::{
-    AccountId, AccountStatus, Admission, ArchivedAccount, Credential, EventId, Instant, Invite, InviteSecret, Join,
-    KeySeed, Operation, Rejection, RosterPin,
+    AccountId, AccountStatus, Admission, ArchivedAccount, Credential, EventId, Instant, Invite, InviteSecret, Item,
+    Join, KeySeed, Operation, Rejection, RemovalReason, RosterChange, RosterPin,
 };
 use rand::RngExt;
 
@@ -18,6 +18,8 @@ const SLEEP_TIMEOUT: Duration = Duration::from_secs(5);
 const HANDOVER_TIME: Duration = Duration::from_secs(2);
 /// How long a joiner waits for its inviter to become a host. An idle group orders nothing that would make it current.
 const HOST_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_CONFIRMING_VOTER_COUNT: usize = 3;
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Lifecycle {
     pub phase: Phase,
@@ -31,6 +33,7 @@ pub(super) struct Lifecycle {
     pub barrier: Option<(SubmissionIndex, EventId)>,
     host_deadline: Option<Instant>,
     sleep_deadline: Option<Instant>,
+    confirmation_deadline: Option<Instant>,
     handover_deadline: Option<Instant>,
     /// The number of missing voters, while ordering is stalled.
     missing_count: Option<usize>,
@@ -46,6 +49,7 @@ impl Default for Lifecycle {
             barrier: None,
             host_deadline: None,
             sleep_deadline: None,
+            confirmation_deadline: None,
             handover_deadline: None,
             missing_count: None,
         }
@@ -103,7 +107,7 @@ impl Engine {
         self.lifecycle.sleep_deadline = None;
         self.lifecycle.is_outbox_stale = true;
         if self.lifecycle.phase == Phase::Asleep {
-            self.skip_buffered_frames();
+            self.skip_buffered_datagrams();
             self.start_recovery();
         }
         self.update_phase();
@@ -258,6 +262,9 @@ impl Engine {
             return Phase::Halted;
         }
         if let Some(phase) = self.find_terminal_phase() {
+            if phase == Phase::Left && self.is_handover_unconfirmed() {
+                return Phase::Leaving;
+            }
             // A node that is not current has restarted, and so has handed over already.
             let handover_time = if self.recovery.is_ready { HANDOVER_TIME } else { Duration::ZERO };
             let deadline = *self.lifecycle.handover_deadline.get_or_insert(self.now + handover_time);
@@ -277,6 +284,27 @@ impl Engine {
             _ if !self.is_current() => Phase::CatchingUp,
             Some(_) => Phase::Voting,
             None => Phase::Resuming,
+        }
+    }
+
+    /// Returns whether this node may be the only holder of the events that end its epoch. The few remaining voters
+    /// confirm that they hold them by certifying a checkpoint.
+    fn is_handover_unconfirmed(&mut self) -> bool {
+        let (roster, certified) = (self.ledger.roster(), self.store.get_certified_state());
+        let is_confirmed = certified.is_some_and(|state| state.certificate.checkpoint.roster.epoch == roster.epoch);
+        if is_confirmed || roster.voters.len() > MAX_CONFIRMING_VOTER_COUNT || !self.recovery.is_ready {
+            return false;
+        }
+        let deadline = *self.lifecycle.confirmation_deadline.get_or_insert(self.now + CONFIRMATION_TIMEOUT);
+        self.lifecycle.handover_deadline.is_none() && !self.check_timer(deadline)
+    }
+
+    /// Asks for the checkpoint that a voter removed by `change` waits for.
+    pub(super) fn confirm_handover(&mut self, change: &RosterChange) {
+        if change.removed.values().any(|&reason| reason == RemovalReason::Left)
+            && self.ledger.roster().voters.len() <= MAX_CONFIRMING_VOTER_COUNT
+        {
+            self.submit_item(Item::RequestCheckpoint);
         }
     }
 

@@ -103,7 +103,9 @@ impl Engine {
         } else if self.is_radio_on() {
             self.begin_call(now);
             self.call_hook(|hook, _| hook.observe_datagram(datagram));
-            self.link.handle_datagram(now, source, datagram);
+            if self.now >= self.contact.stale_until {
+                self.link.handle_datagram(now, source, datagram);
+            }
         }
     }
 
@@ -144,9 +146,10 @@ impl Engine {
     }
 
     fn begin_call(&mut self, now: Instant) {
+        let previous_call_at = self.now;
         self.now = self.now.max(now);
         self.has_input = true;
-        self.detect_pause();
+        self.detect_pause(previous_call_at);
     }
 
     fn is_radio_on(&self) -> bool {

@@ -147,7 +147,8 @@ impl Engine {
         self.store.save_block(&self.ledger, &outcome, || self.gossip.export_anchors(frontier))?;
         self.consensus.start_block(self.ledger.roster().clone(), self.ledger.next_voter_id());
         self.call_catch_up(CatchUp::handle_block);
-        if outcome.certificate.is_some() {
+        if let Some(certificate) = &outcome.certificate {
+            self.confirm_handover(&certificate.checkpoint.change);
             // The journal has just dropped the ordered events, and the last own event may be one of them.
             self.save_local_state();
         }

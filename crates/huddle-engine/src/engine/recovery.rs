@@ -233,11 +233,12 @@ impl Engine {
             let EventId { voter, sequence } = claim.last_event;
             match self.order.latest_headers.get(&voter).filter(|latest| latest.header.id.sequence > sequence) {
                 Some(&latest) if refutations.len() < MAX_REFUTATION_COUNT => {
-                    // One refutation is enough, and every voter holds one against a voter that it keeps hearing.
-                    let is_common = self
-                        .gossip
-                        .get_last_heard(voter)
-                        .is_some_and(|time| self.now - time < 4 * self.gossip.get_period());
+                    // One refutation is enough, and every voter holds one that is ordered or was just sent.
+                    let is_common = sequence < self.get_ordered_sequence(voter)
+                        || self
+                            .gossip
+                            .get_last_heard(voter)
+                            .is_some_and(|time| self.now - time < 4 * self.gossip.get_period());
                     if !is_common || is_refuter {
                         refutations.push(latest);
                     }

@@ -167,6 +167,10 @@ impl Gossip {
         for gap in self.pool.missing.gaps.values_mut().filter(|gap| now - gap.expected_at > 2 * self.pool.period) {
             (gap.request_count, gap.updated_at, gap.expected_at) = (1, gap.expected_at, Instant::default());
         }
+        // The group has moved on during the transfer, but most of its events are held and wait for these gaps.
+        if !self.pool.missing.gaps.is_empty() {
+            self.frontier_moved_at = now + 2 * BEHIND_TIMEOUT;
+        }
         let (verified_count, gap_count) = (self.events.len(), self.pool.missing.gaps.len());
         tracing::debug!(verified_count, gap_count, "replayed the buffered frames");
     }

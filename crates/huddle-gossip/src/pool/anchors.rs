@@ -9,9 +9,11 @@ use serde::{Deserialize, Serialize};
 use super::table::{Record, Table, VectorClock};
 use crate::wire::{EpochTable, Reader, WireError, Writer};
 
-/// Returns how many ordered events per voter are described at most. A small group has more in flight.
+const MAX_DEPTH: usize = 16;
+
+/// Returns how many ordered events per voter are normally described. A small group has more in flight.
 fn get_max_depth(voter_count: usize) -> usize {
-    (240 / voter_count.max(1)).clamp(3, 16)
+    (240 / voter_count.max(1)).clamp(3, MAX_DEPTH)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,18 +53,22 @@ impl Table {
     fn list_citable_events(&self, tip: EventId, tips: &[EventId]) -> impl Iterator<Item = EventId> + use<> {
         let records = tips.iter().filter_map(|&other| self.get_records(other).first());
         let uncited = records.map(|record| self.get_next_sequence(Some(record), tip.voter));
+        // What most tips lack will be cited however old it is, as after a voter that lagged.
+        let mut sorted: Vec<Sequence> = uncited.clone().collect();
+        sorted.sort_unstable();
+        let widely_uncited = sorted.get(sorted.len() / 8).map_or(tip.sequence, |&sequence| {
+            sequence.clamp(tip.sequence.saturating_sub(MAX_DEPTH as Sequence), tip.sequence)
+        });
         let recent =
             uncited.filter(|sequence| sequence.saturating_add(get_max_depth(tips.len()) as Sequence) > tip.sequence);
-        let first = recent.fold(tip.sequence, Sequence::min);
+        let first = recent.fold(widely_uncited, Sequence::min);
         (first..=tip.sequence).map(move |sequence| EventId { voter: tip.voter, sequence })
     }
 
     /// Loads `bytes` into a table that holds only the checkpoint's roster and `frontier`.
     pub fn import_anchors(&mut self, bytes: &[u8], frontier: &Frontier) -> Result<(), WireError> {
         let anchors: Anchors = codec::decode(bytes)?;
-        if anchors.tips.len() > 2 * MAX_VOTERS
-            || anchors.events.len() > anchors.tips.len() * get_max_depth(anchors.tips.len())
-        {
+        if anchors.tips.len() > 2 * MAX_VOTERS || anchors.events.len() > anchors.tips.len() * (MAX_DEPTH + 1) {
             return Err(WireError::Malformed);
         }
         // A voter of an earlier epoch that is not in the roster counts as retired, so it must not be a future voter.

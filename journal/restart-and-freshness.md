@@ -1,0 +1,38 @@
+# When a restarted node may sign and report
+
+## Problem
+
+A disk cannot tell that it is old. A node must not sign a second event for a sequence, and must not report an old prefix as
+current. A whole group of 80 must still recover from power loss in 5 s.
+
+## The challenge
+
+| Option | Result |
+| --- | --- |
+| One signed reply per challenge, with the latest event | Not built. 80 x 79 replies of about 290 bytes are 1.8 MB, or 15 s of the channel. |
+| One signed reply for all challenges heard, relayed to all members | 289 kB of messages offered in the first second. A restarted link knows no neighbors, so it relayed everything. |
+| The same, sent to neighbors first and relayed only on retries (chosen) | 100 kB in the first second. The first transfer is final 1.5 s after the restart. |
+
+A voter used to start catch-up together with its challenge. After a whole-group restart every member then asked all others,
+and offers reached 485 per second. It now starts catch-up only if it hears the group far ahead, or nobody answers.
+
+## Being current
+
+The first version let a non-voter report as current once it had reached the log length that its neighbors claimed.
+`crashes.toml` showed 20 violations of P6: the group was stalled, returning members installed its last certified checkpoint
+at 7,069 entries, and called that current although 7,750 were final.
+
+| Option | Estimated cost |
+| --- | --- |
+| Every returning member challenges a quorum | 16 kB of a 64 kB budget, and 0.5 s |
+| Wait until the own `Resume` is ordered | 1.2 s of a 3 s budget |
+| Accept ordered events heard first-hand from a third of the roster, and fall back to the `Resume` (chosen) | None in a busy group |
+
+Submitting needs only the neighbors' claim, so the first payment does not wait for this evidence.
+
+## Idle groups
+
+Heartbeat blocks were not built: four blocks at 80 voters cost about 180 kB, which allows one heartbeat per 48 s within 3% of
+the airtime. Each voter pings its successor instead. `idle.toml` measured between 2.6% and 3.7%, of which pings were about 1%
+and the backfill after formation up to 1%. Letting a ping double as the pinger's own sign of life should halve the pings. The next
+run measured 2.1%, but it also held changes to catch-up.
