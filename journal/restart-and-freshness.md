@@ -36,3 +36,10 @@ Heartbeat blocks were not built: four blocks at 80 voters cost about 180 kB, whi
 the airtime. Each voter pings its successor instead. `idle.toml` measured between 2.6% and 3.7%, of which pings were about 1%
 and the backfill after formation up to 1%. Letting a ping double as the pinger's own sign of life should halve the pings. The next
 run measured 2.1%, but it also held changes to catch-up.
+
+## Requests without a nonce on an old disk
+
+A backup can hold a request that had no nonce yet, and that the lost run executed. The first version gave such a request the
+result of an equal operation among the missed entries. That was wrong: the promise check found a new payment, made after a wipe
+and followed by a plain restart, reported as applied at the position of an old equal transfer. The two disks are
+indistinguishable. The rule is gone, so nothing is falsely confirmed, and restoring such a backup pays the request again.

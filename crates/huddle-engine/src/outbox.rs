@@ -38,8 +38,6 @@ pub(crate) struct Outbox {
     /// The indices whose stored value is out of date.
     changed: BTreeSet<SubmissionIndex>,
     next_index: SubmissionIndex,
-    /// Lower indices were read from the store.
-    first_new_index: SubmissionIndex,
 }
 
 impl Outbox {
@@ -49,7 +47,6 @@ impl Outbox {
             outbox.insert_submission(index, submission);
         }
         outbox.changed.clear();
-        outbox.first_new_index = outbox.next_index;
         Ok(outbox)
     }
 
@@ -115,11 +112,6 @@ impl Outbox {
         self.unassigned.iter().filter_map(|&index| Some((index, self.submissions[&index].client.as_ref()?)))
     }
 
-    /// Returns whether `index` was read from the store. If the disk is old, a lost run may have executed it.
-    pub fn is_from_earlier_run(&self, index: SubmissionIndex) -> bool {
-        index < self.first_new_index
-    }
-
     /// Returns the lowest nonce that is neither consumed, which those below `final_nonce` are, nor assigned.
     pub fn get_free_nonce(&self, final_nonce: Nonce) -> Nonce {
         self.by_nonce.last_key_value().map_or(0, |(nonce, _)| nonce + 1).max(final_nonce)
@@ -163,10 +155,6 @@ impl Outbox {
 
     pub fn list_indices(&self) -> Vec<SubmissionIndex> {
         self.submissions.keys().copied().collect()
-    }
-
-    pub fn is_assigned(&self, nonce: Nonce) -> bool {
-        self.by_nonce.contains_key(&nonce)
     }
 
     pub fn has_changes(&self) -> bool {

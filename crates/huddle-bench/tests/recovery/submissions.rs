@@ -29,25 +29,34 @@ fn a_pending_submission_survives_restarts_without_a_quorum_and_is_paid_once() {
 
 #[test]
 fn a_submission_on_an_old_disk_is_not_paid_again() {
-    for has_nonce in [true, false] {
-        let mut group = TestGroup::form(5, 0.0, 1);
-        let balance = group.get_balance(1);
-        group.start_fault(FaultKind::Partition, 1.0, [1]);
-        if !has_nonce {
-            group.start_fault(FaultKind::Kill, 0.0, [1]);
-        }
-        group.submit_transfer(1, "rent", 4, 700).unwrap();
-        group.start_rollback(1, 10.0);
-        group.run_for(9.9);
-        assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Applied);
-        group.run_for(0.25);
-        assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Pending);
-        group.submit_transfer(1, "food", 4, 30).unwrap();
-        group.wait_until(20.0, |group| group.get_status(1).pending_count == 0 && group.get_status(1).is_current);
-        group.run_for(3.0);
-        assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Applied);
-        assert_eq!(group.get_balance(1), balance - 730, "has_nonce: {has_nonce}");
-    }
+    let mut group = TestGroup::form(5, 0.0, 1);
+    let balance = group.get_balance(1);
+    group.start_fault(FaultKind::Partition, 1.0, [1]);
+    group.submit_transfer(1, "rent", 4, 700).unwrap();
+    group.start_rollback(1, 10.0);
+    group.run_for(9.9);
+    assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Applied);
+    group.run_for(0.25);
+    assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Pending);
+    group.submit_transfer(1, "food", 4, 30).unwrap();
+    group.wait_until(20.0, |group| group.get_status(1).pending_count == 0 && group.get_status(1).is_current);
+    group.run_for(3.0);
+    assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Applied);
+    assert_eq!(group.get_balance(1), balance - 730);
+}
+
+#[test]
+fn a_new_submission_does_not_take_the_result_of_an_equal_older_transfer() {
+    let mut group = TestGroup::form(5, 0.0, 1);
+    let balance = group.get_balance(4);
+    group.submit_transfer(1, "first", 4, 700).unwrap();
+    group.run_for(2.0);
+    group.start_fault(FaultKind::WipeDisk, 0.0, [1]);
+    group.submit_transfer(1, "second", 4, 700).unwrap();
+    group.start_fault(FaultKind::Kill, 0.0, [1]);
+    group.wait_until(20.0, |group| group.get_submission_state(1, "second") == SubmissionState::Applied);
+    group.run_for(2.0);
+    assert_eq!(group.get_balance(4), balance + 1400);
 }
 
 #[test]

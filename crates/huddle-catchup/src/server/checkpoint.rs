@@ -135,7 +135,8 @@ impl CheckpointServer {
         let stored = context.store.get_pending_state();
         if self.pending.as_ref().map(ServedCheckpoint::get_height) != stored.map(|(checkpoint, ..)| checkpoint.height) {
             self.pending = stored.map(|(checkpoint, state, frontier)| {
-                let mut freshness = Freshness::Current { frontier: frontier.clone(), event_count: 0 };
+                let next_voter_id = checkpoint.change.added.first().map_or(VoterId(u32::MAX), |voter| voter.id);
+                let mut freshness = Freshness::Current { frontier: frontier.clone(), next_voter_id, event_count: 0 };
                 self.arrivals.iter().for_each(|&(time, id)| freshness.count_event(time, id));
                 ServedCheckpoint::new(Certificate::new_unsigned(checkpoint.clone()), state.clone(), freshness)
             });

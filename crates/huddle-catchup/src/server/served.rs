@@ -22,7 +22,7 @@ const REPUBLISH_INTERVAL: Duration = Duration::from_secs(15);
 /// Since when a client must have buffered events to continue from a checkpoint.
 pub(super) enum Freshness {
     /// So few events are above `frontier` that the client needs no buffer.
-    Current { frontier: Frontier, event_count: usize },
+    Current { frontier: Frontier, next_voter_id: VoterId, event_count: usize },
     /// Since this time.
     Since(Instant),
     /// This node did not see the events arrive.
@@ -31,9 +31,8 @@ pub(super) enum Freshness {
 
 impl Freshness {
     pub fn count_event(&mut self, arrival_time: Instant, id: EventId) {
-        if let Self::Current { frontier, event_count } = self {
-            // Ids increase, so a voter below the highest one that is not in `frontier` is retired.
-            let is_added_voter = || frontier.last_key_value().is_none_or(|(&last, _)| id.voter > last);
+        if let Self::Current { frontier, next_voter_id, event_count } = self {
+            let is_added_voter = || id.voter >= *next_voter_id;
             *event_count +=
                 usize::from(frontier.get(&id.voter).map_or_else(is_added_voter, |&last| id.sequence > last));
             if *event_count > MAX_MISSED_EVENT_COUNT {

@@ -131,23 +131,6 @@ impl Engine {
         if self.ledger.is_archived(id) { Err(Unprepared::Archived(id)) } else { Ok(id) }
     }
 
-    /// Returns whether `request` could have given `operation`.
-    pub(super) fn is_operation_of(&self, request: &Request, operation: &Operation) -> StoreResult<bool> {
-        Ok(match (request, operation) {
-            (Request::Refund { position, amount, reference }, Operation::Transfer(transfer)) => {
-                (transfer.get_purpose(), transfer.get_memo()) == (Purpose::Refund(*position), reference)
-                    && amount.is_none_or(|amount| amount == transfer.amount)
-            }
-            (Request::PayRequest { position }, Operation::Transfer(transfer)) => {
-                transfer.get_purpose() == Purpose::Request(*position)
-            }
-            (_, Operation::Request(_) | Operation::CancelRequest(_) | Operation::Dissolve) => {
-                self.prepare_operation(request).is_ok_and(|prepared| prepared == *operation)
-            }
-            _ => self.restate_request(operation)?.as_ref() == Some(request),
-        })
-    }
-
     /// Returns the request that gives `operation`, if the operation determines it.
     pub(super) fn restate_request(&self, operation: &Operation) -> StoreResult<Option<Request>> {
         Ok(match operation {

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{
-    AccountId, EntryRecord, EventId, Instant, Item, LogRecord, MAX_VOTERS, Nonce, Operation, Position, Rejection,
-};
+use huddle_types::{AccountId, EntryRecord, EventId, Instant, Item, LogRecord, MAX_VOTERS, Nonce, Position, Rejection};
 
 use super::Engine;
 use super::requests::Unprepared;
@@ -155,9 +153,6 @@ impl Engine {
     fn assign_nonces(&mut self) -> StoreResult<()> {
         loop {
             let Some((index, client)) = self.outbox.iter_unassigned().next() else { return Ok(()) };
-            if self.outbox.is_from_earlier_run(index) && !self.local.missed_ranges.is_empty() {
-                return Ok(());
-            }
             match self.prepare_operation(&client.request).and_then(|operation| self.attach_draw(operation)) {
                 Ok(operation) => {
                     let nonce = self.outbox.get_free_nonce(self.get_final_nonce());
@@ -240,7 +235,6 @@ impl Engine {
         let mut resolved = None;
         if let Some(entry) = record.as_entry().filter(|entry| Some(entry.account) == self.order.own_account) {
             self.record_ordered_operation(&entry.operation);
-            self.assign_lost_submission(entry.nonce, &entry.operation)?;
             if let Some(client) = self.outbox.complete_nonce(entry.nonce, &entry.operation) {
                 if !matches!(client.request, Request::Transfer { .. }) {
                     let outcome = Outcome::Final { request: client.request.clone() };
@@ -254,29 +248,6 @@ impl Engine {
         let entry = self.build_entry_view(position, &record, resolved.as_ref().map(|view| view.id.clone()))?;
         self.report.add_entry(self.now, entry);
         resolved.into_iter().for_each(|view| self.report.add_submission(self.now, view));
-        Ok(())
-    }
-
-    /// On an old disk, a request without a nonce may have got one in the run that was lost. If `operation` is that
-    /// request, this assigns the same `nonce` again, so that the request is not executed twice.
-    fn assign_lost_submission(&mut self, nonce: Nonce, operation: &Operation) -> StoreResult<()> {
-        let candidates =
-            || self.outbox.iter_unassigned().take_while(|&(index, _)| self.outbox.is_from_earlier_run(index));
-        if candidates().next().is_none() || self.outbox.is_assigned(nonce) {
-            return Ok(());
-        }
-        let mut matching_index = None;
-        for (index, client) in candidates() {
-            if self.is_operation_of(&client.request, operation)? {
-                matching_index = Some(index);
-                break;
-            }
-            // Nonces are assigned in order, so a later request was not executed before this valid one.
-            if !matches!(self.prepare_operation(&client.request), Err(Unprepared::Invalid(_))) {
-                break;
-            }
-        }
-        matching_index.into_iter().for_each(|index| self.outbox.set_assignment(index, (nonce, operation.clone())));
         Ok(())
     }
 }
