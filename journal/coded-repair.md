@@ -48,6 +48,11 @@ Windows of 20, 32 and 48 events gave p99 971, 972 and 1037 at surplus 1.9.
 - **Collisions** (5% of frames lost by all, 250 ms links): 2276/4006. Covering the sender's previous event instead of the
   one in the same frame, together with a window that stays wide after a lag report, gave 2072/2728.
 
+- **Fading** (`fading.toml`, full simulator) stays far from its 4.5 s target. After the surplus was lowered for the plain
+  radio, p99 went from 9.9 to 44 s. Four times the surplus while many neighbours lag gave 7.5 s, six times gave the same,
+  and dropping the extra symbol per lag report gave 9.7 s. Decoding is all or nothing, so a second fade delays the
+  events of the first.
+
 ## Wrong repair data
 
 Four of 80 voters start to corrupt one byte of each symbol and retransmission; the run covers the next 10 to 15 s.
