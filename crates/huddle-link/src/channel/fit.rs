@@ -74,10 +74,15 @@ impl SampleWindow {
         let prior_root = AirtimeModel::INITIAL.overhead_bytes.sqrt();
         let candidates = (0..=MAX_OVERHEAD_ROOT).map(f64::from).filter_map(|root| {
             let (model, cost) = fit_byte_time(&observations, root * root)?;
-            Some((model, cost + ((root - prior_root) / OVERHEAD_ROOT_SIGMA).powi(2)))
+            Some((model, cost + compute_prior_cost((root - prior_root) / OVERHEAD_ROOT_SIGMA)))
         });
         candidates.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(model, _)| model)
     }
+}
+
+/// Grows only logarithmically above one sigma, since underestimating a large overhead overloads the channel.
+fn compute_prior_cost(sigma_count: f64) -> f64 {
+    if sigma_count > 1.0 { 1.0 + sigma_count.ln() } else { sigma_count.powi(2) }
 }
 
 /// Returns the best model with `overhead_bytes`, and its sum of squared residuals in units of the standard errors.
