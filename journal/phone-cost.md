@@ -49,3 +49,43 @@ is the next thing to try. Caching decompressed keys would save about 2%, going b
 
 Small busy groups write more, because their period is shorter: 1.2 MB/s at 16 members and 150 transfers/s (6e1c991).
 Each commit rewrote 6 to 8 pages of redb.
+
+## Vectorization and coding
+
+A later profile put `add_scaled` first at 11.5%, and `find_strongly_seen_quorum` at 6.1%. The latter had no vector
+comparisons in `huddle` and 38 in `huddle-bench`, from the same build. LTO optimizes the whole binary at the level of
+its last crate, so optimizing `huddle-cli` for size had disabled loop vectorization in the node, but not in the simulator.
+
+Four builds shared one 80-member group, about 20 nodes each: `steady.toml` for 25 s, at a load average of 27 to 200.
+Each cell is the median CPU over 12 s, then the median and the largest peak RSS in MB. Seed 1 read RSS before the end
+of the run, in which one node later reached 33.1 MB.
+
+| Seed | Before (339a7a4) | Gossip changes | Those and no LTO (chosen) | Those, LTO, `huddle-cli` at level 2 |
+| --- | --- | --- | --- | --- |
+| 1 | 6.15%, 29.0, 30.2 | | 4.87%, 30.2, 30.6 | 4.97%, 30.9, 31.2 |
+| 2 | 7.93%, 29.5, 30.7 | 7.79%, 29.5, 30.6 | 7.24%, 30.6, 31.9 | 7.07%, 31.3, 32.3 |
+| 3 | 6.78%, 29.9, 32.3 | 6.67%, 29.9, 30.1 | 5.99%, 31.1, 31.3 | 5.91%, 31.8, 32.8 |
+| 4 | 6.88%, 26.9, 28.2 | 6.56%, 27.0, 28.2 | 6.10%, 28.2, 29.2 | 5.99%, 28.8, 30.0 |
+| 5 | 6.59%, 31.1, 33.1 | 6.03%, 31.3, 32.6 | 5.34%, 32.4, 36.1 | 5.26%, 33.2, 35.1 |
+
+All runs converged without violations. Only seed 4 met the latency limit; the others had a p99 of 9 to 29 s. A
+40-member simulation wrote the same history and report before and after the gossip changes.
+
+The two gossip changes together saved 2 to 8% of the CPU time. They were not timed separately, so their single gains
+are shares of the profile of seed 5.
+
+- **Summing chunks by the nibbles of their coefficients**, with one window lookup per section instead of per symbol.
+  Multiplication and lookups fell from 13.3% to 4.9%. But `memmove` took 4.3%, against 1.1% in the earlier profile. The
+  guess that `add_scaled` was bound by arithmetic was partly wrong: cache misses presumably moved to the padding copy.
+- **Not comparing empty hash prefixes.** `memcmp` fell from 4.2% to 1.3%.
+- **No LTO** (c259479) saved a further 7 to 11% and cost 1.2 MB. The commit before it is the smaller, slower build. The
+  effect on the simulator and the mobile libraries was not measured.
+- **LTO with `huddle-cli` at level 2** was within 2.5% of that and cost another 0.7 MB, so it was not kept.
+
+Both targets are still missed: CPU in four runs of five, and memory in two. Of the resident set, 9 MB is code and about
+12 MB is heap.
+
+Not tried, with their shares of the profile: caching decompressed keys (under 2%), parsing compact events once (under
+1%), serializing hashes as slices (under 1%), fewer allocations (7%) and fewer disk writes. Retaining ordered events
+without their parents' hashes is the largest saving of memory left, but a node could then not serve whole hashes for
+an event whose parents it has pruned.
