@@ -60,6 +60,30 @@ fn a_new_submission_does_not_take_the_result_of_an_equal_older_transfer() {
 }
 
 #[test]
+fn a_new_submission_on_an_old_disk_gets_no_nonce_that_an_equal_transfer_consumed() {
+    for seed in 0..6 {
+        let mut group = TestGroup::form(7, 0.0, seed);
+        let (balance, lost_count) = (group.get_balance(4), [5, 20, 60][seed as usize % 3]);
+        group.start_rollback(1, 0.3 * f64::from(lost_count) + 1.0);
+        for index in 0..lost_count {
+            group.submit_transfer(1, &format!("lost-{index}"), 4, 1).unwrap();
+            group.run_for(0.3);
+        }
+        group.run_for(0.9);
+        // Without a quorum, the neighbors offer only an old checkpoint.
+        group.start_fault(FaultKind::Kill, 8.0, [2, 3, 5]);
+        group.start_fault(FaultKind::Kill, 0.1, [0, 4, 6]);
+        group.run_for(0.2);
+        for index in 0..5 {
+            group.submit_transfer(1, &format!("new-{index}"), 4, 1).unwrap();
+        }
+        group.wait_until(40.0, |group| group.get_status(1).pending_count == 0 && group.get_status(1).is_current);
+        group.run_for(3.0);
+        assert_eq!(group.get_balance(4), balance + i64::from(lost_count) + 5, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_payee_that_joined_while_the_payer_was_out_of_range_is_paid() {
     let mut group = TestGroup::form(5, 0.0, 1);
     group.start_fault(FaultKind::Disconnect, 20.0, [1]);

@@ -151,6 +151,11 @@ impl Engine {
     }
 
     fn assign_nonces(&mut self) -> StoreResult<()> {
+        // A request would take the result of an equal operation that a lost run executed at its nonce. A leaving node
+        // submits no `Resume`, so in an idle group it would never become current.
+        if self.order.own_account.is_some() && !self.has_been_current() && !self.local.is_leaving {
+            return Ok(());
+        }
         loop {
             let Some((index, client)) = self.outbox.iter_unassigned().next() else { return Ok(()) };
             match self.prepare_operation(&client.request).and_then(|operation| self.attach_draw(operation)) {
