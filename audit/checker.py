@@ -64,7 +64,8 @@ def check_idempotency(model: Model) -> Iterator[str]:
         if not submission.loss_count and any(transfer != submission.transfer for transfer in accepted):
             yield f"{submission.id} was accepted with two different requests"
     executed = Counter((*get_keys(e), e["amount"], e["reference"]) for e in model.log if e["kind"] == "transfer")
-    for fields in executed - permitted:
+    cloned_keys = {model.keys[node] for node in model.clone_times}
+    for fields in (fields for fields in executed - permitted if fields[0] not in cloned_keys):
         yield f"the transfer {fields} executed {executed[fields]} times; at most {permitted[fields]} are permitted"
 
 

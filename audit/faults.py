@@ -96,6 +96,9 @@ class Faults:
     def wipe_disk(self) -> None:
         self._damage_store(lambda node: node.get_store_path().unlink())
 
+    def wipe_and_interrupt_recovery(self) -> None:
+        self._interrupt_recovery(self._damage_store(lambda node: node.get_store_path().unlink()))
+
     def truncate_store(self) -> None:
         self._damage_store(lambda node: os.truncate(node.get_store_path(), self._generator.choice([0, 5000, 50000])))
 
@@ -110,6 +113,11 @@ class Faults:
 
     def roll_back_disk(self) -> None:
         self._restore_backup(self._generator.choice(self._cluster.members), [])
+
+    def roll_back_and_interrupt_recovery(self) -> None:
+        node = self._generator.choice(self._cluster.members)
+        self._restore_backup(node, [])
+        self._interrupt_recovery(node)
 
     def roll_back_and_kill_all(self) -> None:
         node = self._generator.choice(self._cluster.members)
@@ -151,7 +159,7 @@ class Faults:
         for stopped in (node, *restarted_peers):
             stopped.start_process()
 
-    def _damage_store(self, damage: Callable[[Node], None]) -> None:
+    def _damage_store(self, damage: Callable[[Node], None]) -> Node:
         node = self._choose_joiner()
         node.stop_process(signal.SIGKILL)
         damage(node)
@@ -159,6 +167,16 @@ class Faults:
         node.start_process()
         if "error" in node.call_api("status", ""):
             self._cluster.join_group(node)
+        return node
+
+    def _interrupt_recovery(self, node: Node) -> None:
+        """Restarts `node` out of range, so that it stores requests while it lacks its own history."""
+        self._cluster.relay.set_partition([[node.index]])
+        for _ in range(2):
+            node.stop_process(signal.SIGKILL)
+            node.start_process()
+            time.sleep(0.7)
+        self._cluster.relay.set_partition([])
 
     def _restart_nodes(self, nodes: Sequence[Node], signal_number: int) -> None:
         for node in nodes:
