@@ -168,11 +168,18 @@ impl Hook for KeyMisuse {
     }
 }
 
-/// Asserts that the misuse is ordered, and changes neither a balance nor the set of voters.
+/// Asserts that the misuse is ordered, and changes neither a balance nor the set of voters. The accomplice alone may
+/// be suspended, and only if it was muted for its forged events.
 fn assert_misuse_has_no_effect(mut driver: Driver<Simulation>, group: GroupId, includes_proof: bool) {
+    let accomplice_key = driver.backend.get_secret_key(ACCOMPLICE).get_public_key();
     let list_accounts = |driver: &Driver<Simulation>| {
+        let is_muted = get_counter(driver, FOUNDER, "engine_muted_datagrams") > 0;
         let members = driver.backend.get_engine(FOUNDER).unwrap().list_members();
-        Vec::from_iter(members.iter().map(|member| (member.balance, member.state == MemberState::Voter)))
+        Vec::from_iter(members.iter().map(|member| {
+            let is_muted_accomplice =
+                is_muted && member.key == accomplice_key && member.state == MemberState::Suspended;
+            (member.balance, member.state == MemberState::Voter || is_muted_accomplice)
+        }))
     };
     let accounts = list_accounts(&driver);
     let misuse = KeyMisuse {
@@ -185,6 +192,7 @@ fn assert_misuse_has_no_effect(mut driver: Driver<Simulation>, group: GroupId, i
     driver.backend.call_engine(ACCOMPLICE, |engine, now| engine.set_hook(now, Box::new(misuse)));
     driver.run_for(SETTLING_TIME).unwrap();
     assert_eq!(get_counter(&driver, ACCOMPLICE, "engine_attack_ordered_events"), 1);
+    assert!(get_counter(&driver, FOUNDER, "gossip_rejected_events") > 0);
     assert_eq!(list_accounts(&driver), accounts);
 }
 
