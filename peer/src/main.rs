@@ -97,5 +97,6 @@ async fn main() -> Result<()> {
     println!("huddle: p50_ms={:.0} p99_ms={:.0} airtime_ratio={:.3}", huddle.p50, huddle.p99, report.airtime_ratio);
     println!("aleph-bft: p50_ms={:.0} p99_ms={:.0} airtime_ratio={airtime_ratio:.3}", peer.p50, peer.p99);
     println!("p99_ratio={:.1}", peer.p99 / huddle.p99);
-    Ok(())
+    // The library's spawner panics if the runtime drops its running tasks.
+    std::process::exit(0)
 }
