@@ -41,7 +41,7 @@ partition. Each node has two paying clients, a stream of each scope, and a clien
 - A payment carries its id as its memo. A quarter are instead equal transfers without a memo, and 2% exceed any balance.
 - 5% of the calls use the command line. A call with no response is retried under its id. After 30% of the payments the client
   repeats an older id, in a tenth of those cases with another amount.
-- A run injects the 20 faults of `audit/faults.py` in a seeded order. After each, all members must vote within 90 s.
+- A run injects faults from `audit/faults.py`, by default all in a seeded order. After each, all members must vote within 90 s.
 - A full disk is `RLIMIT_FSIZE` 0, which the store handles like `ENOSPC`. A corrupt store has flipped bits or is truncated.
 - The founder dissolves the group under load. The checker then replays the founder's log and compares every answer with it.
 
@@ -49,37 +49,81 @@ partition. Each node has two paying clients, a stream of each scope, and a clien
 
 `python3 -m audit mutate` falsifies a real record in 13 ways, at least one per check. Each was detected.
 
+Two bugs were also seeded into the real binary. With a quorum one too small, 89 payments became final without a quorum.
+With a node that is current as soon as it restarts, 45 statuses were stale.
+
 ## Record
 
-| Seed | Members | Radio | Faults | Submit calls | Final transfers | Streamed entries | Violations | Slowest recovery |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | 7 | Default | 20 | 17,371 | 9,990 | 83,346 | 0 | 10.1 s |
-| 2 | 12 | Default | 20 | 31,252 | 16,438 | 181,269 | 0 | 7.6 s |
+All runs used the dev profile on 32 shared cores, at load averages of up to 240, so the recovery times are not benchmarks.
+"Unicast" is `--medium unicast --max-payload-bytes 400`. The numbers in the last column refer to the findings.
+
+### Before the fixes
+
+| Seed | Members | Radio | Faults | Submit calls | Final transfers | Slowest recovery | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 7 | Default | 20 kinds | 17,371 | 9,990 | 10.1 s | Passed |
+| 2 | 12 | Default | 20 kinds | 31,252 | 16,438 | 7.6 s | Passed |
+| 3 | 16 | Default | 20 kinds | 36,205 | 20,560 | 58.3 s | Failed: 4 |
+| 4 | 8 | 35% loss in bursts | 20 kinds | 19,965 | 12,540 | 41.2 s | No finding |
+| 5 | 9 | Unicast | Until the timeout | | | Over 90 s | Failed: 3 |
+| 6 | 7 | Default | 24 disk faults and kills | 32,309 | 15,793 | 39.2 s | Failed: 1 |
+| 5, later build | 9 | Unicast | 20 kinds | 22,418 | 12,707 | 39.0 s | Failed: 2 |
+| 8 | 8 | Unicast | 3 restarts of all | 6,169 | | Over 90 s | Failed: 3 |
+| 9 | 7 | Default | 14 interrupted recoveries | 18,175 | 10,811 | 7.1 s | Failed: 1 |
+
+With only finding 1 fixed, seed 8 passed all its 10 faults with a slowest recovery of 66 s. Three more runs of that build
+were stopped unchecked, because the fix of finding 2 superseded it.
+
+### After the fixes, at 2b78a48
+
+Together these runs inject all 22 kinds of fault. Seeds 3, 5, 6 and 8 were not repeated at this commit, for lack of time.
+
+| Seed | Members | Radio | Faults | Submit calls | Final transfers | Slowest recovery | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9 | 7 | Default | 14 interrupted recoveries | 15,208 | 8,334 | 17.3 s | Passed |
+| 10 | 7 | Default | 8 kinds | 5,467 | 3,167 | 7.6 s | Passed |
+| 11 | 10 | Default | 7 kinds; the cloned key was expelled | 5,500 | 3,339 | 34.6 s | Passed |
+| 12 | 16 | Default | 5 kinds | 8,623 | 3,550 | 29.9 s | Passed |
+
+The demo, the HTTP examples and the operator's guide, except its steps for a ticket spent twice, also ran at this commit.
 
 ## Findings
 
-| Finding | Outcome |
-| --- | --- |
-| Three pages said without condition that a repeated id never pays twice. After a wiped, corrupt or rolled-back store it does: 95 and 107 ids at seeds 1 and 2. Only the recovery page said so. | The pages now state the limit, and the checker permits one more execution per disk loss that could have erased the id. Removing the limit would put ids into the log. |
-| The operator's guide saved a statement into a directory that did not exist, so that command and `settle` failed. | Guide fixed. |
+| | Finding | Outcome |
+| --- | --- | --- |
+| 1 | False confirmation. After a disk loss and a second restart, a new payment was reported as applied at the position of an equal older transfer, and was never paid. The engine matched requests without a nonce against missed entries by content. | Fixed in 3b7746c by deleting that rule. A restored backup that holds such a request now pays it again. |
+| 2 | False confirmation without a second restart. A rolled-back node that had reached only an old checkpoint gave a new payment a nonce that an equal transfer had consumed. | Fixed: a request gets no nonce until its process has been current. The new simulator test loses 2 of 5 payments without the fix. The delay that this adds after a restart was not measured. A node that is leaving, or has no account in its ledger, is exempt, so the case remains possible there. |
+| 3 | On the unicast radio, a restart of all nodes with one rollback nearly stops ordering: at most 4 blocks in 90 s, with round-trip estimates of up to 134 s. With capped estimates it was 25 blocks in 78 s. | Open. The README lists slow or stalled unicast groups as a limit. |
+| 4 | A restarted node reported itself current while 9 entries behind the median of all members. The protocol promises only the median of the quorum that answered its challenge, so this check is stricter than the docs. | Open, and the check is unchanged. The node's prefix was correct. |
+| 5 | Three pages said without condition that a repeated id never pays twice. After a wiped, corrupt or rolled-back store it does: 95 and 107 ids at seeds 1 and 2. | The pages now state the limit, and the checker permits one more execution per disk loss that could have erased the id. |
+| 6 | The operator's guide saved a statement into a directory that did not exist, so that command and `settle` failed. | Guide fixed. |
+
+Findings 1, 2 and 5 have one cause: nothing in the log identifies a submission. A short hash of the id in each entry would
+allow removing all three, at a cost in airtime. Only the equal transfers without a memo exposed findings 1 and 2.
 
 ### Mistakes of the check itself
 
 - It expected a `deposit` entry in the recipient's own history. The recipient sees the `funded` entry that follows it.
 - It did not count a rollback against an id that was acknowledged before the backup, although a wipe in between had erased it.
+- It reported a cloned key's transfers as unrequested, at seeds 3, 4 and 5, because it ignores a dishonest node's calls.
 - In a trial run the paused nodes, and only those, died without a log line at the moment when the launching shell exited.
   That run was discarded. The cause was not confirmed.
 
+These corrections to the checker had no second reviewer.
+
 ## Changes to fault tests
 
-The commits that changed an existing fault test were reviewed. These made one less strict:
+The later commits that changed an existing fault test were reviewed. These made one less strict:
 
-| Commit | Change |
-| --- | --- |
-| 2853461 | `flooding_members_and_outsiders_do_not_starve_gossip` requires 65% of the expected rate instead of 85%. |
-| 3a71f0b | `an_hour_without_a_quorum_costs_no_memory_and_ordering_resumes` requires a flat DAG after 300 s instead of 60 s. |
-| 3a71f0b | `an_old_disk_in_the_same_epoch_is_detected_and_gets_a_new_voter_id` accepts several epoch changes instead of one. |
-| db42780 | The campaign has no turnover on multi-hop or mesh radios, where a departure can disconnect the group. |
-| 8ce0222 | `flood` no longer requires an ordered event of the attacker, nor `valid_flood` a rate-limited catch-up request. |
+| Commit | Change | Outcome |
+| --- | --- | --- |
+| 2853461 | Gossip under a flood needed 65% of the expected rate instead of 85%. | Restored in 703a43f |
+| 3a71f0b | Without a quorum, the DAG had to be flat after 300 s instead of 60 s. | Restored in 575ed53 |
+| 3a71f0b | An old disk could cause several epoch changes instead of one. | Restored in 575ed53 |
+| 8ce0222 | The flood tests no longer required an ordered event of the attacker, or a rate-limited catch-up request. | Restored in 02f3d12 |
+| db42780 | The campaign has no turnover on multi-hop or mesh radios, where a departure can disconnect the group. | The reason is valid, but nothing replaces that coverage. |
+| 3b7746c | The old-disk test no longer covers a request without a nonce. | Accepted: that behavior was finding 1. |
+| 8e0734d | In the key misuse tests, the muted attacker itself may be suspended. | Accepted: no promise covers its vote. |
+| 42975cb | The P4 check counts the listeners of a one-way partition. | Accepted: voters who hear a payer can order its payment. |
 
-42975cb relaxed the P4 check for one-way partitions. That is correct: voters who hear a payer can order its payment.
+9f4ed5c pools eight seeds in the test of the vote-splitting scheduler, with the same threshold, and is as strict.
