@@ -151,6 +151,9 @@ impl Gossip {
             }
             self.last_event_at = Some(now);
             self.record_unicast_holder(peer, id);
+            if self.unicast.is_some() {
+                self.pool.peers.record_claim(peer, id.voter);
+            }
             self.repeat_exposures(now, peer, &parsed.1);
             let origin = if Some(id.voter) == self.own_voter { Origin::Retransmission } else { Origin::Creator };
             self.pool.insert_compact(now, origin(peer), parsed);

@@ -218,7 +218,11 @@ impl Unicast {
             peers().find(|&peer| pool.peers.get_voter(peer) == Some(request.relay)).or_else(|| peers().choose(rng));
         for peer in Vec::from_iter(peers()) {
             let (is_relay, voter) = (Some(peer) == relay_peer, pool.peers.get_voter(peer));
-            let ranges = request.ranges.iter().filter(|range| is_relay || voter.is_some() && range.substitute == voter);
+            let ranges = request.ranges.iter().filter(|range| {
+                is_relay
+                    || voter.is_some() && range.substitute == voter
+                    || pool.peers.may_be_new_address(peer, range.first.id.voter)
+            });
             let part = Request { ranges: ranges.cloned().collect(), ..request };
             if is_relay || !part.ranges.is_empty() {
                 self.send_sections(Destination::Peer(peer), vec![Section::Request(part)], pool);

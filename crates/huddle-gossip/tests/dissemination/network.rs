@@ -9,8 +9,9 @@ use huddle_gossip::wire::Frame;
 use huddle_gossip::{Gossip, GossipConfig, GossipStatistics};
 use huddle_radio::{Delivery, Placement, Radio, RadioConfig};
 use huddle_types::{
-    AccountId, ChannelEstimate, DirectVerifier, Event, EventBody, EventId, EventRef, ForkProof, GroupId, Hash, Instant,
-    OrderingState, Payload, PeerId, PublicKey, Roster, SecretKey, Signature, Transmit, Verifier, Voter, VoterId,
+    AccountId, ChannelEstimate, Destination, DirectVerifier, Event, EventBody, EventId, EventRef, ForkProof, GroupId,
+    Hash, Instant, OrderingState, Payload, PeerId, PublicKey, Roster, SecretKey, Signature, Transmit, Verifier, Voter,
+    VoterId,
 };
 
 pub const GROUP: GroupId = GroupId([7; 32]);
@@ -27,6 +28,8 @@ impl Verifier for CachingVerifier {
 
 pub struct Member {
     pub voter: VoterId,
+    /// The source of its frames. Frames to an earlier address are lost.
+    pub address: PeerId,
     pub key: SecretKey,
     pub gossip: Gossip,
     pub consensus: Consensus,
@@ -76,6 +79,7 @@ impl Network {
             gossip.set_channel(channel);
             Member {
                 voter: VoterId(index),
+                address: PeerId(index.into()),
                 key,
                 gossip,
                 consensus: Consensus::new(GROUP, roster.clone(), VoterId(member_count), OrderingState::default()),
@@ -102,13 +106,23 @@ impl Network {
                 self.poll_member(index, self.now);
                 for delivery in deliveries.iter().filter(|delivery| delivery.receiver == PeerId(index as u64)) {
                     self.fire_timers(index, delivery.time);
-                    self.members[index].gossip.handle_frame(delivery.time, delivery.source, &delivery.payload);
+                    let source = self.members[delivery.source.0 as usize].address;
+                    self.members[index].gossip.handle_frame(delivery.time, source, &delivery.payload);
                     self.poll_member(index, delivery.time);
                 }
                 self.fire_timers(index, step_end);
             }
             self.transmits.sort_by_key(|&(time, ..)| time);
             for (time, source, Transmit { destination, payload }) in self.transmits.drain(..) {
+                let destination = match destination {
+                    Destination::Broadcast => destination,
+                    Destination::Peer(address) => {
+                        match self.members.iter().position(|member| member.address == address) {
+                            Some(index) => Destination::Peer(PeerId(index as u64)),
+                            None => continue,
+                        }
+                    }
+                };
                 self.radio.handle_transmit(time, source, destination, &payload);
             }
             self.now = step_end;
@@ -159,7 +173,7 @@ impl Network {
 }
 
 impl Member {
-    fn create_event(&mut self, now: Instant) -> EventId {
+    pub fn create_event(&mut self, now: Instant) -> EventId {
         let self_parent = self.last_event.as_ref().map(|event| event.to_ref());
         let id = EventId { voter: self.voter, sequence: self_parent.map_or(1, |parent| parent.id.sequence + 1) };
         let body = EventBody {

@@ -58,3 +58,21 @@ fn member_returns_from_an_outage() {
         assert_convergence(&mut network, 10 * SECOND);
     }
 }
+
+#[test]
+fn lost_events_are_requested_from_the_new_address_of_their_creator() {
+    let mut network = start_network(3, create_config(Medium::Unicast, 0));
+    network.run_for(3 * SECOND);
+    network.radio.set_fault(network.now, PeerId(2), RadioFault::Disconnect(true));
+    network.run_for(20 * SECOND);
+    network.members[2].address = PeerId(100);
+    network.radio.set_fault(network.now, PeerId(2), RadioFault::Disconnect(false));
+    for _ in 0..4 {
+        network.members[2].create_event(network.now);
+        network.run_for(SECOND);
+    }
+    network.run_for(10 * SECOND);
+    let ordered_count = network.members[0].ordered.len();
+    assert_convergence(&mut network, 10 * SECOND);
+    assert!(network.members[0].ordered.len() > ordered_count);
+}
