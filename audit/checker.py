@@ -59,7 +59,7 @@ def check_idempotency(model: Model) -> Iterator[str]:
             if call.error_code not in REFUSAL_CODES and (transfer := call.request["body"]["transfer"])
         )
         if submission.loss_count or not submission.get_calls("failed"):
-            permitted.update({fields: min(count, 1 + submission.loss_count) for fields, count in requested.items()})
+            permitted.update({fields: 1 for fields in requested})
         accepted = [call.request["body"]["transfer"] for call in submits if not call.error_code]
         if not submission.loss_count and any(transfer != submission.transfer for transfer in accepted):
             yield f"{submission.id} was accepted with two different requests"

@@ -16,7 +16,7 @@ class Submission:
     node: int | None
     calls: list[Record]
     loss_count: int
-    """Number of disk losses that may have erased it, after each of which a retry may pay again."""
+    """Number of disk losses that may have erased it, after which the id may be accepted with another request."""
 
     @property
     def transfer(self) -> Json:

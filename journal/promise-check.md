@@ -92,14 +92,13 @@ The demo, the HTTP examples and the operator's guide, except its steps for a tic
 | | Finding | Outcome |
 | --- | --- | --- |
 | 1 | False confirmation. After a disk loss and a second restart, a new payment was reported as applied at the position of an equal older transfer, and was never paid. The engine matched requests without a nonce against missed entries by content. | Fixed in 3b7746c by deleting that rule. A restored backup that holds such a request now pays it again. |
-| 2 | False confirmation without a second restart. A rolled-back node that had reached only an old checkpoint gave a new payment a nonce that an equal transfer had consumed. | Fixed: a request gets no nonce until its process has been current. The new simulator test loses 2 of 5 payments without the fix. The delay that this adds after a restart was not measured. A node that is leaving, or has no account in its ledger, is exempt, so the case remains possible there. |
+| 2 | False confirmation without a second restart. A rolled-back node that had reached only an old checkpoint gave a new payment a nonce that an equal transfer had consumed. | Fixed: a request gets no nonce until its process has been current. The new simulator test loses 2 of 5 payments without the fix. The delay that this adds after a restart was not measured. That left out a node that is leaving or has no account, so [entry tags](submission-identity.md) replaced the rule. |
 | 3 | On the unicast radio, a restart of all nodes with one rollback nearly stops ordering: at most 4 blocks in 90 s, with round-trip estimates of up to 134 s. With capped estimates it was 25 blocks in 78 s. | Open. The README lists slow or stalled unicast groups as a limit. |
 | 4 | A restarted node reported itself current while 9 entries behind the median of all members. The protocol promises only the median of the quorum that answered its challenge, so this check is stricter than the docs. | Open, and the check is unchanged. The node's prefix was correct. |
-| 5 | Three pages said without condition that a repeated id never pays twice. After a wiped, corrupt or rolled-back store it does: 95 and 107 ids at seeds 1 and 2. | The pages now state the limit, and the checker permits one more execution per disk loss that could have erased the id. |
+| 5 | Three pages said without condition that a repeated id never pays twice. After a wiped, corrupt or rolled-back store it does: 95 and 107 ids at seeds 1 and 2. | Fixed by entry tags. The runs above still permitted one more execution per disk loss that could have erased the id. |
 | 6 | The operator's guide saved a statement into a directory that did not exist, so that command and `settle` failed. | Guide fixed. |
 
-Findings 1, 2 and 5 have one cause: nothing in the log identifies a submission. A short hash of the id in each entry would
-allow removing all three, at a cost in airtime. Only the equal transfers without a memo exposed findings 1 and 2.
+Findings 1, 2 and 5 have one cause: nothing in the log identified a submission. Only the equal transfers without a memo exposed findings 1 and 2.
 
 ### Mistakes of the check itself
 

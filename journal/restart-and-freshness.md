@@ -42,4 +42,4 @@ run measured 2.1%, but it also held changes to catch-up.
 A backup can hold a request that had no nonce yet, and that the lost run executed. The first version gave such a request the
 result of an equal operation among the missed entries. That was wrong: the promise check found a new payment, made after a wipe
 and followed by a plain restart, reported as applied at the position of an old equal transfer. The two disks are
-indistinguishable. The rule is gone, so nothing is falsely confirmed, and restoring such a backup pays the request again.
+indistinguishable. The rule is gone. [Entry tags](submission-identity.md) now tell the two apart.

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_store::{Direction, Result as StoreResult, Store};
-use huddle_types::{Account, Amount, Entries, Nonce, Operation, Payload, codec};
+use huddle_types::{
+    Account, Amount, Entries, EntryDigest, EntryRecord, EntryTag, Hash, Nonce, Operation, Payload, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::tables::OUTBOX;
@@ -19,14 +21,52 @@ pub(crate) struct ClientRequest {
     pub request: Request,
 }
 
+impl ClientRequest {
+    /// Returns the tag by which the request's entry is found in the log after the store is lost.
+    pub fn compute_tag(&self) -> EntryTag {
+        EntryTag(Hash::compute("huddle/submission", self).truncate())
+    }
+}
+
+/// A point in an account's sequence of entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChainHead {
+    /// The nonce of the entry that follows.
+    pub nonce: Nonce,
+    /// The digest of the entries below `nonce`.
+    pub digest: EntryDigest,
+}
+
+impl ChainHead {
+    /// Returns the head of `account`, which is `None` before its join is final.
+    pub fn from_account(account: Option<&Account>) -> Self {
+        let initial = Self { nonce: 0, digest: EntryDigest::INITIAL };
+        account.map_or(initial, |account| Self { nonce: account.next_nonce, digest: account.entry_digest })
+    }
+}
+
+/// An entry that executes only while its account is at `previous`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Assignment {
+    previous: ChainHead,
+    tag: EntryTag,
+    operation: Operation,
+}
+
+impl Assignment {
+    fn compute_head(&self) -> ChainHead {
+        let ChainHead { nonce, digest } = self.previous;
+        ChainHead { nonce: nonce + 1, digest: digest.append_entry(self.tag, &self.operation) }
+    }
+}
+
 /// An entry with no result yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Submission {
     /// `None` for a membership entry, which the engine derives from its own state.
     pub client: Option<ClientRequest>,
-    /// `None` until the node is current. It is synced before it leaves the device, and changes only once another
-    /// operation has consumed the nonce, so the submission executes at most once.
-    pub assignment: Option<(Nonce, Operation)>,
+    /// It is synced before it leaves the device, and changes only once it can no longer execute.
+    assignment: Option<Assignment>,
 }
 
 #[derive(Default)]
@@ -50,16 +90,17 @@ impl Outbox {
         Ok(outbox)
     }
 
-    pub fn push_submission(&mut self, submission: Submission) -> SubmissionIndex {
+    /// Adds a submission that has no nonce yet.
+    pub fn push_submission(&mut self, client: Option<ClientRequest>) -> SubmissionIndex {
         let index = self.next_index;
-        self.insert_submission(index, submission);
+        self.insert_submission(index, Submission { client, assignment: None });
         index
     }
 
     fn insert_submission(&mut self, index: SubmissionIndex, submission: Submission) {
         self.by_id.extend(submission.client.as_ref().map(|client| (client.id.clone(), index)));
-        match submission.assignment {
-            Some((nonce, _)) => drop(self.by_nonce.insert(nonce, index)),
+        match &submission.assignment {
+            Some(assignment) => drop(self.by_nonce.insert(assignment.previous.nonce, index)),
             None => drop(self.unassigned.insert(index)),
         }
         self.submissions.insert(index, submission);
@@ -72,39 +113,72 @@ impl Outbox {
         if let Some(client) = &submission.client {
             self.by_id.remove(&client.id);
         }
-        if let Some((nonce, _)) = &submission.assignment {
-            self.by_nonce.remove(nonce);
+        if let Some(assignment) = &submission.assignment {
+            self.by_nonce.remove(&assignment.previous.nonce);
         }
         self.unassigned.remove(&index);
         self.changed.insert(index);
         Some(submission)
     }
 
-    pub fn set_assignment(&mut self, index: SubmissionIndex, assignment: (Nonce, Operation)) {
-        if let Some(submission) = self.remove_submission(index) {
-            self.insert_submission(index, Submission { assignment: Some(assignment), ..submission });
+    /// Makes `operation` the entry of submission `index`, after all assigned ones. `head` is the account's in the ledger.
+    pub fn assign_nonce(&mut self, index: SubmissionIndex, head: ChainHead, operation: Operation) {
+        let previous = self.iter_assignments(head.nonce).next_back().map_or(head, Assignment::compute_head);
+        if let Some(Submission { client, .. }) = self.remove_submission(index) {
+            let tag = client.as_ref().map_or(EntryTag::NONE, ClientRequest::compute_tag);
+            let assignment = Some(Assignment { previous, tag, operation });
+            self.insert_submission(index, Submission { client, assignment });
         }
     }
 
-    /// Records that `operation` consumed `nonce`, and returns the client request that this completes. A request that
-    /// had the nonce for another operation becomes unassigned again.
-    pub fn complete_nonce(&mut self, nonce: Nonce, operation: &Operation) -> Option<ClientRequest> {
-        let index = *self.by_nonce.get(&nonce)?;
-        let Submission { client, assignment } = self.remove_submission(index)?;
-        if client.is_none() || assignment.is_some_and(|(_, assigned)| assigned == *operation) {
-            return client;
+    /// Takes the nonce from a request, or drops a membership entry.
+    fn revoke_nonce(&mut self, index: SubmissionIndex) {
+        if let Some(client) = self.remove_submission(index).and_then(|submission| submission.client) {
+            self.insert_submission(index, Submission { client: Some(client), assignment: None });
         }
-        self.insert_submission(index, Submission { client, assignment: None });
+    }
+
+    fn revoke_nonces_from(&mut self, first_nonce: Nonce) {
+        self.by_nonce.split_off(&first_nonce).into_values().for_each(|index| self.revoke_nonce(index));
+    }
+
+    /// Takes back a submission that has not left the device, and the nonces that follow its own.
+    pub fn withdraw_submission(&mut self, index: SubmissionIndex) {
+        if let Some(assignment) = self.remove_submission(index).and_then(|submission| submission.assignment) {
+            self.revoke_nonces_from(assignment.previous.nonce);
+        }
+    }
+
+    /// Records that `entry` executed, and returns the client request that this completes. A request that had its nonce
+    /// for another entry becomes unassigned again.
+    pub fn complete_entry(&mut self, entry: &EntryRecord) -> Option<ClientRequest> {
+        let index = *self.by_nonce.get(&entry.nonce)?;
+        let assignment = self.submissions[&index].assignment.as_ref()?;
+        if (assignment.tag, &assignment.operation) == (entry.tag, &entry.operation) {
+            return self.remove_submission(index)?.client;
+        }
+        self.revoke_nonce(index);
         None
     }
 
-    /// Drops the membership entries below `next_nonce`, whose results the ledger's state already shows.
-    pub fn remove_executed_membership_entries(&mut self, next_nonce: Nonce) {
-        let executed = self.by_nonce.range(..next_nonce).map(|(_, &index)| index);
+    /// Drops the membership entries below the account's `head`, whose results the ledger's state already shows. If the
+    /// remaining entries do not continue from `head` they can never execute: revokes their nonces and returns true.
+    pub fn advance_to_head(&mut self, head: ChainHead) -> bool {
+        let executed = self.by_nonce.range(..head.nonce).map(|(_, &index)| index);
         let indices: Vec<_> = executed.filter(|index| self.submissions[index].client.is_none()).collect();
         for index in indices {
             self.remove_submission(index);
         }
+        let has_diverged = self.iter_assignments(head.nonce).next().is_some_and(|next| next.previous != head);
+        if has_diverged {
+            self.revoke_nonces_from(head.nonce);
+        }
+        has_diverged
+    }
+
+    /// Returns whether the account arrives at `head` by executing an assigned entry.
+    pub fn leads_to_head(&self, head: ChainHead) -> bool {
+        self.iter_assignments(head.nonce.saturating_sub(1)).next().map(Assignment::compute_head) == Some(head)
     }
 
     /// Iterates over the requests that have no nonce, oldest first.
@@ -112,15 +186,13 @@ impl Outbox {
         self.unassigned.iter().filter_map(|&index| Some((index, self.submissions[&index].client.as_ref()?)))
     }
 
-    /// Returns the lowest nonce that is neither consumed, which those below `final_nonce` are, nor assigned.
-    pub fn get_free_nonce(&self, final_nonce: Nonce) -> Nonce {
-        self.by_nonce.last_key_value().map_or(0, |(nonce, _)| nonce + 1).max(final_nonce)
+    fn iter_assignments(&self, first_nonce: Nonce) -> impl DoubleEndedIterator<Item = &Assignment> {
+        self.by_nonce.range(first_nonce..).filter_map(|(_, index)| self.submissions[index].assignment.as_ref())
     }
 
     /// Iterates over the assigned operations from `first_nonce` on.
     pub fn iter_operations(&self, first_nonce: Nonce) -> impl DoubleEndedIterator<Item = &Operation> {
-        let submissions = self.by_nonce.range(first_nonce..).map(|(_, index)| &self.submissions[index]);
-        submissions.filter_map(|submission| Some(&submission.assignment.as_ref()?.1))
+        self.iter_assignments(first_nonce).map(|assignment| &assignment.operation)
     }
 
     /// Builds the run from `first_nonce` that fills `max_bytes`, or holds one operation. `account` is `None` before
@@ -128,20 +200,27 @@ impl Outbox {
     pub fn build_entries(&self, account: Option<&Account>, first_nonce: Nonce, max_bytes: usize) -> Option<Entries> {
         let (final_nonce, final_spent) = account.map_or((0, 0), |account| (account.next_nonce, account.spent_total));
         let first_nonce = first_nonce.max(final_nonce);
-        self.by_nonce.get(&first_nonce)?;
-        let mut pending = self.iter_operations(final_nonce);
-        let earlier = pending.by_ref().take((first_nonce - final_nonce) as usize);
+        let previous = self.iter_assignments(first_nonce).next()?.previous;
+        let earlier = self.iter_operations(final_nonce).take((first_nonce - final_nonce) as usize);
         let spent_before = earlier.map(Operation::get_debit).fold(final_spent, Amount::saturating_add);
         let mut byte_count = 0;
-        let run = pending.take(Payload::MAX_ENTRIES).enumerate().take_while(|&(index, operation)| {
-            byte_count += codec::get_encoded_size(operation);
-            index == 0 || byte_count <= max_bytes
-        });
-        Some(Entries::new(first_nonce, spent_before, run.map(|(_, operation)| operation.clone()).collect()))
+        let run =
+            self.iter_assignments(first_nonce).take(Payload::MAX_ENTRIES).enumerate().take_while(|&(index, entry)| {
+                byte_count += codec::get_encoded_size(&(entry.tag, &entry.operation));
+                index == 0 || byte_count <= max_bytes
+            });
+        let (mut tags, operations): (Vec<_>, _) = run.map(|(_, entry)| (entry.tag, entry.operation.clone())).unzip();
+        while tags.pop_if(|tag| *tag == EntryTag::NONE).is_some() {}
+        let previous_digest = Some(previous.digest);
+        Some(Entries { tags, previous_digest, ..Entries::new(previous.nonce, spent_before, operations) })
     }
 
     pub fn find_request(&self, id: &SubmissionId) -> Option<&ClientRequest> {
-        self.submissions[self.by_id.get(id)?].client.as_ref()
+        self.get_request(*self.by_id.get(id)?)
+    }
+
+    pub fn get_request(&self, index: SubmissionIndex) -> Option<&ClientRequest> {
+        self.submissions.get(&index)?.client.as_ref()
     }
 
     /// Iterates over the client requests, oldest first.
@@ -178,23 +257,40 @@ mod tests {
 
     use super::*;
 
-    fn push_transfer(outbox: &mut Outbox, nonce: Nonce, amount: Amount) -> Operation {
+    /// Assigns a transfer after the others, or else `nonce`, and returns its record.
+    fn push_transfer(outbox: &mut Outbox, nonce: Nonce, amount: Amount) -> EntryRecord {
         let operation = Operation::new_transfer(AccountId(1), amount);
         let request = Request::Transfer { payee: PublicKey([1; 32]), amount, reference: String::new() };
-        let client = Some(ClientRequest { id: format!("id-{nonce}").parse().unwrap(), request });
-        outbox.push_submission(Submission { client, assignment: Some((nonce, operation.clone())) });
-        operation
+        let client = ClientRequest { id: format!("id-{nonce}").parse().unwrap(), request };
+        let (tag, index) = (client.compute_tag(), outbox.push_submission(Some(client)));
+        let first_nonce = outbox.by_nonce.keys().next().copied().unwrap_or(nonce);
+        outbox.assign_nonce(index, ChainHead { nonce: first_nonce, digest: EntryDigest::INITIAL }, operation.clone());
+        EntryRecord { account: AccountId(0), nonce, tag, operation, rejection: None }
     }
 
     #[test]
-    fn request_is_unassigned_when_another_operation_consumes_its_nonce() {
+    fn request_is_unassigned_when_an_equal_operation_with_another_tag_consumes_its_nonce() {
         let mut outbox = Outbox::default();
-        push_transfer(&mut outbox, 4, 100);
+        let first = push_transfer(&mut outbox, 4, 100);
         let second = push_transfer(&mut outbox, 5, 200);
-        assert_eq!(outbox.complete_nonce(4, &Operation::Suspend), None);
+        assert_eq!(outbox.complete_entry(&EntryRecord { tag: second.tag, ..first }), None);
         assert_eq!(outbox.iter_unassigned().next().unwrap().1.id.as_str(), "id-4");
-        assert_eq!(outbox.complete_nonce(5, &second).unwrap().id.as_str(), "id-5");
+        assert_eq!(outbox.complete_entry(&second).unwrap().id.as_str(), "id-5");
         assert_eq!(outbox.get_request_count(), 1);
+    }
+
+    #[test]
+    fn entries_neither_execute_nor_keep_their_nonces_after_another_entry() {
+        let mut outbox = Outbox::default();
+        let [first, second] = [0, 1].map(|nonce| push_transfer(&mut outbox, nonce, 100));
+        let entries = outbox.build_entries(None, 0, 100).unwrap();
+        for (executed, is_expected) in [(first, true), (second, false)] {
+            let digest = EntryDigest::INITIAL.append_entry(executed.tag, &executed.operation);
+            let head = ChainHead { nonce: 1, digest };
+            assert_eq!(entries.iter_executable(1, digest).count(), usize::from(is_expected));
+            assert_eq!((outbox.leads_to_head(head), outbox.advance_to_head(head)), (is_expected, !is_expected));
+            assert_eq!(outbox.iter_operations(1).count(), usize::from(is_expected));
+        }
     }
 
     #[test]

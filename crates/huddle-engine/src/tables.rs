@@ -13,6 +13,8 @@ pub(crate) const LOCAL_STATE: Table<(), LocalState> = Table::new("engine.local_s
 pub(crate) const OUTBOX: Table<SubmissionIndex, Submission> = Table::new("engine.outbox");
 /// By submission id. A final submission's position has the id as its label in the store.
 pub(crate) const OUTCOMES: Table<String, Outcome> = Table::new("engine.outcomes");
+/// The positions of this account's entries whose submissions were lost with a store, by [`huddle_types::EntryTag`].
+pub(crate) const UNCLAIMED_ENTRIES: Table<[u8; 6], Position> = Table::new("engine.unclaimed_entries");
 /// By accused key.
 pub(crate) const FORK_PROOFS: Table<PublicKey, ForkProof> = Table::new("engine.fork_proofs");
 pub(crate) const CERTIFICATE_CONFLICT: Table<(), CertificateConflict> = Table::new("engine.certificate_conflict");
@@ -33,6 +35,8 @@ pub(crate) struct LocalState {
     pub last_event: Option<EventRef>,
     /// The parts of the log that catch-up skipped and whose own entries are not processed yet.
     pub missed_ranges: Vec<Range<Position>>,
+    /// Below this position, `missed_ranges` may hold entries of this account that this store did not assign.
+    pub unknown_entries_end: Position,
 }
 
 /// How a submission ended.

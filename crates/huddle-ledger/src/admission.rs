@@ -1,8 +1,8 @@
 //! Who may open an account: hosts, invites and tickets.
 
 use huddle_types::{
-    Account, AccountId, AccountStatus, Admission, Credential, InviteGrant, Join, MAX_VOTERS, Operation, PublicKey,
-    Rejection,
+    Account, AccountId, AccountStatus, Admission, Credential, EntryTag, InviteGrant, Join, MAX_VOTERS, Operation,
+    PublicKey, Rejection,
 };
 
 use crate::Ledger;
@@ -54,7 +54,7 @@ impl Ledger {
         account.credentials.push(self.compute_fingerprint(join.admission.credential.get_key()));
         self.state.account_count += 1;
         self.state.accounts.insert(id, account);
-        self.append_entry(id, Operation::Join(Box::new(join.clone())), None);
+        self.append_entry(id, EntryTag::NONE, Operation::Join(Box::new(join.clone())), None);
         id
     }
 

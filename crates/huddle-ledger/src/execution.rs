@@ -1,8 +1,8 @@
 //! Executes an event's items and appends the results to the log.
 
 use huddle_types::{
-    AccountId, DebitEvidence, Entries, EntryRecord, Event, Item, LogRecord, Nonce, Operation, RecordBody, Rejection,
-    SignedEntries, TimestampMs,
+    Account, AccountId, DebitEvidence, Entries, EntryDigest, EntryRecord, EntryTag, Event, Item, LogRecord, Operation,
+    RecordBody, Rejection, SignedEntries, TimestampMs,
 };
 
 use crate::{Ledger, merkle};
@@ -10,12 +10,6 @@ use crate::{Ledger, merkle};
 /// Returns `Err(rejection)` unless `condition` holds.
 pub(crate) fn ensure<E>(condition: bool, rejection: E) -> Result<(), E> {
     if condition { Ok(()) } else { Err(rejection) }
-}
-
-/// Returns the operations of `entries` from `next_nonce` on, or none if `entries` starts after it.
-fn get_executable(entries: &Entries, next_nonce: Nonce) -> &[Operation] {
-    let offset = next_nonce.checked_sub(entries.first_nonce).and_then(|offset| usize::try_from(offset).ok());
-    offset.and_then(|offset| entries.operations.get(offset..)).unwrap_or_default()
 }
 
 impl Ledger {
@@ -61,11 +55,12 @@ impl Ledger {
     }
 
     fn is_executable(&self, signed: &SignedEntries) -> bool {
-        match (self.find_account(&signed.key), get_executable(&signed.entries, 0)) {
+        match (self.find_account(&signed.key), signed.entries.iter_executable(0, EntryDigest::INITIAL).next()) {
             (Some(account), _) => {
-                !account.is_expelled() && !get_executable(&signed.entries, account.next_nonce).is_empty()
+                !account.is_expelled()
+                    && signed.entries.iter_executable(account.next_nonce, account.entry_digest).next().is_some()
             }
-            (None, [Operation::Join(join), ..]) => self.check_join(&signed.key, &join.admission).is_ok(),
+            (None, Some((_, Operation::Join(join)))) => self.check_join(&signed.key, &join.admission).is_ok(),
             (None, _) => false,
         }
     }
@@ -82,7 +77,7 @@ impl Ledger {
     fn execute_entries(&mut self, sender: AccountId, entries: &Entries, evidence: &DebitEvidence) {
         // An expelled account gets no results, so that it cannot grow the log.
         let Some(account) = self.get_account(sender).filter(|account| !account.is_expelled()) else { return };
-        for operation in get_executable(entries, account.next_nonce) {
+        for (tag, operation) in entries.iter_executable(account.next_nonce, account.entry_digest) {
             if self.state.is_dissolved {
                 return;
             }
@@ -90,7 +85,7 @@ impl Ledger {
             let is_authorized = operation.get_debit() == 0 || spent_total <= evidence.get_spent_total();
             let result =
                 self.check_operation(sender, operation).and(ensure(is_authorized, Rejection::SpentTotalExceeded));
-            self.append_entry(sender, operation.clone(), result.err());
+            self.append_entry(sender, tag, operation.clone(), result.err());
             if result.is_ok() {
                 self.apply_operation(sender, operation, evidence);
             }
@@ -136,10 +131,17 @@ impl Ledger {
     }
 
     /// Consumes the next nonce of `account` and logs the entry.
-    pub(crate) fn append_entry(&mut self, account: AccountId, operation: Operation, rejection: Option<Rejection>) {
-        let next_nonce = &mut self.state.get_account_mut(account).next_nonce;
+    pub(crate) fn append_entry(
+        &mut self,
+        account: AccountId,
+        tag: EntryTag,
+        operation: Operation,
+        rejection: Option<Rejection>,
+    ) {
+        let Account { next_nonce, entry_digest, .. } = self.state.get_account_mut(account);
+        *entry_digest = entry_digest.append_entry(tag, &operation);
         let nonce = std::mem::replace(next_nonce, next_nonce.saturating_add(1));
-        self.append_record(RecordBody::Entry(EntryRecord { account, nonce, operation, rejection }));
+        self.append_record(RecordBody::Entry(EntryRecord { account, nonce, tag, operation, rejection }));
     }
 
     pub(crate) fn append_record(&mut self, body: RecordBody) {

@@ -24,7 +24,7 @@ fn rebuild_record(original: &OriginalPayment, payer: AccountId, payee: AccountId
         original: None,
     };
     let operation = Operation::Transfer(Transfer::new(payee, original.amount, details));
-    let entry = EntryRecord { account: payer, nonce: original.nonce, operation, rejection: None };
+    let entry = EntryRecord { account: payer, nonce: original.nonce, tag: original.tag, operation, rejection: None };
     LogRecord { elapsed_s: original.elapsed_s, body: RecordBody::Entry(entry) }
 }
 
@@ -107,6 +107,7 @@ impl Ledger {
         let original = OriginalPayment {
             elapsed_s: record.elapsed_s,
             nonce: entry.nonce,
+            tag: entry.tag,
             amount: payment.amount,
             memo: payment.details.as_ref().map(|details| details.memo.clone()).unwrap_or_default(),
             request: if let Purpose::Request(request) = payment.get_purpose() { Some(request) } else { None },

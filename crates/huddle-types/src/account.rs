@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Balance, DebitEvidence, DepositTotal, ForkProof, GroupId, Hash, Height, Name, Nonce, Position,
-    PublicKey, SignedRange, Ticket,
+    AccountId, Amount, Balance, DebitEvidence, DepositTotal, EntryDigest, ForkProof, GroupId, Hash, Height, Name,
+    Nonce, Position, PublicKey, SignedRange, Ticket,
 };
 
 define_byte_array!(
@@ -18,8 +18,7 @@ define_byte_array!(
 impl Fingerprint {
     /// Returns the fingerprint in `group` of a key's or a hash's `bytes`.
     pub fn compute(group: &GroupId, bytes: &[u8; 32]) -> Self {
-        let digest = Hash::compute("huddle/fingerprint", &(group, bytes));
-        Self(std::array::from_fn(|index| digest.0[index]))
+        Self(Hash::compute("huddle/fingerprint", &(group, bytes)).truncate())
     }
 }
 
@@ -38,6 +37,8 @@ pub struct Account {
     pub balance: Balance,
     /// The nonce of its next entry.
     pub next_nonce: Nonce,
+    /// The digest of its entries below `next_nonce`.
+    pub entry_digest: EntryDigest,
     /// The sum of its applied transfers.
     pub spent_total: Amount,
     /// Its signature over a total of at least `spent_total`; `None` before its first transfer.
@@ -67,6 +68,7 @@ impl Account {
             status: AccountStatus::Open,
             balance: 0,
             next_nonce: 0,
+            entry_digest: EntryDigest::INITIAL,
             spent_total: 0,
             debit_evidence: None,
             deposits: Vec::new(),

@@ -38,6 +38,11 @@ impl Hash {
     pub fn compute<T: Serialize + ?Sized>(domain: &'static str, value: &T) -> Self {
         Self(blake3::hash(&codec::encode(&(domain, value))).into())
     }
+
+    /// Returns the first `LENGTH` bytes.
+    pub fn truncate<const LENGTH: usize>(self) -> [u8; LENGTH] {
+        std::array::from_fn(|index| self.0[index])
+    }
 }
 
 /// An Ed25519 signing key.

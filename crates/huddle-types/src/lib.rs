@@ -9,6 +9,7 @@ mod checkpoint;
 pub mod codec;
 mod crypto;
 mod deposit;
+mod entry_chain;
 mod event;
 mod genesis;
 mod invite;
@@ -30,6 +31,7 @@ pub use checkpoint::{
 };
 pub use crypto::{DirectVerifier, GroupId, GroupKey, Hash, PublicKey, SecretKey, Signature, Verifier};
 pub use deposit::{Deposit, DepositTotal, TopUp};
+pub use entry_chain::{EntryDigest, EntryTag};
 pub use event::{Event, EventBody, EventHeader, EventId, EventRef, ForkProof, InvalidEvent, SignedHeader};
 pub use genesis::{Genesis, InvalidGenesis};
 pub use invite::{Admission, Credential, Invite, InviteGrant, InviteSecret, KeySeed, RosterPin};

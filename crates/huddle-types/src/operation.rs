@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Admission, Amount, Deposit, Draw, Fingerprint, InclusionProof, Memo, Name, Nonce, Position};
+use crate::{
+    AccountId, Admission, Amount, Deposit, Draw, EntryTag, Fingerprint, InclusionProof, Memo, Name, Nonce, Position,
+};
 
 /// The content of an account entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +113,8 @@ pub struct OriginalPayment {
     pub elapsed_s: u32,
     /// The payment's nonce.
     pub nonce: Nonce,
+    /// Its tag.
+    pub tag: EntryTag,
     /// Its amount, which caps the sum of its refunds.
     pub amount: Amount,
     /// Its memo.

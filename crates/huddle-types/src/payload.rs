@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, ArchivedAccount, DoubleDrawProof, ForkProof, GroupId, Hash, Height, Operation, PublicKey, SecretKey,
-    Signature, SignedHeader, Verifier, codec,
+    Amount, ArchivedAccount, DoubleDrawProof, EntryDigest, EntryTag, ForkProof, GroupId, Hash, Height, Operation,
+    PublicKey, SecretKey, Signature, SignedHeader, Verifier, codec,
 };
 
 /// The number of an entry among its account's entries, from 0.
@@ -98,13 +98,33 @@ pub struct Entries {
     pub spent_total: Amount,
     /// One operation per nonce.
     pub operations: Vec<Operation>,
+    /// The tags of the first operations. The others have [`EntryTag::NONE`].
+    pub tags: Vec<EntryTag>,
+    /// The account's digest before `first_nonce`. If present, an entry executes only if the account's earlier entries
+    /// are exactly those that the signer expected.
+    pub previous_digest: Option<EntryDigest>,
 }
 
 impl Entries {
     /// `spent_before` is the account's final spent total plus the debits of its pending entries below `first_nonce`.
     pub fn new(first_nonce: Nonce, spent_before: Amount, operations: Vec<Operation>) -> Self {
         let spent_total = operations.iter().map(Operation::get_debit).fold(spent_before, Amount::saturating_add);
-        Self { first_nonce, spent_total, operations }
+        Self { first_nonce, spent_total, operations, tags: Vec::new(), previous_digest: None }
+    }
+
+    /// Iterates over the entries that execute for an account with `next_nonce` and `entry_digest`.
+    pub fn iter_executable(
+        &self,
+        next_nonce: Nonce,
+        entry_digest: EntryDigest,
+    ) -> impl Iterator<Item = (EntryTag, &Operation)> {
+        let mut entries = self.tags.iter().copied().chain(std::iter::repeat(EntryTag::NONE)).zip(&self.operations);
+        let offset = next_nonce.checked_sub(self.first_nonce).and_then(|offset| usize::try_from(offset).ok());
+        let mut digest = self.previous_digest;
+        for (tag, operation) in entries.by_ref().take(offset.unwrap_or(usize::MAX)) {
+            digest = digest.map(|digest| digest.append_entry(tag, operation));
+        }
+        entries.take_while(move |_| digest.is_none_or(|digest| digest == entry_digest))
     }
 }
 

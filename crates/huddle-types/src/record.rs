@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, ArchivedAccount, Balance, DoubleDrawProof, Epoch, ForkProof, Genesis, Nonce, Operation,
-    Rejection, RemovalReason, TimestampMs, Transfer, VoterId,
+    AccountId, Amount, ArchivedAccount, Balance, DoubleDrawProof, EntryTag, Epoch, ForkProof, Genesis, Nonce,
+    Operation, Rejection, RemovalReason, TimestampMs, Transfer, VoterId,
 };
 
 /// The index of a record in the log, from 0.
@@ -96,6 +96,8 @@ pub struct EntryRecord {
     pub account: AccountId,
     /// Its nonce.
     pub nonce: Nonce,
+    /// Its tag, exactly as signed.
+    pub tag: EntryTag,
     /// Its content, exactly as signed.
     pub operation: Operation,
     /// `None` if it was applied.

@@ -59,28 +59,90 @@ fn a_new_submission_does_not_take_the_result_of_an_equal_older_transfer() {
     assert_eq!(group.get_balance(4), balance + 1400);
 }
 
+/// Node 1 pays `lost_count` equal transfers, and restarts on a disk from before them while the group has no quorum.
+fn lose_transfers(group: &mut TestGroup, lost_count: u32) {
+    group.start_rollback(1, 0.3 * f64::from(lost_count) + 1.0);
+    for index in 0..lost_count {
+        group.submit_transfer(1, &format!("lost-{index}"), 4, 1).unwrap();
+        group.run_for(0.3);
+    }
+    group.run_for(0.9);
+    // Without a quorum, the neighbors offer only an old checkpoint.
+    group.start_fault(FaultKind::Kill, 8.0, [2, 3, 5]);
+    group.start_fault(FaultKind::Kill, 0.1, [0, 4, 6]);
+    group.run_for(0.2);
+}
+
 #[test]
-fn a_new_submission_on_an_old_disk_gets_no_nonce_that_an_equal_transfer_consumed() {
-    for seed in 0..6 {
-        let mut group = TestGroup::form(7, 0.0, seed);
+fn a_new_submission_on_an_old_disk_is_paid_although_an_equal_transfer_consumed_its_nonce() {
+    for seed in 0..12 {
+        let mut group = TestGroup::form(7, 0.0, seed % 6);
         let (balance, lost_count) = (group.get_balance(4), [5, 20, 60][seed as usize % 3]);
-        group.start_rollback(1, 0.3 * f64::from(lost_count) + 1.0);
-        for index in 0..lost_count {
-            group.submit_transfer(1, &format!("lost-{index}"), 4, 1).unwrap();
-            group.run_for(0.3);
-        }
-        group.run_for(0.9);
-        // Without a quorum, the neighbors offer only an old checkpoint.
-        group.start_fault(FaultKind::Kill, 8.0, [2, 3, 5]);
-        group.start_fault(FaultKind::Kill, 0.1, [0, 4, 6]);
-        group.run_for(0.2);
+        lose_transfers(&mut group, lost_count);
         for index in 0..5 {
             group.submit_transfer(1, &format!("new-{index}"), 4, 1).unwrap();
+        }
+        if seed >= 6 {
+            group.0.backend.call_engine(NodeId(1), Engine::leave).unwrap().unwrap();
         }
         group.wait_until(40.0, |group| group.get_status(1).pending_count == 0 && group.get_status(1).is_current);
         group.run_for(3.0);
         assert_eq!(group.get_balance(4), balance + i64::from(lost_count) + 5, "seed {seed}");
     }
+}
+
+#[test]
+fn ids_that_an_old_disk_lacks_keep_their_positions_in_any_order_of_repetition() {
+    for seed in 0..6 {
+        let mut group = TestGroup::form(7, 0.0, seed);
+        let (balance, lost_count) = (group.get_balance(4), [5, 20, 60][seed as usize % 3]);
+        lose_transfers(&mut group, lost_count);
+        group.submit_transfer(1, "new", 4, 1).unwrap();
+        let ids = Vec::from_iter((0..lost_count).map(|index| format!("lost-{index}")));
+        ids.iter().rev().for_each(|id| drop(group.submit_transfer(1, id, 4, 1).unwrap()));
+        group.wait_until(40.0, |group| group.get_status(1).pending_count == 0 && group.get_status(1).is_current);
+        group.run_for(3.0);
+        assert_eq!(group.get_balance(4), balance + i64::from(lost_count) + 1, "seed {seed}");
+        let get_position = |id: &str| group.submit_transfer(1, id, 4, 1).unwrap().position.unwrap();
+        let positions = Vec::from_iter(ids.iter().map(String::as_str).chain(["new"]).map(get_position));
+        assert!(positions.is_sorted_by(|left, right| left < right), "seed {seed}: {positions:?}");
+    }
+}
+
+#[test]
+fn an_id_is_paid_once_whenever_the_disk_is_wiped() {
+    for step in 0..12 {
+        let mut group = TestGroup::form(5, 0.0, step);
+        let balance = group.get_balance(4);
+        group.submit_transfer(1, "first", 4, 1).unwrap();
+        group.submit_transfer(1, "second", 4, 10).unwrap();
+        group.run_for(0.04 * step.pow(2) as f64);
+        group.start_fault(FaultKind::WipeDisk, 0.0, [1]);
+        for (id, amount) in [("third", 100), ("second", 10), ("first", 1)] {
+            group.submit_transfer(1, id, 4, amount).unwrap();
+        }
+        group.wait_until(20.0, |group| group.get_status(1).pending_count == 0 && group.get_status(1).is_current);
+        group.run_for(3.0);
+        assert_eq!(group.get_balance(4), balance + 111, "step {step}");
+        assert_eq!(group.get_submission_state(1, "first"), SubmissionState::Applied);
+    }
+}
+
+#[test]
+fn a_request_that_has_no_nonce_in_a_backup_is_not_paid_again() {
+    let mut group = TestGroup::form(5, 0.0, 1);
+    let balance = group.get_balance(4);
+    group.start_fault(FaultKind::Partition, 1.0, [1]);
+    group.start_fault(FaultKind::Kill, 0.0, [1]);
+    group.submit_transfer(1, "rent", 4, 700).unwrap();
+    group.start_rollback(1, 10.0);
+    group.run_for(9.9);
+    assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Applied);
+    group.run_for(0.25);
+    assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Pending);
+    group.wait_until(20.0, |group| group.get_submission_state(1, "rent") == SubmissionState::Applied);
+    group.run_for(3.0);
+    assert_eq!(group.get_balance(4), balance + 700);
 }
 
 #[test]

@@ -147,6 +147,7 @@ impl Engine {
         tracing::debug!(from_height = self.ledger.height(), height = ledger.height(), "installing a checkpoint");
         let missed = self.ledger.log().length()..ledger.log().length();
         self.store.install_checkpoint(&ledger, certified)?;
+        self.detect_unknown_entries(&ledger);
         self.ledger = ledger;
         self.set_claimed_length(missed.end);
         self.local.missed_ranges.push(missed);

@@ -13,7 +13,7 @@ pub(super) const MAX_ENTRY_BYTES: usize = 1024;
 /// Bounds the events that a voter creates while it lags.
 const MAX_LAGGING_EVENT_COUNT: Sequence = 40;
 /// By how much a voter's entries may grow from one event to the next, so that the period can follow a surge of load.
-const ENTRY_BYTES_STEP: usize = 64;
+const ENTRY_BYTES_STEP: usize = 144;
 /// Beyond this the group is at its capacity: more would lengthen the period and add little throughput.
 const MAX_PAYLOAD_BYTES_PER_PERIOD: f64 = 8192.0;
 
@@ -45,6 +45,11 @@ impl Creator {
         } else {
             (last_bytes + ENTRY_BYTES_STEP).min(MAX_ENTRY_BYTES)
         }
+    }
+
+    /// Makes the next event start at the account's final nonce again.
+    pub fn forget_sent_entries(&mut self) {
+        self.unsent_nonce = 0;
     }
 
     pub fn set_voter(&mut self, voter: Option<VoterId>) {

@@ -9,7 +9,7 @@ use huddle_types::{
 use rand::RngExt;
 
 use super::Engine;
-use crate::outbox::{Submission, SubmissionIndex};
+use crate::outbox::SubmissionIndex;
 use crate::{Error, Notification, Phase, Result};
 
 /// How long a node that gave notice of sleep waits for its suspension.
@@ -240,9 +240,9 @@ impl Engine {
     }
 
     fn queue_operation(&mut self, operation: Operation) {
-        let nonce = self.outbox.get_free_nonce(self.get_final_nonce());
-        tracing::debug!(nonce, ?operation, "queueing a membership entry");
-        self.outbox.push_submission(Submission { client: None, assignment: Some((nonce, operation)) });
+        tracing::debug!(?operation, "queueing a membership entry");
+        let index = self.outbox.push_submission(None);
+        self.outbox.assign_nonce(index, self.get_chain_head(), operation);
     }
 
     pub(super) fn update_phase(&mut self) {

@@ -7,6 +7,7 @@ mod entry_view;
 mod evidence;
 mod hook;
 mod kitty;
+mod lost_submissions;
 mod membership;
 mod monitor;
 mod ordering;

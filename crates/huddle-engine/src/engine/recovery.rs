@@ -25,8 +25,6 @@ pub(super) struct Recovery {
     /// Whether more than a dishonest minority vouches that this node has every entry that was final when recovery
     /// started.
     is_fresh: bool,
-    /// Whether this run was current before this recovery started.
-    was_current: bool,
     /// The length of the group's log, as peers state it.
     target_length: Option<u64>,
     challenger: Option<Challenger>,
@@ -45,7 +43,7 @@ fn select_recipient(is_relayed: bool) -> Recipient {
 
 impl Engine {
     pub(super) fn start_recovery(&mut self) {
-        self.recovery = Recovery { was_current: self.has_been_current(), ..Recovery::default() };
+        self.recovery = Recovery::default();
         self.creator.is_rule_stale = true;
         self.gossip.start_freshness_check(self.now);
         self.reset_contact();
@@ -58,11 +56,6 @@ impl Engine {
     /// Returns whether this node may report its state as the group's.
     pub(super) fn is_current(&self) -> bool {
         self.recovery.is_ready && self.recovery.is_fresh
-    }
-
-    /// Returns whether this run has been current, and so knows the nonces that a run lost with its disk consumed.
-    pub(super) fn has_been_current(&self) -> bool {
-        self.recovery.was_current || self.is_current()
     }
 
     /// Returns whether only catch-up can tell how far the group is. Voters ignore the challenge of a retired id.

@@ -23,7 +23,16 @@ use crate::{Config, Error, NewGroup, Result};
 
 impl LocalState {
     fn new(group_key: GroupKey, pin: RosterPin, join: Option<Join>, min_voter_id: Option<VoterId>) -> Self {
-        Self { group_key, pin, join, is_leaving: false, min_voter_id, last_event: None, missed_ranges: Vec::new() }
+        Self {
+            group_key,
+            pin,
+            join,
+            is_leaving: false,
+            min_voter_id,
+            last_event: None,
+            missed_ranges: Vec::new(),
+            unknown_entries_end: 0,
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use huddle_types::{AccountId, EntryRecord, EventId, Instant, Item, LogRecord, MA
 
 use super::Engine;
 use super::requests::Unprepared;
-use crate::outbox::{ClientRequest, Submission, SubmissionIndex};
+use crate::outbox::{ChainHead, ClientRequest, SubmissionIndex};
 use crate::tables::{OUTCOMES, Outcome};
 use crate::{Error, Request, Result, SubmissionId, SubmissionState, SubmissionView};
 
@@ -39,25 +39,34 @@ impl Engine {
         if let Some(existing) = self.find_submission(&id)? {
             return if existing.request == request { Ok(existing) } else { Err(Error::SubmissionIdConflict(id)) };
         }
+        let client = ClientRequest { id: id.clone(), request };
+        self.check_not_halted()?;
+        if self.find_unclaimed_entry(&client)?.is_none() {
+            self.check_new_request(&client.request)?;
+        }
+        let index = self.outbox.push_submission(Some(client));
+        self.lifecycle.is_outbox_stale = true;
+        self.claim_entry(index)
+            .and_then(|_| self.update_outbox())
+            .inspect_err(|error| self.handle_store_error(error))?;
+        self.sync_for_client(|engine| engine.outbox.withdraw_submission(index))?;
+        self.get_submission(&id)
+    }
+
+    fn check_new_request(&mut self, request: &Request) -> Result<()> {
         self.check_can_submit()?;
-        self.validate_request(&request)?;
+        self.validate_request(request)?;
         if self.outbox.get_request_count() >= MAX_PENDING_COUNT {
             self.increment_counter("overload_refusals");
             return Err(Error::Overloaded { pending_count: MAX_PENDING_COUNT });
         }
         if self.can_judge_requests()
             && let Err(Unprepared::Invalid(error)) =
-                self.prepare_operation(&request).and_then(|operation| self.check_ticket_funds(&operation))
+                self.prepare_operation(request).and_then(|operation| self.check_ticket_funds(&operation))
         {
             return Err(error);
         }
-        let client = ClientRequest { id, request };
-        let view = client.to_pending_view();
-        let index = self.outbox.push_submission(Submission { client: Some(client), assignment: None });
-        self.lifecycle.is_outbox_stale = true;
-        self.update_outbox().inspect_err(|error| self.handle_store_error(error))?;
-        self.sync_for_client(|engine| drop(engine.outbox.remove_submission(index)))?;
-        Ok(view)
+        Ok(())
     }
 
     /// Returns the submission with this `id`.
@@ -113,12 +122,19 @@ impl Engine {
     /// Returns whether this node's ledger is recent enough to refuse a request, for example for its unknown payee.
     fn can_judge_requests(&self) -> bool {
         // A joiner counts as current before it has executed the joins that just preceded its own.
-        self.is_current() && self.order.own_account.is_some() && self.progress.is_in_contact(self.now)
+        self.is_current()
+            && self.order.own_account.is_some()
+            && !self.has_unknown_entries()
+            && self.progress.is_in_contact(self.now)
     }
 
     /// Returns the account's next nonce in the ledger.
     pub(super) fn get_final_nonce(&self) -> Nonce {
-        self.get_own_account().map_or(0, |account| account.next_nonce)
+        self.get_chain_head().nonce
+    }
+
+    pub(super) fn get_chain_head(&self) -> ChainHead {
+        ChainHead::from_account(self.get_own_account())
     }
 
     /// Brings the outbox in line with the ledger: adds the membership entries that are due, and assigns nonces.
@@ -128,8 +144,12 @@ impl Engine {
             return Ok(());
         }
         (self.lifecycle.revival, self.lifecycle.outbox_retry_at) = (None, None);
-        self.outbox.remove_executed_membership_entries(self.get_final_nonce());
         let archived_account = self.order.own_account.filter(|&account| self.ledger.is_archived(account));
+        // The ledger does not hold the head of an archived account.
+        if archived_account.is_none() && self.outbox.advance_to_head(self.get_chain_head()) {
+            self.creator.forget_sent_entries();
+            self.carry_schedule = Default::default();
+        }
         if self.ledger.is_dissolved() {
             self.fail_unexecuted_submissions(&Error::Dissolved);
         } else if let Some(account) = archived_account {
@@ -151,18 +171,17 @@ impl Engine {
     }
 
     fn assign_nonces(&mut self) -> StoreResult<()> {
-        // A request would take the result of an equal operation that a lost run executed at its nonce. A leaving node
-        // submits no `Resume`, so in an idle group it would never become current.
-        if self.order.own_account.is_some() && !self.has_been_current() && !self.local.is_leaving {
+        if self.has_unknown_entries() {
             return Ok(());
         }
         loop {
             let Some((index, client)) = self.outbox.iter_unassigned().next() else { return Ok(()) };
+            if self.find_unclaimed_entry(client)?.is_some() {
+                self.claim_entry(index)?;
+                continue;
+            }
             match self.prepare_operation(&client.request).and_then(|operation| self.attach_draw(operation)) {
-                Ok(operation) => {
-                    let nonce = self.outbox.get_free_nonce(self.get_final_nonce());
-                    self.outbox.set_assignment(index, (nonce, operation));
-                }
+                Ok(operation) => self.outbox.assign_nonce(index, self.get_chain_head(), operation),
                 Err(Unprepared::Archived(account)) => return self.request_revival(account),
                 Err(Unprepared::Unproven(position)) => {
                     self.request_checkpoint(position);
@@ -218,7 +237,12 @@ impl Engine {
     pub(super) fn fail_unexecuted_submissions(&mut self, error: &Error) {
         // The missed entries may hold the results of some of them.
         if self.local.missed_ranges.is_empty() {
-            self.outbox.list_indices().into_iter().for_each(|index| self.fail_submission(index, error));
+            for index in self.outbox.list_indices() {
+                match self.claim_entry(index) {
+                    Ok(_) => self.fail_submission(index, error),
+                    Err(store_error) => return self.handle_store_error(&store_error),
+                }
+            }
         }
     }
 
@@ -231,6 +255,20 @@ impl Engine {
         self.report.add_submission(self.now, client.into_view(SubmissionState::Failed, None, Some(error.get_code())));
     }
 
+    /// Stores that `entry` at `position` is the result of `client`.
+    pub(super) fn save_result(
+        &mut self,
+        client: ClientRequest,
+        position: Position,
+        entry: &EntryRecord,
+    ) -> StoreResult<SubmissionView> {
+        if !matches!(client.request, Request::Transfer { .. }) {
+            self.store.put_row(&OUTCOMES, &client.id.to_string(), &Outcome::Final { request: client.request.clone() });
+        }
+        self.store.put_label(position, client.id.as_str())?;
+        Ok(client.into_final_view(position, entry))
+    }
+
     /// Processes a final `record` that involves this account.
     pub(super) fn process_own_record(&mut self, position: Position, record: LogRecord) -> StoreResult<()> {
         // The journal and the outbox commit together, so a restart replays only records that were processed.
@@ -240,13 +278,9 @@ impl Engine {
         let mut resolved = None;
         if let Some(entry) = record.as_entry().filter(|entry| Some(entry.account) == self.order.own_account) {
             self.record_ordered_operation(&entry.operation);
-            if let Some(client) = self.outbox.complete_nonce(entry.nonce, &entry.operation) {
-                if !matches!(client.request, Request::Transfer { .. }) {
-                    let outcome = Outcome::Final { request: client.request.clone() };
-                    self.store.put_row(&OUTCOMES, &client.id.to_string(), &outcome);
-                }
-                self.store.put_label(position, client.id.as_str())?;
-                resolved = Some(client.into_final_view(position, entry));
+            match self.outbox.complete_entry(entry) {
+                Some(client) => resolved = Some(self.save_result(client, position, entry)?),
+                None => self.record_unclaimed_entry(position, entry),
             }
         }
         self.lifecycle.is_outbox_stale = true;

@@ -59,7 +59,7 @@ fn resubmitted_run_executes_only_its_new_entries() {
 #[test]
 fn rejects_debits_beyond_the_signed_spent_total() {
     let mut group = create_funded_group(3);
-    let entries = Entries { first_nonce: 2, spent_total: 19, operations: vec![Operation::new_transfer(BOB, 10); 2] };
+    let entries = Entries { spent_total: 19, ..Entries::new(2, 0, vec![Operation::new_transfer(BOB, 10); 2]) };
     assert_eq!(execute_entries(&mut group, entries), [(2, None), (3, Some(Rejection::SpentTotalExceeded))]);
 }
 
@@ -128,7 +128,7 @@ fn encodings_stay_within_their_budgets() {
     (1..80).for_each(|id| group.submit_operation(AccountId(id), transfer.clone()).unwrap());
     assert_eq!(codec::get_encoded_size(&Payload::default()), 1);
     assert_eq!(codec::get_encoded_size(&transfer), 5);
-    assert_eq!(codec::get_encoded_size(group.log.last().unwrap()), 10);
+    assert_eq!(codec::get_encoded_size(group.log.last().unwrap()), 16);
     let snapshot_size = group.certify_checkpoint().bytes.len();
     let certificate_size = codec::get_encoded_size(group.certificates.last().unwrap());
     println!("80 voters: snapshot {snapshot_size} bytes, certificate {certificate_size} bytes");

@@ -1,9 +1,11 @@
-//! A serde representation of a list of records that takes about 6 bytes per plain transfer instead of 12.
+//! A serde representation of a list of records that takes about 12 bytes per plain transfer instead of 18.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use huddle_types::{AccountId, Amount, EntryRecord, LogRecord, Nonce, Operation, Position, RecordBody, Transfer};
+use huddle_types::{
+    AccountId, Amount, EntryRecord, EntryTag, LogRecord, Nonce, Operation, Position, RecordBody, Transfer,
+};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -13,6 +15,7 @@ struct Plain {
     payer: AccountId,
     payee: AccountId,
     amount: Amount,
+    tag: EntryTag,
 }
 
 /// A record, relative to those before it.
@@ -46,13 +49,14 @@ impl Predictor {
         let Some(&EntryRecord {
             account: payer,
             nonce,
+            tag,
             operation: Operation::Transfer(Transfer { payee, amount, details: None }),
             rejection: None,
         }) = record.as_entry().filter(|_| position == self.next_position)
         else {
             return whole;
         };
-        let plain = Plain { payer, payee, amount };
+        let plain = Plain { payer, payee, amount, tag };
         match (self.next_nonces.get(&payer) == Some(&nonce), record.elapsed_s.wrapping_sub(self.elapsed_s)) {
             (true, 0) => Packed::Predicted(plain),
             (false, 0) => Packed::WithNonce(plain, nonce),
@@ -62,7 +66,7 @@ impl Predictor {
     }
 
     fn unpack_record(&self, packed: Packed) -> Option<(Position, LogRecord)> {
-        let (Plain { payer, payee, amount }, nonce, difference_s) = match packed {
+        let (Plain { payer, payee, amount, tag }, nonce, difference_s) = match packed {
             Packed::Predicted(plain) => (plain, None, 0),
             Packed::WithNonce(plain, nonce) => (plain, Some(nonce), 0),
             Packed::WithTime(plain, difference_s) => (plain, None, difference_s),
@@ -72,7 +76,7 @@ impl Predictor {
         };
         let nonce = nonce.or_else(|| self.next_nonces.get(&payer).copied())?;
         let operation = Operation::Transfer(Transfer { payee, amount, details: None });
-        let body = RecordBody::Entry(EntryRecord { account: payer, nonce, operation, rejection: None });
+        let body = RecordBody::Entry(EntryRecord { account: payer, nonce, tag, operation, rejection: None });
         Some((self.next_position, LogRecord { elapsed_s: self.elapsed_s.wrapping_add_signed(difference_s), body }))
     }
 }

@@ -1,0 +1,56 @@
+//! Recognizes a request that the account executed before its store was lost or rolled back.
+//!
+//! A request gets a nonce only once this node has seen all of the account's entries in its ledger, and none has the
+//! request's tag. The new entry executes only directly after those, so no tag executes twice, however old the ledger is.
+
+use huddle_ledger::Ledger;
+use huddle_store::Result as StoreResult;
+use huddle_types::{EntryRecord, EntryTag, LogRecord, Position};
+
+use super::Engine;
+use crate::outbox::{ChainHead, ClientRequest, SubmissionIndex};
+use crate::tables::UNCLAIMED_ENTRIES;
+
+impl Engine {
+    /// Records whether `ledger`, which is about to replace the present one, may have executed entries of this account
+    /// that are not in the outbox.
+    pub(super) fn detect_unknown_entries(&mut self, ledger: &Ledger) {
+        let Some(id) = ledger.find_account_id(&self.key) else { return };
+        let head = ledger.get_account(id).map(|account| ChainHead::from_account(Some(account)));
+        if !head.is_some_and(|head| head == self.get_chain_head() || self.outbox.leads_to_head(head)) {
+            self.local.unknown_entries_end = ledger.log().length();
+        }
+    }
+
+    /// Returns whether the ledger may have executed an entry of this account whose tag this node has not seen.
+    pub(super) fn has_unknown_entries(&self) -> bool {
+        self.local.missed_ranges.first().is_some_and(|range| range.start < self.local.unknown_entries_end)
+    }
+
+    /// Remembers this account's `entry`, which completed no submission.
+    pub(super) fn record_unclaimed_entry(&mut self, position: Position, entry: &EntryRecord) {
+        if entry.tag != EntryTag::NONE {
+            self.store.put_row(&UNCLAIMED_ENTRIES, &entry.tag.0, &position);
+        }
+    }
+
+    /// Returns the entry that executed `client` under a lost store.
+    pub(super) fn find_unclaimed_entry(&self, client: &ClientRequest) -> StoreResult<Option<(Position, EntryRecord)>> {
+        let Some(position) = self.store.get_row(&UNCLAIMED_ENTRIES, &client.compute_tag().0)? else { return Ok(None) };
+        let record = self.store.get_record(position)?;
+        let Some(entry) = record.as_ref().and_then(LogRecord::as_entry) else { return Ok(None) };
+        let is_collision = self.restate_request(&entry.operation)?.is_some_and(|request| request != client.request);
+        Ok((!is_collision).then(|| (position, entry.clone())))
+    }
+
+    /// Completes submission `index` and returns true if a lost store executed its request.
+    pub(super) fn claim_entry(&mut self, index: SubmissionIndex) -> StoreResult<bool> {
+        let Some(client) = self.outbox.get_request(index).cloned() else { return Ok(false) };
+        let Some((position, entry)) = self.find_unclaimed_entry(&client)? else { return Ok(false) };
+        self.store.delete_row(&UNCLAIMED_ENTRIES, &entry.tag.0);
+        self.outbox.remove_submission(index);
+        let view = self.save_result(client, position, &entry)?;
+        self.report.add_submission(self.now, view);
+        Ok(true)
+    }
+}

@@ -1,0 +1,33 @@
+# Binding a submission to its entry
+
+## Problem
+
+Only the payer's store knew which entry belonged to which id. After a disk loss, the [promise check](promise-check.md) saw a
+new payment take the result of an equal old one, and about 100 repeated ids per run pay twice.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Assign no nonce until the process has been current (5ccab50) | It had to exempt a leaving node, which never becomes current in an idle group, and one with no account. It also delayed the first payment after each restart, and did nothing for repeated ids. |
+| A tag in each entry | Ends false confirmations. It does not end double payment: see below. |
+| A tag, and a barrier entry after each restart | Not built. A carried run of the lost store can wait in a voter's queue, and execute from its middle after the barrier. |
+| A tag, and a digest of the account's earlier entries in each run (chosen) | Needs no notion of being current, so the rule of 5ccab50 is gone. |
+
+The tag alone fails like this. The lost store signed X at nonce 5, which is not final yet. The new store signs Y at 5 and the
+repeated X at 6. The old X executes, the new run executes from its second entry, and X is paid twice. Naming only the preceding
+entry fails too, if both stores have the same entry in the middle, so the digest is a hash chain.
+
+## Sizes
+
+- The tag has 48 bits. With 421,000 lost entries, which is the busiest payer's six hours, a new request collides with a
+  probability of 1.5e-9, and must also be an equal transfer to be confirmed falsely. An intact store compares whole ids. With 64
+  bits every node's log would grow by another 6.5 MB.
+- The tag covers the request as well as the id. A split or a refund cannot be restated from its entry, so an id-only tag could not
+  tell a repetition from a conflict. The price is that a lookup by id alone finds nothing after a disk loss.
+- The digest has 32 bits, since only its own account can cause a collision, and only in the race above.
+
+## Cost
+
+A plain transfer takes 11 bytes on the air instead of 5, plus 6 per run, and 12 in the log instead of 6. After a disk loss,
+payments wait until the account's history is fetched.
