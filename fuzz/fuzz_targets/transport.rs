@@ -17,11 +17,12 @@ mod unicast {
     }
 }
 
-use huddle_radio::emulator::wire::Message;
+use huddle_radio::emulator::wire::{Message, ScheduledFrame};
 use huddle_types::PeerId;
 
 fn list_seeds() -> Vec<Vec<u8>> {
-    vec![Message::Deliver { source: PeerId(1), payload: b"frame" }.encode(), vec![0; 32]]
+    let frame = ScheduledFrame { source: PeerId(1), delay_us: 20_000, payload: b"frame" };
+    vec![Message::Deliver(vec![frame]).encode(), vec![0; 32]]
 }
 
 fn check_input(input: &[u8]) {

@@ -2,6 +2,8 @@
 //!
 //! A loaded machine can only delay frames. So lower bounds hold for every frame, and upper bounds for the fastest one.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
@@ -12,6 +14,7 @@ use huddle_types::{Destination, Medium, PeerId};
 struct Station {
     id: PeerId,
     socket: UdpSocket,
+    held_frames: RefCell<VecDeque<(Instant, Vec<u8>)>>,
 }
 
 impl Station {
@@ -19,7 +22,7 @@ impl Station {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.connect(emulator.get_address()).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-        let station = Self { id, socket };
+        let station = Self { id, socket, held_frames: RefCell::default() };
         station.await_welcome();
         station
     }
@@ -37,16 +40,30 @@ impl Station {
     }
 
     fn receive_datagram(&self) -> Vec<u8> {
-        let mut buffer = [0; 2048];
+        let mut buffer = [0; 16_384];
         let length = self.socket.recv(&mut buffer).unwrap();
         buffer[..length].to_vec()
     }
 
+    /// Returns the arrival time and payload of each frame in the next datagram.
+    fn receive_bundle(&self) -> VecDeque<(Instant, Vec<u8>)> {
+        let (datagram, received_at) = (self.receive_datagram(), Instant::now());
+        let Some(Message::Deliver(frames)) = Message::decode(&datagram) else {
+            panic!("expected frames: {datagram:?}")
+        };
+        assert!(frames.iter().all(|frame| frame.source == PeerId(1)));
+        frames.iter().map(|frame| (frame.compute_arrival_time(received_at), frame.payload.to_vec())).collect()
+    }
+
+    /// Returns the next frame at its arrival time.
     fn receive_frame(&self) -> Vec<u8> {
-        match Message::decode(&self.receive_datagram()) {
-            Some(Message::Deliver { source: PeerId(1), payload }) => payload.to_vec(),
-            other => panic!("expected a frame from station 1, got {other:?}"),
+        let mut held_frames = self.held_frames.borrow_mut();
+        if held_frames.is_empty() {
+            *held_frames = self.receive_bundle();
         }
+        let (arrival_time, payload) = held_frames.pop_front().unwrap();
+        std::thread::sleep(arrival_time.saturating_duration_since(Instant::now()));
+        payload
     }
 }
 
@@ -68,6 +85,23 @@ fn latency_is_the_airtime_plus_the_configured_delay() {
     };
     let min_latency_us = (0..60).map(measure_latency).min().unwrap();
     assert!((51_999..62_000).contains(&min_latency_us), "expected 52,000 us, got {min_latency_us}");
+}
+
+#[test]
+fn frames_share_datagrams_of_bounded_size_and_keep_their_spacing() {
+    let config = RadioConfig { loss: 0.0, latency_ms: 1000.0, bitrate_bps: 100_000, ..RadioConfig::default() };
+    let (_emulator, sender, receiver) = start_emulator(RadioConfig { frame_overhead_bytes: 0, ..config });
+    (0..12).for_each(|index| sender.send_frame(&[index; 1000]));
+    let mut bundles = Vec::new();
+    while bundles.iter().map(VecDeque::len).sum::<usize>() < 12 {
+        bundles.push(receiver.receive_bundle());
+    }
+    assert!(bundles.len() < 12 && bundles.iter().all(|bundle| bundle.len() <= 8), "{} bundles", bundles.len());
+    for bundle in &bundles {
+        for (earlier, later) in bundle.iter().zip(bundle.iter().skip(1)) {
+            assert!(later.0 - earlier.0 >= Duration::from_millis(80) && later.1[0] == earlier.1[0] + 1);
+        }
+    }
 }
 
 #[test]
@@ -108,7 +142,7 @@ fn loss_has_the_configured_rate() {
 #[test]
 fn malformed_and_oversized_datagrams_are_counted_and_dropped() {
     let (emulator, sender, receiver) = start_emulator(RadioConfig { loss: 0.0, ..RadioConfig::default() });
-    for datagram in [&b""[..], b"R", b"R\x02\x00\x01", b"R\x01\x02\x01\x00\x7f"] {
+    for datagram in [&b""[..], b"R", b"R\x01\x00\x01", b"R\x02\x02\x01\x00\x7f"] {
         sender.socket.send(datagram).unwrap();
     }
     sender.send_frame(&[0; 1401]);

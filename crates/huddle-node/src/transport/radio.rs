@@ -1,5 +1,6 @@
 //! UDP through the radio emulator.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::time::{Duration, Instant};
@@ -7,11 +8,42 @@ use std::time::{Duration, Instant};
 use huddle_radio::emulator::wire::{KEEPALIVE_INTERVAL, Message};
 use huddle_types::{GroupId, PeerId, Transmit};
 
-use super::socket::Socket;
-use super::{FrameHandler, Transport, TransportProperties};
+use super::socket::{Datagram, Socket};
+use super::{FrameHandler, ReceivedFrame, Transport, TransportProperties};
 
 const ATTACH_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const ATTACH_ATTEMPT_COUNT: u32 = 20;
+/// Limit on the frames that are not due yet.
+const MAX_HELD_FRAMES: usize = 4096;
+
+/// Frames that the emulator has sent ahead, by arrival time.
+#[derive(Default)]
+struct HeldFrames(VecDeque<(Instant, PeerId, Vec<u8>)>);
+
+impl HeldFrames {
+    fn insert_datagram(&mut self, datagram: &Datagram) {
+        let Some(Message::Deliver(frames)) = Message::decode(&datagram.bytes) else { return };
+        for frame in frames.iter().take(MAX_HELD_FRAMES - self.0.len()) {
+            let arrival_time = frame.compute_arrival_time(datagram.arrival_time);
+            self.0.insert(self.count_due_frames(arrival_time), (arrival_time, frame.source, frame.payload.to_vec()));
+        }
+    }
+
+    fn count_due_frames(&self, now: Instant) -> usize {
+        self.0.partition_point(|&(arrival_time, ..)| arrival_time <= now)
+    }
+
+    fn release_due_frames(&mut self, handle_frames: &mut FrameHandler) {
+        let due_count = self.count_due_frames(Instant::now());
+        if due_count > 0 {
+            let frames = self.0.range(..due_count);
+            let frames =
+                frames.map(|&(arrival_time, source, ref payload)| ReceivedFrame { source, arrival_time, payload });
+            handle_frames(&frames.collect::<Vec<_>>());
+            self.0.drain(..due_count);
+        }
+    }
+}
 
 pub(super) struct RadioTransport {
     socket: Socket,
@@ -62,18 +94,19 @@ impl Transport for RadioTransport {
 
     fn receive_frames(&self, handle_frames: &mut FrameHandler) {
         let keepalive = Message::Attach { station: self.station }.encode();
+        let (mut held, mut keepalive_at) = (HeldFrames::default(), Instant::now());
         while self.socket.is_open() {
-            if let Err(error) = self.socket.send_datagram(self.emulator, &keepalive) {
-                tracing::debug!(%error, "failed to send a keepalive to the radio emulator");
+            if keepalive_at <= Instant::now() {
+                keepalive_at = Instant::now() + KEEPALIVE_INTERVAL;
+                if let Err(error) = self.socket.send_datagram(self.emulator, &keepalive) {
+                    tracing::debug!(%error, "failed to send a keepalive to the radio emulator");
+                }
             }
-            let deadline = Instant::now() + KEEPALIVE_INTERVAL;
-            while let Some(datagrams) = self.socket.receive_datagrams(Some(deadline)) {
-                let frames = datagrams.iter().filter_map(|datagram| match Message::decode(&datagram.bytes)? {
-                    Message::Deliver { source, payload } => Some(datagram.create_frame(source, payload)),
-                    _ => None,
-                });
-                handle_frames(&frames.collect::<Vec<_>>());
-            }
+            let deadline = held.0.front().map_or(keepalive_at, |&(arrival_time, ..)| arrival_time.min(keepalive_at));
+            let datagrams = self.socket.receive_datagrams(Some(deadline));
+            let datagrams = datagrams.unwrap_or_else(|| self.socket.read_waiting_datagrams());
+            datagrams.iter().for_each(|datagram| held.insert_datagram(datagram));
+            held.release_due_frames(handle_frames);
         }
     }
 

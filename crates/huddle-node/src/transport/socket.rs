@@ -24,7 +24,7 @@ const MAX_BATCH_BYTES: usize = 32 * 1024;
 pub(super) struct Datagram {
     pub source: SocketAddr,
     pub bytes: Vec<u8>,
-    arrival_time: Instant,
+    pub arrival_time: Instant,
 }
 
 impl Datagram {
@@ -116,6 +116,11 @@ impl Socket {
             }
         }
         None
+    }
+
+    /// Returns the datagrams that have arrived, without waiting.
+    pub fn read_waiting_datagrams(&self) -> Vec<Datagram> {
+        self.read_batch(&mut self.reader.lock())
     }
 
     fn read_batch(&self, reader: &mut Reader) -> Vec<Datagram> {

@@ -17,12 +17,8 @@ use socket2::SockRef;
 use self::relay::Relay;
 use crate::{Placement, Radio, RadioConfig, RadioFault, RadioStatistics};
 
-/// A delivery thread sleeps at least this long, so that one wake-up serves several deliveries on a busy channel.
+/// The delivery thread sleeps at least this long, so that one wake-up serves several frames even with no latency.
 const MIN_SLEEP: Duration = Duration::from_micros(500);
-/// On loopback the sender pays for waking the receiver, up to 40 µs in a virtual machine. One thread cannot then keep
-/// up with the 25,000 deliveries per second of a full group.
-const MAX_DELIVERY_THREADS: usize = 8;
-const CORES_PER_DELIVERY_THREAD: usize = 2;
 /// How often an idle receive thread checks for shutdown.
 const RECEIVE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Requested size of the socket's receive buffer, which absorbs the bursts of all stations.
@@ -39,7 +35,7 @@ pub struct EmulatorStatistics {
     pub rejected_count: u64,
     /// Frames sent to a station's address.
     pub relayed_count: u64,
-    /// Median of the time by which frames were sent later than the model scheduled them.
+    /// Median of the time by which frames were sent after their scheduled arrival; 0 for one sent ahead of it.
     pub lateness_p50: Duration,
     /// 99th percentile of that time. A high value means that the machine, not the radio, limited the run.
     pub lateness_p99: Duration,
@@ -47,7 +43,7 @@ pub struct EmulatorStatistics {
     pub lateness_max: Duration,
 }
 
-/// A running emulator: one radio, one UDP socket and a few threads. Dropping it stops them.
+/// A running emulator: one radio, one UDP socket and two threads. Dropping it stops them.
 ///
 /// Stations speak the protocol in [`wire`], from any machine. A station that was not added beforehand is added to
 /// network 0 by its first datagram. Faults and statistics are available only through this handle, so no datagram can
@@ -76,20 +72,16 @@ impl Emulator {
         socket.set_read_timeout(Some(RECEIVE_TIMEOUT))?;
         SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         let address = socket.local_addr()?;
-        let core_count = thread::available_parallelism()?.get();
-        let shard_count = (core_count / CORES_PER_DELIVERY_THREAD).clamp(1, MAX_DELIVERY_THREADS);
         let shared = Arc::new(Shared {
             socket,
             started_at: std::time::Instant::now(),
-            relay: Mutex::new(Relay::new(radio, shard_count)),
+            relay: Mutex::new(Relay::new(radio)),
             deadline_changed: Condvar::new(),
             is_stopping: AtomicBool::new(false),
         });
         let mut emulator = Self { shared, address, threads: Vec::new() };
         emulator.spawn_thread("radio-receive", Shared::receive_datagrams)?;
-        for shard_index in 0..shard_count {
-            emulator.spawn_thread("radio-deliver", move |shared| shared.deliver_frames(shard_index))?;
-        }
+        emulator.spawn_thread("radio-deliver", Shared::deliver_frames)?;
         Ok(emulator)
     }
 
@@ -128,7 +120,7 @@ impl Emulator {
         self.shared.relay.lock().lateness_us.reset();
     }
 
-    fn spawn_thread(&mut self, name: &str, run: impl FnOnce(&Shared) + Send + 'static) -> io::Result<()> {
+    fn spawn_thread(&mut self, name: &str, run: fn(&Shared)) -> io::Result<()> {
         let shared = self.shared.clone();
         self.threads.push(thread::Builder::new().name(name.into()).spawn(move || run(&shared))?);
         Ok(())
@@ -137,7 +129,7 @@ impl Emulator {
 
 impl Drop for Emulator {
     fn drop(&mut self) {
-        // Under the lock, so that no delivery thread can miss the notification between its check and its wait.
+        // Under the lock, so that the delivery thread cannot miss the notification between its check and its wait.
         self.shared.update_relay(|_, _| self.shared.is_stopping.store(true, Ordering::Relaxed));
         self.shared.deadline_changed.notify_all();
         for thread in self.threads.drain(..) {
@@ -177,13 +169,15 @@ impl Shared {
         }
     }
 
-    fn deliver_frames(&self, shard_index: usize) {
+    fn deliver_frames(&self) {
         let mut relay = self.relay.lock();
         while !self.is_stopping.load(Ordering::Relaxed) {
             let now = self.read_clock();
-            if let Some((address, datagram)) = relay.poll_datagram(now, shard_index) {
-                MutexGuard::unlocked(&mut relay, || self.send_datagram(address, &datagram));
-            } else if let Some(deadline) = relay.poll_timeout(shard_index) {
+            if let Some(bundle) = relay.poll_bundle(now) {
+                MutexGuard::unlocked(&mut relay, || {
+                    self.send_datagram(bundle.address, &bundle.encode(self.read_clock()))
+                });
+            } else if let Some(deadline) = relay.poll_timeout() {
                 self.deadline_changed.wait_for(&mut relay, (deadline - now).max(MIN_SLEEP));
             } else {
                 self.deadline_changed.wait(&mut relay);

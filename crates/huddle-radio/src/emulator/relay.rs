@@ -1,6 +1,6 @@
 //! The emulator's state: the radio model and the UDP address of each station.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use hdrhistogram::Histogram;
 use huddle_types::{Instant, PeerId};
 
 use super::EmulatorStatistics;
-use super::wire::Message;
+use super::wire::{Message, ScheduledFrame};
 use crate::config::convert_to_micros;
 use crate::{Delivery, Placement, Radio};
 
@@ -18,6 +18,11 @@ const MAX_STATIONS: usize = 4096;
 const STATION_TIMEOUT: Duration = Duration::from_secs(120);
 /// A frame that is this far behind schedule is dropped, which bounds the backlog on an overloaded machine.
 const MAX_LATENESS: Duration = Duration::from_secs(2);
+/// The part of the latency by which a frame is sent ahead of its arrival. The remainder collects frames into bundles.
+const LEAD_RATIO: f64 = 0.4;
+/// A bundle of several frames holds at most this many bytes, counting [`FRAME_HEADER_BYTES`] for each.
+const MAX_BUNDLE_BYTES: usize = 8192;
+const FRAME_HEADER_BYTES: usize = 16;
 /// Multiples of this, modulo 1, cover the line evenly however many stations attach.
 const GOLDEN_RATIO_FRACTION: f64 = 0.618_033_988_749_895;
 
@@ -28,12 +33,30 @@ struct Endpoint {
     expires_at: Option<Instant>,
 }
 
+/// The frames of one datagram to one station.
+pub(super) struct Bundle {
+    pub address: SocketAddr,
+    deliveries: Vec<Delivery>,
+}
+
+impl Bundle {
+    /// Returns the datagram to send at `now`.
+    pub fn encode(&self, now: Instant) -> Vec<u8> {
+        let frames = self.deliveries.iter().map(|delivery| {
+            let delay_us = delivery.time.0.cast_signed() - now.0.cast_signed();
+            let delay_us = delay_us.clamp(i32::MIN.into(), i32::MAX.into()) as i32;
+            ScheduledFrame { source: delivery.source, delay_us, payload: &delivery.payload }
+        });
+        Message::Deliver(frames.collect()).encode()
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Relay {
     pub radio: Radio,
     endpoints: HashMap<PeerId, Endpoint>,
-    /// The upcoming deliveries of each delivery thread, by time. A receiver always maps to the same shard.
-    shards: Vec<VecDeque<Delivery>>,
+    /// The deliveries to send now, by receiver.
+    backlog: BTreeMap<PeerId, VecDeque<Delivery>>,
     attach_count: u32,
     rejected_count: u64,
     relayed_count: u64,
@@ -41,12 +64,12 @@ pub(super) struct Relay {
 }
 
 impl Relay {
-    pub fn new(radio: Radio, shard_count: usize) -> Self {
+    pub fn new(radio: Radio) -> Self {
         let lateness_us = Histogram::new_with_max(u64::from(u32::MAX), 2).expect("the histogram bounds are valid");
         Self {
             radio,
             endpoints: HashMap::new(),
-            shards: vec![VecDeque::new(); shard_count],
+            backlog: BTreeMap::new(),
             relayed_count: 0,
             attach_count: 0,
             rejected_count: 0,
@@ -85,35 +108,43 @@ impl Relay {
         }
     }
 
-    /// Returns the next datagram of `shard_index` that is due at `now`, with its destination.
-    pub fn poll_datagram(&mut self, now: Instant, shard_index: usize) -> Option<(SocketAddr, Vec<u8>)> {
-        self.distribute_deliveries(now);
+    /// Returns the next bundle to send. Once one delivery is due for sending, so are all that the model has scheduled.
+    pub fn poll_bundle(&mut self, now: Instant) -> Option<Bundle> {
         loop {
-            let delivery = self.shards[shard_index].pop_front_if(|delivery| delivery.time <= now)?;
-            let Some(address) = self.endpoints.get(&delivery.receiver).and_then(|endpoint| endpoint.address) else {
-                continue;
-            };
-            self.lateness_us.saturating_record(now.0 - delivery.time.0);
-            if now - delivery.time < MAX_LATENESS {
-                self.relayed_count += 1;
-                let message = Message::Deliver { source: delivery.source, payload: &delivery.payload };
-                return Some((address, message.encode()));
+            if self.backlog.is_empty() && self.poll_timeout()? <= now {
+                self.collect_deliveries(now);
+            }
+            let (receiver, mut queue) = self.backlog.pop_first()?;
+            let Some(address) = self.endpoints.get(&receiver).and_then(|endpoint| endpoint.address) else { continue };
+            let (mut deliveries, mut byte_count) = (Vec::new(), 0);
+            while let Some(delivery) = queue.pop_front_if(|delivery| {
+                byte_count += delivery.payload.len() + FRAME_HEADER_BYTES;
+                deliveries.is_empty() || byte_count <= MAX_BUNDLE_BYTES
+            }) {
+                let lateness = now - delivery.time;
+                self.lateness_us.saturating_record(lateness.as_micros() as u64);
+                deliveries.extend((lateness < MAX_LATENESS).then_some(delivery));
+            }
+            if !queue.is_empty() {
+                self.backlog.insert(receiver, queue);
+            }
+            self.relayed_count += deliveries.len() as u64;
+            if !deliveries.is_empty() {
+                return Some(Bundle { address, deliveries });
             }
         }
     }
 
-    /// Returns when to call [`Self::poll_datagram`] for `shard_index` again.
-    pub fn poll_timeout(&self, shard_index: usize) -> Option<Instant> {
-        self.shards[shard_index].front().map(|delivery| delivery.time).or(self.radio.poll_timeout())
+    /// Returns when to call [`Self::poll_bundle`] again, after it has returned `None`.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let lead_us = convert_to_micros(LEAD_RATIO * self.radio.get_config().latency_ms);
+        Some(Instant(self.radio.poll_timeout()?.0.saturating_sub(lead_us)))
     }
 
-    /// Reads as far ahead as the model allows, so that each thread wakes only for its own deliveries.
-    fn distribute_deliveries(&mut self, now: Instant) {
+    fn collect_deliveries(&mut self, now: Instant) {
         self.radio.handle_timeout(now);
-        let horizon = Instant(now.0 + convert_to_micros(self.radio.get_config().latency_ms));
-        while let Some(delivery) = self.radio.poll_delivery(horizon) {
-            let shard_index = delivery.receiver.0 % self.shards.len() as u64;
-            self.shards[shard_index as usize].push_back(delivery);
+        while let Some(delivery) = self.radio.poll_delivery(Instant(u64::MAX)) {
+            self.backlog.entry(delivery.receiver).or_default().push_back(delivery);
         }
     }
 

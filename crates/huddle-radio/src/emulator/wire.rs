@@ -1,19 +1,19 @@
 //! The datagrams between a station and the emulator.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use huddle_types::{Destination, Medium, PeerId};
 use serde::{Deserialize, Serialize};
 
 /// First bytes of every datagram: a magic byte and the version of this format.
-const PREFIX: [u8; 2] = [b'R', 1];
+const PREFIX: [u8; 2] = [b'R', 2];
 
 /// A station sends [`Message::Attach`] at this interval, so that the emulator keeps, or after a
 /// restart learns, its address.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// One UDP datagram. Its header costs no airtime.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message<'a> {
     /// From a station: registers the sender's address and requests [`Message::Welcome`].
     Attach {
@@ -37,14 +37,32 @@ pub enum Message<'a> {
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
     },
-    /// From the emulator: a frame that reached the station.
-    Deliver {
-        /// The station that sent the frame.
-        source: PeerId,
-        /// The opaque frame.
-        #[serde(with = "serde_bytes")]
-        payload: &'a [u8],
-    },
+    /// From the emulator: frames that will reach the station, which holds each one until it is due.
+    Deliver(#[serde(borrow)] Vec<ScheduledFrame<'a>>),
+}
+
+/// One frame of a [`Message::Deliver`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScheduledFrame<'a> {
+    /// The station that sent the frame.
+    pub source: PeerId,
+    /// Microseconds from the sending of the datagram to the frame's arrival. Negative if the emulator is late.
+    pub delay_us: i32,
+    /// The opaque frame.
+    #[serde(with = "serde_bytes")]
+    pub payload: &'a [u8],
+}
+
+impl ScheduledFrame<'_> {
+    /// Returns when the frame arrives, if its datagram was received at `received_at`.
+    pub fn compute_arrival_time(&self, received_at: Instant) -> Instant {
+        let magnitude = Duration::from_micros(self.delay_us.unsigned_abs().into());
+        if self.delay_us < 0 {
+            received_at.checked_sub(magnitude).unwrap_or(received_at)
+        } else {
+            received_at + magnitude
+        }
+    }
 }
 
 impl<'a> Message<'a> {
