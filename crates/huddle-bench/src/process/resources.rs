@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use huddle_radio::EmulatorStatistics;
 use procfs_core::FromRead;
-use procfs_core::process::{Io, Stat, Status};
+use procfs_core::process::{Io, Schedstat, Stat, Status};
 use rustix::process::Pid;
 use serde_json::json;
 
@@ -21,6 +21,8 @@ struct Counters {
     system_cpu_s: f64,
     written_bytes: f64,
     wakeup_count: f64,
+    /// The time for which threads were runnable and waited for a core.
+    run_queue_s: f64,
 }
 
 /// One node's usage over all its processes.
@@ -39,12 +41,14 @@ pub(crate) struct UsageMeter {
     interval_start: Instant,
     /// The running process's counters at `interval_start`.
     baseline: Counters,
+    /// Whether only the maxima are still updated.
+    is_frozen: bool,
 }
 
 impl UsageMeter {
     pub fn new(is_honest: bool) -> Self {
         let usage = NodeUsage { is_honest, ..NodeUsage::default() };
-        Self { usage, interval_start: Instant::now(), baseline: Counters::default() }
+        Self { usage, interval_start: Instant::now(), baseline: Counters::default(), is_frozen: false }
     }
 
     pub fn record_start(&mut self) {
@@ -63,11 +67,27 @@ impl UsageMeter {
         let Some((counters, rss_bytes_max)) = read_process(pid) else { return };
         let usage = &mut self.usage;
         usage.rss_bytes_max = usage.rss_bytes_max.max(Some(rss_bytes_max));
+        if self.is_frozen {
+            return;
+        }
         usage.measured_s += self.interval_start.elapsed().as_secs_f64();
         usage.counters.user_cpu_s += counters.user_cpu_s - self.baseline.user_cpu_s;
         usage.counters.system_cpu_s += counters.system_cpu_s - self.baseline.system_cpu_s;
         usage.counters.written_bytes += counters.written_bytes - self.baseline.written_bytes;
         usage.counters.wakeup_count += counters.wakeup_count - self.baseline.wakeup_count;
+        usage.counters.run_queue_s += counters.run_queue_s - self.baseline.run_queue_s;
+    }
+
+    /// Adds the usage of the process `pid` so far, and ignores all later counters.
+    pub fn freeze_counters(&mut self, pid: Option<Pid>) {
+        pid.into_iter().for_each(|pid| self.record_stop(pid));
+        self.is_frozen = true;
+    }
+
+    /// Returns the mean number of cores that the process `pid` has used since [`Self::reset_counters`].
+    pub fn measure_cpu_cores(mut self, pid: Pid) -> f64 {
+        self.record_stop(pid);
+        summarize_usage(&[self.usage], None).cpu_cores_mean.unwrap_or(0.0)
     }
 
     pub fn record_disk_usage(&mut self, disk_bytes: u64) {
@@ -79,14 +99,17 @@ impl UsageMeter {
 fn read_process(pid: Pid) -> Option<(Counters, u64)> {
     let stat = Stat::from_file(format!("/proc/{pid}/stat")).ok()?;
     let ticks_per_s = rustix::param::clock_ticks_per_second() as f64;
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+    let threads: Vec<_> = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten().map(|task| task.path()).collect();
     let wakeups =
-        threads.filter_map(|task| Status::from_file(task.path().join("status")).ok()?.voluntary_ctxt_switches);
+        threads.iter().filter_map(|path| Status::from_file(path.join("status")).ok()?.voluntary_ctxt_switches);
+    let delays_ns =
+        threads.iter().filter_map(|path| Some(Schedstat::from_file(path.join("schedstat")).ok()?.run_delay));
     let counters = Counters {
         user_cpu_s: stat.utime as f64 / ticks_per_s,
         system_cpu_s: stat.stime as f64 / ticks_per_s,
         written_bytes: Io::from_file(format!("/proc/{pid}/io")).map_or(f64::NAN, |io| io.write_bytes as f64),
         wakeup_count: wakeups.sum::<u64>() as f64,
+        run_queue_s: delays_ns.sum::<u64>() as f64 / 1e9,
     };
     Some((counters, Status::from_file(format!("/proc/{pid}/status")).ok()?.vmhwm? * 1024))
 }
@@ -111,6 +134,7 @@ pub(crate) fn summarize_usage(nodes: &[NodeUsage], emulator: Option<&EmulatorSta
         ("system_cpu_cores_mean", json!(compute_rate(|counters| counters.system_cpu_s))),
         ("written_bytes_per_s", json!(compute_rate(|counters| counters.written_bytes))),
         ("wakeups_per_s", json!(compute_rate(|counters| counters.wakeup_count))),
+        ("run_queue_ratio", json!(compute_rate(|counters| counters.run_queue_s))),
         ("emulator_lateness_ms", json!(lateness_ms)),
     ];
     let overload_note = emulator.filter(|emulator| emulator.lateness_p99 > MAX_EXPECTED_LATENESS).map(|emulator| {

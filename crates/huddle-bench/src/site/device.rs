@@ -24,6 +24,8 @@ pub(super) struct Device {
     pub meter: UsageMeter,
     shard: Arc<Shard>,
     launch: NodeLaunch,
+    /// The clients of `process`. They outlast [`Self::follow_plan`], so that the audit sees every entry.
+    sessions: JoinSet<Result<()>>,
 }
 
 impl Device {
@@ -34,6 +36,7 @@ impl Device {
             meter: UsageMeter::new(shard.plan.devices[index].behavior.is_none()),
             shard,
             launch,
+            sessions: JoinSet::new(),
         }
     }
 
@@ -59,7 +62,15 @@ impl Device {
         Ok(self)
     }
 
+    /// Returns a client for each of the device's groups, or none if its process is not running.
+    pub fn create_sessions(&self) -> Vec<Session> {
+        let Some(process) = &self.process else { return Vec::new() };
+        let memberships = self.shard.plan.list_memberships(self.index).into_iter();
+        memberships.map(|member| Session::new(self.shard.clone(), member, process.client())).collect()
+    }
+
     pub async fn kill_process(&mut self) -> Result<()> {
+        self.sessions.shutdown().await;
         let Some(mut process) = self.process.take() else { return Ok(()) };
         get_pid(&process).into_iter().for_each(|pid| self.meter.record_stop(pid));
         Ok(process.kill().await?)
@@ -80,23 +91,23 @@ impl Device {
         tokio::task::spawn_blocking(move || prepare_directory(&shard, index, &launch)).await??;
         self.meter.record_start();
         let process = self.process.insert(NodeProcess::spawn(&self.launch).await?);
-        let (shard, pid, mut sessions) = (&self.shard, get_pid(process), JoinSet::new());
-        let memberships = shard.plan.list_memberships(index);
-        for &member in &memberships {
-            sessions.spawn(Session::new(shard.clone(), member, process.client()).follow_plan());
-        }
-        let start_load = async {
+        let pid = get_pid(process);
+        self.sessions = self.create_sessions().into_iter().map(Session::follow_plan).collect();
+        let (shard, sessions) = (&self.shard, &mut self.sessions);
+        let follow_load = async {
             if shard.read_clock_s() < shard.plan.scenario.get_load_start_s() {
                 shard.sleep_until(shard.plan.scenario.get_load_start_s()).await;
                 self.meter.reset_counters(pid);
             }
             if let Some(pid) = pid.filter(|_| shard.plan.devices[index].behavior.is_some()) {
-                shard.sleep_until(shard.plan.groups[memberships[0].group].load_s.start).await;
+                shard.sleep_until(shard.plan.groups[shard.plan.list_memberships(index)[0].group].load_s.start).await;
                 kill_process(pid, Signal::USR1)?;
             }
+            shard.sleep_until(shard.plan.scenario.get_load_end_s()).await;
+            self.meter.freeze_counters(pid);
             Ok(())
         };
-        tokio::try_join!(start_load, async { sessions.join_next().await.expect("a placed device has a group")? })
+        tokio::try_join!(follow_load, async { sessions.join_next().await.expect("a placed device has a group")? })
             .map(drop)
     }
 

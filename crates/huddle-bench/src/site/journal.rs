@@ -1,5 +1,6 @@
 //! A shard's append-only record of what its nodes told it, which survives a restart of the shard.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
@@ -8,6 +9,9 @@ use anyhow::{Context, Result};
 use huddle_engine::LogHead;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use super::plan::Membership;
+use super::result::MemberHistory;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -45,9 +49,30 @@ pub(super) struct FinalEntry {
 }
 
 pub(super) struct Journal {
-    records: Mutex<Vec<Record>>,
-    /// The file, and the number of records in it.
-    file: Mutex<(File, usize)>,
+    state: Mutex<State>,
+    file: Mutex<File>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By (group, device).
+    histories: BTreeMap<(usize, usize), MemberHistory>,
+    /// The first failure of each device.
+    node_failures: BTreeMap<usize, String>,
+    unwritten_records: Vec<Record>,
+}
+
+impl State {
+    fn apply_record(&mut self, record: &Record) {
+        match *record {
+            Record::Member { group, device, observation } => {
+                self.histories.entry((group, device)).or_default().add_observation(observation);
+            }
+            Record::NodeFailed { device, time_s, ref reason } => {
+                self.node_failures.entry(device).or_insert_with(|| format!("at {time_s:.1} s: {reason}"));
+            }
+        }
+    }
 }
 
 impl Journal {
@@ -55,32 +80,42 @@ impl Journal {
     pub fn open(path: &Path) -> Result<Self> {
         let file = File::options().read(true).append(true).create(true).open(path);
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
-        let mut records = Vec::new();
+        let mut state = State::default();
         for line in BufReader::new(&file).split(b'\n') {
-            records.extend(serde_json::from_slice::<Record>(&line?));
+            serde_json::from_slice(&line?).iter().for_each(|record| state.apply_record(record));
         }
-        Ok(Self { file: Mutex::new((file, records.len())), records: Mutex::new(records) })
+        Ok(Self { file: Mutex::new(file), state: Mutex::new(state) })
     }
 
     pub fn append_record(&self, record: Record) {
-        self.records.lock().push(record);
+        let mut state = self.state.lock();
+        state.apply_record(&record);
+        state.unwritten_records.push(record);
     }
 
     /// Writes and syncs the new records. After a failure the next call writes them again, so records may repeat.
     pub fn sync_records(&self) -> Result<()> {
-        let (file, written_count) = &mut *self.file.lock();
-        let records = self.records.lock()[*written_count..].to_vec();
+        let mut file = self.file.lock();
+        let records = self.state.lock().unwritten_records.clone();
+        if records.is_empty() {
+            return Ok(());
+        }
         let mut lines = Vec::new();
         for record in &records {
             lines.push(b'\n');
             serde_json::to_writer(&mut lines, record)?;
         }
         file.write_all(&lines).and_then(|()| file.sync_data()).context("cannot write the journal")?;
-        *written_count += records.len();
+        self.state.lock().unwritten_records.drain(..records.len());
         Ok(())
     }
 
-    pub fn list_records(&self) -> Vec<Record> {
-        self.records.lock().clone()
+    /// Runs `query` on what `member` has reported so far.
+    pub fn read_history<T>(&self, member: Membership, query: impl FnOnce(&MemberHistory) -> T) -> T {
+        query(self.state.lock().histories.entry((member.group, member.device)).or_default())
+    }
+
+    pub fn list_node_failures(&self) -> BTreeMap<usize, String> {
+        self.state.lock().node_failures.clone()
     }
 }

@@ -4,6 +4,7 @@
 //! time that all shards are given. Shards exchange nothing but the nodes' frames. Each writes a result file, and
 //! [`merge_results`] checks those against each other.
 
+mod audit;
 mod credentials;
 mod device;
 mod group_check;

@@ -12,7 +12,8 @@ use flate2::write::GzEncoder;
 use huddle_engine::{LogHead, Phase};
 use serde::{Deserialize, Serialize};
 
-use super::journal::{FinalEntry, Observation, Record};
+use super::journal::{FinalEntry, Observation};
+use super::plan::Membership;
 use super::scenario::SiteScenario;
 use crate::backend::ResourceUsage;
 
@@ -46,6 +47,10 @@ pub(super) struct ShardSummary {
     /// How late the shard's timers fired, which delays submissions and observations alike.
     pub timer_lateness_p99_ms: f64,
     pub emulator_lateness_p99_ms: f64,
+    /// How long the shard's journal took to sync, on the disk that the nodes use.
+    pub sync_p99_ms: f64,
+    /// The CPU time of the shard's own process under load, emulators included, in cores.
+    pub harness_cpu_cores: f64,
     pub resources: ResourceUsage,
     /// The first failure of each process that had one.
     pub node_failures: BTreeMap<usize, String>,
@@ -94,15 +99,9 @@ pub(super) struct MemberHistory {
 }
 
 impl MemberHistory {
-    /// Splits `records` by (group, device).
-    pub fn collect_histories(records: &[Record]) -> BTreeMap<(usize, usize), Self> {
-        let mut histories = BTreeMap::<_, Self>::new();
-        for record in records {
-            if let Record::Member { group, device, observation } = *record {
-                histories.entry((group, device)).or_default().add_observation(observation);
-            }
-        }
-        histories
+    /// Returns whether the node has reported the entry at `position`.
+    pub fn has_entry(&self, position: u64) -> bool {
+        self.entries.contains_key(&position)
     }
 
     /// Lists the transfers that the node acknowledged and never reported final.
@@ -110,28 +109,23 @@ impl MemberHistory {
         self.accepted.iter().copied().filter(|index| !self.transfers.contains_key(index))
     }
 
-    pub fn into_result(
-        self,
-        (group, device): (usize, usize),
-        transfer_count: usize,
-        audit: Option<Audit>,
-    ) -> MemberResult {
+    pub fn build_result(&self, member: Membership, transfer_count: usize, audit: Option<Audit>) -> MemberResult {
         let stride = transfer_count.div_ceil(MAX_SAMPLES_PER_GROUP);
         let finals = self.transfers.iter().map(|(&index, entry)| Sample(index, Some(entry.position), entry.latency_ms));
         let samples = finals.chain(self.list_pending_transfers().map(|index| Sample(index, None, None)));
         MemberResult {
-            group,
-            device,
+            group: member.group,
+            device: member.device,
             accepted_count: self.accepted.len(),
             final_count: self.accepted.len() - self.list_pending_transfers().count(),
             balance: self.entries.values().map(|entry| entry.balance_change).sum(),
             samples: samples.filter(|sample| sample.0.is_multiple_of(stride)).collect(),
             audit,
-            violations: self.violations,
+            violations: self.violations.clone(),
         }
     }
 
-    fn add_observation(&mut self, observation: Observation) {
+    pub fn add_observation(&mut self, observation: Observation) {
         match observation {
             Observation::Accepted(index) => _ = self.accepted.insert(index),
             Observation::Head(head) => self.heads.push(head),

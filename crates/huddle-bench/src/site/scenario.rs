@@ -18,6 +18,7 @@ pub struct SiteScenario {
     pub(super) formation_s: f64,
     pub(super) duration_s: f64,
     pub(super) drain_s: f64,
+    pub(super) overtime_s: f64,
     pub(super) group_count: usize,
     pub(super) groups_per_channel: usize,
     pub(super) members_min: usize,
@@ -53,6 +54,7 @@ impl Default for SiteScenario {
             formation_s: 60.0,
             duration_s: 600.0,
             drain_s: 20.0,
+            overtime_s: 120.0,
             group_count: 2000,
             groups_per_channel: 2,
             members_min: 5,
@@ -93,7 +95,7 @@ impl SiteScenario {
         self.get_load_start_s() + self.duration_s
     }
 
-    /// Returns the time of the audit: one drain for the last transfers, the closing window, and another drain.
+    /// Returns the earliest time of the audit: one drain for the last transfers, the closing window, and another drain.
     pub(super) fn get_end_s(&self) -> f64 {
         self.get_load_end_s() + self.get_closing_window_s() + 2.0 * self.drain_s
     }
@@ -111,6 +113,7 @@ impl SiteScenario {
             ("formation_s", self.formation_s, seconds()),
             ("duration_s", self.duration_s, seconds()),
             ("drain_s", self.drain_s, seconds()),
+            ("overtime_s", self.overtime_s, 0.0..=86_400.0),
             ("group_count", self.group_count as f64, 1.0..=10_000.0),
             ("groups_per_channel", self.groups_per_channel as f64, 1.0..=32.0),
             ("members_min", members_min, 2.0..=80.0),

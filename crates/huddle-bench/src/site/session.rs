@@ -1,27 +1,29 @@
 //! The client of one member of one group, for one run of its process.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use huddle_api::{Client, GroupClient, JoinRequest, StreamQuery, Update, WaitQuery};
+use huddle_api::{Client, EntryQuery, GroupClient, JoinRequest, Order, Scope, StreamQuery, Update, WaitQuery};
 use huddle_engine::{EntryKind, EntryResult, EntryView, Phase, Request, SubmissionId};
 use huddle_types::Invite;
 use tokio::task::JoinSet;
 
 use super::journal::{FinalEntry, Observation, Record};
 use super::plan::Membership;
-use super::result::{Audit, MemberHistory};
+use super::result::Audit;
 use super::shard::{LocalGroup, Shard};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A transfer that its node still refuses after this long is never submitted.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// An entry that the node's history holds must reach an open stream within this time.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub(super) struct Session {
     shard: Arc<Shard>,
-    member: Membership,
+    pub member: Membership,
     node: Client,
     client: GroupClient,
 }
@@ -62,18 +64,27 @@ impl Session {
         tokio::try_join!(self.record_updates(), send_requests).map(drop)
     }
 
+    /// Returns the number of datagrams that the member has sent and received in its group.
+    pub async fn count_frames(&self) -> Result<u64> {
+        let counters = self.client.get_metrics().await?.counters;
+        Ok(["link_sent_count", "link_received_count"].iter().filter_map(|&name| counters.get(name)).sum())
+    }
+
     /// Reads the member's final state, and checks that the node still holds what it reported during the run.
-    pub async fn audit_member(&self, history: &MemberHistory) -> Result<Audit> {
+    pub async fn audit_member(&self) -> Result<Audit> {
+        let (heads, pending_transfers) = self.shard.journal.read_history(self.member, |history| {
+            (history.heads.clone(), history.list_pending_transfers().collect::<Vec<_>>())
+        });
         let status = self.client.get_status().await?;
-        let mut violations = Vec::new();
-        for &head in &history.heads {
+        let mut violations = Vec::from_iter(self.wait_for_stream().await?);
+        for head in heads {
             // The root of a prefix that ends in a gap is unavailable.
             let is_changed = self.client.get_log_head(Some(head.length)).await.is_ok_and(|prefix| prefix != head);
             if is_changed || (status.is_current && head.length > status.log_head.length) {
                 violations.push(format!("P1: the log no longer starts with its first {} entries", head.length));
             }
         }
-        for index in history.list_pending_transfers() {
+        for index in pending_transfers {
             let submission = self.client.get_submission(&create_transfer_id(index), WaitQuery::default()).await;
             if submission.is_err_and(|error| error.get_code() == "unknown_submission") {
                 violations.push(format!("P6: the acknowledged transfer {index} is lost"));
@@ -82,6 +93,23 @@ impl Session {
         let statement = if self.is_statement_source() { self.client.export_statement().await.ok() } else { None };
         let (statement, has_gap) = (statement.map(|view| view.file), status.missing_entry_count > 0);
         Ok(Audit { phase: status.phase, head: status.log_head, has_gap, statement, violations })
+    }
+
+    /// Waits until the stream has delivered the node's whole history, so that the member's entries cover any status
+    /// that was read before. Returns a violation if it does not.
+    async fn wait_for_stream(&self) -> Result<Option<String>> {
+        let query = EntryQuery { scope: Scope::Own, order: Order::Descending, cursor: None, limit: Some(1) };
+        let Some(newest) = self.client.read_entries(query).await?.entries.pop() else { return Ok(None) };
+        let deadline = Instant::now() + STREAM_TIMEOUT;
+        while !self.shard.journal.read_history(self.member, |history| history.has_entry(newest.position)) {
+            if Instant::now() > deadline {
+                // The stream of a node that has failed meanwhile is no evidence.
+                self.client.get_status().await?;
+                return Ok(Some(format!("P1: its stream omits the entry at position {}", newest.position)));
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        Ok(None)
     }
 
     /// Returns whether this is the group's first member that stays to the end, preferring shards that run emulators:
@@ -109,8 +137,10 @@ impl Session {
         if let Some(leave_s) = self.member.leave_s {
             self.shard.sleep_until(leave_s).await;
             retry_call(|| self.client.leave()).await;
-        } else if self.is_founder() {
-            self.shard.sleep_until(plan.groups[self.member.group].close_s).await;
+        } else {
+            // The other members' votes close a group whose founder is lost.
+            let delay_s = if self.is_founder() { 0.0 } else { plan.scenario.drain_s };
+            self.shard.sleep_until(plan.groups[self.member.group].close_s + delay_s).await;
             self.submit_request(parse_id("dissolve"), Request::Dissolve {}).await;
         }
     }

@@ -8,24 +8,24 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use huddle_node::TransportConfig;
-use huddle_radio::{Emulator, EmulatorStatistics};
+use huddle_radio::Emulator;
 use huddle_types::{GroupId, Hash, Invite, PeerId, PublicKey};
+use rustix::process::getpid;
 use tokio::task::JoinSet;
 
+use super::audit::{audit_members, wait_until_idle};
 use super::device::Device;
-use super::journal::{Journal, Record};
+use super::journal::Journal;
 use super::placement::{Location, Placement};
 use super::plan::Plan;
-use super::result::{MemberHistory, MemberResult, RunParameters, ShardResult, ShardSummary};
+use super::result::{RunParameters, ShardResult, ShardSummary};
 use super::scenario::{SiteScenario, SiteTransport};
-use super::session::Session;
 use super::transfers::Schedule;
 use crate::analysis::Distribution;
-use crate::process::{describe_launch, prepare_launcher, summarize_usage};
+use crate::process::{UsageMeter, describe_launch, prepare_launcher, summarize_usage};
 use crate::scenario::Override;
 
 const JOURNAL_SYNC_INTERVAL: Duration = Duration::from_millis(250);
-const AUDIT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The number of members whose addresses an invite carries on UDP unicast.
 const INVITE_ADDRESS_COUNT: usize = 4;
 
@@ -166,47 +166,24 @@ impl Shard {
         })
     }
 
-    /// Syncs the journal until the run ends, and returns how late this task's timers fired under load.
-    async fn sync_journal(self: Arc<Self>) -> Result<Distribution> {
+    /// Syncs the journal until the run ends, and returns how late this task's timers fired and how long the syncs took
+    /// under load.
+    async fn sync_journal(self: Arc<Self>) -> Result<[Distribution; 2]> {
         let load_s = self.plan.scenario.get_load_start_s()..self.plan.scenario.get_load_end_s();
-        let mut lateness_us = Vec::new();
+        let (mut lateness_us, mut durations_us) = (Vec::new(), Vec::new());
         while self.read_clock_s() < self.plan.scenario.get_end_s() {
             let deadline = tokio::time::Instant::now() + JOURNAL_SYNC_INTERVAL;
             tokio::time::sleep_until(deadline).await;
-            if load_s.contains(&self.read_clock_s()) {
-                lateness_us.push(deadline.elapsed().as_micros() as u64);
-            }
-            let shard = self.clone();
+            let (shard, lateness) = (self.clone(), deadline.elapsed());
             if let Err(error) = tokio::task::spawn_blocking(move || shard.journal.sync_records()).await? {
                 tracing::warn!("{error:#}");
             }
-        }
-        Ok(Distribution::from_micros(lateness_us.into_iter()))
-    }
-
-    async fn audit_members(self: &Arc<Self>, devices: &[Device]) -> Vec<MemberResult> {
-        let mut histories = MemberHistory::collect_histories(&self.journal.list_records());
-        let mut audits = BTreeMap::new();
-        for device in devices.iter().filter(|device| self.plan.devices[device.index].behavior.is_none()) {
-            for member in self.plan.list_memberships(device.index) {
-                let (key, mut audit) = ((member.group, member.device), None);
-                if let Some(process) = &device.process {
-                    let session = Session::new(self.clone(), member, process.client());
-                    let result =
-                        tokio::time::timeout(AUDIT_TIMEOUT, session.audit_member(histories.entry(key).or_default()));
-                    audit = result.await.ok().and_then(Result::ok);
-                }
-                audits.insert(key, audit);
+            if load_s.contains(&self.read_clock_s()) {
+                lateness_us.push(lateness.as_micros() as u64);
+                durations_us.push((deadline.elapsed() - lateness).as_micros() as u64);
             }
         }
-        let build_result = |(key, audit): ((usize, usize), _)| {
-            histories.remove(&key).unwrap_or_default().into_result(
-                key,
-                self.groups[&key.0].schedule.transfers.len(),
-                audit,
-            )
-        };
-        audits.into_iter().map(build_result).collect()
+        Ok([lateness_us, durations_us].map(|samples| Distribution::from_micros(samples.into_iter())))
     }
 }
 
@@ -240,44 +217,34 @@ pub async fn run_shard(options: ShardOptions) -> Result<()> {
     let journal_task = tokio::spawn(shard.clone().sync_journal());
     shard.sleep_until(run.scenario.get_load_start_s()).await;
     emulators.iter().for_each(Emulator::reset_lateness);
+    let mut harness_meter = UsageMeter::new(true);
+    harness_meter.reset_counters(Some(getpid()));
     shard.sleep_until(run.scenario.get_load_end_s()).await;
+    let harness_cpu_cores = harness_meter.measure_cpu_cores(getpid());
     let slowest_emulator =
         emulators.iter().map(Emulator::get_statistics).max_by_key(|statistics| statistics.lateness_p99);
-    let timer_lateness = journal_task.await??;
+    let [timer_lateness, sync_duration] = journal_task.await??;
     let devices = tasks.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
-    let members = shard.audit_members(&devices).await;
-    let summary = summarize_shard(&shard, index, devices, slowest_emulator.as_ref(), timer_lateness).await?;
-    ShardResult { run, summary, members }.write_file(&options.output_directory)
-}
-
-/// Stops the nodes, and returns the shard's figures.
-async fn summarize_shard(
-    shard: &Shard,
-    index: usize,
-    devices: Vec<Device>,
-    slowest_emulator: Option<&EmulatorStatistics>,
-    timer_lateness: Distribution,
-) -> Result<ShardSummary> {
+    wait_until_idle(&shard, &devices, &emulators).await;
+    let members = audit_members(&shard, &devices).await;
     let mut usages = Vec::new();
     for mut device in devices {
         device.kill_process().await?;
         usages.push(device.meter.usage);
     }
-    let mut node_failures = BTreeMap::new();
-    for record in shard.journal.list_records() {
-        if let Record::NodeFailed { device, time_s, reason } = record {
-            node_failures.entry(device).or_insert_with(|| format!("at {time_s:.1} s: {reason}"));
-        }
-    }
-    Ok(ShardSummary {
+    let summary = ShardSummary {
         index,
-        device_count: usages.len(),
+        device_count,
         core_count: std::thread::available_parallelism()?.get(),
         was_interrupted: shard.started_s > 0.0,
         timer_lateness_p99_ms: timer_lateness.p99,
         emulator_lateness_p99_ms: slowest_emulator
+            .as_ref()
             .map_or(0.0, |statistics| statistics.lateness_p99.as_secs_f64() * 1e3),
-        resources: summarize_usage(&usages, slowest_emulator),
-        node_failures,
-    })
+        sync_p99_ms: sync_duration.p99,
+        harness_cpu_cores,
+        resources: summarize_usage(&usages, slowest_emulator.as_ref()),
+        node_failures: shard.journal.list_node_failures(),
+    };
+    ShardResult { run, summary, members }.write_file(&options.output_directory)
 }
