@@ -23,15 +23,17 @@ use crate::proof_carrier::ProofCarrier;
 use crate::quota::enforce_quota;
 use crate::runtime::Runtime;
 use crate::ticket_file::TicketFile;
-use crate::transport::Transport;
+use crate::transport::{NextRead, Transport};
 
 /// Minimum time between periodic quota checks. They run after an engine's timer, so they cause no wake-up.
 const QUOTA_CHECK_INTERVAL: Duration = Duration::from_secs(30);
-/// While at least two frames arrive per interval, they are left to accumulate this long. In a full group that saves a
-/// quarter of the CPU time, and delays a final entry by at most this much (`journal/phone-cost.md`).
-const BATCH_INTERVAL: Duration = Duration::from_millis(20);
-/// Batching ends this long before a timer, so that the node's next event cites everything that has arrived.
-const DEADLINE_MARGIN: Duration = Duration::from_millis(2);
+/// While frames arrive densely, the receive thread polls for them at this interval and at each timer, and runs the
+/// timers itself. That delays a final entry by at most this much (`journal/phone-cost.md`).
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Each frame extends the polling by this much, so polling starts where it saves wake-ups.
+const POLL_TIME_PER_FRAME: Duration = Duration::from_millis(15);
+/// Polling ends at most this long after the last frame.
+const MAX_POLL_TIME: Duration = Duration::from_millis(60);
 const CLOSED_REASON: &str = "the node is closed";
 
 /// Parameters of [`Node::open`].
@@ -66,6 +68,7 @@ struct Device {
     quota_bytes: u64,
     groups: RwLock<BTreeMap<GroupId, Group>>,
     proof_carrier: Mutex<ProofCarrier>,
+    next_quota_check: Mutex<Instant>,
 }
 
 struct Workers {
@@ -87,8 +90,9 @@ impl Node {
             Arc::new(Runtime { secret_key, directory, tickets, transport, clock: Clock::new(), timer, counters });
         let groups = runtime.directory.list_group_ids()?.into_iter().map(|id| (id, restart_group(&runtime, id)));
         let groups = RwLock::new(groups.collect());
+        let (proof_carrier, next_quota_check) = Default::default();
         let device =
-            Arc::new(Device { runtime, quota_bytes: config.quota_bytes, groups, proof_carrier: Mutex::default() });
+            Arc::new(Device { runtime, quota_bytes: config.quota_bytes, groups, proof_carrier, next_quota_check });
         let workers = Arc::new(Workers { device: device.clone(), threads: Mutex::default() });
         workers.spawn_thread("huddle-receive", Device::receive_datagrams)?;
         workers.spawn_thread("huddle-timer", Device::run_timers)?;
@@ -231,33 +235,48 @@ impl Device {
 
     fn receive_datagrams(&self) {
         let Runtime { transport, counters, timer, clock, .. } = &*self.runtime;
-        let mut previous_batch_at = Instant::default();
+        let (mut poll_until, mut next_read) = (Instant::default(), NextRead::Blocking);
         transport.receive_frames(&mut |frames| {
-            frames.iter().for_each(|frame| counters.record_reception(frame.payload));
-            // An engine measures the airtime that other groups use from their frames.
-            self.groups.read().values().for_each(|group| group.handle_frames(frames));
-            let now = clock.read_monotonic();
-            if now - std::mem::replace(&mut previous_batch_at, now) < BATCH_INTERVAL / 2 * frames.len() as u32 {
-                let time_to_deadline = timer.get_deadline().map_or(Duration::MAX, |deadline| deadline - now);
-                thread::sleep(time_to_deadline.saturating_sub(DEADLINE_MARGIN).min(BATCH_INTERVAL));
+            if !frames.is_empty() {
+                frames.iter().for_each(|frame| counters.record_reception(frame.payload));
+                // An engine measures the airtime that other groups use from their frames.
+                self.groups.read().values().for_each(|group| group.handle_frames(frames));
             }
+            if next_read == NextRead::Immediate {
+                self.handle_timeout();
+            }
+            let now = clock.read_monotonic();
+            poll_until = (poll_until.max(now) + POLL_TIME_PER_FRAME * frames.len() as u32).min(now + MAX_POLL_TIME);
+            next_read = if poll_until > now + POLL_INTERVAL {
+                timer.wait_for_poll(clock, now + POLL_INTERVAL);
+                NextRead::Immediate
+            } else {
+                timer.stop_polling();
+                NextRead::Blocking
+            };
+            next_read
         });
     }
 
     fn run_timers(&self) {
+        while self.runtime.timer.wait_for_deadline(&self.runtime.clock) {
+            self.handle_timeout();
+        }
+    }
+
+    /// Runs the timers that are due, and schedules the next deadline of each.
+    fn handle_timeout(&self) {
         let Runtime { timer, clock, .. } = &*self.runtime;
-        let mut next_quota_check = Instant::default();
-        while timer.wait_for_deadline(clock) {
-            self.groups.read().values().for_each(Group::handle_timeout);
-            let groups = self.list_groups();
-            if let Some(deadline) = self.proof_carrier.lock().carry_proofs(clock.read_monotonic(), &groups) {
-                timer.schedule_deadline(deadline);
-            }
-            if clock.read_monotonic() >= next_quota_check {
-                next_quota_check = clock.read_monotonic() + QUOTA_CHECK_INTERVAL;
-                if let Err(error) = self.enforce_quota() {
-                    tracing::warn!(%error, "failed to enforce the disk quota");
-                }
+        let groups = self.list_groups();
+        groups.iter().for_each(Group::handle_timeout);
+        if let Some(deadline) = self.proof_carrier.lock().carry_proofs(clock.read_monotonic(), &groups) {
+            timer.schedule_deadline(deadline);
+        }
+        let mut next_quota_check = self.next_quota_check.lock();
+        if clock.read_monotonic() >= *next_quota_check {
+            *next_quota_check = clock.read_monotonic() + QUOTA_CHECK_INTERVAL;
+            if let Err(error) = self.enforce_quota() {
+                tracing::warn!(%error, "failed to enforce the disk quota");
             }
         }
     }

@@ -6,7 +6,7 @@ use std::time::Instant;
 use huddle_types::{GroupId, PeerId, Transmit};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::{FrameHandler, ReceivedFrame, Transport, TransportProperties};
+use super::{FrameHandler, NextRead, ReceivedFrame, Transport, TransportProperties};
 
 /// Limit on received frames that wait for the node.
 const MAX_QUEUED_FRAMES: usize = 1024;
@@ -66,17 +66,17 @@ impl Transport for HostTransport {
     }
 
     fn receive_frames(&self, handle_frames: &mut FrameHandler) {
-        let mut inbox = self.inbox.lock();
+        let (mut inbox, mut next_read) = (self.inbox.lock(), NextRead::Blocking);
         while !inbox.is_closed {
             let queued = std::mem::take(&mut inbox.frames);
-            if queued.is_empty() {
+            if queued.is_empty() && next_read == NextRead::Blocking {
                 self.inbox_changed.wait(&mut inbox);
             } else {
                 let frames: Vec<_> = queued
                     .iter()
                     .map(|&(source, arrival_time, ref payload)| ReceivedFrame { source, arrival_time, payload })
                     .collect();
-                MutexGuard::unlocked(&mut inbox, || handle_frames(&frames));
+                next_read = MutexGuard::unlocked(&mut inbox, || handle_frames(&frames));
             }
         }
     }

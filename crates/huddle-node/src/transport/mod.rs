@@ -53,8 +53,18 @@ pub struct ReceivedFrame<'a> {
     pub payload: &'a [u8],
 }
 
+/// When a transport calls its [`FrameHandler`] again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum NextRead {
+    /// Once a frame has arrived.
+    Blocking,
+    /// At once, even with no frames. The node's timers wait for that call.
+    Immediate,
+}
+
 /// Takes all the frames that have arrived since its last call. It may block for several milliseconds.
-pub type FrameHandler<'a> = dyn FnMut(&[ReceivedFrame]) + 'a;
+pub type FrameHandler<'a> = dyn FnMut(&[ReceivedFrame]) -> NextRead + 'a;
 
 /// Carries encrypted frames between devices. It may lose, duplicate and reorder them.
 ///

@@ -7,7 +7,7 @@ use huddle_types::{GroupId, Medium, Transmit};
 use parking_lot::Mutex;
 
 use super::socket::{Socket, create_udp_socket};
-use super::{FrameHandler, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
+use super::{FrameHandler, NextRead, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
 
 /// Nodes on one host share the receiving port. Each sends from a port of its own, which tells them apart.
 pub(super) struct MulticastTransport {
@@ -61,12 +61,13 @@ impl Transport for MulticastTransport {
     }
 
     fn receive_frames(&self, handle_frames: &mut FrameHandler) {
-        while let Some(datagrams) = self.receiver.receive_datagrams(None) {
+        let mut next_read = NextRead::Blocking;
+        while let Some(datagrams) = self.receiver.receive_datagrams(next_read, None) {
             let own_address = self.sender.lock().local_address;
             let foreign = datagrams.iter().filter(|datagram| datagram.source != own_address);
             let frames = foreign
                 .map(|datagram| datagram.create_frame(self.receiver.compute_peer_id(datagram.source), &datagram.bytes));
-            handle_frames(&frames.collect::<Vec<_>>());
+            next_read = handle_frames(&frames.collect::<Vec<_>>());
         }
     }
 

@@ -9,7 +9,7 @@ use huddle_radio::emulator::wire::{KEEPALIVE_INTERVAL, Message};
 use huddle_types::{GroupId, PeerId, Transmit};
 
 use super::socket::{Datagram, Socket};
-use super::{FrameHandler, ReceivedFrame, Transport, TransportProperties};
+use super::{FrameHandler, NextRead, ReceivedFrame, Transport, TransportProperties};
 
 const ATTACH_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const ATTACH_ATTEMPT_COUNT: u32 = 20;
@@ -33,15 +33,15 @@ impl HeldFrames {
         self.0.partition_point(|&(arrival_time, ..)| arrival_time <= now)
     }
 
-    fn release_due_frames(&mut self, handle_frames: &mut FrameHandler) {
+    fn release_due_frames(&mut self, next_read: NextRead, handle_frames: &mut FrameHandler) -> NextRead {
         let due_count = self.count_due_frames(Instant::now());
-        if due_count > 0 {
-            let frames = self.0.range(..due_count);
-            let frames =
-                frames.map(|&(arrival_time, source, ref payload)| ReceivedFrame { source, arrival_time, payload });
-            handle_frames(&frames.collect::<Vec<_>>());
-            self.0.drain(..due_count);
+        if due_count == 0 && next_read == NextRead::Blocking {
+            return next_read;
         }
+        let due: Vec<_> = self.0.drain(..due_count).collect();
+        let frames =
+            due.iter().map(|&(arrival_time, source, ref payload)| ReceivedFrame { source, arrival_time, payload });
+        handle_frames(&frames.collect::<Vec<_>>())
     }
 }
 
@@ -71,7 +71,7 @@ fn attach_station(socket: &Socket, emulator: SocketAddr, station: PeerId) -> io:
     for _ in 0..ATTACH_ATTEMPT_COUNT {
         socket.send_datagram(emulator, &Message::Attach { station }.encode())?;
         let deadline = Instant::now() + ATTACH_RETRY_INTERVAL;
-        for datagram in std::iter::from_fn(|| socket.receive_datagrams(Some(deadline))).flatten() {
+        for datagram in std::iter::from_fn(|| socket.receive_datagrams(NextRead::Blocking, Some(deadline))).flatten() {
             if let Some(Message::Welcome { medium, max_payload_bytes }) = Message::decode(&datagram.bytes) {
                 return Ok(TransportProperties { medium, max_payload_bytes });
             }
@@ -94,7 +94,7 @@ impl Transport for RadioTransport {
 
     fn receive_frames(&self, handle_frames: &mut FrameHandler) {
         let keepalive = Message::Attach { station: self.station }.encode();
-        let (mut held, mut keepalive_at) = (HeldFrames::default(), Instant::now());
+        let (mut held, mut keepalive_at, mut next_read) = (HeldFrames::default(), Instant::now(), NextRead::Blocking);
         while self.socket.is_open() {
             if keepalive_at <= Instant::now() {
                 keepalive_at = Instant::now() + KEEPALIVE_INTERVAL;
@@ -103,10 +103,11 @@ impl Transport for RadioTransport {
                 }
             }
             let deadline = held.0.front().map_or(keepalive_at, |&(arrival_time, ..)| arrival_time.min(keepalive_at));
-            let datagrams = self.socket.receive_datagrams(Some(deadline));
-            let datagrams = datagrams.unwrap_or_else(|| self.socket.read_waiting_datagrams());
-            datagrams.iter().for_each(|datagram| held.insert_datagram(datagram));
-            held.release_due_frames(handle_frames);
+            // At the deadline, the socket may hold frames that precede the held ones.
+            let datagrams = self.socket.receive_datagrams(next_read, Some(deadline));
+            let datagrams = datagrams.or_else(|| self.socket.receive_datagrams(NextRead::Immediate, None));
+            datagrams.iter().flatten().for_each(|datagram| held.insert_datagram(datagram));
+            next_read = held.release_due_frames(next_read, handle_frames);
         }
     }
 

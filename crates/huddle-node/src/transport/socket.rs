@@ -14,7 +14,7 @@ use nix::sys::time::{TimeVal, TimeValLike};
 use parking_lot::Mutex;
 use socket2::{Domain, Type};
 
-use super::ReceivedFrame;
+use super::{NextRead, ReceivedFrame};
 
 /// A buffer of this size holds any UDP datagram.
 const MAX_DATAGRAM_BYTES: usize = u16::MAX as usize;
@@ -97,8 +97,9 @@ impl Socket {
         self.socket.send_to(datagram, address).map(drop)
     }
 
-    /// Waits for datagrams and returns those that have arrived. Returns `None` at `deadline` and once closed.
-    pub fn receive_datagrams(&self, deadline: Option<Instant>) -> Option<Vec<Datagram>> {
+    /// Returns the datagrams that have arrived, after waiting for one if `next_read` is [`NextRead::Blocking`]. Returns
+    /// `None` at `deadline` and once closed.
+    pub fn receive_datagrams(&self, next_read: NextRead, deadline: Option<Instant>) -> Option<Vec<Datagram>> {
         let reader = &mut *self.reader.lock();
         while self.is_open() {
             let timeout = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
@@ -106,21 +107,17 @@ impl Socket {
                 break;
             }
             if reader.is_drained
+                && next_read == NextRead::Blocking
                 && let Err(error) = reader.poll.poll(&mut reader.events, timeout)
             {
                 tracing::debug!(%error, "the wait for a datagram was interrupted");
             }
             let batch = self.read_batch(reader);
-            if !batch.is_empty() {
+            if !batch.is_empty() || next_read == NextRead::Immediate {
                 return Some(batch);
             }
         }
         None
-    }
-
-    /// Returns the datagrams that have arrived, without waiting.
-    pub fn read_waiting_datagrams(&self) -> Vec<Datagram> {
-        self.read_batch(&mut self.reader.lock())
     }
 
     fn read_batch(&self, reader: &mut Reader) -> Vec<Datagram> {

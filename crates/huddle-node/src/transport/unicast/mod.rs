@@ -15,7 +15,7 @@ use rand::seq::IteratorRandom;
 use self::network::Network;
 use self::peers::PROBE_INTERVAL;
 use super::socket::{Datagram, Socket};
-use super::{Discovery, FrameHandler, ReceivedFrame, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
+use super::{Discovery, FrameHandler, NextRead, ReceivedFrame, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
 
 /// First byte of a datagram that carries a frame.
 const FRAME_PREFIX: u8 = 1;
@@ -86,11 +86,12 @@ impl Transport for UnicastTransport {
     }
 
     fn receive_frames(&self, handle_frames: &mut FrameHandler) {
+        let mut next_read = NextRead::Blocking;
         while self.socket.is_open() {
             let deadline = Instant::now() + PROBE_INTERVAL;
-            while let Some(datagrams) = self.socket.receive_datagrams(Some(deadline)) {
+            while let Some(datagrams) = self.socket.receive_datagrams(next_read, Some(deadline)) {
                 let frames = datagrams.iter().filter_map(|datagram| self.handle_datagram(datagram));
-                handle_frames(&frames.collect::<Vec<_>>());
+                next_read = handle_frames(&frames.collect::<Vec<_>>());
             }
             self.update_networks(|network| {
                 network.peers.handle_tick(Instant::now());
