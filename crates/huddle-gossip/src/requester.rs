@@ -132,6 +132,10 @@ fn select_substitute(now: Instant, pool: &Pool, hint: &ParentHint) -> Option<Vot
     let attempt_index = pool.missing.gaps.get(hint)?.request_count.checked_sub(1 + u32::from(is_reliable(&creator)))?;
     let mut candidates = pool.forks.list_holders(hint);
     if candidates.is_empty() {
+        candidates = pool.list_citing_voters(hint.id);
+        candidates.retain(|&voter| !pool.forks.is_exposed(voter));
+    }
+    if candidates.is_empty() {
         candidates
             .extend(pool.table.get_voters().iter().copied().filter(|&voter| voter != creator).filter(is_reliable));
     }

@@ -1,6 +1,7 @@
 //! The event pool: verifies received events in dependency order, and tracks which events are missing.
 
 mod anchors;
+mod backoff;
 mod forks;
 mod missing;
 mod orphans;
@@ -33,6 +34,7 @@ const MAX_REPLAYED_EVENTS: usize = 1280;
 /// Further sides of a fork are accepted only on this node's own request.
 const MAX_UNREQUESTED_SIDES: usize = 2;
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
+const FAR_AHEAD_WINDOW: Duration = Duration::from_millis(1500);
 const MAX_BLOCKED_REQUEST_COUNT: usize = 3;
 const MAX_UNVERIFIED_ATTEMPTS: u32 = 4;
 const MAX_MISMATCHED_EVENTS: usize = 128;
@@ -156,7 +158,8 @@ impl Pool {
         };
         let is_exposed = self.forks.is_exposed(id.voter);
         let is_credible = is_credible && (!is_exposed || self.missing.contains(id));
-        let orphan = Orphan { id, event, compact, byte_count, origin, received_at: now, is_credible };
+        let missing_parents = Vec::new();
+        let orphan = Orphan { id, event, compact, byte_count, origin, received_at: now, is_credible, missing_parents };
         if is_credible && !is_exposed {
             self.add_gaps(now, EventId { sequence: id.sequence.saturating_sub(1), ..id }, self.period);
         }
@@ -171,6 +174,11 @@ impl Pool {
             if let Some(chain) = self.table.get_chain_mut(id.voter) {
                 chain.latest = chain.latest.max(id.sequence);
             }
+            // The coder passes on only first-hand events before they verify.
+            let origin = match origin {
+                Origin::Creator(peer) if self.is_backed_off(now, id.voter) => Origin::Retransmission(peer),
+                _ => origin,
+            };
             self.outputs.extend(orphan.compact.clone().map(|compact| PoolOutput::Credible { id, compact, origin }));
         }
         if !self.is_duplicate(&orphan) {
@@ -283,6 +291,9 @@ impl Pool {
                 chain.latest = chain.latest.min(id.sequence.saturating_add(MAX_REORDERING));
             }
             chain.verified_at = Some(now);
+            if id.sequence >= chain.latest {
+                chain.backoff = Default::default();
+            }
         }
         // The signature does not cover the encoding, and a relay can alter it in ways that still verify.
         let derived = (!matches!(origin, Origin::Creator(_))).then(|| self.table.derive_encoding(&event));
@@ -292,10 +303,11 @@ impl Pool {
         self.outputs.push_back(PoolOutput::Verified { event, compact });
     }
 
-    fn wait_for_parents(&mut self, now: Instant, orphan: Orphan, parents: Vec<ParentHint>) {
+    fn wait_for_parents(&mut self, now: Instant, mut orphan: Orphan, parents: Vec<ParentHint>) {
         let Orphan { id, origin, is_credible, .. } = orphan;
         let first_parent = parents[0].id;
-        if is_credible {
+        orphan.missing_parents = parents.iter().map(|parent| parent.id).collect();
+        if is_credible && !self.is_backed_off(now, id.voter) {
             for parent in parents {
                 let sender = origin.get_peer().and_then(|peer| self.peers.get_voter(peer));
                 let holder = Some(id.voter).filter(|&voter| !self.forks.is_exposed(voter)).or(sender);
@@ -360,6 +372,7 @@ impl Pool {
                 self.missing.insert(now, now, hint, Detail::HashPrefixes);
             }
         } else if self.table.get_records(hint.id).is_empty() {
+            self.interrupt_backoff(hint.id.voter);
             self.record_held_by_peer(now, hint.id, Duration::ZERO);
         } else if self.table.find_records(&hint).next().is_none() {
             self.missing.insert(now, now, hint, Detail::HashPrefixes);
@@ -397,19 +410,33 @@ impl Pool {
 
     /// Seeks the missing events of `last.voter` up to `last`.
     pub fn add_gaps(&mut self, now: Instant, last: EventId, age: Duration) {
-        let Some(chain) = self.table.get_chain(last.voter).filter(|chain| last.sequence > chain.ordered) else {
-            return;
-        };
+        let chain = self.table.get_chain(last.voter).filter(|chain| !chain.backoff.is_active(now));
+        let Some(chain) = chain.filter(|chain| last.sequence > chain.ordered) else { return };
         let limit = chain.complete.saturating_add(self.get_max_gap());
+        let first_sequence = chain.complete.saturating_add(1);
         if last.sequence > limit {
-            self.far_ahead_at = Some(now);
+            self.record_far_ahead_voter(now, last.voter);
         }
-        for sequence in chain.complete.saturating_add(1)..=last.sequence.min(limit) {
+        for sequence in first_sequence..=last.sequence.min(limit) {
             let id = EventId { sequence, ..last };
             if self.table.get_records(id).is_empty() && !self.orphans.get(id).iter().any(|orphan| orphan.is_credible) {
                 let age = age + self.period * (last.sequence - sequence);
                 self.missing.insert(now, now.saturating_sub(age), id.into(), Detail::Compact);
             }
+        }
+    }
+
+    /// Concludes that the group is far ahead only if most audible voters are: one can skip ahead in its own chain.
+    fn record_far_ahead_voter(&mut self, now: Instant, voter: VoterId) {
+        self.table.get_chain_mut(voter).into_iter().for_each(|chain| chain.far_ahead_at = Some(now));
+        let is_recent = |time: Option<Instant>| time.is_some_and(|time| now - time < FAR_AHEAD_WINDOW);
+        let voters = self.table.get_voters().iter();
+        let ahead_voters = voters
+            .clone()
+            .filter(|&&voter| is_recent(self.table.get_chain(voter).and_then(|chain| chain.far_ahead_at)));
+        let heard_count = voters.filter(|&&voter| is_recent(self.peers.get_heard_at(voter))).count();
+        if 2 * ahead_voters.count() > heard_count {
+            self.far_ahead_at = Some(now);
         }
     }
 
@@ -424,9 +451,7 @@ impl Pool {
     /// Requests with whole hashes a few events that have long waited for parents although their self-parents are held.
     /// Misread parents can form a cycle, or name an event that nobody holds, and then no gap remains to be requested.
     pub fn request_blocked_events(&mut self, now: Instant, rng: &mut impl Rng) {
-        let next_ids = self.table.get_voters().iter().filter_map(|&voter| {
-            Some(EventId { voter, sequence: self.table.get_chain(voter)?.complete.checked_add(1)? })
-        });
+        let next_ids = self.table.iter_first_incomplete();
         let is_blocked = |&id: &EventId| {
             !self.forks.is_exposed(id.voter)
                 && self.orphans.get(id).iter().any(|orphan| now - orphan.received_at > BLOCKED_TIMEOUT)
@@ -450,5 +475,6 @@ impl Pool {
         let mut gaps = std::mem::take(&mut self.missing.gaps);
         gaps.retain(|hint, _| !hint.hash_prefix.is_empty() || !self.is_ordered(hint.id));
         self.missing.gaps = gaps;
+        self.back_off_broken_chains(now);
     }
 }

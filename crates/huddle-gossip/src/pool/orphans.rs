@@ -39,6 +39,8 @@ pub(crate) struct Orphan {
     pub received_at: Instant,
     /// Whether the event is probably genuine, so that it is not requested while it waits.
     pub is_credible: bool,
+    /// The parents that were not held at the last attempt to verify the event.
+    pub missing_parents: Vec<EventId>,
 }
 
 #[derive(Default)]

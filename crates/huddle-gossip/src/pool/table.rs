@@ -9,6 +9,7 @@ use huddle_types::{
 };
 use rustc_hash::FxHashMap;
 
+use super::backoff::Backoff;
 use crate::wire::{CompactEvent, CompactTimestamp, EpochTable, ParentHint, Summary};
 
 /// A voter that is silent for longer has probably skipped its turns.
@@ -63,6 +64,9 @@ pub(crate) struct Chain {
     /// When an event of this voter last verified.
     pub verified_at: Option<Instant>,
     pub first_fresh: Option<FreshEvent>,
+    /// When a peer last named an event of this voter that is too far ahead to replay.
+    pub far_ahead_at: Option<Instant>,
+    pub backoff: Backoff,
 }
 
 impl Chain {
@@ -108,6 +112,12 @@ impl Table {
 
     pub fn get_chain(&self, voter: VoterId) -> Option<&Chain> {
         self.chains.get(&voter)
+    }
+
+    /// Iterates over each voter's first event that is neither held nor ordered.
+    pub fn iter_first_incomplete(&self) -> impl Iterator<Item = EventId> {
+        let find_first = |&voter| Some(EventId { voter, sequence: self.get_chain(voter)?.complete.checked_add(1)? });
+        self.get_voters().iter().filter_map(find_first)
     }
 
     pub fn count_chains(&self) -> usize {
