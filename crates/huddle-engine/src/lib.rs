@@ -15,6 +15,7 @@ pub mod message;
 mod outbox;
 mod presence;
 mod request;
+mod solicitations;
 mod tables;
 mod ticket_store;
 mod view;

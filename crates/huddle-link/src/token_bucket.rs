@@ -29,4 +29,13 @@ impl TokenBucket {
         }
         is_admitted
     }
+
+    /// Like [`Self::try_consume`], but a refused attempt costs too, up to a debt of one more burst.
+    pub fn charge_attempt(&mut self, now: Instant, limit: RateLimit, cost: f64) -> bool {
+        let is_admitted = self.try_consume(now, limit, cost);
+        if !is_admitted {
+            self.used_tokens = (self.used_tokens + cost).min(2.0 * limit.burst_tokens);
+        }
+        is_admitted
+    }
 }

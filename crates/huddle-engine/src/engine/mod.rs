@@ -39,6 +39,7 @@ use crate::clock::WallClock;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::presence::Progress;
+use crate::solicitations::SolicitationLimits;
 use crate::tables::{LOCAL_STATE, LocalState};
 use crate::{Fault, Notification, Phase, TicketStore};
 
@@ -73,6 +74,7 @@ pub struct Engine {
     items: ItemQueue,
     carry_schedule: CarrySchedule,
     replies: ReplyQueue,
+    solicitations: SolicitationLimits,
     progress: Progress,
     certification: statements::Certification,
     contact: catch_up::Contact,
@@ -210,7 +212,11 @@ impl Engine {
 
     fn handle_message(&mut self, sender: Sender, payload: &[u8]) -> StoreResult<()> {
         self.record_heard_member(sender);
+        let voter_count = self.ledger.roster().voters.len();
         match codec::decode(payload) {
+            Ok(message) if !self.solicitations.admit_message(self.now, sender.peer, &message, voter_count) => {
+                self.increment_counter("refused_solicitations")
+            }
             Ok(Message::CatchUp(message)) => {
                 self.call_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message))?
             }

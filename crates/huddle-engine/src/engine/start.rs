@@ -136,6 +136,7 @@ impl Engine {
             items: Default::default(),
             carry_schedule: Default::default(),
             replies: Default::default(),
+            solicitations: Default::default(),
             certification: Default::default(),
             contact: Default::default(),
             creator: Default::default(),

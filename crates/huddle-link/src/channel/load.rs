@@ -5,6 +5,7 @@ use huddle_types::{Instant, Medium, PeerId};
 use super::Topology;
 use super::traffic::{AirtimeModel, RateMeter, Traffic};
 use crate::peer_table::PeerTable;
+use crate::token_bucket::{RateLimit, TokenBucket};
 
 /// The target for all traffic on a shared channel, other than `MIN_SPARE_SHARE`. The rest absorbs bursts.
 const SHARED_TARGET: f64 = 0.67;
@@ -26,6 +27,8 @@ const MAX_CONTROL_FRACTION: f64 = 0.2;
 /// Gossip yields at once to messages beyond this utilization. Otherwise a crowd that catches up overloads the channel,
 /// and the delays cause more messages and more repair.
 const MESSAGE_ALLOWANCE: f64 = 0.05;
+/// The airtime of one sender's messages to which gossip yields at once.
+const MESSAGE_BURST_S: f64 = 0.05;
 /// Makes room for that repair too, and compensates for the meter's delay.
 const BURST_YIELD_FACTOR: f64 = 2.0;
 const MAX_BURST_FRACTION: f64 = 0.33;
@@ -69,6 +72,7 @@ pub(super) struct LoadMeter {
     foreign_senders: PeerTable<RateMeter>,
     /// The traffic of each sender, member or not, other than blobs and probes.
     senders: PeerTable<RateMeter>,
+    message_buckets: PeerTable<TokenBucket>,
     control_utilization: f64,
     foreign_utilization: f64,
 }
@@ -87,12 +91,30 @@ impl LoadMeter {
         }
     }
 
+    /// Returns the class under which a datagram of `class` from `peer` counts. Gossip does not yield to the messages
+    /// beyond an equal share of the channel, which fair queuing cuts first.
+    pub fn limit_messages(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        class: TrafficClass,
+        airtime_s: f64,
+        voter_count: usize,
+    ) -> TrafficClass {
+        let limit =
+            RateLimit { tokens_per_s: SHARED_TARGET / voter_count.max(1) as f64, burst_tokens: MESSAGE_BURST_S };
+        let is_excess = class == TrafficClass::Message
+            && !self.message_buckets.get_or_insert(now, peer).try_consume(now, limit, airtime_s);
+        if is_excess { TrafficClass::Spare } else { class }
+    }
+
     pub fn update_rates(&mut self, now: Instant, elapsed_s: f64, model: AirtimeModel, voter_count: usize) {
         self.foreign_senders.remove_expired(now);
         for (_, meter) in self.foreign_senders.iter_mut() {
             meter.update_rate(elapsed_s, SENDER_TIME_CONSTANT_S);
         }
         self.senders.remove_expired(now);
+        self.message_buckets.remove_expired(now);
         for meter in self.meters.iter_mut().chain(self.senders.iter_mut().map(|(_, meter)| meter)) {
             meter.update_rate(elapsed_s, TIME_CONSTANT_S);
         }

@@ -151,6 +151,8 @@ impl ChannelEstimator {
         // A device's own link has a capacity in each direction. Its other groups send about as much as they receive.
         if self.medium != Medium::Unicast || class == TrafficClass::Foreign {
             self.load.record_sender(now, peer, class, traffic * self.delivery_ratio.recip());
+            let airtime_s = self.pooled_model.compute_airtime_s(traffic) / self.delivery_ratio;
+            let class = self.load.limit_messages(now, peer, class, airtime_s, self.voter_count);
             self.load.record_traffic(class, traffic * (self.get_topology().get_hidden_factor() / self.delivery_ratio));
         }
     }
