@@ -22,6 +22,8 @@ pub(super) struct Audit {
     unchecked_lengths: Vec<u64>,
     /// The node whose log is audited, and that log's length.
     source: Option<(NodeId, u64)>,
+    /// The pages of that log, which are recorded after every report of a final transfer.
+    pages: Vec<Content>,
     outstanding_count: usize,
     last_request_time: Instant,
 }
@@ -30,9 +32,6 @@ impl Group {
     pub(super) fn start_audit(&mut self) {
         if !self.is_converged() {
             self.notes.insert(format!("group {} has not converged: {}", self.index, self.describe_members()));
-        }
-        for report in self.matcher.match_remaining() {
-            self.add_record(report.time, report.node, report.to_content());
         }
         for node in self.select_nodes(|member| member.presence == Presence::Present) {
             self.send_audit_request(node, Command::ReadMetrics);
@@ -74,9 +73,9 @@ impl Group {
         }
     }
 
-    pub(super) fn handle_log_page(&mut self, time: Instant, node: NodeId, page: &EntryPage) {
+    pub(super) fn handle_log_page(&mut self, node: NodeId, page: &EntryPage) {
         let entries = page.entries.iter().map(|view| self.convert_entry(view)).collect();
-        self.add_record(time, node, Content::Log { entries });
+        self.audit.pages.push(Content::Log { entries });
         if !page.entries.is_empty() && self.audit.source.is_some_and(|(_, length)| page.next_cursor < length) {
             self.send_audit_request(node, Command::ReadLog(page.next_cursor));
         }
@@ -86,6 +85,13 @@ impl Group {
         if self.audit.outstanding_count > 0 {
             self.notes
                 .insert(format!("group {}: {} audit requests timed out", self.index, self.audit.outstanding_count));
+        }
+        let is_unacknowledged = |payer, id| self.members[&payer].unacknowledged.contains(&id);
+        for report in self.matcher.match_remaining(is_unacknowledged) {
+            self.add_record(report.time, report.node, report.to_content());
+        }
+        if let Some((node, _)) = self.audit.source {
+            std::mem::take(&mut self.audit.pages).into_iter().for_each(|page| self.add_record(self.now, node, page));
         }
         for node in self.list_nodes() {
             for id in std::mem::take(&mut self.get_member_mut(node).unacknowledged) {

@@ -27,7 +27,7 @@ impl Group {
             Outcome::Prefix(LogHead { length, root }) => {
                 self.add_record(time, node, Content::Prefix { position: length, log_root: root });
             }
-            Outcome::Log(page) => self.handle_log_page(time, node, &page),
+            Outcome::Log(page) => self.handle_log_page(node, &page),
             Outcome::ForkProofs(proofs) => self.add_record(time, node, Content::ForkProofs { proofs }),
             Outcome::Metrics(metrics) if self.stage == Stage::Draining => {
                 self.get_member_mut(node).final_metrics = Some(metrics);

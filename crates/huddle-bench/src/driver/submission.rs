@@ -76,13 +76,16 @@ impl Group {
         if submission.0.as_str() == TOP_UP_ID {
             return self.get_member_mut(node).retry_queue.push_front(submission);
         }
-        let (Ok(id), Request::Transfer { payee, .. }) = (submission.0.as_str().parse(), &submission.1) else { return };
-        let is_permanent =
-            code == "unknown_account" && self.members[&self.nodes_by_key[payee]].presence == Presence::Gone;
+        let (Ok(id), &Request::Transfer { payee, amount, .. }) = (submission.0.as_str().parse(), &submission.1) else {
+            return;
+        };
+        let payee = self.nodes_by_key[&payee];
+        let is_permanent = code == "unknown_account" && self.members[&payee].presence == Presence::Gone;
         self.add_record(time, node, Content::Refusal { id, code, is_permanent });
         let payer = self.get_member_mut(node);
         if is_permanent {
             payer.unacknowledged.remove(&id);
+            self.matcher.remove_submission(id, Payment { payer: node, payee, amount });
         } else if payer.unacknowledged.contains(&id) {
             payer.retry_queue.push_back(submission);
         }
@@ -103,7 +106,7 @@ impl Group {
         }
     }
 
-    /// Drops the retries of `node`, whose disk no longer says which ids it has seen: a retry could pay twice.
+    /// Drops the retries of `node`, whose client loses its ids together with the disk.
     pub(super) fn abandon_submissions(&mut self, node: NodeId) {
         let member = self.get_member_mut(node);
         member.unacknowledged.clear();
