@@ -9,7 +9,7 @@ use crate::SubmissionId;
 /// Result of a client call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why a client call was refused. A refused call changes nothing.
+/// Why a client call was refused. A refused call changes nothing, except with [`Error::NotSynced`].
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message documents its variant")]
 pub enum Error {
@@ -27,6 +27,8 @@ pub enum Error {
     PermissionDenied { role: &'static str },
     #[error("{pending_count} submissions are pending, which is the limit; retry later")]
     Overloaded { pending_count: usize },
+    #[error("the disk failed before the submission was stored, but it may still execute; repeat it with the same id")]
+    NotSynced,
     #[error("the node has not caught up with the group; retry later")]
     NotCaughtUp,
     #[error("log position {position} has not been fetched from the group yet; retry later")]
@@ -96,6 +98,7 @@ impl Error {
             Self::SubmissionIdConflict(_) => ("submission_id_conflict", ErrorClass::Conflict),
             Self::PermissionDenied { .. } => ("permission_denied", ErrorClass::Forbidden),
             Self::Overloaded { .. } => ("overloaded", ErrorClass::Retryable),
+            Self::NotSynced => ("not_synced", ErrorClass::Retryable),
             Self::NotCaughtUp => ("not_caught_up", ErrorClass::Retryable),
             Self::LogUnavailable { .. } => ("log_unavailable", ErrorClass::Retryable),
             Self::NotCertified => ("not_certified", ErrorClass::Retryable),

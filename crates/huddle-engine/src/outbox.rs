@@ -142,11 +142,14 @@ impl Outbox {
         self.by_nonce.split_off(&first_nonce).into_values().for_each(|index| self.revoke_nonce(index));
     }
 
-    /// Takes back a submission that has not left the device, and the nonces that follow its own.
-    pub fn withdraw_submission(&mut self, index: SubmissionIndex) {
+    /// Takes back request `id`, which has not left the device, and the nonces that follow its own. Returns whether it
+    /// was pending.
+    pub fn withdraw_request(&mut self, id: &SubmissionId) -> bool {
+        let Some(&index) = self.by_id.get(id) else { return false };
         if let Some(assignment) = self.remove_submission(index).and_then(|submission| submission.assignment) {
             self.revoke_nonces_from(assignment.previous.nonce);
         }
+        true
     }
 
     /// Records that `entry` executed, and returns the client request that this completes. A request that had its nonce

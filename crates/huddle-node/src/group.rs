@@ -2,9 +2,11 @@
 
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread;
 
 use huddle_engine::{Engine, Notification, Phase, Request, Status, SubmissionId, SubmissionState, SubmissionView};
+use huddle_store::Commit;
 use huddle_types::{GroupId, Instant, Invite};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -30,6 +32,8 @@ struct Shared {
     changes: watch::Sender<()>,
     /// Like `changes`, but leaves out other members' entries, which arrive many times per second.
     own_changes: watch::Sender<()>,
+    /// Leads to the thread that waits for the disk, which starts with the first commit and ends with the group.
+    commit_sender: OnceLock<mpsc::Sender<(Group, Commit)>>,
 }
 
 impl Group {
@@ -37,9 +41,11 @@ impl Group {
     pub(crate) fn start(id: GroupId, runtime: Arc<Runtime>, mut engine: Result<Engine, String>) -> Self {
         if let Ok(engine) = &mut engine {
             engine.set_ticket_store(runtime.tickets.clone());
+            engine.delegate_commits();
         }
-        let (changes, own_changes) = Default::default();
-        let group = Self(Arc::new(Shared { id, runtime, engine: Mutex::new(engine), changes, own_changes }));
+        let (changes, own_changes, commit_sender) = Default::default();
+        let group =
+            Self(Arc::new(Shared { id, runtime, engine: Mutex::new(engine), changes, own_changes, commit_sender }));
         if let Err(error) = group.add_addresses(&[]) {
             tracing::error!(%error, "failed to start a group");
         }
@@ -71,7 +77,14 @@ impl Group {
 
     /// Stores `request` durably and queues it for ordering. Repeating a call with the same `id` never pays twice.
     pub fn submit(&self, id: SubmissionId, request: Request) -> Result<SubmissionView> {
-        self.update(|engine, now| engine.submit(now, id, request))
+        pollster::block_on(self.submit_async(id, request))
+    }
+
+    /// Like [`Self::submit`], without blocking the thread during the sync. Concurrent submissions share one sync.
+    /// Cancelling the future does not cancel the submission.
+    pub async fn submit_async(&self, id: SubmissionId, request: Request) -> Result<SubmissionView> {
+        self.update(|engine, now| engine.queue_submission(now, id.clone(), request.clone()))?;
+        self.wait_until(|engine| engine.get_acknowledgement(&id, &request)).await
     }
 
     /// Signs a single-use invite, and adds the addresses at which the transport reaches the group.
@@ -190,6 +203,13 @@ impl Group {
         if let Some(deadline) = engine.poll_timeout() {
             runtime.timer.schedule_deadline(deadline);
         }
+        if let Some(commit) = engine.poll_commit()
+            && self.0.commit_sender.get_or_init(spawn_commit_thread).send((self.clone(), commit)).is_err()
+        {
+            // Without its thread, the commit blocks this one.
+            engine.handle_commit(runtime.clock.read_monotonic());
+            self.drain_outputs(engine);
+        }
     }
 
     /// Keeps peer discovery running exactly while the engine may send.
@@ -214,6 +234,21 @@ impl Group {
     fn create_unavailable_error(&self, reason: &str) -> Error {
         Error::GroupUnavailable { group_id: self.0.id, reason: reason.to_owned() }
     }
+}
+
+fn spawn_commit_thread() -> mpsc::Sender<(Group, Commit)> {
+    let (sender, receiver) = mpsc::channel::<(Group, Commit)>();
+    let run_commits = move || {
+        for (group, commit) in receiver {
+            // The engine reads the result from its store, also after a panic. A stopped group needs none.
+            let _ = catch_unwind(AssertUnwindSafe(|| commit.run()));
+            let _ = group.drive_engine(Engine::handle_commit);
+        }
+    };
+    if let Err(error) = thread::Builder::new().name("huddle-commit".into()).spawn(run_commits) {
+        tracing::warn!(%error, "failed to start the commit thread");
+    }
+    sender
 }
 
 impl std::fmt::Debug for Group {

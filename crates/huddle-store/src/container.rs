@@ -1,4 +1,4 @@
-//! The file layout: a versioned header page, followed by the database's pages.
+//! Keeps redb readable on a full disk.
 //!
 //! redb refuses even reads after a failed write, and cannot be opened without writing. So the container accepts the
 //! writes that a full disk refuses, holds them in memory, and reports the failure from [`Container::retry_deferred`].
@@ -10,16 +10,12 @@ use redb::{BackendError, StorageBackend};
 
 use crate::StoreError;
 use crate::error::is_disk_full;
+use crate::layout::read_padded;
 
-/// The version of the file layout, the tables and the encoding of their values.
-pub const FORMAT_VERSION: u32 = 1;
-
-const MAGIC: &[u8; 12] = b"huddle-store";
-const VERSION_OFFSET: u64 = 12;
-/// The bytes here are zero until redb has initialized its pages, so that an interrupted creation starts again.
-const MARKER_OFFSET: u64 = 16;
-const CREATED_MARKER: &[u8; 7] = b"created";
-const HEADER_BYTES: u64 = 4096;
+/// A failed sync may have dropped the written pages, so it never counts as a full disk.
+pub(crate) fn sync_disk(disk: &dyn StorageBackend) -> Result<(), StoreError> {
+    disk.sync_data().map_err(|error| StoreError::Io(error.to_string()))
+}
 
 #[derive(Debug)]
 enum Operation {
@@ -37,39 +33,8 @@ pub(crate) struct Container {
 }
 
 impl Container {
-    pub fn open(disk: Arc<dyn StorageBackend>) -> Result<Self, StoreError> {
-        if disk.len()? == 0 {
-            disk.write(0, &[&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &[0; CREATED_MARKER.len()]].concat())?;
-            disk.sync_data()?;
-        }
-        let container = Self { disk, deferred: Arc::default() };
-        if container.read_field(0)? != *MAGIC {
-            return Err(StoreError::Corrupt("the file does not start with a store header".into()));
-        }
-        let version = u32::from_le_bytes(container.read_field(VERSION_OFFSET)?);
-        if version != FORMAT_VERSION {
-            return Err(StoreError::UnknownVersion(version));
-        }
-        if !container.is_created()? {
-            container.disk.set_len(HEADER_BYTES)?;
-        } else if container.len()? == 0 {
-            return Err(StoreError::Corrupt("the file ends after its header".into()));
-        }
-        Ok(container)
-    }
-
-    /// Records that redb has initialized its pages.
-    pub fn finish_creation(&self) -> Result<(), StoreError> {
-        if !self.is_created()? {
-            self.retry_deferred()?;
-            self.disk.write(MARKER_OFFSET, CREATED_MARKER)?;
-            self.disk.sync_data()?;
-        }
-        Ok(())
-    }
-
-    pub fn get_size_bytes(&self) -> Result<u64, StoreError> {
-        Ok(self.disk.len()?)
+    pub fn new(disk: Arc<dyn StorageBackend>) -> Self {
+        Self { disk, deferred: Arc::default() }
     }
 
     /// Performs the deferred operations in order. Nothing that redb wrote is durable until this succeeds.
@@ -77,23 +42,13 @@ impl Container {
         let mut deferred = self.lock_deferred();
         while let Some(operation) = deferred.front() {
             match operation {
-                Operation::Write(offset, data) => self.disk.write(HEADER_BYTES + offset, data)?,
-                Operation::SetLength(length) => self.disk.set_len(HEADER_BYTES + length)?,
-                // A failed sync may have dropped the written pages, so it must not count as a full disk.
-                Operation::Sync => self.disk.sync_data().map_err(|error| StoreError::Io(error.to_string()))?,
+                Operation::Write(offset, data) => self.disk.write(*offset, data)?,
+                Operation::SetLength(length) => self.disk.set_len(*length)?,
+                Operation::Sync => sync_disk(&*self.disk)?,
             }
             deferred.pop_front();
         }
         Ok(())
-    }
-
-    fn read_field<const LENGTH: usize>(&self, offset: u64) -> Result<[u8; LENGTH], BackendError> {
-        let mut bytes = [0; LENGTH];
-        self.disk.read(offset, &mut bytes).map(|()| bytes)
-    }
-
-    fn is_created(&self) -> Result<bool, BackendError> {
-        Ok(self.read_field(MARKER_OFFSET)? != [0; CREATED_MARKER.len()])
     }
 
     fn lock_deferred(&self) -> MutexGuard<'_, VecDeque<Operation>> {
@@ -123,19 +78,12 @@ impl StorageBackend for Container {
             Operation::SetLength(length) => *length,
             _ => length,
         };
-        Ok(self.lock_deferred().iter().fold(self.disk.len()?.saturating_sub(HEADER_BYTES), apply_operation))
+        Ok(self.lock_deferred().iter().fold(self.disk.len()?, apply_operation))
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
         let deferred = self.lock_deferred();
-        if deferred.is_empty() {
-            return self.disk.read(HEADER_BYTES + offset, out);
-        }
-        out.fill(0);
-        let existing_count = self.disk.len()?.saturating_sub(HEADER_BYTES + offset).min(out.len() as u64);
-        if existing_count > 0 {
-            self.disk.read(HEADER_BYTES + offset, &mut out[..existing_count as usize])?;
-        }
+        read_padded(&*self.disk, self.disk.len()?, offset, out)?;
         for operation in deferred.iter() {
             let Operation::Write(write_offset, data) = operation else { continue };
             let target = out.iter_mut().skip(write_offset.saturating_sub(offset) as usize);
@@ -146,12 +94,14 @@ impl StorageBackend for Container {
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        self.perform_or_defer(|| self.disk.set_len(HEADER_BYTES + length), || Operation::SetLength(length))
+        self.perform_or_defer(|| self.disk.set_len(length), || Operation::SetLength(length))
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
         let mut deferred = self.lock_deferred();
         if deferred.is_empty() {
+            // Reads on other threads continue during the sync.
+            drop(deferred);
             return self.disk.sync_data();
         }
         deferred.push_back(Operation::Sync);
@@ -159,6 +109,6 @@ impl StorageBackend for Container {
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        self.perform_or_defer(|| self.disk.write(HEADER_BYTES + offset, data), || Operation::Write(offset, data.into()))
+        self.perform_or_defer(|| self.disk.write(offset, data), || Operation::Write(offset, data.into()))
     }
 }

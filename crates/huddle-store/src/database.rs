@@ -1,4 +1,6 @@
-//! Typed tables on redb. Writes are buffered until a commit succeeds, and reads see the buffer.
+//! Typed tables on redb. Writes are buffered, and reads see the buffer.
+//!
+//! A commit appends the new writes to the write-ahead log. Once that is full, a commit *flushes* the buffer to redb.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds};
@@ -10,25 +12,42 @@ use redb::{ReadOnlyTable, ReadableDatabase, ReadableTable, StorageBackend, Table
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::container::Container;
-use crate::{Direction, Key, Result, StoreError, Table};
+use crate::container::{Container, sync_disk};
+use crate::layout::MappedDisk;
+use crate::wal::{Cursor, MAX_PAYLOAD_BYTES};
+use crate::{Commit, Direction, Key, Result, StoreError, Table};
 
 /// Holds the upper levels of every tree. The operating system caches the remainder.
 const CACHE_BYTES: usize = 512 * 1024;
+/// The first record of the write-ahead log that redb does not hold.
+const WAL_SEQUENCE: Table<(), u64> = Table::new("store.wal_sequence");
 
 type Bytes = &'static [u8];
 /// New values by key. `None` deletes the row.
-type Writes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+type Writes = BTreeMap<Vec<u8>, Option<Arc<[u8]>>>;
+/// By table name.
+type Buffer = BTreeMap<String, Writes>;
+/// One write in the write-ahead log: the table's name, the key and the value.
+type LoggedWrite<'a> = (&'a str, &'a serde_bytes::Bytes, Option<&'a serde_bytes::Bytes>);
 
 pub(crate) struct Database {
+    file: Arc<dyn StorageBackend>,
     container: Container,
-    handle: redb::Database,
-    uncommitted: BTreeMap<&'static str, Writes>,
-    /// The result of the last commit.
+    handle: Arc<redb::Database>,
+    /// The writes that redb does not hold.
+    buffer: Buffer,
+    /// The encoded writes since the last commit started, or `None` if the next commit must flush.
+    new_writes: Option<Vec<u8>>,
+    wal: Cursor,
+    /// Whether damage to the last commit would pass for a torn write.
+    is_last_commit_unsealed: bool,
+    /// The unfinished commit, and the writes that it flushes.
+    running: Option<(Commit, Arc<Buffer>)>,
+    /// The result of the last finished commit.
     commit_result: Result<()>,
 }
 
-fn write_tables(handle: &redb::Database, tables: &BTreeMap<&str, Writes>) -> std::result::Result<(), redb::Error> {
+fn write_tables(handle: &redb::Database, tables: &Buffer) -> std::result::Result<(), redb::Error> {
     let transaction = handle.begin_write()?;
     for (name, writes) in tables {
         let mut table = transaction.open_table(TableDefinition::<Bytes, Bytes>::new(name))?;
@@ -53,18 +72,46 @@ fn decode_row<K: Key, V: DeserializeOwned>(key: &[u8], value: &[u8]) -> Result<(
 
 impl Database {
     pub fn open(disk: Arc<dyn StorageBackend>) -> Result<Self> {
-        let container = Container::open(disk)?;
+        let mapped = Arc::new(MappedDisk::open(disk.clone())?);
+        let container = Container::new(mapped.clone());
         let handle = redb::Builder::new()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
             .create_with_backend(container.clone())
             .map_err(redb::Error::from)?;
-        container.finish_creation()?;
-        Ok(Self { container, handle, uncommitted: BTreeMap::new(), commit_result: Ok(()) })
+        container.retry_deferred()?;
+        mapped.finish_creation()?;
+        let mut database = Self {
+            file: disk,
+            container,
+            handle: Arc::new(handle),
+            buffer: Buffer::new(),
+            new_writes: None,
+            wal: Cursor::new(0),
+            is_last_commit_unsealed: false,
+            running: None,
+            commit_result: Ok(()),
+        };
+        database.replay_wal()?;
+        Ok(database)
+    }
+
+    /// redb syncs the file as it opens, so the records are durable even if their writer was killed before its sync.
+    fn replay_wal(&mut self) -> Result<()> {
+        self.wal = Cursor::new(self.get_row(&WAL_SEQUENCE, &())?.unwrap_or(0));
+        for payload in self.wal.read_payloads(&*self.file)? {
+            let mut input = &payload[..];
+            while !input.is_empty() {
+                let (name, key, value): LoggedWrite = codec::decode_prefix(&mut input)?;
+                self.write_row(name, key.to_vec(), value.map(|value| &value[..]));
+            }
+        }
+        self.new_writes = Some(Vec::new());
+        Ok(())
     }
 
     pub fn get_size_bytes(&self) -> Result<u64> {
-        self.container.get_size_bytes()
+        Ok(self.file.len()?)
     }
 
     fn open_table(&self, name: &str) -> Result<Option<ReadOnlyTable<Bytes, Bytes>>> {
@@ -76,7 +123,7 @@ impl Database {
 
     pub fn get_row<K: Key, V: DeserializeOwned>(&self, table: &Table<K, V>, key: &K) -> Result<Option<V>> {
         let key = key.to_bytes();
-        if let Some(value) = self.uncommitted.get(table.name).and_then(|writes| writes.get(&key)) {
+        if let Some(value) = self.buffer.get(table.name).and_then(|writes| writes.get(&key)) {
             return value.as_deref().map(decode_value).transpose();
         }
         let Some(table) = self.open_table(table.name)? else { return Ok(None) };
@@ -100,11 +147,11 @@ impl Database {
         };
         let committed = self.open_table(table.name)?.filter(|_| !is_empty).map(|table| table.range_owned(bounds));
         let committed = committed.transpose().map_err(redb::Error::from)?.into_iter().flatten();
-        let writes = self.uncommitted.get(table.name).filter(|_| !is_empty);
-        let uncommitted = writes.map(|writes| writes.range::<[u8], _>(bounds)).into_iter().flatten();
+        let writes = self.buffer.get(table.name).filter(|_| !is_empty);
+        let buffered = writes.map(|writes| writes.range::<[u8], _>(bounds)).into_iter().flatten();
 
-        let (committed, uncommitted) = (direction.order_items(committed), direction.order_items(uncommitted));
-        let merged = committed.merge_join_by(uncommitted, move |row, (written_key, _)| match (row, direction) {
+        let (committed, buffered) = (direction.order_items(committed), direction.order_items(buffered));
+        let merged = committed.merge_join_by(buffered, move |row, (written_key, _)| match (row, direction) {
             (Ok((key, _)), Direction::Ascending) => key.value().cmp(written_key),
             (Ok((key, _)), Direction::Descending) => written_key[..].cmp(key.value()),
             (Err(_), _) => std::cmp::Ordering::Less,
@@ -129,38 +176,99 @@ impl Database {
     }
 
     pub fn put_row<K: Key, V: Serialize>(&mut self, table: &Table<K, V>, key: &K, value: &V) {
-        self.uncommitted.entry(table.name).or_default().insert(key.to_bytes(), Some(codec::encode(value)));
+        self.write_row(table.name, key.to_bytes(), Some(&codec::encode(value)));
     }
 
     pub fn delete_row<K: Key, V>(&mut self, table: &Table<K, V>, key: &K) {
-        self.uncommitted.entry(table.name).or_default().insert(key.to_bytes(), None);
+        self.write_row(table.name, key.to_bytes(), None);
+    }
+
+    fn write_row(&mut self, name: &str, key: Vec<u8>, value: Option<&[u8]>) {
+        if let Some(new_writes) = &mut self.new_writes {
+            let write: LoggedWrite = (name, serde_bytes::Bytes::new(&key), value.map(serde_bytes::Bytes::new));
+            new_writes.extend(codec::encode(&write));
+        }
+        self.new_writes.take_if(|new_writes| new_writes.len() > MAX_PAYLOAD_BYTES);
+        self.buffer.entry(name.to_owned()).or_default().insert(key, value.map(Arc::from));
     }
 
     pub fn has_uncommitted_writes(&self) -> bool {
-        !self.uncommitted.is_empty() || self.commit_result.is_err()
+        self.new_writes.as_ref().is_none_or(|new_writes| !new_writes.is_empty())
     }
 
-    pub fn commit(&mut self) -> Result<()> {
+    pub fn start_commit(&mut self) -> Result<Option<Commit>> {
         // After any other failure, the page cache may show writes that never reach the disk.
-        if matches!(self.commit_result, Ok(()) | Err(StoreError::DiskFull)) {
-            self.commit_result = self.write_uncommitted();
+        self.finish_commit().or_else(|error| if error == StoreError::DiskFull { Ok(()) } else { Err(error) })?;
+        if !self.has_uncommitted_writes() {
+            return Ok(None);
+        }
+        let record = self.new_writes.take().and_then(|new_writes| self.wal.append_record(&new_writes));
+        let file = self.file.clone();
+        let (commit, flushed) = match record {
+            Some(record) => {
+                (Commit::new(move || record.write_pages(&*file).and_then(|()| sync_disk(&*file))), Arc::default())
+            }
+            None => self.prepare_flush(),
+        };
+        (self.running, self.new_writes) = (Some((commit.clone(), flushed)), Some(Vec::new()));
+        self.is_last_commit_unsealed = true;
+        Ok(Some(commit))
+    }
+
+    fn prepare_flush(&mut self) -> (Commit, Arc<Buffer>) {
+        // The flush takes a number too, so that a later record shows whether it is missing.
+        self.wal = Cursor::new(self.wal.sequence + 1);
+        self.put_row(&WAL_SEQUENCE, &(), &{ self.wal.sequence });
+        let flushed = Arc::new(self.buffer.clone());
+        let (container, handle, buffer) = (self.container.clone(), self.handle.clone(), flushed.clone());
+        let commit = Commit::new(move || {
+            container.retry_deferred()?;
+            write_tables(&handle, &buffer)?;
+            container.retry_deferred()
+        });
+        (commit, flushed)
+    }
+
+    pub fn finish_commit(&mut self) -> Result<()> {
+        let Some((commit, flushed)) = self.running.take() else { return self.commit_result.clone() };
+        self.commit_result = commit.run();
+        if self.commit_result.is_err() {
+            self.new_writes = None;
+        } else {
+            for (name, flushed_writes) in flushed.iter() {
+                let Some(writes) = self.buffer.get_mut(name) else { continue };
+                writes.retain(|key, value| flushed_writes.get(key) != Some(value));
+            }
+            self.buffer.retain(|_, writes| !writes.is_empty());
         }
         self.commit_result.clone()
     }
 
-    fn write_uncommitted(&mut self) -> Result<()> {
-        self.container.retry_deferred()?;
-        if !self.uncommitted.is_empty() {
-            write_tables(&self.handle, &self.uncommitted)?;
-            self.uncommitted.clear();
-        }
-        self.container.retry_deferred()
+    pub fn commit(&mut self) -> Result<()> {
+        self.start_commit()?;
+        self.finish_commit()
     }
 
     /// Commits, then moves the pages to the start of the file and truncates it.
     pub fn compact_file(&mut self) -> Result<()> {
+        self.new_writes = None;
         self.commit()?;
-        self.handle.compact(redb::CompactionMode::Maximum).map_err(redb::Error::from)?;
+        let handle = Arc::get_mut(&mut self.handle).expect("only a running commit shares the handle");
+        handle.compact(redb::CompactionMode::Maximum).map_err(redb::Error::from)?;
+        self.new_writes = None;
         self.commit()
+    }
+}
+
+impl Drop for Database {
+    /// Waits for the running commit, which holds the file open, and follows the last commit with an empty record.
+    fn drop(&mut self) {
+        if self.finish_commit().is_ok()
+            && self.is_last_commit_unsealed
+            && let Some(record) = self.wal.append_record(&[])
+        {
+            // The record holds no data, and redb syncs the file as it closes.
+            let _ = record.write_pages(&*self.file);
+        }
     }
 }

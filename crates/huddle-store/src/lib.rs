@@ -4,24 +4,28 @@
 //! the rosters, and its caller's own [`Table`]s. `docs/storage.md` describes the format.
 
 mod checkpoint;
+mod commit;
 mod container;
 mod database;
 mod epochs;
 mod error;
 mod journal;
 mod labels;
+mod layout;
 mod log;
 mod memory_disk;
 mod store;
 mod table;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod wal;
 
 pub use checkpoint::{CertifiedState, CheckpointState};
-pub use container::FORMAT_VERSION;
+pub use commit::Commit;
 pub use epochs::EpochRun;
 pub use error::{Result, StoreError};
 pub use journal::JournalReader;
+pub use layout::FORMAT_VERSION;
 pub use log::{LogSlice, SliceQuery};
 pub use memory_disk::MemoryDisk;
 pub use store::Store;

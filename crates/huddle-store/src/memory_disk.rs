@@ -6,6 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use redb::{BackendError, StorageBackend};
 
+use crate::layout::split_into_blocks;
+
 const PAGE_BYTES: usize = 4096;
 
 /// `None` reads as zeros. Copies of a disk share their pages.
@@ -118,12 +120,8 @@ impl std::fmt::Debug for MemoryDisk {
 
 /// Splits `length` bytes at `offset` into each page's index, the range in that page, and the range in those bytes.
 fn split_into_pages(offset: usize, length: usize) -> impl Iterator<Item = (usize, Range<usize>, Range<usize>)> {
-    let page_indices = offset / PAGE_BYTES..(offset + length).div_ceil(PAGE_BYTES);
-    page_indices.filter(move |_| length > 0).map(move |index| {
-        let page_start = index * PAGE_BYTES;
-        let (start, end) = (offset.max(page_start), (offset + length).min(page_start + PAGE_BYTES));
-        (index, start - page_start..end - page_start, start - offset..end - offset)
-    })
+    split_into_blocks(offset as u64, length, PAGE_BYTES as u64)
+        .map(|(index, start, range)| (index as usize, start as usize..start as usize + range.len(), range))
 }
 
 impl State {

@@ -16,7 +16,7 @@ use crate::database::Database;
 use crate::epochs::Epochs;
 use crate::journal::Journal;
 use crate::log::Log;
-use crate::{Direction, Key, MemoryDisk, Result, StoreError, Table};
+use crate::{Commit, Direction, Key, MemoryDisk, Result, StoreError, Table};
 
 const OWNER: Table<(), Owner> = Table::new("store.owner");
 
@@ -98,8 +98,20 @@ impl Store {
 
     /// Makes all writes durable, atomically. It does no I/O if there are none.
     pub fn commit(&mut self) -> Result<()> {
+        self.start_commit()?;
+        self.finish_commit()
+    }
+
+    /// Starts a commit of all writes so far, unless there are none, after finishing any earlier one. The store can be
+    /// read and written while another thread runs the result.
+    pub fn start_commit(&mut self) -> Result<Option<Commit>> {
         self.journal.flush_events(&mut self.database);
-        self.database.commit()
+        self.database.start_commit()
+    }
+
+    /// Returns the result of the last commit, after running it or waiting for it if necessary.
+    pub fn finish_commit(&mut self) -> Result<()> {
+        self.database.finish_commit()
     }
 
     /// Returns whether [`Self::commit`] has anything to write.

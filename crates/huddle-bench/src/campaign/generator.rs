@@ -94,6 +94,7 @@ impl Generator {
     fn generate_group(&self) -> Group {
         let min_voters = u8::try_from(3 * self.faulty_count + 1 + self.leave_count).unwrap_or(u8::MAX);
         Group {
+            sync_ms: 0,
             members: self.member_count,
             count: 1,
             initial_balance: 100_000_000,

@@ -94,6 +94,9 @@ pub struct Group {
     /// Suspension never reduces the roster below this size.
     #[serde(default = "get_default_min_voters")]
     pub min_voters: u8,
+    /// How long each commit takes in `sim`. `run` uses the real disk.
+    #[serde(default)]
+    pub sync_ms: u64,
 }
 
 /// The `[load]` section: Poisson arrivals between honest members that are present and awake.

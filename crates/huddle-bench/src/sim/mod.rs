@@ -43,7 +43,7 @@ pub fn run_scenario(scenario: &Scenario) -> Result<Report> {
     create_driver(scenario)?.run_scenario()
 }
 
-/// Nodes and their radio in virtual time. Computing and syncing take no virtual time.
+/// Nodes and their radio in virtual time. Computing takes no virtual time.
 pub struct Simulation {
     now: Instant,
     window: Duration,
@@ -63,6 +63,7 @@ impl Simulation {
             seed: scenario.seed,
             medium: scenario.radio.medium,
             max_payload_bytes: scenario.radio.max_payload_bytes,
+            sync_duration: Duration::from_millis(scenario.group.sync_ms),
             verifier: Arc::new(CachingVerifier::default()),
         };
         let build_pool = || ThreadPoolBuilder::new().num_threads(thread_count).build();

@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_engine::{Config, Engine, EntryView, NewGroup, Notification, PageQuery};
+use huddle_engine::{Config, Engine, EntryView, NewGroup, Notification, PageQuery, Request, SubmissionId};
 use huddle_radio::RadioFault;
 use huddle_store::{MemoryDisk, Store};
 use huddle_types::{Hash, Instant, Medium, PeerId, Transmit, Verifier};
@@ -25,6 +25,7 @@ pub(super) struct Environment {
     pub seed: u64,
     pub medium: Medium,
     pub max_payload_bytes: usize,
+    pub sync_duration: Duration,
     pub verifier: Arc<dyn Verifier>,
 }
 
@@ -44,6 +45,10 @@ struct Process {
     engine: Engine,
     /// While the process is paused, the datagrams in its socket.
     paused_socket: Option<Vec<(PeerId, Arc<[u8]>)>>,
+    /// When the running commit ends. Its writes reach the disk only then.
+    commit_end: Option<Instant>,
+    /// The submit calls that have no answer yet.
+    open_submissions: Vec<(SubmissionId, Request)>,
 }
 
 pub(super) struct Node {
@@ -134,6 +139,9 @@ impl Node {
             None => {
                 self.earliest_timeout = now + TIMER_RESOLUTION;
                 if let Some(process) = &mut self.process {
+                    if process.commit_end.take_if(|end| *end <= now).is_some() {
+                        process.engine.handle_commit(now);
+                    }
                     process.engine.handle_timeout(now);
                 }
             }
@@ -165,16 +173,40 @@ impl Node {
                 _ => {}
             }
         }
-        self.timeout = process.engine.poll_timeout().map(|timeout| timeout.max(self.now).max(self.earliest_timeout));
+        for (id, request) in std::mem::take(&mut process.open_submissions) {
+            match process.engine.get_acknowledgement(&id, &request) {
+                Ok(None) => process.open_submissions.push((id, request)),
+                Ok(Some(_)) => self.report_outcome(Outcome::Accepted(id)),
+                Err(error) => self.report_failure(Command::Submit(id, request), error.get_code()),
+            }
+        }
+        if process.engine.poll_commit().is_some() {
+            process.commit_end = Some(self.now + self.environment.sync_duration);
+        }
+        self.timeout = process
+            .engine
+            .poll_timeout()
+            .into_iter()
+            .chain(process.commit_end)
+            .min()
+            .map(|timeout| timeout.max(self.now).max(self.earliest_timeout));
         self.process = Some(process);
     }
 
     fn run_command(&mut self, command: Command) {
         match command {
             Command::Create(_) | Command::Join(_) | Command::Restart => match self.start_engine(command) {
-                Ok(engine) => {
+                Ok(mut engine) => {
+                    if !self.environment.sync_duration.is_zero() {
+                        engine.delegate_commits();
+                    }
                     self.report_outcome(Outcome::Status(Box::new(engine.get_status(self.now))));
-                    self.process = Some(Box::new(Process { engine, paused_socket: None }));
+                    self.process = Some(Box::new(Process {
+                        engine,
+                        paused_socket: None,
+                        commit_end: None,
+                        open_submissions: Vec::new(),
+                    }));
                 }
                 Err(error) => self.report_crash(format!("cannot start: {error:#}")),
             },
@@ -242,7 +274,9 @@ impl Node {
         } else {
             self.disk.detach_store()
         }
-        self.process = None;
+        for (id, request) in self.process.take().into_iter().flat_map(|process| process.open_submissions) {
+            self.report_failure(Command::Submit(id, request), "unreachable");
+        }
         self.timeout = None;
     }
 
@@ -251,12 +285,10 @@ impl Node {
             self.read_missed_entries();
         }
         let process = self.process.as_mut().filter(|process| process.paused_socket.is_none());
-        match process.map(|process| call_api(&mut process.engine, self.now, &command)) {
+        match process.map(|process| call_api(process, self.now, &command)) {
             Some(Ok(outcome)) => outcome.into_iter().for_each(|outcome| self.report_outcome(outcome)),
-            Some(Err(error)) => {
-                self.report_outcome(Outcome::Failed { command: Box::new(command), code: error.get_code().into() })
-            }
-            None => self.report_outcome(Outcome::Failed { command: Box::new(command), code: "unreachable".into() }),
+            Some(Err(error)) => self.report_failure(command, error.get_code()),
+            None => self.report_failure(command, "unreachable"),
         }
     }
 
@@ -281,6 +313,10 @@ impl Node {
         }
     }
 
+    fn report_failure(&mut self, command: Command, code: &str) {
+        self.report_outcome(Outcome::Failed { command: Box::new(command), code: code.into() });
+    }
+
     fn report_crash(&mut self, reason: String) {
         self.kill_process(false);
         self.report_outcome(Outcome::Crashed(reason));
@@ -299,12 +335,17 @@ fn create_query(cursor: u64) -> PageQuery {
     PageQuery { cursor, limit: PageQuery::MAX_LIMIT, is_descending: false }
 }
 
-fn call_api(engine: &mut Engine, now: Instant, command: &Command) -> huddle_engine::Result<Option<Outcome>> {
+fn call_api(process: &mut Process, now: Instant, command: &Command) -> huddle_engine::Result<Option<Outcome>> {
+    let engine = &mut process.engine;
     Ok(Some(match command {
         Command::Sleep => return engine.sleep(now).map(|()| None),
         Command::Wake => return engine.wake(now).map(|()| None),
         Command::Leave => return engine.leave(now).map(|()| None),
-        Command::Submit(id, request) => Outcome::Accepted(engine.submit(now, id.clone(), request.clone())?.id),
+        Command::Submit(id, request) => {
+            engine.queue_submission(now, id.clone(), request.clone())?;
+            process.open_submissions.push((id.clone(), request.clone()));
+            return Ok(None);
+        }
         Command::CreateInvite => Outcome::Invite(Box::new(engine.create_invite(now)?)),
         Command::ReadStatus => Outcome::Status(Box::new(engine.get_status(now))),
         Command::ReadPrefix(length) => Outcome::Prefix(engine.get_log_head_at(*length)?),

@@ -2,6 +2,7 @@
 
 mod quorum;
 mod restarts;
+mod slow_disks;
 mod storage;
 mod submissions;
 
@@ -19,9 +20,13 @@ struct TestGroup(Driver<Simulation>);
 
 impl TestGroup {
     fn form(member_count: usize, transfers_per_s: f64, seed: u64) -> Self {
+        Self::form_with_slow_disks(member_count, transfers_per_s, seed, 0)
+    }
+
+    fn form_with_slow_disks(member_count: usize, transfers_per_s: f64, seed: u64, sync_ms: u64) -> Self {
         let text = format!(
             "name = 'test'\nseed = {seed}\nduration_s = 100000\ngroup.members = {member_count}\n\
-             load.transfers_per_s = {transfers_per_s}"
+             group.sync_ms = {sync_ms}\nload.transfers_per_s = {transfers_per_s}"
         );
         let mut driver = create_driver(&Scenario::parse(&text, &[]).unwrap()).unwrap();
         driver.form_groups().unwrap();

@@ -38,7 +38,7 @@ async fn submit_request(
     Json(request): Json<Request>,
 ) -> ApiResult<Json<SubmissionView>> {
     let timeout = parse_timeout(wait)?;
-    wait_for_outcome(&group, group.submit(path.id, request)?, timeout).await
+    wait_for_outcome(&group, group.submit_async(path.id, request).await?, timeout).await
 }
 
 /// Get a submission's state

@@ -66,7 +66,7 @@ async fn redeem_top_up(
     let group = node.get_group(top_up.group)?;
     Ok(Json(GroupSubmission {
         group_id: group.get_id(),
-        submission: group.submit(request.id, Request::TopUp { top_up })?,
+        submission: group.submit_async(request.id, Request::TopUp { top_up }).await?,
     }))
 }
 

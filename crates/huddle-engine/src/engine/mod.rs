@@ -2,6 +2,7 @@
 
 mod carrying;
 mod catch_up;
+mod commits;
 mod creation;
 mod entry_view;
 mod evidence;
@@ -49,8 +50,8 @@ use crate::{Fault, Notification, Phase, TicketStore};
 /// [`poll_notification`](Self::poll_notification), and arm a timer for [`poll_timeout`](Self::poll_timeout). Most work
 /// happens in `poll_transmit`, so pass in all waiting datagrams first. `now` must never decrease.
 ///
-/// Calls block while the store syncs. Nothing is sent, acknowledged or reported before the data that it depends on is
-/// durable, so dropping an engine at any time is safe.
+/// Calls block while the store syncs, unless [`delegate_commits`](Self::delegate_commits) was called. Nothing is sent,
+/// acknowledged or reported before the data that it depends on is durable, so dropping an engine at any time is safe.
 pub struct Engine {
     secret_key: SecretKey,
     key: PublicKey,
@@ -77,6 +78,7 @@ pub struct Engine {
     solicitations: SolicitationLimits,
     progress: Progress,
     certification: statements::Certification,
+    commits: commits::Commits,
     contact: catch_up::Contact,
     creator: creation::Creator,
     evidence: evidence::Evidence,
@@ -106,7 +108,7 @@ impl Engine {
         } else if self.is_radio_on() {
             self.begin_call(now);
             self.call_hook(|hook, _| hook.observe_datagram(datagram));
-            if self.now >= self.contact.stale_until {
+            if self.now >= self.contact.stale_until && !self.commits.is_stalled(self.now) {
                 self.link.handle_datagram(now, source, datagram);
             }
         }
@@ -126,8 +128,14 @@ impl Engine {
             self.now = self.now.max(now);
             self.advance();
         }
+        if self.fault.is_some() {
+            return None;
+        }
+        self.commits.released.pop_front().or_else(|| if self.commits.is_running() { None } else { self.poll_link() })
+    }
+
+    fn poll_link(&mut self) -> Option<Transmit> {
         match &mut self.hook {
-            _ if self.fault.is_some() => None,
             Some(hook) => hook.poll_transmit(&mut self.link),
             None => self.link.poll_transmit(),
         }
@@ -163,12 +171,19 @@ impl Engine {
     fn advance(&mut self) {
         self.deadline = None;
         self.retry_failed_sync();
-        if self.is_radio_on()
-            && let Err(error) = self.run_steps()
-        {
+        let result = match self.is_radio_on() {
+            true => self.run_steps(),
+            false if self.commits.error.is_none() => self.sync_if_due(),
+            false => Ok(()),
+        };
+        if let Err(error) = result {
             self.handle_store_error(&error);
         }
-        self.update_phase();
+        // A client that sees a terminal phase expects the last entries to be readable.
+        let is_ending = self.ledger.is_closed() || self.is_account_closed();
+        if !(is_ending && self.is_current() && self.report.head.length < self.ledger.log().length()) {
+            self.update_phase();
+        }
     }
 
     fn run_steps(&mut self) -> StoreResult<()> {
@@ -181,22 +196,34 @@ impl Engine {
         self.verify_own_sequence();
         self.run_catch_up()?;
         self.update_readiness();
+        if !self.commits.is_running() {
+            self.run_signing_steps()?;
+            self.sync_if_due()?;
+        }
+        if !self.commits.is_running() {
+            self.send_due_frames();
+        }
+        self.set_deadline(self.catch_up.poll_timeout());
+        self.set_deadline(self.link.poll_timeout());
+        Ok(())
+    }
+
+    fn run_signing_steps(&mut self) -> StoreResult<()> {
         self.update_outbox()?;
         if !self.ledger.is_closed() {
             self.submit_fork_proofs();
             self.certify_overdue_payments();
             self.monitor_successor();
         }
-        self.take_turn()?;
-        self.sync_if_due()?;
+        self.take_turn()
+    }
+
+    fn send_due_frames(&mut self) {
         self.request_carrier();
         self.answer_challenges();
         self.send_gossip_frames();
         let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));
         self.set_deadline(hook_deadline.flatten());
-        self.set_deadline(self.catch_up.poll_timeout());
-        self.set_deadline(self.link.poll_timeout());
-        Ok(())
     }
 
     fn handle_link_event(&mut self, event: LinkEvent) -> StoreResult<()> {

@@ -54,7 +54,7 @@ impl Engine {
             tolerated_fault_count: roster.voters.len().saturating_sub(1) as u32 / 3,
             needed_voter_count: roster.get_quorum().saturating_sub(present_count) as u32,
             missing_voters: missing_voters.into_iter().map(build_label).collect(),
-            pending_count: self.outbox.get_request_count() as u32,
+            pending_count: (self.outbox.get_request_count() + self.iter_unreported_results().count()) as u32,
         }
     }
 
@@ -64,7 +64,8 @@ impl Engine {
         let final_balance = member.map_or(0, |member| member.balance);
         let assigned = self.outbox.iter_operations(self.get_final_nonce()).map(Operation::get_debit);
         let unassigned = self.outbox.iter_unassigned().map(|(_, client)| client.request.get_debit());
-        let pending_outgoing = assigned.chain(unassigned).fold(0, Amount::saturating_add);
+        let unreported = self.iter_unreported_results().map(|view| view.request.get_debit());
+        let pending_outgoing = assigned.chain(unassigned).chain(unreported).fold(0, Amount::saturating_add);
         let available = self.ledger.genesis().credit_limit.saturating_add_signed(final_balance);
         let spendable = available.saturating_sub(pending_outgoing);
         Balance { final_balance, pending_outgoing, spendable, is_current: self.is_current() }

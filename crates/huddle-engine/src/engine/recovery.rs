@@ -44,6 +44,7 @@ fn select_recipient(is_relayed: bool) -> Recipient {
 impl Engine {
     pub(super) fn start_recovery(&mut self) {
         self.recovery = Recovery::default();
+        self.report.mark_outdated();
         self.creator.is_rule_stale = true;
         self.gossip.start_freshness_check(self.now);
         self.reset_contact();
@@ -53,8 +54,13 @@ impl Engine {
         }
     }
 
-    /// Returns whether this node may report its state as the group's.
+    /// Returns whether clients see this node's state as the group's.
     pub(super) fn is_current(&self) -> bool {
+        self.is_caught_up() && self.report.is_current
+    }
+
+    /// Returns whether this node's ledger may be reported as the group's, once it is durable.
+    pub(super) fn is_caught_up(&self) -> bool {
         self.recovery.is_ready && self.recovery.is_fresh
     }
 
@@ -100,7 +106,7 @@ impl Engine {
         }
         if !self.recovery.is_fresh && self.has_ordered_fresh_input() {
             tracing::debug!(log_length = self.ledger.log().length(), "the log is current");
-            (self.recovery.is_fresh, self.lifecycle.is_outbox_stale) = (true, true);
+            self.recovery.is_fresh = true;
             self.report.request_sync(self.now);
         }
     }
@@ -117,6 +123,7 @@ impl Engine {
     fn become_ready(&mut self) {
         tracing::debug!(log_length = self.ledger.log().length(), "caught up with the neighbors");
         self.recovery.is_ready = true;
+        self.report.mark_outdated();
         if self.local.min_voter_id.is_none() {
             self.local.min_voter_id = Some(self.ledger.next_voter_id());
             self.save_local_state();

@@ -1,20 +1,28 @@
-//! Syncs the store, and holds back from clients whatever is not synced or not current.
+//! Holds back from clients whatever is not synced or not current.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use huddle_ledger::Ledger;
-use huddle_store::{Result as StoreResult, StoreError};
 use huddle_types::{Account, AccountId, AccountStatus, Height, Instant, Roster};
 
 use super::Engine;
-use crate::{EntryView, Fault, LogHead, MemberState, MemberView, Notification, Result, SubmissionView};
+use crate::{EntryView, Fault, LogHead, MemberState, MemberView, Notification, SubmissionView};
 
 /// How long other accounts' final entries wait for a sync that something else causes.
-const SYNC_DELAY: Duration = Duration::from_millis(250);
-const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const SYNC_DELAY: Duration = Duration::from_millis(250);
 /// Beyond this many withheld notifications the oldest are dropped. The history still has their entries.
 const MAX_WITHHELD_COUNT: usize = 8192;
+
+/// The changes that clients see once the running commit has finished.
+#[derive(Default)]
+struct Staged {
+    /// Present if the node had caught up when a commit started.
+    position: Option<(LogHead, Height)>,
+    roster: Option<Roster>,
+    members: BTreeMap<AccountId, Option<MemberView>>,
+    notifications: VecDeque<Notification>,
+}
 
 /// The state that clients see.
 pub(super) struct Report {
@@ -24,10 +32,14 @@ pub(super) struct Report {
     pub members: BTreeMap<AccountId, MemberView>,
     /// Whether the engine is replaying the journal after a restart.
     pub is_restarting: bool,
+    /// Whether the state above dates from after the node last caught up.
+    pub is_current: bool,
+    pub sync_at: Option<Instant>,
+    /// Whether nothing may be sent before that sync.
+    pub is_sync_urgent: bool,
     changed_accounts: BTreeSet<AccountId>,
     withheld: VecDeque<Notification>,
-    sync_at: Option<Instant>,
-    retry_at: Option<Instant>,
+    staged: Staged,
 }
 
 impl Report {
@@ -41,13 +53,21 @@ impl Report {
             changed_accounts: BTreeSet::new(),
             withheld: VecDeque::new(),
             sync_at: None,
-            retry_at: None,
+            is_sync_urgent: false,
+            is_current: false,
+            staged: Staged::default(),
         }
     }
 
     /// Makes the engine sync before it sends anything else.
     pub fn request_sync(&mut self, now: Instant) {
-        self.sync_at = Some(now);
+        self.request_shared_sync(now);
+        self.is_sync_urgent = true;
+    }
+
+    /// Makes the engine sync now, or with its next event if that is imminent.
+    pub fn request_shared_sync(&mut self, now: Instant) {
+        self.sync_at = Some(self.sync_at.map_or(now, |time| time.min(now)));
     }
 
     /// Makes the engine sync within [`SYNC_DELAY`].
@@ -78,25 +98,50 @@ impl Report {
             self.withheld.pop_front();
         }
         self.withheld.push_back(notification);
-        self.request_sync(now);
+        self.request_shared_sync(now);
     }
 
-    /// Takes over the state of `ledger`, which must be synced, and releases the notifications about it.
-    fn publish_state(&mut self, ledger: &Ledger, notifications: &mut VecDeque<Notification>) {
+    /// Iterates over the submissions that have left the outbox, and whose results clients do not see yet.
+    pub fn iter_withheld_submissions(&self) -> impl Iterator<Item = &SubmissionView> {
+        self.staged.notifications.iter().chain(&self.withheld).filter_map(|notification| match notification {
+            Notification::SubmissionResolved(submission) => Some(&**submission),
+            _ => None,
+        })
+    }
+
+    /// Stops calling the state current, until one that is staged after this call is published.
+    pub fn mark_outdated(&mut self) {
+        (self.is_current, self.staged.position) = (false, None);
+    }
+
+    /// Copies the state of `ledger`, which the commit that is starting makes durable.
+    pub fn stage_state(&mut self, ledger: &Ledger) {
         for id in std::mem::take(&mut self.changed_accounts) {
-            match ledger.get_account(id) {
-                Some(account) => self.members.insert(id, build_member_view(ledger, account)),
+            self.staged.members.insert(id, ledger.get_account(id).map(|account| build_member_view(ledger, account)));
+        }
+        let head = if self.head.length == ledger.log().length() { self.head } else { compute_head(ledger) };
+        self.staged.position = Some((head, ledger.height()));
+        self.staged.roster = (self.roster.epoch != ledger.roster().epoch).then(|| ledger.roster().clone());
+        self.staged.notifications.append(&mut self.withheld);
+    }
+
+    /// Takes over the staged state, which must be durable, and releases the notifications about it.
+    pub fn publish_state(&mut self, notifications: &mut VecDeque<Notification>) {
+        let Some((head, height)) = self.staged.position else { return };
+        let mut staged = std::mem::take(&mut self.staged);
+        for (id, member) in staged.members {
+            match member {
+                Some(member) => self.members.insert(id, member),
                 None => self.members.remove(&id),
             };
         }
-        self.height = ledger.height();
-        notifications.append(&mut self.withheld);
-        if self.head.length != ledger.log().length() {
-            self.head = compute_head(ledger);
-            notifications.push_back(Notification::LogAdvanced { length: self.head.length });
+        (self.height, self.is_current) = (height, true);
+        notifications.append(&mut staged.notifications);
+        if std::mem::replace(&mut self.head, head) != head {
+            notifications.push_back(Notification::LogAdvanced { length: head.length });
         }
-        if self.roster.epoch != ledger.roster().epoch {
-            self.roster = ledger.roster().clone();
+        if let Some(roster) = staged.roster {
+            self.roster = roster;
             notifications.push_back(Notification::StatusChanged);
         }
     }
@@ -121,58 +166,9 @@ impl Engine {
     /// Ends a restart. Clients see the stored prefix, and nothing after it until the node is current.
     pub(super) fn report_stored_state(&mut self) {
         self.report.is_restarting = false;
-        self.report.publish_state(&self.ledger, &mut VecDeque::new());
-    }
-
-    pub(super) fn sync_if_due(&mut self) -> StoreResult<()> {
-        if self.check_timer(self.report.sync_at) { self.sync_store() } else { Ok(()) }
-    }
-
-    fn sync_store(&mut self) -> StoreResult<()> {
-        self.outbox.save_changes(&mut self.store);
-        if self.store.has_uncommitted_writes() {
-            self.store.commit()?;
-            self.increment_counter("syncs");
-        }
-        self.report.sync_at = None;
-        if self.is_current() {
-            self.report.publish_state(&self.ledger, &mut self.notifications);
-        }
-        Ok(())
-    }
-
-    /// Syncs before a client's call is acknowledged. On failure, `revert` takes back the call's effects.
-    pub(super) fn sync_for_client(&mut self, revert: impl FnOnce(&mut Self)) -> Result<()> {
-        self.sync_store().map_err(|error| {
-            revert(self);
-            self.handle_store_error(&error);
-            self.update_phase();
-            error.into()
-        })
-    }
-
-    /// Stops the node. It continues by itself only after a full disk, which leaves the store intact.
-    pub(super) fn handle_store_error(&mut self, error: &StoreError) {
-        if self.fault.is_none() && *error == StoreError::DiskFull {
-            self.report.retry_at = Some(self.now + FULL_DISK_RETRY_INTERVAL);
-            self.set_deadline(self.report.retry_at);
-        }
-        self.recovery.is_ready = false;
-        self.halt("storage_failed", error.to_string());
-    }
-
-    pub(super) fn retry_failed_sync(&mut self) {
-        if !self.check_timer(self.report.retry_at) {
-            return;
-        }
-        self.report.retry_at = self.sync_store().is_err().then(|| self.now + FULL_DISK_RETRY_INTERVAL);
-        self.set_deadline(self.report.retry_at);
-        if self.report.retry_at.is_none() {
-            tracing::info!("the store is writable again");
-            self.fault = None;
-            self.start_recovery();
-            self.update_phase();
-        }
+        self.report.stage_state(&self.ledger);
+        self.report.publish_state(&mut VecDeque::new());
+        self.commits.last_synced_event = self.local.last_event;
     }
 
     pub(super) fn halt(&mut self, code: &str, message: String) {

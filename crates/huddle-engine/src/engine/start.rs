@@ -138,6 +138,7 @@ impl Engine {
             replies: Default::default(),
             solicitations: Default::default(),
             certification: Default::default(),
+            commits: Default::default(),
             contact: Default::default(),
             creator: Default::default(),
             evidence: Default::default(),

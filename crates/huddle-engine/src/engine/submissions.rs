@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_store::Result as StoreResult;
+use huddle_store::{Result as StoreResult, StoreError};
 use huddle_types::{AccountId, EntryRecord, EventId, Instant, Item, LogRecord, MAX_VOTERS, Nonce, Position, Rejection};
 
 use super::Engine;
@@ -35,9 +35,20 @@ impl Engine {
     /// Stores `request` durably and queues it for ordering, also before the node has caught up. Repeating an `id` with
     /// the same request returns the submission's present state.
     pub fn submit(&mut self, now: Instant, id: SubmissionId, request: Request) -> Result<SubmissionView> {
+        self.queue_submission(now, id.clone(), request.clone())?;
+        if self.commits.queued.contains(&id) && self.commits.error.is_none() {
+            // The acknowledgement tells whether a failure left the submission in place.
+            let _ = self.sync_for_client(|_| ());
+        }
+        self.get_acknowledgement(&id, &request)?.ok_or(Error::NotSynced)
+    }
+
+    /// Like [`submit`](Self::submit), but does not wait for the sync, which all queued submissions share. The client must
+    /// get no answer before [`get_acknowledgement`](Self::get_acknowledgement) has one.
+    pub fn queue_submission(&mut self, now: Instant, id: SubmissionId, request: Request) -> Result<()> {
         self.begin_call(now);
-        if let Some(existing) = self.find_submission(&id)? {
-            return if existing.request == request { Ok(existing) } else { Err(Error::SubmissionIdConflict(id)) };
+        if self.find_repeated_submission(&id, &request)?.is_some() {
+            return Ok(());
         }
         let client = ClientRequest { id: id.clone(), request };
         self.check_not_halted()?;
@@ -45,12 +56,30 @@ impl Engine {
             self.check_new_request(&client.request)?;
         }
         let index = self.outbox.push_submission(Some(client));
+        self.commits.queued.insert(id);
+        self.report.request_shared_sync(self.now);
         self.lifecycle.is_outbox_stale = true;
-        self.claim_entry(index)
-            .and_then(|_| self.update_outbox())
-            .inspect_err(|error| self.handle_store_error(error))?;
-        self.sync_for_client(|engine| engine.outbox.withdraw_submission(index))?;
-        self.get_submission(&id)
+        if let Err(error) = self.claim_entry(index).and_then(|_| self.update_outbox()) {
+            self.handle_store_error(&error);
+        }
+        Ok(())
+    }
+
+    /// Returns the answer to a [`queue_submission`](Self::queue_submission) that succeeded, or `None` until a later
+    /// [`Notification::SubmissionsSynced`](crate::Notification::SubmissionsSynced).
+    pub fn get_acknowledgement(&self, id: &SubmissionId, request: &Request) -> Result<Option<SubmissionView>> {
+        if self.commits.queued.contains(id) {
+            return if self.commits.error.is_some() { Err(Error::NotSynced) } else { Ok(None) };
+        }
+        // Only a full disk takes a queued submission back.
+        self.find_repeated_submission(id, request)?.ok_or(StoreError::DiskFull.into()).map(Some)
+    }
+
+    fn find_repeated_submission(&self, id: &SubmissionId, request: &Request) -> Result<Option<SubmissionView>> {
+        match self.find_submission(id)? {
+            Some(existing) if existing.request != *request => Err(Error::SubmissionIdConflict(id.clone())),
+            existing => Ok(existing),
+        }
     }
 
     fn check_new_request(&mut self, request: &Request) -> Result<()> {
@@ -71,12 +100,27 @@ impl Engine {
 
     /// Returns the submission with this `id`.
     pub fn get_submission(&self, id: &SubmissionId) -> Result<SubmissionView> {
-        self.find_submission(id)?.ok_or_else(|| Error::UnknownSubmission(id.clone()))
+        self.find_submission(id)?
+            .filter(|_| !self.commits.queued.contains(id))
+            .ok_or_else(|| Error::UnknownSubmission(id.clone()))
     }
 
     /// Returns the pending submissions, oldest first.
     pub fn list_pending_submissions(&self) -> Vec<SubmissionView> {
-        self.outbox.iter_requests().map(ClientRequest::to_pending_view).collect()
+        let to_client = |view: &SubmissionView| ClientRequest { id: view.id.clone(), request: view.request.clone() };
+        let clients = self.iter_unreported_results().map(to_client).chain(self.outbox.iter_requests().cloned());
+        clients
+            .filter(|client| !self.commits.queued.contains(&client.id))
+            .map(|client| client.to_pending_view())
+            .collect()
+    }
+
+    /// Iterates over the results that await a commit. Clients see those submissions as pending.
+    pub(super) fn iter_unreported_results(&self) -> impl Iterator<Item = &SubmissionView> {
+        let is_unreported = |view: &&SubmissionView| {
+            view.position.map_or(self.commits.failed.contains(&view.id), |position| position >= self.report.head.length)
+        };
+        self.report.iter_withheld_submissions().filter(is_unreported)
     }
 
     fn find_submission(&self, id: &SubmissionId) -> Result<Option<SubmissionView>> {
@@ -85,6 +129,9 @@ impl Engine {
         }
         let to_client = |request| ClientRequest { id: id.clone(), request };
         let request = match self.store.get_row(&OUTCOMES, &id.to_string())? {
+            Some(Outcome::Failed { request, .. }) if self.commits.failed.contains(id) => {
+                return Ok(Some(to_client(request).to_pending_view()));
+            }
             Some(Outcome::Failed { request, reason }) => {
                 return Ok(Some(to_client(request).into_view(SubmissionState::Failed, None, Some(&reason))));
             }
@@ -139,6 +186,9 @@ impl Engine {
 
     /// Brings the outbox in line with the ledger: adds the membership entries that are due, and assigns nonces.
     pub(super) fn update_outbox(&mut self) -> StoreResult<()> {
+        if self.commits.is_running() {
+            return Ok(());
+        }
         let is_retry_due = self.check_timer(self.lifecycle.outbox_retry_at);
         if !self.recovery.is_ready || !(std::mem::take(&mut self.lifecycle.is_outbox_stale) || is_retry_due) {
             return Ok(());
@@ -156,7 +206,7 @@ impl Engine {
             self.request_revival(account)?;
         } else {
             self.queue_join();
-            if self.is_account_closed() || self.fault.is_some() {
+            if self.is_account_closed() {
                 self.fail_unexecuted_submissions(&Error::NotMember);
             }
             self.queue_resume();
@@ -165,7 +215,7 @@ impl Engine {
         }
         if self.outbox.has_changes() {
             self.creator.is_rule_stale = true;
-            self.report.request_sync(self.now);
+            self.report.request_shared_sync(self.now);
         }
         Ok(())
     }
@@ -252,6 +302,7 @@ impl Engine {
         };
         let outcome = Outcome::Failed { request: client.request.clone(), reason: error.get_code().to_owned() };
         self.store.put_row(&OUTCOMES, &client.id.to_string(), &outcome);
+        self.commits.failed.insert(client.id.clone());
         self.report.add_submission(self.now, client.into_view(SubmissionState::Failed, None, Some(error.get_code())));
     }
 

@@ -4,7 +4,8 @@ const LEFT: Table<u64, String> = Table::new("left");
 const RIGHT: Table<u64, String> = Table::new("right");
 
 fn create_value(index: u64) -> String {
-    index.to_string().repeat(20_000)
+    // The small pairs go through the write-ahead log, in one page or several, and the large ones flush it.
+    index.to_string().repeat([20_000, 10, 5000][index as usize % 3])
 }
 
 fn commit_pair(store: &mut Store, index: u64) -> Result<()> {
@@ -37,6 +38,50 @@ fn power_loss_at_any_operation_retains_exactly_the_acknowledged_commits() {
 }
 
 #[test]
+fn small_commits_survive_power_loss_while_the_write_ahead_log_starts_over() {
+    let disk = MemoryDisk::new();
+    for commit_count in 0..300 {
+        let mut store = Store::open_memory(&disk).unwrap();
+        let rows = store.read_rows(&LEFT, .., Direction::Ascending, usize::MAX).unwrap();
+        assert_eq!(rows, Vec::from_iter((commit_count > 0).then(|| (commit_count, commit_count.to_string()))));
+        store.delete_row(&LEFT, &commit_count);
+        store.put_row(&LEFT, &(commit_count + 1), &(commit_count + 1).to_string());
+        store.commit().unwrap();
+        store.put_row(&LEFT, &0, &String::new());
+        disk.schedule_power_loss(1);
+        assert!(store.commit().is_err());
+    }
+}
+
+#[test]
+fn writes_during_a_commit_are_visible_and_belong_to_the_next() {
+    for index in [0, 1] {
+        let disk = MemoryDisk::new();
+        let mut store = Store::open_memory(&disk).unwrap();
+        store.put_row(&LEFT, &0, &create_value(index));
+        let commit = store.start_commit().unwrap().unwrap();
+        store.put_row(&LEFT, &0, &"later".to_owned());
+        std::thread::spawn(move || commit.run()).join().unwrap().unwrap();
+        store.finish_commit().unwrap();
+        let read_durable = || Store::open_memory(&disk.create_copy()).unwrap().get_row(&LEFT, &0).unwrap().unwrap();
+        assert_eq!((read_durable(), store.get_row(&LEFT, &0).unwrap().unwrap()), (create_value(index), "later".into()));
+        store.commit().unwrap();
+        assert_eq!(read_durable(), "later");
+    }
+}
+
+#[test]
+fn file_is_about_as_long_as_its_content() {
+    let disk = MemoryDisk::new();
+    let mut store = Store::open_memory(&disk).unwrap();
+    for index in 0..6000 {
+        store.put_row(&LEFT, &index, &"x".repeat(4000));
+        store.commit().unwrap();
+        assert!(disk.get_size_bytes() < index * 4400 + 2_500_000, "{} bytes at {index}", disk.get_size_bytes());
+    }
+}
+
+#[test]
 fn commit_succeeds_once_a_full_disk_has_space_again() {
     let disk = MemoryDisk::new();
     let mut store = Store::open_memory(&disk).unwrap();
@@ -58,7 +103,7 @@ fn corruption_is_refused_or_harmless() {
     (0..3).for_each(|index| commit_pair(&mut store, index).unwrap());
     drop(store);
     let mut refused_count = 0;
-    let header_offsets = (0..32).chain(4096..4096 + 320);
+    let header_offsets = (0..32).chain(4096..4100).chain(299_008..299_008 + 320);
     for offset in header_offsets.chain((0..original.get_size_bytes()).step_by(1024)) {
         let disk = original.create_copy();
         disk.corrupt_bytes(offset..offset + 1);
@@ -68,7 +113,7 @@ fn corruption_is_refused_or_harmless() {
             Err(error) => panic!("corruption at offset {offset} was reported as: {error}"),
         }
     }
-    assert!(refused_count > 120);
+    assert!(refused_count > 60);
 }
 
 #[test]
