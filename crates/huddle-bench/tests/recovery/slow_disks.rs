@@ -27,10 +27,14 @@ impl TestGroup {
 
 #[test]
 fn a_payer_keeps_up_with_many_submissions_per_sync() {
-    let mut group = TestGroup::form_with_slow_disks(5, 150.0, 1, 200);
+    let mut group = TestGroup::form_with_slow_disks(10, 150.0, 1, 400);
+    let count_extra_syncs =
+        |group: &TestGroup| group.get_counter(1, "engine_syncs") - group.get_counter(1, "gossip_sent_events");
+    let extra_count = count_extra_syncs(&group);
     group.run_for(20.0);
+    assert!(count_extra_syncs(&group) < extra_count + 5, "nearly every sync is expected to be an event's");
     let latency_ms = group.assert_convergence().findings.latency_ms;
-    assert!(latency_ms.count > 2500 && latency_ms.max < 4000.0, "{latency_ms:?}");
+    assert!(latency_ms.count > 2500 && latency_ms.max < 8000.0, "{latency_ms:?}");
 }
 
 #[test]

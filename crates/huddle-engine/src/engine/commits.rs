@@ -115,7 +115,7 @@ impl Engine {
             && self.creator.voter.is_some()
             && self.is_radio_on()
             && self.gossip.is_turn_due(self.now + 2 * self.commits.last_duration)
-            && !self.check_timer(self.report.sync_at.map(|time| time + SYNC_DELAY))
+            && !self.check_timer(self.report.sync_at.map(|time| time + SYNC_DELAY + 3 * self.commits.last_duration))
     }
 
     fn start_sync(&mut self) -> StoreResult<Option<Commit>> {
