@@ -6,8 +6,8 @@ use crate::voter_set::{VoterIndex, VoterSet};
 
 /// About how many uncertified events a group may create. Smaller groups create events at a shorter period, so each
 /// voter needs more of them to cover a round trip.
-const PIPELINE_EVENT_COUNT: usize = 640;
-const MIN_PIPELINE_DEPTH: usize = 8;
+const PIPELINE_EVENT_COUNT: usize = 400;
+const MIN_PIPELINE_DEPTH: usize = 5;
 const MAX_PIPELINE_DEPTH: usize = 16;
 /// Exposed forkers can certify events although nobody cites them, so certification alone does not bound the DAG.
 const MAX_LIVE_PIPELINE_COUNT: usize = 6;

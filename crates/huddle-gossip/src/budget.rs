@@ -18,6 +18,7 @@ const GUARANTEED_SHARE: f64 = 0.15;
 const MAX_TOTAL_SHARE: f64 = 1.35;
 /// How far ahead of the steady rate the group may spend.
 const GROUP_BURST: Duration = Duration::from_millis(100);
+const ANSWER_BURST: Duration = Duration::from_millis(400);
 /// The most debt that others' traffic can cause.
 const MAX_GROUP_DEBT: Duration = Duration::from_secs(2);
 /// How many equal shares of the group's budget one peer's frames can take. A dishonest third cannot exhaust the budget,
@@ -81,14 +82,14 @@ impl RecoveryBudget {
         self.total_drained_at = Some(drained_at.min(now + MAX_GROUP_DEBT.max(4 * period)));
     }
 
-    /// Returns for how long this node must send nothing to be within [`MAX_TOTAL_SHARE`].
-    pub fn get_total_debt(&self, now: Instant) -> Duration {
-        self.total_drained_at.unwrap_or(now) - now
-    }
-
     pub fn get_available_time(&self) -> Instant {
         let time = self.own_drained_at.min(self.get_group_available_time());
         self.total_drained_at.map_or(time, |drained_at| drained_at.min(time))
+    }
+
+    /// Answers may run up more debt than requests, which would otherwise take the airtime that serves them.
+    pub fn get_answer_time(&self) -> Instant {
+        self.get_available_time().min(self.get_group_available_time().saturating_sub(ANSWER_BURST))
     }
 
     pub fn get_group_available_time(&self) -> Instant {

@@ -7,10 +7,12 @@
 mod budget;
 mod coding;
 mod gossip;
-mod lags;
+mod loss_meter;
+mod neighborhood;
 mod pacer;
 mod peers;
 mod pool;
+mod repair_rate;
 mod requester;
 mod responder;
 mod statistics;

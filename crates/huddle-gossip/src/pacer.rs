@@ -1,4 +1,4 @@
-//! When this voter speaks, and how much repair data it adds.
+//! When this voter speaks, and when it adds repair data.
 //!
 //! Every voter speaks once per period at a phase of its own, so the order of speakers is stable, which early release
 //! relies on. Voters derive the same period and repair rate from each other's [`Feedback`].
@@ -9,8 +9,10 @@ use std::time::Duration;
 use huddle_types::{ChannelEstimate, EventId, Instant, PeerId, VoterId};
 
 use crate::coding::RepairPlan;
-use crate::lags::PeerLags;
-use crate::wire::{Feedback, Frame, Repair};
+use crate::loss_meter::LossMeter;
+use crate::neighborhood::Neighborhood;
+use crate::repair_rate::{RepairDemand, RepairRate};
+use crate::wire::{Feedback, Repair};
 
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(150);
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(3);
@@ -26,28 +28,19 @@ const MAX_PERIOD: Duration = Duration::from_secs(10);
 /// A node that sends more than this multiple of its unicast share postpones its turn until the period has adapted.
 const MAX_UNICAST_OVERLOAD: f64 = 1.3;
 const SHARE_TOLERANCE: f64 = 1.05;
-const HEARD_TURN_COUNT: usize = 31;
-/// High enough that the signatures of a checkpoint do not change the period, which would reorder the speakers.
-const MAX_TURN_OVERLOAD: f64 = 1.7;
+/// The least and the most of its share that the group uses until feedback has adapted the period. The channel still has
+/// room at the most, and the signatures of a checkpoint do not change the period, which would reorder the speakers.
+const MIN_TURN_LOAD: f64 = 0.82;
+const MAX_TURN_LOAD: f64 = 1.25;
 /// A long period follows a change in frame size within about this time.
 const ADAPTATION_TIME: Duration = Duration::from_secs(5);
-const TURNS_PER_FEEDBACK: u64 = 8;
+/// Over several hops a voter's feedback mostly repeats the period that it uses. That averages the period over the whole
+/// group; otherwise one end would create events faster than the other can relay them.
+const MULTI_HOP_OWN_WEIGHT: f64 = 0.25;
+const TURNS_PER_FEEDBACK: u32 = 8;
+const MIN_LISTENER_FEEDBACK_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_SYMBOLS_PER_TURN: f64 = 12.0;
 const INITIAL_FRAME_BYTES: f64 = 140.0;
-const INITIAL_LOSS: f64 = 0.2;
-const BACKLOG_TIMEOUT: Duration = Duration::from_secs(5);
-/// Scales the repair symbols beyond those that mean loss needs. Like a queue's backlog, the best surplus grows with the
-/// square root of that need (`journal/coded-repair.md`).
-const REPAIR_SURPLUS: f64 = 0.8;
-/// At high loss many symbols do not help, because their senders lack the same events.
-const REPAIR_WASTE: f64 = 0.35;
-const FADING_SURPLUS_FACTOR: f64 = 4.0;
-const MIN_REPAIR_RATIO: f64 = 0.02;
-const MAX_REPAIR_RATIO: f64 = 8.0;
-/// A repair symbol covers about this many events unless a receiver reports a longer lag.
-const WINDOW_EVENTS: f64 = 36.0;
-const MAX_WINDOW_EVENTS: u32 = 480;
-/// Fades vary in length, so the window is a multiple of the common lag.
-const WINDOW_PER_LAG: f64 = 3.0;
 
 pub(crate) struct Pacer {
     pub channel: ChannelEstimate,
@@ -57,29 +50,27 @@ pub(crate) struct Pacer {
     feedback: BTreeMap<VoterId, Feedback>,
     period: Duration,
     next_turn: Instant,
-    turn_count: u64,
+    turn_count: u32,
     /// When the unicast frames sent so far fit within [`MAX_UNICAST_OVERLOAD`].
     link_drained_at: Instant,
     last_turn_at: Instant,
     /// The airtime of what this node sent since its last event, in bytes.
     turn_bytes: f64,
+    /// The events of other voters that arrived since then.
+    event_count: u32,
     mean_turn_bytes: f64,
-    heard_turn_bytes: VecDeque<usize>,
+    /// Whether the period follows the latest turns. Feedback takes many turns, and would miss a surge of entries.
+    is_feedback_stale: bool,
     round_trip: Duration,
     round_trip_samples: VecDeque<Duration>,
     /// The own events that no other voter has cited yet.
     uncited: VecDeque<(EventId, Instant)>,
-    /// Decaying counts of other voters' events: all of them, and those heard from their creator.
-    event_count: f64,
-    direct_count: f64,
-    /// The unverified events that `event_count` includes, so that it keeps growing while loss holds verification up.
-    unverified_count: usize,
-    loss_ignored_until: Instant,
-    repair_ratio: f64,
+    pub loss: LossMeter,
+    pub neighborhood: Neighborhood,
+    updated_at: Instant,
+    feedback_checked_at: Instant,
+    repair_rate: RepairRate,
     repair_credit: f64,
-    lags: PeerLags,
-    /// The coding window that the neighbors' lags call for.
-    reported_window: Duration,
 }
 
 impl Pacer {
@@ -96,21 +87,20 @@ impl Pacer {
             link_drained_at: now,
             last_turn_at: now,
             turn_bytes: 0.0,
+            event_count: 0,
             mean_turn_bytes: INITIAL_FRAME_BYTES + channel.frame_overhead_bytes,
-            heard_turn_bytes: VecDeque::from([0; HEARD_TURN_COUNT]),
+            is_feedback_stale: false,
             round_trip: INITIAL_ROUND_TRIP,
             round_trip_samples: VecDeque::new(),
             uncited: VecDeque::new(),
-            event_count: 32.0,
-            direct_count: 32.0 * (1.0 - INITIAL_LOSS),
-            unverified_count: 0,
-            loss_ignored_until: now,
-            repair_ratio: 0.0,
+            loss: LossMeter::default(),
+            neighborhood: Neighborhood::default(),
+            updated_at: now,
+            feedback_checked_at: now,
+            repair_rate: RepairRate::default(),
             repair_credit: phase[1],
-            lags: PeerLags::default(),
-            reported_window: Duration::ZERO,
         };
-        pacer.update_rates();
+        pacer.update_rates(now);
         pacer
     }
 
@@ -136,7 +126,7 @@ impl Pacer {
         self.channel.get_frame_interval(byte_count) - self.channel.get_frame_interval(0.0)
     }
 
-    pub fn set_voters(&mut self, voters: &[VoterId]) {
+    pub fn set_voters(&mut self, now: Instant, voters: &[VoterId]) {
         let voter_count = voters.len().max(1) as u32;
         self.feedback.retain(|voter, _| voters.contains(voter));
         for feedback in self.feedback.values_mut() {
@@ -145,7 +135,7 @@ impl Pacer {
             feedback.period_ms = period_ms.try_into().unwrap_or(u16::MAX);
         }
         self.voter_count = voter_count;
-        self.update_rates();
+        self.update_rates(now);
     }
 
     /// Moves the next turn to `phase`, from 0 to 1, of a period from `now`.
@@ -159,6 +149,10 @@ impl Pacer {
             let elapsed = Duration::from_nanos(((now - self.next_turn).as_nanos() % self.period.as_nanos()) as u64);
             self.next_turn = now + (self.period - elapsed).max(Duration::from_micros(1));
         }
+    }
+
+    pub fn skip_turns(&mut self, turn_count: u32) {
+        self.next_turn += turn_count * self.period;
     }
 
     pub fn record_sent_frame(&mut self, byte_count: usize) {
@@ -195,32 +189,49 @@ impl Pacer {
 
     /// Returns whether this node's turns are well above the mean size, from which the period is derived.
     pub fn is_above_share(&self) -> bool {
-        Duration::from_millis(self.get_own_feedback().period_ms.into()) > self.period.mul_f64(SHARE_TOLERANCE)
+        self.get_own_period() > self.period.mul_f64(SHARE_TOLERANCE)
     }
 
     /// Takes a turn. Returns the feedback to send in it, if that is due.
     pub fn start_turn(&mut self, now: Instant) -> Option<Feedback> {
-        let is_overloaded = self.compute_overload_period() >= self.period;
+        let is_stale = self.is_feedback_stale;
+        // Repair data and answers grow with the events of other voters, whose period may be shorter.
+        let event_count = std::mem::take(&mut self.event_count);
+        if self.link_count == 0
+            && self.has_hidden_voters(self.neighborhood.count_speakers(now))
+            && event_count > self.voter_count
+        {
+            self.turn_bytes *= f64::from(self.voter_count) / f64::from(event_count);
+        }
         if self.turn_bytes > 0.0 {
             // The cap keeps the frames of an idle hour, or one burst of retransmissions, from setting the period.
-            let weight =
-                if is_overloaded { 0.5 } else { self.period.div_duration_f64(ADAPTATION_TIME).clamp(0.0625, 0.5) };
+            let weight = if is_stale { 0.5 } else { self.period.div_duration_f64(ADAPTATION_TIME).clamp(0.0625, 0.5) };
             self.mean_turn_bytes += weight * (self.turn_bytes.min(4.0 * self.mean_turn_bytes) - self.mean_turn_bytes);
         }
         self.turn_bytes = 0.0;
-        self.update_rates();
-        let max_window = Frame::MAX_LAG.min(MAX_WINDOW_EVENTS * self.get_event_interval());
-        self.reported_window = self.lags.compute_common_lag(now).mul_f64(WINDOW_PER_LAG).min(max_window);
+        self.update_rates(now);
         self.skip_past_turns(now);
-        self.turn_count += 1;
+        self.turn_count = (self.turn_count + 1) % TURNS_PER_FEEDBACK;
         self.last_turn_at = now;
-        (is_overloaded || self.period > ADAPTATION_TIME / 8 || self.turn_count % TURNS_PER_FEEDBACK == 2)
-            .then(|| self.get_own_feedback())
+        (is_stale || self.period > ADAPTATION_TIME / 8 || self.turn_count == 2).then(|| self.get_own_feedback(now))
+    }
+
+    /// Returns the feedback of a member without turns, if that is due and it may need more repair data than most.
+    pub fn take_listener_feedback(&mut self, now: Instant, is_following: bool) -> Option<Feedback> {
+        if now - self.feedback_checked_at < (self.period * TURNS_PER_FEEDBACK).max(MIN_LISTENER_FEEDBACK_INTERVAL) {
+            return None;
+        }
+        self.feedback_checked_at = now;
+        let feedback = self.get_own_feedback(now);
+        let audible_count = self.neighborhood.count_audible_voters(now)?;
+        // A member that cannot follow the group knows only an old roster.
+        let has_hidden_voters = self.has_hidden_voters(audible_count) || !is_following;
+        (has_hidden_voters || self.repair_rate.is_needed_by(feedback.get_loss())).then_some(feedback)
     }
 
     /// Records another voter's verified event, and the own event that it cites.
     pub fn record_foreign_event(&mut self, now: Instant, cited: Option<EventId>) {
-        self.event_count += f64::from(now >= self.loss_ignored_until);
+        self.event_count = self.event_count.saturating_add(1);
         while let Some((id, sent_at)) = self.uncited.pop_front_if(|&mut (id, _)| Some(id) <= cited) {
             if Some(id) == cited {
                 // The first samples after a restart may span an outage.
@@ -234,33 +245,13 @@ impl Pacer {
         }
     }
 
-    /// Records an event heard from its creator, while `unverified_count` events are missing or wait for their parents.
-    pub fn record_direct_event(&mut self, now: Instant, unverified_count: usize) {
-        const DECAY: f64 = 1.0 - 1.0 / 1024.0;
-        let previous_count = std::mem::replace(&mut self.unverified_count, unverified_count);
-        if self.has_backlog(now) {
-            return;
-        }
-        self.event_count += unverified_count as f64 - previous_count as f64;
-        self.event_count *= DECAY;
-        self.direct_count = self.direct_count * DECAY + 1.0;
-    }
-
-    /// Stops measuring loss until the backlog of an outage is fetched. Counting it would triple the repair data just
-    /// when the channel is busiest.
-    pub fn ignore_loss(&mut self, now: Instant) {
-        self.loss_ignored_until = now + BACKLOG_TIMEOUT;
-    }
-
-    pub fn has_backlog(&self, now: Instant) -> bool {
-        now < self.loss_ignored_until
-    }
-
-    pub fn record_feedback(&mut self, now: Instant, voter: VoterId, feedback: Feedback) {
-        self.feedback.insert(voter, feedback);
+    /// Records the `feedback` of `peer`, which is `voter` if it has a vote.
+    pub fn record_feedback(&mut self, now: Instant, peer: PeerId, voter: Option<VoterId>, feedback: Feedback) {
+        self.neighborhood.record_feedback(now, peer, feedback);
+        self.feedback.extend(voter.map(|voter| (voter, feedback)));
         // A node without turns needs the period too, to read repair data.
-        if now - self.last_turn_at > 2 * self.period {
-            self.update_rates();
+        if now - self.last_turn_at > 2 * self.period && now - self.updated_at > self.period / 2 {
+            self.update_rates(now);
         }
     }
 
@@ -269,50 +260,59 @@ impl Pacer {
         self.voter_count.max(self.link_count)
     }
 
-    fn get_own_feedback(&self) -> Feedback {
+    /// Returns the period at which the group would use its airtime if every voter sent as much as this one.
+    fn get_own_period(&self) -> Duration {
         let frame_bytes = self.mean_turn_bytes - self.channel.frame_overhead_bytes;
-        let period = self.channel.get_frame_interval(frame_bytes) * self.count_frames_per_period();
+        self.channel.get_frame_interval(frame_bytes) * self.count_frames_per_period()
+    }
+
+    /// A group that advances has a quorum of active voters.
+    fn has_hidden_voters(&self, audible_count: usize) -> bool {
+        3 * (audible_count + 1) <= 2 * self.voter_count as usize
+    }
+
+    fn get_own_feedback(&self, now: Instant) -> Feedback {
+        let audible_count = self.neighborhood.count_audible_voters(now);
+        let mut period = self.get_own_period();
+        if self.link_count == 0 && self.has_hidden_voters(self.neighborhood.count_speakers(now)) {
+            period = period.mul_f64(MULTI_HOP_OWN_WEIGHT) + self.period.mul_f64(1.0 - MULTI_HOP_OWN_WEIGHT);
+        }
         Feedback {
             period_ms: (period.as_secs_f64() * 1e3).round() as u16,
-            loss_percent: (100.0 * (1.0 - self.direct_count / self.event_count)).round() as u8,
+            loss_percent: (100.0 * self.loss.get_loss()).round() as u8,
+            fade_ms: self.loss.get_fade().as_millis() as u16,
+            audible_count: audible_count.and_then(|count| count.try_into().ok()).unwrap_or(u8::MAX),
         }
     }
 
-    /// Records the length of an overheard frame with a new event.
-    pub fn record_heard_turn(&mut self, byte_count: usize) {
-        self.heard_turn_bytes.push_front(byte_count);
-        self.heard_turn_bytes.truncate(HEARD_TURN_COUNT);
-    }
-
-    /// Returns the period below which turns like the latest ones overload the channel. Unlike feedback, which takes
-    /// many turns, it follows a surge of entries within one.
-    fn compute_overload_period(&self) -> Duration {
-        let mut byte_counts = Vec::from(self.heard_turn_bytes.clone());
-        byte_counts.sort_unstable();
-        let interval = self.channel.get_frame_interval(byte_counts[HEARD_TURN_COUNT / 2] as f64);
-        interval.div_f64(MAX_TURN_OVERLOAD) * self.voter_count
-    }
-
-    fn update_rates(&mut self) {
-        let own = self.get_own_feedback();
+    fn update_rates(&mut self, now: Instant) {
+        let own = self.get_own_feedback(now);
         let reports = || self.feedback.values().chain([&own]);
         let periods = sort_and_clamp(reports().map(|feedback| f64::from(feedback.period_ms) / 1e3));
         let busy_period = Duration::from_secs_f64(periods.iter().sum::<f64>() / periods.len() as f64);
         let min_period = (self.round_trip.mul_f64(MIN_PERIOD_PER_ROUND_TRIP).min(5 * MIN_PERIOD))
             .max(Duration::from_secs_f64(f64::from(self.voter_count) / MAX_EVENTS_PER_S));
-        self.period = busy_period.max(min_period).max(self.compute_overload_period()).clamp(MIN_PERIOD, MAX_PERIOD);
+        let get_period = |turn_bytes| self.get_byte_cost(turn_bytes) * self.voter_count;
+        let (min_bytes, max_bytes) = self.neighborhood.compute_turn_bytes(now);
+        let max_period = max_bytes.map_or(MAX_PERIOD, |bytes| get_period(bytes / MIN_TURN_LOAD));
+        let load_period = busy_period.min(max_period).max(get_period(min_bytes / MAX_TURN_LOAD));
+        self.is_feedback_stale = load_period != busy_period && load_period.max(busy_period) > min_period;
+        self.period = load_period.max(min_period).clamp(MIN_PERIOD, MAX_PERIOD);
 
-        let losses = sort_and_clamp(reports().map(|feedback| f64::from(feedback.loss_percent.min(90)) / 100.0));
-        let loss = losses[losses.len() * 15 / 16];
-        let needed_ratio = loss / (1.0 - loss);
-        // Repair data lengthens the period, and its lack costs a round trip.
-        let surplus =
-            REPAIR_SURPLUS * needed_ratio.sqrt() * self.round_trip.div_duration_f64(self.period).max(0.5).cbrt();
-        // After a fade a receiver stays behind until the surplus has made up for all that it missed.
-        let is_fading = self.reported_window > 4 * self.get_base_window();
-        let surplus = if is_fading { surplus * FADING_SURPLUS_FACTOR } else { surplus };
-        self.repair_ratio =
-            (needed_ratio + REPAIR_WASTE * needed_ratio.powi(2) + surplus).clamp(MIN_REPAIR_RATIO, MAX_REPAIR_RATIO);
+        let losses = sort_and_clamp(reports().map(Feedback::get_loss));
+        let mut fades = Vec::from_iter(reports().map(|feedback| feedback.fade_ms));
+        fades.sort_unstable();
+        let demand = RepairDemand {
+            voter_count: self.voter_count,
+            period: self.period,
+            round_trip: self.round_trip,
+            common_loss: losses[losses.len() * 15 / 16],
+            common_fade: Duration::from_millis(fades[(fades.len() * 2).saturating_sub(1) / 3].into()),
+        };
+        self.repair_rate =
+            RepairRate::compute(&demand, self.neighborhood.iter_feedback(now).filter(|_| self.link_count == 0));
+        self.neighborhood.set_schedule(self.period, self.voter_count as usize);
+        self.updated_at = now;
     }
 
     /// Adds this voter's share of the repair data for an event of `chunk_count` chunks.
@@ -320,7 +320,7 @@ impl Pacer {
         // The next speakers send all symbols for the further chunks, while the window still covers them.
         let horizon = self.period.min(self.get_base_window() / 2);
         let weight = if self.next_turn <= now + horizon { self.period.div_duration_f64(horizon) } else { 0.0 };
-        self.add_symbols(self.repair_ratio * (1.0 + weight * (chunk_count as f64 - 1.0)));
+        self.add_symbols(self.repair_rate.ratio * (1.0 + weight * (chunk_count as f64 - 1.0)));
     }
 
     /// Adds this voter's share of `group_symbol_count` symbols.
@@ -329,27 +329,28 @@ impl Pacer {
         self.repair_credit = credit.min(Repair::MAX_SYMBOLS as f64);
     }
 
+    /// Returns whether the symbols cannot wait for the next turn.
+    pub fn is_repair_urgent(&self) -> bool {
+        self.link_count == 0 && self.repair_credit >= MAX_SYMBOLS_PER_TURN
+    }
+
     pub fn has_repair_credit(&self) -> bool {
         self.repair_credit >= 1.0 && self.voter_count > 1
     }
 
-    pub fn record_lag(&mut self, now: Instant, peer: PeerId, lag: Duration) {
-        self.lags.record_lag(now, peer, lag);
-    }
-
     /// Returns how many members share the recovery budget. While a crowd joins, most of them are not voters.
     pub fn count_members(&self, now: Instant) -> usize {
-        self.lags.count_neighbors(now).max(self.voter_count as usize)
+        self.neighborhood.count_members(now).max(self.voter_count as usize)
     }
 
     /// Returns how long an event stays covered.
     pub fn get_window(&self) -> Duration {
-        self.get_base_window().max(self.reported_window)
+        self.repair_rate.window
     }
 
     /// Returns how long an event stays covered when no receiver reports a lag.
     pub fn get_base_window(&self) -> Duration {
-        self.get_event_interval().mul_f64(WINDOW_EVENTS)
+        self.repair_rate.base_window
     }
 
     /// Spends the repair credit.

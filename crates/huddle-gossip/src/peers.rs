@@ -23,6 +23,8 @@ const ANNOUNCEMENT_COUNT: u8 = 2;
 #[derive(Default)]
 struct Peer {
     heard_at: Instant,
+    /// When it last showed that it holds the latest events, or some that this node lacks.
+    ahead_at: Instant,
     voter: Option<VoterId>,
     claimed_voter: Option<VoterId>,
     strike_count: u32,
@@ -60,6 +62,15 @@ impl Peers {
         {
             self.peers.remove(&oldest);
         }
+    }
+
+    /// Records that `peer` claims to hold the latest events, or some that this node lacks.
+    pub fn record_lead(&mut self, now: Instant, peer: PeerId) {
+        self.peers.entry(peer).and_modify(|peer| peer.ahead_at = now);
+    }
+
+    pub fn get_lead_time(&self, voter: VoterId) -> Option<Instant> {
+        Some(self.peers.get(&self.bindings.get(&voter)?.0)?.ahead_at)
     }
 
     /// Records that `peer` sent a valid event of `voter` as its own.

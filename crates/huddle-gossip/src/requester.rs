@@ -18,6 +18,7 @@ const MAX_REQUESTS_PER_GAP: u32 = 6;
 const MAX_PROMPT_GAPS: usize = 16;
 /// How many events of creators that are out of range a relay is asked for at once.
 const MAX_RELAYED_EVENTS: usize = 32;
+const MAX_LEAD_ATTEMPTS: u32 = 3;
 const IN_RANGE_WINDOW: Duration = Duration::from_secs(2);
 const MAX_REQUESTED_EVENTS: usize = 384;
 /// An upper bound on the encoded size of a range without a hash prefix.
@@ -98,8 +99,9 @@ pub(crate) fn build_request(
         gap.updated_at = now;
         max_request_count = max_request_count.max(gap.request_count);
     }
+    let ahead = list_voters_ahead(pool);
     for range in &mut ranges {
-        range.substitute = select_substitute(now, pool, &range.first);
+        range.substitute = select_substitute(now, pool, &range.first, &ahead);
     }
     abandoned.iter().for_each(|hint| pool.abandon_gap(now, hint));
     // The relay serves the first ranges, and all requesters overhear it, so they should ask for different ones.
@@ -113,31 +115,42 @@ pub(crate) fn build_request(
     (!ranges.is_empty()).then_some((ranges, relayed_count.min(MAX_RELAYED_EVENTS) as u8 + (1 << max_request_count)))
 }
 
-/// Lists the voters that were heard directly at about the last time that any voter was.
+/// Lists the voters for which `get_time` is about the latest.
+fn list_latest_voters(pool: &Pool, get_time: impl Fn(VoterId) -> Option<Instant>) -> Vec<VoterId> {
+    let times = || pool.table.get_voters().iter().filter_map(|&voter| Some((get_time(voter)?, voter)));
+    let latest = times().max().unwrap_or_default().0;
+    times().filter(|&(time, _)| latest - time < IN_RANGE_WINDOW).map(|(_, voter)| voter).collect()
+}
+
 fn list_voters_in_range(pool: &Pool) -> Vec<VoterId> {
-    let heard = || pool.table.get_voters().iter().filter_map(|&voter| Some((pool.peers.get_heard_at(voter)?, voter)));
-    let last_heard_at = heard().max().unwrap_or_default().0;
-    heard().filter(|&(at, _)| last_heard_at - at < IN_RANGE_WINDOW).map(|(_, voter)| voter).collect()
+    list_latest_voters(pool, |voter| pool.peers.get_heard_at(voter))
+}
+
+/// Lists the voters that probably hold what this node lacks.
+fn list_voters_ahead(pool: &Pool) -> Vec<VoterId> {
+    list_latest_voters(pool, |voter| pool.peers.get_lead_time(voter))
 }
 
 /// Returns the voter that answers for a creator that is a forker, a suspect, or has not answered before. It changes
 /// with each attempt, and is the same for all requesters with the same view.
-fn select_substitute(now: Instant, pool: &Pool, hint: &ParentHint) -> Option<VoterId> {
-    let is_reliable = |&voter: &VoterId| {
-        pool.peers.get_heard_at(voter).is_some_and(|heard_at| now - heard_at < IN_RANGE_WINDOW)
-            && pool.peers.is_voter_trusted(voter)
-            && !pool.forks.is_exposed(voter)
-    };
+fn select_substitute(now: Instant, pool: &Pool, hint: &ParentHint, ahead: &[VoterId]) -> Option<VoterId> {
+    let is_in_range = |voter| pool.peers.get_heard_at(voter).is_some_and(|heard_at| now - heard_at < IN_RANGE_WINDOW);
+    let is_reliable =
+        |&voter: &VoterId| is_in_range(voter) && pool.peers.is_voter_trusted(voter) && !pool.forks.is_exposed(voter);
     let creator = hint.id.voter;
     let attempt_index = pool.missing.gaps.get(hint)?.request_count.checked_sub(1 + u32::from(is_reliable(&creator)))?;
     let mut candidates = pool.forks.list_holders(hint);
     if candidates.is_empty() {
         candidates = pool.list_citing_voters(hint.id);
-        candidates.retain(|&voter| !pool.forks.is_exposed(voter));
+        // A new voter is bound to no peer until one of its events verifies.
+        let was_heard = |voter| pool.table.get_chain(voter).is_some_and(|chain| chain.direct_at.is_some());
+        candidates.retain(|&voter| (is_in_range(voter) || was_heard(voter)) && !pool.forks.is_exposed(voter));
     }
-    if candidates.is_empty() {
-        candidates
-            .extend(pool.table.get_voters().iter().copied().filter(|&voter| voter != creator).filter(is_reliable));
+    // Later attempts turn to all voters, in case those that claim to be ahead are dishonest.
+    for voters in [if attempt_index < MAX_LEAD_ATTEMPTS { ahead } else { &[] }, pool.table.get_voters()] {
+        if candidates.is_empty() {
+            candidates = voters.iter().copied().filter(|&voter| voter != creator).filter(is_reliable).collect();
+        }
     }
     // Rendezvous hashing: views that differ in a few candidates mostly still agree.
     candidates.sort_by_cached_key(|voter| Hash::compute("huddle/substitute", &(voter, creator, &hint.hash_prefix)));
@@ -155,7 +168,7 @@ fn append_event(ranges: &mut Vec<RequestedRange>, hint: &ParentHint, detail: Det
     }
 }
 
-/// Addresses a request to a random voter, preferably one of those most recently in range.
+/// Addresses a request to a random voter, preferably one that is in range and ahead of this node.
 pub(crate) fn address_request(
     pool: &Pool,
     own_voter: Option<VoterId>,
@@ -163,11 +176,16 @@ pub(crate) fn address_request(
     rng: &mut impl Rng,
 ) -> Option<Request> {
     const IN_RANGE_WEIGHT: u32 = 16;
+    const LEAD_WEIGHT: u32 = 16;
     let others: Vec<VoterId> = pool.table.get_voters().iter().copied().filter(|&id| Some(id) != own_voter).collect();
     let in_range = list_voters_in_range(pool);
+    let ahead = list_voters_ahead(pool);
     let relay = *others
         .choose_weighted(rng, |&voter| {
-            if in_range.contains(&voter) && pool.peers.is_voter_trusted(voter) { IN_RANGE_WEIGHT } else { 1 }
+            let is_ahead = !ranges.is_empty() && ahead.contains(&voter);
+            let weight =
+                if is_ahead { LEAD_WEIGHT } else { 1 } * if in_range.contains(&voter) { IN_RANGE_WEIGHT } else { 1 };
+            if pool.peers.is_voter_trusted(voter) { weight } else { 1 }
         })
         .ok()?;
     Some(Request { epoch: pool.table.epoch, relay, relay_limit, ranges })

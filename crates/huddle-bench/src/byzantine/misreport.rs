@@ -31,7 +31,7 @@ impl Hook for FalseFeedback {
 
     fn filter_frame(&mut self, context: &mut HookContext, destination: Destination, frame: &[u8]) -> bool {
         let Some(mut frame) = context.parse_frame(frame) else { return true };
-        frame.lag = Frame::MAX_LAG;
+        frame.status.lag = Frame::MAX_LAG;
         for section in &mut frame.sections {
             match section {
                 Section::Feedback(feedback) => (feedback.period_ms, feedback.loss_percent) = (u16::MAX, 100),

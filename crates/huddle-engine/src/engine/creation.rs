@@ -96,12 +96,12 @@ impl Engine {
     }
 
     /// Returns whether a quorum keeps creating events that this node cannot verify yet. It then takes its turns with
-    /// old parents, because silence would delay every block and get a present, honest voter suspended.
+    /// old parents, because silence would get a present, honest voter suspended. In a stalled group such events would
+    /// only add to the backlog.
     fn is_lagging_behind_quorum(&self, voter: VoterId) -> bool {
         let unordered_count = self.get_last_event_id(voter).sequence.saturating_sub(self.get_ordered_sequence(voter));
-        let cutoff = self.now.saturating_sub(3 * self.gossip.get_period());
         unordered_count < MAX_LAGGING_EVENT_COUNT
-            && self.gossip.count_active_voters(cutoff) >= self.ledger.roster().get_quorum()
+            && self.gossip.is_lagging(self.now)
             && (self.order.needs_blocks || self.consensus.has_unordered_payload())
     }
 

@@ -186,6 +186,16 @@ impl Coder {
             self.irregular_until = now + IRREGULAR_DURATION;
             return false;
         };
+        // A sender's window can reach further back than this node's.
+        for id in coverage.iter_ids() {
+            if self.window.get(id).is_none()
+                && let [record] = pool.table.get_records(id)
+                && let Some(bytes) = &record.compact
+            {
+                self.decoder.substitute(id, bytes);
+                self.window.restore(now, id, bytes.clone());
+            }
+        }
         self.repair_count += 1;
         let repair = ReceivedRepair {
             peer,

@@ -30,6 +30,7 @@ pub(super) struct Encoding {
     pub confidence: Confidence,
     /// Whether the creator also sent other bytes for this id, which peers may have combined instead.
     pub is_ambiguous: bool,
+    is_restored: bool,
 }
 
 impl Encoding {
@@ -61,7 +62,7 @@ impl Window {
             self.encodings.entry(id).and_modify(|held| held.is_ambiguous = true);
         }
         if held.is_none() || confidence > held_confidence {
-            self.encodings.insert(id, Encoding { bytes, confidence, is_ambiguous });
+            self.encodings.insert(id, Encoding { bytes, confidence, is_ambiguous, is_restored: false });
         }
         if held.is_none() || held_confidence < Confidence::FromCreator && confidence >= Confidence::FromCreator {
             self.arrivals.push_back((now, id));
@@ -72,6 +73,12 @@ impl Window {
             self.arrivals.pop_front();
             self.encodings.remove(&oldest);
         }
+    }
+
+    /// Keeps the verified `bytes` of an old event, which this node's own symbols do not cover again.
+    pub fn restore(&mut self, now: Instant, id: EventId, bytes: Arc<[u8]>) {
+        self.insert(now, id, bytes, Confidence::Verified);
+        self.encodings.entry(id).and_modify(|encoding| encoding.is_restored = true);
     }
 
     pub fn remove_second_hand(&mut self) {
@@ -109,7 +116,9 @@ impl Window {
 
     fn is_codable(&self, id: EventId) -> bool {
         self.get(id).is_some_and(|encoding| {
-            encoding.confidence >= Confidence::FromCreator && encoding.count_chunks() <= Repair::MAX_CHUNKS.into()
+            !encoding.is_restored
+                && encoding.confidence >= Confidence::FromCreator
+                && encoding.count_chunks() <= Repair::MAX_CHUNKS.into()
         })
     }
 }

@@ -81,8 +81,6 @@ pub struct Gossip {
     /// Requests wait until this time, unless they can ride on a turn's frame.
     request_allowed_at: Instant,
     behind_since: Option<Instant>,
-    /// For each of the last frames heard, a bit for whether it held a new event.
-    recent_event_frames: u16,
     next_summary_at: Instant,
     summary_sent_at: Instant,
     summary_heard_at: Instant,
@@ -123,7 +121,6 @@ impl Gossip {
             frontier_moved_at: now,
             request_allowed_at: now,
             behind_since: None,
-            recent_event_frames: 0,
             next_summary_at: now,
             summary_sent_at: now,
             summary_heard_at: now,
@@ -148,9 +145,6 @@ impl Gossip {
         self.pool.clear();
         self.coder = Coder::default();
         self.events.clear();
-        if self.recent_event_frames != 0 {
-            self.pacer.ignore_loss(now);
-        }
         self.pool.table.set_roster(roster);
         if let Err(error) = self.pool.table.import_anchors(anchors, frontier) {
             tracing::debug!(%error, byte_count = anchors.len(), "starting without anchors");
@@ -180,7 +174,7 @@ impl Gossip {
         self.pool.table.set_roster(roster);
         self.pool.peers.retain_voters(|voter| self.pool.table.get_chain(voter).is_some());
         self.pool.forks.retain_voters(|voter| self.pool.table.get_chain(voter).is_some());
-        self.pacer.set_voters(self.pool.table.get_voters());
+        self.pacer.set_voters(now, self.pool.table.get_voters());
         if own_voter != self.own_voter {
             self.pacer.set_phase(now, self.rng.random());
         }
@@ -292,6 +286,11 @@ impl Gossip {
         now - self.frontier_moved_at > BEHIND_TIMEOUT && self.is_group_far_ahead(now)
     }
 
+    /// Returns whether the voters in range keep creating events that this node cannot verify yet.
+    pub fn is_lagging(&self, now: Instant) -> bool {
+        self.pool.table.has_backlog() && self.pacer.neighborhood.is_group_advancing(now)
+    }
+
     /// Returns whether a peer has just named an event or an epoch that is too far ahead to replay.
     pub fn is_group_far_ahead(&self, now: Instant) -> bool {
         self.pool.far_ahead_at.is_some_and(|at| now - at < BEHIND_TIMEOUT)
@@ -314,12 +313,6 @@ impl Gossip {
     /// Returns when `voter` last had an event verified or was heard directly.
     pub fn get_last_heard(&self, voter: VoterId) -> Option<Instant> {
         self.pool.table.get_chain(voter)?.verified_at.max(self.pool.peers.get_heard_at(voter))
-    }
-
-    /// Returns how many other voters have sent this node a new event, verified or not, after `time`.
-    pub fn count_active_voters(&self, time: Instant) -> usize {
-        let chains = self.pool.table.get_voters().iter().filter_map(|&voter| self.pool.table.get_chain(voter));
-        chains.filter(|chain| chain.direct_at > Some(time)).count()
     }
 
     /// Returns how many present and retired voters this node keeps state for.

@@ -6,19 +6,16 @@ use std::time::Duration;
 
 use huddle_types::{Event, EventId, ForkProof, Instant, PeerId, VoterId};
 use rand::RngExt;
-use rustc_hash::FxHashSet;
 
 use super::Gossip;
 use crate::coding::Confidence;
 use crate::pool::{Origin, PoolOutput};
-use crate::wire::{CompactEvent, Frame, Repair, Request, Section, Summary, WireError};
+use crate::wire::{CompactEvent, Frame, FrameStatus, Repair, Request, Section, Summary, WireError};
 
 const HISTORY_DURATION: Duration = Duration::from_secs(8);
 const MAX_HISTORY_BYTES: usize = 512 * 1024;
 /// How many of the members that find a fork send both sides unasked, on average.
 const FORK_ANNOUNCER_COUNT: f64 = 6.0;
-/// Events that are missing after this long without any were cut off, and say nothing about the loss rate.
-const OUTAGE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PROMPT_REQUESTERS: usize = 8;
 const SYMBOLS_PER_LAG_REPORT: f64 = 1.0;
 
@@ -27,7 +24,6 @@ struct HeardFrame {
     peer: PeerId,
     bytes: Box<[u8]>,
     is_read: bool,
-    has_event: bool,
 }
 
 impl HeardFrame {
@@ -59,12 +55,6 @@ impl FrameHistory {
         self.frames.back().map_or(Instant::default(), |frame| frame.heard_at)
     }
 
-    /// Returns whether the latest events came from more peers than can be dishonest among `voter_count` voters.
-    fn has_honest_creator(&self, voter_count: usize) -> bool {
-        let recent = self.frames.iter().rev().take(2 * voter_count).filter(|frame| frame.has_event);
-        3 * recent.map(|frame| frame.peer).collect::<FxHashSet<_>>().len() >= voter_count
-    }
-
     fn is_mostly_unread(&self) -> bool {
         let recent = self.frames.iter().rev().take(16);
         2 * recent.clone().filter(|frame| !frame.is_read).count() > recent.len()
@@ -87,15 +77,17 @@ impl Gossip {
         }
         let is_unknown_epoch = frame == Err(WireError::UnknownEpoch);
         let has_event = is_unknown_epoch || frame.as_ref().is_ok_and(|frame| frame.event.is_some());
-        self.recent_event_frames = self.recent_event_frames << 1 | u16::from(has_event);
-        if has_event && self.unicast.is_none() {
-            self.pacer.record_heard_turn(bytes.len());
-        }
+        // On unicast media a neighbor's frames do not share this node's airtime.
+        let airtime_bytes =
+            if self.unicast.is_none() { bytes.len() as f64 + self.pacer.channel.frame_overhead_bytes } else { 0.0 };
+        let status = FrameStatus::parse(bytes);
+        self.pacer.neighborhood.record_frame(now, peer, status, airtime_bytes, has_event);
+        self.pacer.loss.record_frame(now, self.pacer.get_period());
         let result = frame.and_then(|mut frame| {
             if self.pool.peers.get_voter(peer).is_some_and(|voter| self.pool.forks.is_exposed(voter)) {
                 frame = Frame { event: frame.event, ..Frame::default() };
             }
-            self.process_lag(now, peer, frame.lag);
+            self.process_lag(now, peer, frame.status.lag);
             if self.unicast.is_none() && !frame.sections.is_empty() {
                 self.budget.charge_peer(now, peer, self.get_recovery_cost(&frame), self.pool.table.get_voters().len());
             }
@@ -106,18 +98,10 @@ impl Gossip {
         }
         let is_read = result != Err(WireError::UnknownEpoch);
         self.statistics.malformed_frames += u64::from(result.is_err());
-        self.history.push(HeardFrame { heard_at: now, peer, bytes: bytes.into(), is_read, has_event });
+        self.history.push(HeardFrame { heard_at: now, peer, bytes: bytes.into(), is_read });
         // A few frames of an unknown epoch more likely come from members that are behind.
         if !is_read && self.history.is_mostly_unread() {
             self.pool.far_ahead_at = Some(now);
-        }
-        // A group that keeps creating events can certify a checkpoint, and outruns any replay.
-        let is_group_busy = || {
-            self.recent_event_frames.count_ones() > 3 * u16::BITS / 4
-                && self.history.has_honest_creator(self.pool.table.get_voters().len())
-        };
-        if self.is_behind(now) && (is_group_busy() || self.behind_since.is_none()) {
-            self.behind_since = Some(now);
         }
     }
 
@@ -136,18 +120,16 @@ impl Gossip {
     fn process_frame(&mut self, now: Instant, peer: PeerId, frame: Frame) -> Result<(), WireError> {
         self.pool.peers.record_frame(now, peer);
         self.pool.period = self.pacer.get_period();
-        if self.is_waiting
-            && !self.is_active
-            && self.last_event_at.is_some_and(|at| now - at > OUTAGE_TIMEOUT + 4 * self.pool.period)
-        {
-            self.pacer.ignore_loss(now);
+        if frame.event.is_some() && !frame.status.has_backlog {
+            self.pool.peers.record_lead(now, peer);
         }
         if let Some(bytes) = frame.event
             && let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?
             && self.may_be_cited(now, id.voter)
         {
-            if self.pool.table.record_direct_event(now, id) {
-                self.pacer.record_direct_event(now, self.pool.count_unverified());
+            if let Some((last_heard_at, lost_count)) = self.pool.table.record_direct_event(now, id) {
+                let voter_count = self.pool.table.get_voters().len() as u32;
+                self.pacer.loss.record_direct_event(now, last_heard_at, lost_count, self.pool.period, voter_count);
             }
             self.last_event_at = Some(now);
             self.record_unicast_holder(peer, id);
@@ -198,7 +180,6 @@ impl Gossip {
 
     /// Has the group send one more symbol if the coding window covers `lag` and the recovery budget allows.
     fn process_lag(&mut self, now: Instant, peer: PeerId, lag: Duration) {
-        self.pacer.record_lag(now, peer, lag);
         if lag.is_zero() || lag > self.pacer.get_window() || self.own_voter.is_none() {
             return;
         }
@@ -215,12 +196,10 @@ impl Gossip {
         self.responder.cancel_duplicate(now, &section);
         match section {
             Section::Feedback(feedback) => {
-                if let Some(voter) = self.pool.peers.get_voter(peer) {
-                    self.pacer.record_feedback(now, voter, feedback);
-                }
+                self.pacer.record_feedback(now, peer, self.pool.peers.get_voter(peer), feedback)
             }
             Section::Request(request) => self.process_request(now, peer, request),
-            Section::Summary(summary) => self.process_summary(now, &summary),
+            Section::Summary(summary) => self.process_summary(now, peer, &summary),
             Section::CompactEvent(bytes) => self.pool.insert_compact(now, origin, self.pool.parse_compact(&bytes)?),
             Section::CitedSides(sides) => self.pool.handle_cited_sides(now, peer, sides),
             Section::Fork(headers) => self.pool.handle_fork(*headers),
@@ -286,7 +265,7 @@ impl Gossip {
         self.responder.handle_request(now, peer, &request, own_voter, &self.pool.table);
     }
 
-    fn process_summary(&mut self, now: Instant, summary: &Summary) {
+    fn process_summary(&mut self, now: Instant, peer: PeerId, summary: &Summary) {
         if self.unicast.is_none() {
             self.summary_heard_at = now;
         }
@@ -296,6 +275,9 @@ impl Gossip {
         match known.map(|(_, voters)| voters.to_vec()) {
             Some(voters) => {
                 for (voter, &sequence) in voters.into_iter().zip(&summary.sequences) {
+                    if self.pool.table.get_chain(voter).is_some_and(|chain| sequence > chain.complete) {
+                        self.pool.peers.record_lead(now, peer);
+                    }
                     self.pool.record_held_by_peer(now, EventId { voter, sequence }, Duration::ZERO);
                     // A peer may have finished the election with a forker's event that nobody cites.
                     if self.pool.forks.is_exposed(voter) && is_stalled {
@@ -353,6 +335,7 @@ impl Gossip {
             self.add_coded_event(now, event.id(), compact, Confidence::Verified);
         }
         self.coder.release_symbols(now, event.id(), &mut self.pool);
+        self.pacer.loss.record_verified_event(now, self.pool.peers.get_heard_at(event.id().voter), self.pool.period);
         let mut parents = event.body().parents.iter().map(|parent| parent.id);
         self.pacer.record_foreign_event(now, parents.find(|parent| Some(parent.voter) == self.own_voter));
         self.last_event_at = Some(now);
@@ -389,6 +372,7 @@ impl Gossip {
     pub(super) fn add_coded_event(&mut self, now: Instant, id: EventId, compact: Arc<[u8]>, confidence: Confidence) {
         if let Some(chunk_count) = self.coder.insert_event(now, id, compact, confidence)
             && self.own_voter.is_some()
+            && confidence != Confidence::Retransmitted
         {
             self.pacer.add_repair_credit(now, chunk_count);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use huddle_types::{Destination, Event, EventId, Instant, Sequence};
 use rand::RngExt;
 
-use super::Gossip;
+use super::{BEHIND_TIMEOUT, Gossip};
 use crate::coding::{Confidence, RepairPlan};
 use crate::requester::{address_request, build_request, get_next_request_time, measure_lag};
 use crate::unicast::Unicast;
@@ -24,6 +24,7 @@ const ASSUMED_JOINER_COUNT: u32 = 32;
 const MIN_REPEAT_DISTANCE: Sequence = 5;
 /// How long a node that is far behind leaves the channel to catch-up before it requests events as well.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(4);
+const BACKLOG_SKIPPED_TURNS: u32 = 2;
 
 impl Gossip {
     /// Returns the compact encoding of `event`, if it has one relative to the events that this node holds.
@@ -135,23 +136,32 @@ impl Gossip {
             self.add_request(now, &mut frame);
             self.add_summary(now, &mut frame);
         }
-        // Only after an outage: otherwise a pause causes more requests, and any member could start one with requests.
-        let is_repair_paused =
-            self.pacer.has_backlog(now) && self.budget.get_total_debt(now) > 2 * self.pacer.get_period();
-        if is_turn && !is_repair_paused {
+        if is_turn || self.pacer.is_repair_urgent() {
             self.unsent_repair = self.pacer.plan_repair(now, self.rng.random());
         }
         if let Some(plan) = self.unsent_repair.take() {
             self.add_repair(now, plan, &mut frame);
         }
         if frame.is_empty() {
+            feedback = None;
+        }
+        if !self.is_active && self.unicast.is_none() {
+            let is_following = self.pool.far_ahead_at.is_none_or(|time| now - time > BEHIND_TIMEOUT);
+            feedback = feedback.or_else(|| self.pacer.take_listener_feedback(now, is_following));
+        }
+        if frame.is_empty() && feedback.is_none() {
             return None;
         }
         frame.sections.extend(feedback.map(Section::Feedback));
         frame.sections.extend(self.pool.peers.take_announcement(now, feedback.is_some()).map(Section::Suspects));
         frame.sections.extend(self.pool.forks.take_announcements().map(Section::CitedSides));
         if self.behind_since.is_none() {
-            frame.lag = measure_lag(now, &self.pool, &self.coder, &self.pacer);
+            frame.status.lag = measure_lag(now, &self.pool, &self.coder, &self.pacer);
+        }
+        frame.status.has_backlog = self.pool.table.has_backlog();
+        // When most voters have a backlog, as after a partition, new events would only compete with it for airtime.
+        if is_turn && frame.status.has_backlog && !self.pacer.neighborhood.is_group_advancing(now) {
+            self.pacer.skip_turns(BACKLOG_SKIPPED_TURNS);
         }
         let cost = self.get_recovery_cost(&frame);
         if !cost.is_zero() {
@@ -177,8 +187,10 @@ impl Gossip {
         has_answers.then(|| {
             if self.responder.has_explicit_event(is_urgent) {
                 Instant::default()
-            } else {
+            } else if self.unicast.is_some() {
                 self.budget.get_available_time()
+            } else {
+                self.budget.get_answer_time()
             }
         })
     }

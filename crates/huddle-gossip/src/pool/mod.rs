@@ -109,11 +109,6 @@ impl Pool {
         self.fresh_since = fresh_since;
     }
 
-    /// Returns how many events are missing or wait for their parents.
-    pub fn count_unverified(&self) -> usize {
-        self.missing.gaps.len() + self.orphans.count_ids()
-    }
-
     /// Returns how many events per voter a node replays before it prefers a checkpoint.
     pub fn get_max_gap(&self) -> Sequence {
         (MAX_REPLAYED_EVENTS / self.table.get_voters().len().max(1)).min(64) as Sequence

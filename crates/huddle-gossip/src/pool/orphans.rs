@@ -68,10 +68,6 @@ impl Orphans {
         true
     }
 
-    pub fn count_ids(&self) -> usize {
-        self.orphans.len()
-    }
-
     pub fn get(&self, id: EventId) -> &[Orphan] {
         self.orphans.get(&id).map_or(&[], Vec::as_slice)
     }

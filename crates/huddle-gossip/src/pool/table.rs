@@ -140,12 +140,13 @@ impl Table {
         self.get_records(event.id).iter().find(|record| record.hash == event.hash)
     }
 
-    /// Records that `id` was heard from its creator. Returns whether that is new, and so counts as not lost.
-    pub fn record_direct_event(&mut self, now: Instant, id: EventId) -> bool {
+    /// Records that `id` was heard from its creator. Returns when the previous such event came and how many lie between,
+    /// if `id` is later.
+    pub fn record_direct_event(&mut self, now: Instant, id: EventId) -> Option<(Instant, Sequence)> {
         let is_plausible = |chain: &&mut Chain| id.sequence > chain.ordered && id.sequence.abs_diff(chain.latest) < 64;
-        let Some(chain) = self.chains.get_mut(&id.voter).filter(is_plausible) else { return false };
-        chain.direct_at = Some(now);
-        std::mem::replace(&mut chain.direct, id.sequence) != id.sequence
+        let chain = self.chains.get_mut(&id.voter).filter(is_plausible)?;
+        let previous_sequence = std::mem::replace(&mut chain.direct, id.sequence);
+        chain.direct_at.replace(now).zip(id.sequence.checked_sub(previous_sequence.saturating_add(1)))
     }
 
     /// Returns whether most voters have been heard since `start`, each with an event that verified or follows one.
@@ -155,6 +156,12 @@ impl Table {
             chain.direct_at.min(chain.verified_at) > Some(start) && chain.direct <= chain.complete.saturating_add(3)
         });
         2 * level.count() > self.get_voters().len()
+    }
+
+    /// Returns whether over a third of the voters have several events that were received and do not verify yet.
+    pub fn has_backlog(&self) -> bool {
+        let chains = self.get_voters().iter().filter_map(|&voter| self.get_chain(voter));
+        3 * chains.filter(|chain| chain.latest.saturating_sub(chain.complete) > 1).count() > self.get_voters().len()
     }
 
     pub fn add_roster(&mut self, roster: &Roster) {

@@ -10,9 +10,10 @@ use super::{CompactEvent, Coverage, Detail, EpochTable, ExplicitEvent, ParentHin
 const HAS_EVENT: u8 = 1 << 7;
 const HAS_REPAIR: u8 = 1 << 6;
 const HAS_SECTIONS: u8 = 1 << 5;
-const LAG_MASK: u8 = HAS_SECTIONS - 1;
+const HAS_BACKLOG: u8 = 1 << 4;
+const LAG_MASK: u8 = HAS_BACKLOG - 1;
 /// The header holds the square root of the lag in this unit, so that short lags are precise.
-const LAG_UNIT: Duration = Duration::from_millis(5);
+const LAG_UNIT: Duration = Duration::from_millis(20);
 
 /// Random linear combinations of recent events.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -43,6 +44,37 @@ pub struct Feedback {
     pub period_ms: u16,
     /// The percentage of events that this voter does not hear from their creator.
     pub loss_percent: u8,
+    /// The longest recent interval in which it heard nothing of a busy group.
+    pub fade_ms: u16,
+    /// The number of voters in range, who alone can repair that loss.
+    pub audible_count: u8,
+}
+
+impl Feedback {
+    pub(crate) fn get_loss(&self) -> f64 {
+        f64::from(self.loss_percent) / 100.0
+    }
+}
+
+/// What every frame says about its sender. It can be read without the sender's roster.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct FrameStatus {
+    /// The age of the oldest event for which the sender lacks repair data; rounded up, at most [`Frame::MAX_LAG`].
+    pub lag: Duration,
+    /// Whether the sender cannot verify the latest events of many voters.
+    pub has_backlog: bool,
+}
+
+impl FrameStatus {
+    pub(crate) fn parse(frame: &[u8]) -> Self {
+        let header = frame.first().copied().unwrap_or(0);
+        Self { lag: LAG_UNIT * u32::from(header & LAG_MASK).pow(2), has_backlog: header & HAS_BACKLOG != 0 }
+    }
+
+    fn encode(self) -> u8 {
+        let lag_field = self.lag.min(Frame::MAX_LAG).div_duration_f64(LAG_UNIT).sqrt().ceil() as u8;
+        lag_field | if self.has_backlog { HAS_BACKLOG } else { 0 }
+    }
 }
 
 /// Consecutive events of one voter that the sender of a [`Request`] lacks.
@@ -124,8 +156,8 @@ pub enum Section {
 /// The plaintext of one gossip datagram.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Frame {
-    /// The age of the oldest event for which the sender lacks repair data; rounded up, at most [`Frame::MAX_LAG`].
-    pub lag: Duration,
+    /// The state of the sender.
+    pub status: FrameStatus,
     /// The occasional parts.
     pub sections: Vec<Section>,
     /// The sender's new event: an encoded [`CompactEvent`].
@@ -153,7 +185,7 @@ impl Frame {
 
     /// Returns the frame's bytes.
     pub fn encode(&self, epochs: &EpochTable) -> Vec<u8> {
-        let mut bytes = vec![self.lag.min(Self::MAX_LAG).div_duration_f64(LAG_UNIT).sqrt().ceil() as u8];
+        let mut bytes = vec![self.status.encode()];
         if !self.sections.is_empty() {
             bytes[0] |= HAS_SECTIONS;
             bytes.extend(codec::encode(&self.sections));
@@ -185,8 +217,8 @@ impl Frame {
 
     /// Parses a frame.
     pub fn parse(bytes: &[u8], epochs: &EpochTable) -> Result<Self, WireError> {
+        let mut frame = Self { status: FrameStatus::parse(bytes), ..Self::default() };
         let (&header, mut bytes) = bytes.split_first().ok_or(WireError::Malformed)?;
-        let mut frame = Self { lag: LAG_UNIT * u32::from(header & LAG_MASK).pow(2), ..Self::default() };
         if header & HAS_SECTIONS != 0 {
             frame.sections = codec::decode_prefix(&mut bytes)?;
         }
