@@ -9,7 +9,7 @@ use std::time::Duration;
 use huddle_types::{Instant, Sequence};
 
 const INITIAL_LOSS: f64 = 0.2;
-const INITIAL_EVENT_COUNT: f64 = 32.0;
+const INITIAL_EVENT_COUNT: f64 = 96.0;
 const DECAY_PER_EVENT: f64 = 1.0 - 1.0 / 1024.0;
 /// A voter that is not heard for this many periods is out of range.
 const RANGE_TIMEOUT_PERIODS: u32 = 12;

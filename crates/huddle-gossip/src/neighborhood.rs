@@ -7,6 +7,7 @@ use std::time::Duration;
 use huddle_link::PeerTable;
 use huddle_types::{Instant, PeerId};
 
+use crate::repair_rate::Need;
 use crate::wire::{Feedback, FrameStatus};
 
 const MIN_NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(4);
@@ -27,7 +28,7 @@ struct Neighbor {
     /// The mean airtime in bytes from one of its turns to the next, and the airtime since the last.
     turn_bytes: f64,
     later_bytes: f64,
-    feedback: Option<(Instant, Feedback)>,
+    need: Option<(Instant, Need)>,
 }
 
 #[derive(Default)]
@@ -69,8 +70,9 @@ impl Neighborhood {
         }
     }
 
-    pub fn record_feedback(&mut self, now: Instant, peer: PeerId, feedback: Feedback) {
-        self.neighbors.get_or_insert(now, peer).feedback = Some((now, feedback));
+    /// Records the `feedback` of `peer`, at a time when `active_count` voters create events.
+    pub fn record_feedback(&mut self, now: Instant, peer: PeerId, feedback: Feedback, active_count: usize) {
+        self.neighbors.get_or_insert(now, peer).need = Some((now, Need::new(feedback, active_count)));
     }
 
     fn get_timeout(&self) -> Duration {
@@ -121,9 +123,9 @@ impl Neighborhood {
         (lower_bound, (sizes.len() >= min_count && mean > 0.0).then_some(mean))
     }
 
-    pub fn iter_feedback(&self, now: Instant) -> impl Iterator<Item = Feedback> {
+    pub fn iter_needs(&self, now: Instant) -> impl Iterator<Item = Need> {
         let timeout = FEEDBACK_TIMEOUT_FACTOR * self.get_timeout();
-        let reports = self.iter_recent(now).filter_map(|neighbor| neighbor.feedback);
-        reports.filter(move |&(time, _)| now - time < timeout).map(|(_, feedback)| feedback)
+        let reports = self.iter_recent(now).filter_map(|neighbor| neighbor.need);
+        reports.filter(move |&(time, _)| now - time < timeout).map(|(_, need)| need)
     }
 }

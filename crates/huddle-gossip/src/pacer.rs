@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use huddle_types::{ChannelEstimate, EventId, Instant, PeerId, VoterId};
+use huddle_types::{ChannelEstimate, EventId, Instant, VoterId};
 
 use crate::coding::RepairPlan;
 use crate::loss_meter::LossMeter;
@@ -245,9 +245,8 @@ impl Pacer {
         }
     }
 
-    /// Records the `feedback` of `peer`, which is `voter` if it has a vote.
-    pub fn record_feedback(&mut self, now: Instant, peer: PeerId, voter: Option<VoterId>, feedback: Feedback) {
-        self.neighborhood.record_feedback(now, peer, feedback);
+    /// Records the `feedback` of a member, which is `voter` if it has a vote.
+    pub fn record_feedback(&mut self, now: Instant, voter: Option<VoterId>, feedback: Feedback) {
         self.feedback.extend(voter.map(|voter| (voter, feedback)));
         // A node without turns needs the period too, to read repair data.
         if now - self.last_turn_at > 2 * self.period && now - self.updated_at > self.period / 2 {
@@ -310,7 +309,7 @@ impl Pacer {
             common_fade: Duration::from_millis(fades[(fades.len() * 2).saturating_sub(1) / 3].into()),
         };
         self.repair_rate =
-            RepairRate::compute(&demand, self.neighborhood.iter_feedback(now).filter(|_| self.link_count == 0));
+            RepairRate::compute(&demand, self.neighborhood.iter_needs(now).filter(|_| self.link_count == 0));
         self.neighborhood.set_schedule(self.period, self.voter_count as usize);
         self.updated_at = now;
     }

@@ -22,7 +22,7 @@ const UNUSUAL_NEED_FRACTION: f64 = 0.65;
 /// The part of the symbols for such a neighbor that does not help it.
 const UNUSUAL_WASTE: f64 = 0.2;
 /// A member that hears a smaller fraction of the voters is at least two hops from the others.
-const HIDDEN_FRACTION: f64 = 0.6;
+const HIDDEN_FRACTION: f64 = 0.55;
 const ASSUMED_DELIVERY: f64 = 0.8;
 /// A receiver that lacks more events takes longer to collect their equations.
 const WINDOW_EVENTS_PER_NEEDED_RATIO: f64 = 56.0;
@@ -32,6 +32,25 @@ const MAX_WINDOW_EVENTS: f64 = 480.0;
 const WINDOW_PER_FADE: f64 = 3.0;
 /// Jitter reorders frames, and a gap that outlives the window costs a round trip.
 const WINDOW_PER_ROUND_TRIP: f64 = 0.6;
+
+/// What one neighbor lacks.
+#[derive(Clone, Copy)]
+pub(crate) struct Need {
+    loss: f64,
+    /// The fraction of the voters that it hears, and that would send more symbols for it.
+    sender_fraction: f64,
+}
+
+impl Need {
+    /// Interprets `feedback` while `active_count` voters create events.
+    pub fn new(feedback: Feedback, active_count: usize) -> Self {
+        let sender_fraction = (f64::from(feedback.audible_count.max(1)) / active_count as f64).min(1.0);
+        // Such a member cannot measure its loss until it follows the group.
+        let hidden_loss =
+            if sender_fraction < HIDDEN_FRACTION { 1.0 - sender_fraction * ASSUMED_DELIVERY } else { 0.0 };
+        Self { loss: feedback.get_loss().max(hidden_loss), sender_fraction }
+    }
+}
 
 /// The timing and the reports from which a [`RepairRate`] is derived.
 pub(crate) struct RepairDemand {
@@ -59,8 +78,8 @@ fn compute_needed_ratio(loss: f64) -> f64 {
 }
 
 impl RepairRate {
-    /// Serves the common loss, and the highest loss among `reports` that the group can afford.
-    pub fn compute(demand: &RepairDemand, reports: impl Iterator<Item = Feedback>) -> Self {
+    /// Serves the common loss, and the highest loss among `needs` that the group can afford.
+    pub fn compute(demand: &RepairDemand, needs: impl Iterator<Item = Need>) -> Self {
         let event_interval = demand.period / demand.voter_count;
         let max_window = Frame::MAX_LAG.min(event_interval.mul_f64(MAX_WINDOW_EVENTS));
         let get_window = |loss: f64| {
@@ -77,13 +96,7 @@ impl RepairRate {
         let surplus = surplus_factor * needed_ratio.sqrt() * if is_fading { FADING_SURPLUS_FACTOR } else { 1.0 };
         let common_ratio = needed_ratio + REPAIR_WASTE * needed_ratio.powi(2) + surplus;
         let (mut ratio, mut loss) = (common_ratio, demand.common_loss);
-        for report in reports {
-            let sender_fraction = (f64::from(report.audible_count.max(1)) / f64::from(demand.voter_count)).min(1.0);
-            // A group that advances has a quorum of active voters. A member that hears fewer cannot measure its loss
-            // until it follows them.
-            let hidden_loss =
-                if sender_fraction < HIDDEN_FRACTION { 1.0 - sender_fraction * ASSUMED_DELIVERY } else { 0.0 };
-            let reported_loss = report.get_loss().max(hidden_loss);
+        for Need { loss: reported_loss, sender_fraction } in needs {
             let needed_ratio = compute_needed_ratio(reported_loss);
             let reported_ratio = needed_ratio * (1.0 + UNUSUAL_WASTE) + surplus_factor * needed_ratio.sqrt();
             if needed_ratio > UNUSUAL_NEED_FRACTION * common_ratio

@@ -208,7 +208,11 @@ impl Engine {
                 !membership.is_resuming && (self.creator.voter.is_none() || membership.is_retiring)
             }),
         };
-        if is_needed {
+        if is_needed && !self.gossip.is_following(self.now) {
+            // It would not notice its admission in time, and the group would have to suspend it again.
+            self.lifecycle.outbox_retry_at = Some(self.now + self.gossip.get_period());
+            self.set_deadline(self.lifecycle.outbox_retry_at);
+        } else if is_needed {
             let resume = self.ledger.prepare_resume(self.rng.random());
             self.recovery.own_resume = Some(resume.clone());
             self.queue_operation(resume);

@@ -286,6 +286,11 @@ impl Gossip {
         now - self.frontier_moved_at > BEHIND_TIMEOUT && self.is_group_far_ahead(now)
     }
 
+    /// Returns whether this node verifies events about as fast as they arrive.
+    pub fn is_following(&self, now: Instant) -> bool {
+        !self.pool.table.has_backlog() && !self.is_group_far_ahead(now)
+    }
+
     /// Returns whether the voters in range keep creating events that this node cannot verify yet.
     pub fn is_lagging(&self, now: Instant) -> bool {
         self.pool.table.has_backlog() && self.pacer.neighborhood.is_group_advancing(now)

@@ -196,7 +196,9 @@ impl Gossip {
         self.responder.cancel_duplicate(now, &section);
         match section {
             Section::Feedback(feedback) => {
-                self.pacer.record_feedback(now, peer, self.pool.peers.get_voter(peer), feedback)
+                let active_count = self.pool.table.count_active_voters(now.saturating_sub(3 * self.pool.period));
+                self.pacer.neighborhood.record_feedback(now, peer, feedback, active_count);
+                self.pacer.record_feedback(now, self.pool.peers.get_voter(peer), feedback);
             }
             Section::Request(request) => self.process_request(now, peer, request),
             Section::Summary(summary) => self.process_summary(now, peer, &summary),

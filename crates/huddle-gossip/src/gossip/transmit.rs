@@ -6,7 +6,7 @@ use std::time::Duration;
 use huddle_types::{Destination, Event, EventId, Instant, Sequence};
 use rand::RngExt;
 
-use super::{BEHIND_TIMEOUT, Gossip};
+use super::Gossip;
 use crate::coding::{Confidence, RepairPlan};
 use crate::requester::{address_request, build_request, get_next_request_time, measure_lag};
 use crate::unicast::Unicast;
@@ -146,7 +146,7 @@ impl Gossip {
             feedback = None;
         }
         if !self.is_active && self.unicast.is_none() {
-            let is_following = self.pool.far_ahead_at.is_none_or(|time| now - time > BEHIND_TIMEOUT);
+            let is_following = !self.is_group_far_ahead(now);
             feedback = feedback.or_else(|| self.pacer.take_listener_feedback(now, is_following));
         }
         if frame.is_empty() && feedback.is_none() {

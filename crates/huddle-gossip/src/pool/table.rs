@@ -158,10 +158,20 @@ impl Table {
         2 * level.count() > self.get_voters().len()
     }
 
-    /// Returns whether over a third of the voters have several events that were received and do not verify yet.
+    /// Returns whether several received events do not verify yet, for over a third of the voters that have been in range.
     pub fn has_backlog(&self) -> bool {
         let chains = self.get_voters().iter().filter_map(|&voter| self.get_chain(voter));
-        3 * chains.filter(|chain| chain.latest.saturating_sub(chain.complete) > 1).count() > self.get_voters().len()
+        let weights = chains.map(|chain| match chain.latest.saturating_sub(chain.complete) {
+            2.. => 2,
+            _ => -i32::from(chain.direct_at.is_some()),
+        });
+        weights.sum::<i32>() > 0
+    }
+
+    /// Returns how many voters have had an event verified since `start`.
+    pub fn count_active_voters(&self, start: Instant) -> usize {
+        let chains = self.get_voters().iter().filter_map(|&voter| self.get_chain(voter));
+        chains.filter(|chain| chain.verified_at > Some(start)).count()
     }
 
     pub fn add_roster(&mut self, roster: &Roster) {
