@@ -352,8 +352,8 @@ impl Pacer {
         self.repair_rate.base_window
     }
 
-    /// Spends the repair credit.
-    pub fn plan_repair(&mut self, now: Instant, salt: u8) -> Option<RepairPlan> {
+    /// Spends the repair credit on a frame, which holds the last own event if `has_event`.
+    pub fn plan_repair(&mut self, has_event: bool, salt: u8) -> Option<RepairPlan> {
         if !self.has_repair_credit() {
             return None;
         }
@@ -363,7 +363,7 @@ impl Pacer {
             window: self.get_window(),
             period: self.period,
             round_trip: self.round_trip,
-            frame_event: self.uncited.back().filter(|&&(_, sent_at)| sent_at == now).map(|&(id, _)| id),
+            frame_event: self.uncited.back().filter(|_| has_event).map(|&(id, _)| id),
             symbol_count,
             salt,
         })

@@ -111,9 +111,7 @@ impl Engine {
             self.call_catch_up(CatchUp::handle_timeout)?;
             self.handle_catch_up_outputs()?;
         }
-        if self.catch_up.needs_checkpoint() {
-            self.gossip.postpone_requests(self.now);
-        }
+        self.gossip.set_catching_up(self.catch_up.needs_checkpoint());
         self.process_missed_records()
     }
 

@@ -80,7 +80,7 @@ pub struct Gossip {
     frontier_moved_at: Instant,
     /// Requests wait until this time, unless they can ride on a turn's frame.
     request_allowed_at: Instant,
-    behind_since: Option<Instant>,
+    is_catching_up: bool,
     next_summary_at: Instant,
     summary_sent_at: Instant,
     summary_heard_at: Instant,
@@ -120,7 +120,7 @@ impl Gossip {
             last_event_at: None,
             frontier_moved_at: now,
             request_allowed_at: now,
-            behind_since: None,
+            is_catching_up: false,
             next_summary_at: now,
             summary_sent_at: now,
             summary_heard_at: now,
@@ -205,7 +205,6 @@ impl Gossip {
             self.pool.table.get_chain(voter).is_none_or(|chain| sequence.saturating_add(margin) < chain.complete)
         });
         self.frontier_moved_at = now;
-        self.behind_since = None;
     }
 
     /// Drops the events that are well below the `frontier` of a certified checkpoint.
@@ -276,9 +275,9 @@ impl Gossip {
         self.is_active && self.turn_frame.is_none() && (self.is_waking || now >= self.pacer.get_next_turn())
     }
 
-    /// Leaves the channel to catch-up for a few more seconds, unless the frontier moves.
-    pub fn postpone_requests(&mut self, now: Instant) {
-        self.behind_since = Some(now);
+    /// Sets whether this node is fetching a checkpoint. It then requests no events, unless the group waits for it.
+    pub fn set_catching_up(&mut self, is_catching_up: bool) {
+        self.is_catching_up = is_catching_up;
     }
 
     /// Returns whether a checkpoint is probably cheaper than the missing events. Peers can fake the evidence.

@@ -22,8 +22,6 @@ const ASSUMED_JOINER_COUNT: u32 = 32;
 /// How many own events lie between two that are repeated unasked. Congestion makes every event overdue, and repeating
 /// them all would sustain it.
 const MIN_REPEAT_DISTANCE: Sequence = 5;
-/// How long a node that is far behind leaves the channel to catch-up before it requests events as well.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(4);
 const BACKLOG_SKIPPED_TURNS: u32 = 2;
 
 impl Gossip {
@@ -137,7 +135,7 @@ impl Gossip {
             self.add_summary(now, &mut frame);
         }
         if is_turn || self.pacer.is_repair_urgent() {
-            self.unsent_repair = self.pacer.plan_repair(now, self.rng.random());
+            self.unsent_repair = self.pacer.plan_repair(frame.event.is_some(), self.rng.random());
         }
         if let Some(plan) = self.unsent_repair.take() {
             self.add_repair(now, plan, &mut frame);
@@ -155,7 +153,7 @@ impl Gossip {
         frame.sections.extend(feedback.map(Section::Feedback));
         frame.sections.extend(self.pool.peers.take_announcement(now, feedback.is_some()).map(Section::Suspects));
         frame.sections.extend(self.pool.forks.take_announcements().map(Section::CitedSides));
-        if self.behind_since.is_none() {
+        if !self.is_catching_up {
             frame.status.lag = measure_lag(now, &self.pool, &self.coder, &self.pacer);
         }
         frame.status.has_backlog = self.pool.table.has_backlog();
@@ -196,11 +194,13 @@ impl Gossip {
     }
 
     fn get_request_time(&self) -> Option<Instant> {
+        if self.is_catching_up && self.pacer.neighborhood.is_group_advancing(self.history.get_last_heard()) {
+            return None;
+        }
         let due = get_next_request_time(&self.pool, &self.pacer)?.max(self.budget.get_available_time());
         // A node that hears nothing while the group is busy is in a fade, and would not hear the answer either.
         let is_deaf = self.is_active && self.history.get_last_heard() < due;
-        let due = if is_deaf { due + 2 * self.pacer.get_round_trip() } else { due };
-        Some(self.behind_since.map_or(due, |since| due.max(since + CATCH_UP_TIMEOUT)))
+        Some(if is_deaf { due + 2 * self.pacer.get_round_trip() } else { due })
     }
 
     /// Returns when a node that waits in vain for events next asks a peer for its summary.

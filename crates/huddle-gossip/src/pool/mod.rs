@@ -274,6 +274,11 @@ impl Pool {
                 self.outputs.push_back(PoolOutput::Fork(Box::new(proof)));
             }
         }
+        for forged in self.mismatched.iter().filter(|other| other.id == id && !other.event.has_content_of(&event)) {
+            if let Origin::Retransmission(peer) = forged.origin {
+                self.peers.record_audit(now, peer, false);
+            }
+        }
         if let Origin::Creator(peer) = origin {
             self.peers.bind_voter(now, peer, id.voter);
         }
@@ -329,8 +334,10 @@ impl Pool {
         if let (Detail::Hashes, Some(peer)) = (orphan.event.get_detail(), orphan.origin.get_peer()) {
             self.peers.mute_peer(now, peer);
         }
-        // A fork among the parents explains why a creator's own event does not verify.
+        // A fork among the parents explains why a creator's own event does not verify. A compact event also fails if this
+        // node lacks part of its self-parent's ancestry, so its sender is judged once the event has verified.
         if let Origin::Retransmission(peer) = orphan.origin
+            && orphan.compact.is_none()
             && !self.forks.has_recent_fork(now)
         {
             self.peers.record_audit(now, peer, false);

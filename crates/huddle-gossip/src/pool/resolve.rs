@@ -30,6 +30,12 @@ impl WireEvent {
         }
     }
 
+    /// Returns whether the entries and the signature are those of `event`.
+    pub fn has_content_of(&self, event: &Event) -> bool {
+        let (Self::Compact(CompactEvent { payload, .. }) | Self::Explicit(ExplicitEvent { payload, .. })) = self;
+        *payload == event.body().payload && self.get_signature() == event.signed_header().signature
+    }
+
     pub fn cites_voter(&self, voter: VoterId) -> bool {
         match self {
             Self::Compact(event) => event.voter == voter || event.parents.iter().any(|parent| parent.0 == voter),

@@ -126,7 +126,7 @@ fn a_returning_member_continues_from_anchors_and_overheard_frames() {
     network.run_for(5 * SECOND);
     assert!(!network.members[0].gossip.is_behind(network.now));
     network.radio.set_fault(network.now, PeerId(0), RadioFault::Disconnect(false));
-    network.members[0].gossip.postpone_requests(network.now);
+    network.members[0].gossip.set_catching_up(true);
     network.run_for(2 * SECOND);
     let frontier = network.members[1].consensus.state().frontier.clone();
     let anchors = network.members[1].gossip.export_anchors(&frontier);

@@ -335,11 +335,7 @@ impl ChannelEstimator {
     }
 
     fn fit_local_model(&mut self) {
-        // Senders out of range may well send less than those in range, and overestimating them overloads the channel.
-        let exponent = if self.medium == Medium::Broadcast { 0.5 } else { 1.0 };
-        let Some(model) = self.samples.fit_model(self.get_topology().get_hidden_factor().powf(exponent)) else {
-            return;
-        };
+        let Some(model) = self.samples.fit_model(self.get_topology().get_hidden_factor()) else { return };
         let frame = self.get_mean_frame();
         let saturation = self.saturation.filter(|(_, limit)| {
             model.compute_airtime_s(frame) < SATURATION_TOLERANCE * limit.compute_airtime_s(frame)
