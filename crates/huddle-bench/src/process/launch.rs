@@ -34,6 +34,13 @@ pub(crate) fn describe_launch(
     Ok(launch)
 }
 
+/// Runs `launch` through `nice`, which keeps the process id and covers every thread.
+pub(crate) fn lower_priority(mut launch: NodeLaunch, niceness: u8) -> NodeLaunch {
+    let program = std::mem::replace(&mut launch.program, "nice".into());
+    launch.arguments.splice(..0, ["-n".to_owned(), niceness.to_string(), program.display().to_string()]);
+    launch
+}
+
 pub(crate) fn get_pid(process: &NodeProcess) -> Option<Pid> {
     Pid::from_raw(process.get_pid()?.cast_signed())
 }

@@ -21,7 +21,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-pub(crate) use self::launch::{describe_launch, get_pid, prepare_launcher};
+pub(crate) use self::launch::{describe_launch, get_pid, lower_priority, prepare_launcher};
 use self::resources::NodeUsage;
 pub(crate) use self::resources::{UsageMeter, summarize_usage};
 use self::worker::{Job, Worker};

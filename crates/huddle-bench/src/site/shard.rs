@@ -22,7 +22,7 @@ use super::result::{RunParameters, ShardResult, ShardSummary};
 use super::scenario::{SiteScenario, SiteTransport};
 use super::transfers::Schedule;
 use crate::analysis::Distribution;
-use crate::process::{UsageMeter, describe_launch, prepare_launcher, summarize_usage};
+use crate::process::{UsageMeter, describe_launch, lower_priority, prepare_launcher, summarize_usage};
 use crate::scenario::Override;
 
 const JOURNAL_SYNC_INTERVAL: Duration = Duration::from_millis(250);
@@ -61,6 +61,9 @@ pub struct ShardOptions {
     /// Directory for the shard's result
     #[arg(long = "output", value_name = "DIR")]
     output_directory: PathBuf,
+    /// Niceness of the nodes relative to the shard, so that busy nodes do not starve its emulators and the kernel
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u8).range(..20))]
+    node_niceness: u8,
     /// Path of the `huddle` binary [default: next to this program]
     #[arg(long, value_name = "PATH")]
     huddle: Option<PathBuf>,
@@ -207,7 +210,7 @@ pub async fn run_shard(options: ShardOptions) -> Result<()> {
     for (&device, _) in shard.placement.devices.iter().filter(|(_, location)| location.shard == index) {
         let (directory, transport) = (run_directory.join(format!("d{device}")), shard.get_transport(device, &options)?);
         let launch = describe_launch(&program, &directory, &transport, shard.plan.devices[device].behavior)?;
-        tasks.spawn(Device::new(shard.clone(), device, launch).follow_plan());
+        tasks.spawn(Device::new(shard.clone(), device, lower_priority(launch, options.node_niceness)).follow_plan());
     }
     let (device_count, remaining_s) = (tasks.len(), run.scenario.get_end_s() - shard.read_clock_s());
     eprintln!(

@@ -22,7 +22,7 @@ fn run_shards(directory: &Path) {
     let shards = [0, 1].map(|index| {
         let arguments = format!(
             "shard site.toml --index {index} --hosts 127.0.0.1,127.0.0.1 --bind 127.0.0.1 --base-port {port} \
-             --start-at {start_unix_s} --data data --output results"
+             --start-at {start_unix_s} --node-niceness 0 --data data --output results"
         );
         Command::new(PROGRAM).current_dir(directory).args(arguments.split(' ')).spawn().unwrap()
     });
