@@ -23,7 +23,7 @@ use tokio::task::JoinSet;
 
 pub(crate) use self::launch::{describe_launch, get_pid, lower_priority, prepare_launcher};
 use self::resources::NodeUsage;
-pub(crate) use self::resources::{UsageMeter, summarize_usage};
+pub(crate) use self::resources::{UsageMeter, compute_cpu_wait_ratio, summarize_usage};
 use self::worker::{Job, Worker};
 use crate::backend::{Backend, Command, NodeId, NodeSpec, Observation, Outcome, ResourceUsage};
 use crate::scenario::Scenario;

@@ -114,6 +114,12 @@ fn read_process(pid: Pid) -> Option<(Counters, u64)> {
     Some((counters, Status::from_file(format!("/proc/{pid}/status")).ok()?.vmhwm? * 1024))
 }
 
+/// Returns the time for which `nodes` waited for a core, per unit of their CPU time.
+pub(crate) fn compute_cpu_wait_ratio(nodes: &[NodeUsage]) -> f64 {
+    let cpu_s: f64 = nodes.iter().map(|node| node.counters.user_cpu_s + node.counters.system_cpu_s).sum();
+    if cpu_s > 0.0 { nodes.iter().map(|node| node.counters.run_queue_s).sum::<f64>() / cpu_s } else { 0.0 }
+}
+
 /// Combines the honest nodes' usage with the emulator's own figures.
 pub(crate) fn summarize_usage(nodes: &[NodeUsage], emulator: Option<&EmulatorStatistics>) -> ResourceUsage {
     let honest_nodes = nodes.iter().filter(|node| node.is_honest);
@@ -134,7 +140,7 @@ pub(crate) fn summarize_usage(nodes: &[NodeUsage], emulator: Option<&EmulatorSta
         ("system_cpu_cores_mean", json!(compute_rate(|counters| counters.system_cpu_s))),
         ("written_bytes_per_s", json!(compute_rate(|counters| counters.written_bytes))),
         ("wakeups_per_s", json!(compute_rate(|counters| counters.wakeup_count))),
-        ("run_queue_ratio", json!(compute_rate(|counters| counters.run_queue_s))),
+        ("cpu_wait_ratio", json!(compute_cpu_wait_ratio(nodes))),
         ("emulator_lateness_ms", json!(lateness_ms)),
     ];
     let overload_note = emulator.filter(|emulator| emulator.lateness_p99 > MAX_EXPECTED_LATENESS).map(|emulator| {

@@ -19,8 +19,6 @@ use super::result::{MemberResult, RESULT_FILE_SUFFIX, RunParameters, ShardResult
 use super::scenario::SiteTransport;
 use crate::analysis::Distribution;
 
-/// A shard whose timers or emulators ran later than this at p99, or whose syncs took longer, limited the latency that it measured.
-const MAX_HARNESS_LATENESS_MS: f64 = 25.0;
 /// The number of violations and of node failures that the text form shows.
 const MAX_DISPLAYED_COUNT: usize = 10;
 
@@ -80,10 +78,7 @@ pub fn merge_results(paths: &[PathBuf]) -> Result<SiteReport> {
     report.device_count = placement.devices.len();
     report.missing_shards = (0..shard_count).filter(|index| !shards.contains_key(index)).collect();
     report.shards = shards.into_values().collect();
-    let overloaded = report.shards.iter().filter(|shard| {
-        let delays_ms = [shard.timer_lateness_p99_ms, shard.emulator_lateness_p99_ms, shard.sync_p99_ms];
-        delays_ms.iter().any(|&delay_ms| delay_ms > MAX_HARNESS_LATENESS_MS)
-    });
+    let overloaded = report.shards.iter().filter(|shard| shard.is_overloaded());
     report.overloaded_shards = overloaded.map(|shard| shard.index).collect();
     Ok(report)
 }
@@ -177,7 +172,7 @@ impl SiteReport {
         writeln!(
             formatter,
             "maxima over shards: nodes_per_core={:.1} cpu_cores_per_node={:.4} harness_cpu_cores={:.2} rss_bytes={} \
-             timer_lateness_p99_ms={:.1} emulator_lateness_p99_ms={:.1} sync_p99_ms={:.1}",
+             timer_lateness_p99_ms={:.1} emulator_lateness_p99_ms={:.1} sync_p99_ms={:.1} cpu_wait_ratio={:.2}",
             find_max(|shard| shard.device_count as f64 / shard.core_count as f64),
             find_max(|shard| shard.resources.cpu_cores_mean.unwrap_or(0.0)),
             find_max(|shard| shard.harness_cpu_cores),
@@ -185,6 +180,7 @@ impl SiteReport {
             find_max(|shard| shard.timer_lateness_p99_ms),
             find_max(|shard| shard.emulator_lateness_p99_ms),
             find_max(|shard| shard.sync_p99_ms),
+            find_max(|shard| shard.cpu_wait_ratio),
         )?;
         let failures =
             self.shards.iter().flat_map(|shard| shard.node_failures.iter().map(move |failure| (shard, failure)));

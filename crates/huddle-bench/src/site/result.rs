@@ -20,6 +20,10 @@ use crate::backend::ResourceUsage;
 pub(super) const RESULT_FILE_SUFFIX: &str = ".shard.json.gz";
 /// A result lists about this many of a group's transfers at most, evenly spaced. Counts and sums cover all of them.
 const MAX_SAMPLES_PER_GROUP: usize = 6000;
+/// Limit on the p99 of each delay of a shard that is not overloaded.
+const MAX_DELAY_MS: f64 = 25.0;
+/// Limit on its [`ShardSummary::cpu_wait_ratio`]. A machine at a third of its capacity has about 0.2.
+const MAX_CPU_WAIT_RATIO: f64 = 1.0;
 
 /// What all shards of one run have in common.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -51,9 +55,19 @@ pub(super) struct ShardSummary {
     pub sync_p99_ms: f64,
     /// The CPU time of the shard's own process under load, emulators included, in cores.
     pub harness_cpu_cores: f64,
+    /// The time for which the nodes waited for a core under load, per unit of their CPU time.
+    pub cpu_wait_ratio: f64,
     pub resources: ResourceUsage,
     /// The first failure of each process that had one.
     pub node_failures: BTreeMap<usize, String>,
+}
+
+impl ShardSummary {
+    /// Returns whether the machine, not the radio, limited the latency that the shard measured.
+    pub fn is_overloaded(&self) -> bool {
+        let delays_ms = [self.timer_lateness_p99_ms, self.emulator_lateness_p99_ms, self.sync_p99_ms];
+        delays_ms.iter().any(|&delay_ms| delay_ms > MAX_DELAY_MS) || self.cpu_wait_ratio > MAX_CPU_WAIT_RATIO
+    }
 }
 
 /// What one honest member reported about one group.

@@ -22,7 +22,9 @@ use super::result::{RunParameters, ShardResult, ShardSummary};
 use super::scenario::{SiteScenario, SiteTransport};
 use super::transfers::Schedule;
 use crate::analysis::Distribution;
-use crate::process::{UsageMeter, describe_launch, lower_priority, prepare_launcher, summarize_usage};
+use crate::process::{
+    UsageMeter, compute_cpu_wait_ratio, describe_launch, lower_priority, prepare_launcher, summarize_usage,
+};
 use crate::scenario::Override;
 
 const JOURNAL_SYNC_INTERVAL: Duration = Duration::from_millis(250);
@@ -217,6 +219,12 @@ pub async fn run_shard(options: ShardOptions) -> Result<()> {
         "shard {index}: {device_count} of {} nodes; the run ends in {remaining_s:.0} s",
         shard.placement.devices.len()
     );
+    if shard.started_s > 0.0 {
+        eprintln!(
+            "shard {index}: the run began {:.0} s ago; founders here do not create the groups that have opened since",
+            shard.started_s
+        );
+    }
     let journal_task = tokio::spawn(shard.clone().sync_journal());
     shard.sleep_until(run.scenario.get_load_start_s()).await;
     emulators.iter().for_each(Emulator::reset_lateness);
@@ -246,6 +254,7 @@ pub async fn run_shard(options: ShardOptions) -> Result<()> {
             .map_or(0.0, |statistics| statistics.lateness_p99.as_secs_f64() * 1e3),
         sync_p99_ms: sync_duration.p99,
         harness_cpu_cores,
+        cpu_wait_ratio: compute_cpu_wait_ratio(&usages),
         resources: summarize_usage(&usages, slowest_emulator.as_ref()),
         node_failures: shard.journal.list_node_failures(),
     };

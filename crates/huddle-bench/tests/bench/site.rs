@@ -62,6 +62,7 @@ fn site_settles_and_merge_detects_altered_or_missing_results() {
         ("/members/0/audit/head/root", json!("00".repeat(32)), 1, "P2: its log differs"),
         ("/members/0/samples/0/1", json!(0), 1, "P2: transfer"),
         ("/members/0/audit/statement", json!("{}"), 1, "P1: its statement is invalid"),
+        ("/summary/cpu_wait_ratio", json!(2), 0, "was the limit on shards [0"),
         ("/run/start_unix_s", json!(0), 2, "is from another run"),
     ] {
         let (exit_code, text) = merge_altered_result(directory, pointer, value);
