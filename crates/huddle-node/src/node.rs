@@ -34,6 +34,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const POLL_TIME_PER_FRAME: Duration = Duration::from_millis(15);
 /// Polling ends at most this long after the last frame.
 const MAX_POLL_TIME: Duration = Duration::from_millis(60);
+/// Frames that waited for longer suggest that the process was paused.
+const MIN_PAUSE: Duration = Duration::from_secs(1);
 const CLOSED_REASON: &str = "the node is closed";
 
 /// Parameters of [`Node::open`].
@@ -237,7 +239,12 @@ impl Device {
         let Runtime { transport, counters, timer, clock, .. } = &*self.runtime;
         let (mut poll_until, mut next_read) = (Instant::default(), NextRead::Blocking);
         transport.receive_frames(&mut |frames| {
-            if !frames.is_empty() {
+            if let Some(oldest) = frames.first() {
+                // An engine detects a pause of the process by its overdue timer, and must do so before it reads the
+                // frames that the socket buffered meanwhile.
+                if oldest.arrival_time.elapsed() > MIN_PAUSE {
+                    self.handle_timeout();
+                }
                 frames.iter().for_each(|frame| counters.record_reception(frame.payload));
                 // An engine measures the airtime that other groups use from their frames.
                 self.groups.read().values().for_each(|group| group.handle_frames(frames));

@@ -29,7 +29,8 @@ pub(super) struct GroupReport {
     pub reconciled_count: usize,
     pub expelled_count: usize,
     pub latency_ms: Distribution,
-    /// For a peak group, the latency of the transfers that fell due in each 10 s of the load.
+    /// For a peak group, the time until the earlier of payer and payee reported the transfers that fell due in each 10 s
+    /// of the load. That shows whether the group went on while some members were down.
     pub latency_ms_by_window: Vec<Distribution>,
 }
 
@@ -50,7 +51,7 @@ impl<'a> GroupCheck<'a> {
     pub fn run_checks(&mut self, is_disrupted: bool) -> GroupReport {
         let (group, schedule) = (&self.plan.groups[self.index], Schedule::new(self.plan, self.index));
         self.check_audits();
-        let windows_us = self.check_samples(&schedule);
+        let (latencies_us, windows_us) = self.check_samples(&schedule);
         let closing = self.statements.iter().find(|statement| statement.is_closed()).cloned();
         let accounts = self.statements.first().map(VerifiedStatement::list_accounts).unwrap_or_default();
         let summarize = |latencies_us: &Vec<u64>| Distribution::from_micros(latencies_us.iter().copied());
@@ -67,7 +68,7 @@ impl<'a> GroupCheck<'a> {
                 .filter(|account| matches!(account.status, AccountStatus::Expelled(_)))
                 .count(),
             reconciled_count: closing.map_or(0, |statement| self.check_balances(&statement)),
-            latency_ms: summarize(&windows_us.concat()),
+            latency_ms: summarize(&latencies_us),
             latency_ms_by_window: windows_us.iter().filter(|_| group.is_peak).map(summarize).collect(),
         }
     }
@@ -125,9 +126,9 @@ impl<'a> GroupCheck<'a> {
     }
 
     /// Checks that payer and payee saw each sampled transfer at one position, and returns the microseconds until both
-    /// had, by window. A transfer that an end which was still running never reported counts as the time until the end of
+    /// had, and by window until one had. A transfer that an end which was still running never reported counts as the time until the end of
     /// the run.
-    fn check_samples(&mut self, schedule: &Schedule) -> Vec<Vec<u64>> {
+    fn check_samples(&mut self, schedule: &Schedule) -> (Vec<u64>, Vec<Vec<u64>>) {
         let members: BTreeMap<_, _> = self.members.iter().map(|member| (member.device, member)).collect();
         let mut samples = BTreeMap::<usize, BTreeMap<usize, Sample>>::new();
         for member in self.members {
@@ -135,6 +136,7 @@ impl<'a> GroupCheck<'a> {
                 samples.entry(sample.0).or_default().insert(member.device, sample);
             }
         }
+        let mut latencies_us = Vec::new();
         let load_start_s = self.plan.scenario.get_load_start_s();
         let mut windows_us = vec![Vec::new(); (self.plan.scenario.duration_s / WINDOW_S) as usize + 1];
         for (index, ends) in samples {
@@ -155,8 +157,9 @@ impl<'a> GroupCheck<'a> {
                     .map(|_| ((self.plan.scenario.get_end_s() - transfer.time_s) * 1e6) as u64),
             });
             let window = &mut windows_us[((transfer.time_s - load_start_s) / WINDOW_S) as usize];
-            window.extend(payer_us.zip(payee_us).map(|(payer_us, payee_us)| payer_us.max(payee_us)));
+            window.extend(payer_us.into_iter().chain(payee_us).min());
+            latencies_us.extend(payer_us.zip(payee_us).map(|(payer_us, payee_us)| payer_us.max(payee_us)));
         }
-        windows_us
+        (latencies_us, windows_us)
     }
 }

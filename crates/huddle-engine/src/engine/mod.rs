@@ -108,7 +108,7 @@ impl Engine {
         } else if self.is_radio_on() {
             self.begin_call(now);
             self.call_hook(|hook, _| hook.observe_datagram(datagram));
-            if self.now >= self.contact.stale_until && !self.commits.is_stalled(self.now) {
+            if now >= self.contact.stale_until && !self.commits.is_stalled(self.now) {
                 self.link.handle_datagram(now, source, datagram);
             }
         }

@@ -2,5 +2,6 @@
 
 mod directory;
 mod groups;
+mod polling;
 mod support;
 mod transports;
