@@ -24,5 +24,15 @@ from its seed. At first 48 s of an 80-member group took 63 s of CPU, nearly all 
 The checker first assumed that one node's statuses arrive in order, which a stream and a poll over HTTP do not guarantee.
 It now compares heads that are at least 3 s apart.
 
+In an overloaded run the checker reported P1 and P2 for a correct history. Before the audit, the driver gave each ambiguous
+payee report the oldest equal submission, which the payer had not accepted yet, and the payer then named another. The driver
+now decides only after the last observation, prefers acknowledged submissions, and records the audited log after that, so each
+report is still compared with the log.
+
 A P6 report that an acknowledged transfer was neither pending nor final was traced to a joiner that judged a payment to an
 account opened just before its own on a ledger that lacked that account.
+
+## Speed
+
+A profile of 80 members at b235ca1 has no cheap gain. The allocator takes 12%, BLAKE3 6%, and no function of the engine more
+than 4%. Signatures are already verified once for all nodes, and the driver and the radio do not appear among the top 45 symbols.

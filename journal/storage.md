@@ -22,12 +22,22 @@ further table costs a path of copied pages.
 Opening the second store, with every checksum verified, and restoring the ledger takes 65 ms. A page of 1,000 log records
 takes 0.2 ms, 1,000 own records 1.3 ms, an inclusion proof 0.3 ms, and the longest scan for a peer 12 ms.
 
+Entry tags then doubled the log, which would have doubled redb's length to 142 MB.
+
+| Option | Result |
+| --- | --- |
+| Smaller redb regions, so that it grows linearly | The setting exists only in redb's own tests. |
+| Report allocated blocks instead of the length | Not done. It would change the measure and not the file, and a copy or backup takes the whole length. |
+| Map redb's address space onto the file in extents of 512 KiB, in the order of first writes (chosen) | 74.1 MB long and 74.0 MB allocated for the busiest payer and payee with 36-byte ids; opens in 138 ms with debug assertions. |
+
+A member that joins at the end and backfills everything has 55.3 MB, although redb splits pages in half for keys that are not the
+highest. [Commits](group-commit.md) have their own entry.
+
 ## Wrong guesses
 
 - redb doubles its length, so the first container kept that length in its header and extended the file only up to the last
   written page. It gained nothing: the file was exactly 17 × 1,024 pages long. The likely cause is that the buddy allocator
-  uses the small blocks at the end of a new region first. The code was removed. The length can therefore be twice the
-  content, which for the busiest payer with UUIDs would be 113 MB.
+  uses the small blocks at the end of a new region first. The extent map handles that case.
 - The first response to a full disk was to reopen the database. Opening writes, so reads failed for as long as the disk
   was full. The container now holds the refused writes in memory and replays them in order.
 

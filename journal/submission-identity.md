@@ -31,3 +31,17 @@ entry fails too, if both stores have the same entry in the middle, so the digest
 
 A plain transfer takes 11 bytes on the air instead of 5, plus 6 per run, and 12 in the log instead of 6. After a disk loss,
 payments wait until the account's history is fetched.
+
+| `sim scenarios/steady.toml --seed 32 --set duration_s=30` | Period | p50 | p99 |
+| --- | --- | --- | --- |
+| 5f53954, without tags | 274 ms | 701 ms | 893 ms |
+| b8394f0, with tags | 294 ms | 732 ms | 943 ms |
+
+Omitting the digest where a run continues its voter's previous one would save about 1.4 of an event's 92 bytes, and needs more
+state in each account. It was not built.
+
+## Check
+
+`python3 -m audit run --seed 21` with 15 disk faults and kills passed with the checker's allowance for a second payment removed:
+14,979 submit calls and 7,093 transfers. Eight ids that were lost with a disk and then sent with another amount executed once
+per amount.
