@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_link::{PeerTable, RateLimit, TokenBucket};
-use huddle_types::{Instant, Item, Nonce, Payload, PeerId, codec};
+use huddle_types::{Event, EventId, Hash, Instant, Item, Nonce, Payload, PeerId, codec};
 
 const MAX_QUEUED_ITEMS: usize = 256;
 const MAX_QUEUED_ITEMS_PER_PEER: usize = 8;
@@ -22,6 +22,12 @@ pub(crate) struct ItemQueue {
     /// Each with the peer that sent it, or `None` for this node's own.
     items: VecDeque<(Option<PeerId>, Item)>,
     buckets: PeerTable<TokenBucket>,
+    /// The hashes of the runs of entries that the latest events carry, each with its event.
+    carried_runs: VecDeque<(Hash, EventId)>,
+}
+
+fn compute_run_hash(item: &Item) -> Option<Hash> {
+    matches!(item, Item::Carried(_)).then(|| Hash::compute("huddle/carried-run", item))
 }
 
 impl ItemQueue {
@@ -44,10 +50,24 @@ impl ItemQueue {
         }
     }
 
-    /// Moves the oldest items into `payload`, and drops those for which `has_effect` is false.
-    pub fn fill_payload(&mut self, payload: &mut Payload, has_effect: impl Fn(&Item) -> bool) {
+    /// Records the runs of entries that `event` carries.
+    pub fn record_event(&mut self, event: &Event) {
+        let hashes = event.body().payload.items.iter().filter_map(compute_run_hash);
+        self.carried_runs.extend(hashes.map(|hash| (hash, event.id())));
+        self.carried_runs.drain(..self.carried_runs.len().saturating_sub(MAX_QUEUED_ITEMS));
+    }
+
+    /// Moves the oldest items into `payload`. Drops those for which `has_effect` is false, and runs that are in an event
+    /// that `is_live`: a sender that lags repeats its request until it receives that event.
+    pub fn fill_payload(
+        &mut self,
+        payload: &mut Payload,
+        has_effect: impl Fn(&Item) -> bool,
+        is_live: impl Fn(EventId) -> bool,
+    ) {
         while let Some((source, item)) = self.items.pop_front() {
-            if !has_effect(&item) {
+            let hash = compute_run_hash(&item);
+            if !has_effect(&item) || self.carried_runs.iter().any(|&(other, id)| Some(other) == hash && is_live(id)) {
                 continue;
             }
             if let Err(item) = payload.try_push(item) {

@@ -12,10 +12,12 @@ use crate::coding::RepairPlan;
 use crate::loss_meter::LossMeter;
 use crate::neighborhood::Neighborhood;
 use crate::repair_rate::{RepairDemand, RepairRate};
+use crate::unicast::UnicastPace;
 use crate::wire::{Feedback, Repair};
 
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(150);
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(3);
+const MAX_UNICAST_ANSWER_TIME: Duration = Duration::from_millis(450);
 const ROUND_TRIP_SAMPLE_COUNT: usize = 64;
 /// How far the round trip can be above its shortest sample.
 const MAX_JITTER_FACTOR: f64 = 1.5;
@@ -25,8 +27,8 @@ const MAX_EVENTS_PER_S: f64 = 800.0;
 /// A period below this fraction of the round trip gains little latency.
 const MIN_PERIOD_PER_ROUND_TRIP: f64 = 0.2;
 const MAX_PERIOD: Duration = Duration::from_secs(10);
-/// A node that sends more than this multiple of its unicast share postpones its turn until the period has adapted.
-const MAX_UNICAST_OVERLOAD: f64 = 1.3;
+/// On a shared channel the copies of 80 voters' turns take about 20 s.
+const MAX_UNICAST_PERIOD: Duration = Duration::from_secs(60);
 const SHARE_TOLERANCE: f64 = 1.05;
 /// The least and the most of its share that the group uses until feedback has adapted the period. The channel still has
 /// room at the most, and the signatures of a checkpoint do not change the period, which would reorder the speakers.
@@ -45,14 +47,12 @@ const INITIAL_FRAME_BYTES: f64 = 140.0;
 pub(crate) struct Pacer {
     pub channel: ChannelEstimate,
     voter_count: u32,
-    /// The number of unicast neighbors, non-voters included.
-    pub link_count: u32,
+    /// `None` on a broadcast medium. Otherwise `channel` describes this node's own share.
+    pub unicast: Option<UnicastPace>,
     feedback: BTreeMap<VoterId, Feedback>,
     period: Duration,
     next_turn: Instant,
     turn_count: u32,
-    /// When the unicast frames sent so far fit within [`MAX_UNICAST_OVERLOAD`].
-    link_drained_at: Instant,
     last_turn_at: Instant,
     /// The airtime of what this node sent since its last event, in bytes.
     turn_bytes: f64,
@@ -79,12 +79,11 @@ impl Pacer {
         let mut pacer = Self {
             channel,
             voter_count: 1,
-            link_count: 0,
+            unicast: None,
             feedback: BTreeMap::new(),
             period: MIN_PERIOD,
             next_turn: now + MIN_PERIOD.mul_f64(phase[0]),
             turn_count: 0,
-            link_drained_at: now,
             last_turn_at: now,
             turn_bytes: 0.0,
             event_count: 0,
@@ -112,13 +111,24 @@ impl Pacer {
         self.round_trip
     }
 
+    /// Returns the time from a request to its answer. The round trip includes the wait for another voter's turn, which
+    /// is long in a small unicast group.
+    pub fn get_answer_time(&self) -> Duration {
+        self.unicast.as_ref().map_or(self.round_trip, |_| self.round_trip.min(MAX_UNICAST_ANSWER_TIME))
+    }
+
     pub fn get_next_turn(&self) -> Instant {
-        self.next_turn
+        self.unicast.as_ref().map_or(self.next_turn, |pace| self.next_turn.max(pace.drained_at))
     }
 
     /// Returns the mean interval between two events of the group.
     pub fn get_event_interval(&self) -> Duration {
         self.period / self.voter_count
+    }
+
+    /// Returns whether repair data may still supply a missing event.
+    pub fn expects_repair(&self) -> bool {
+        self.unicast.as_ref().is_none_or(|pace| !pace.is_uncoded)
     }
 
     /// Returns by how much `byte_count` more bytes in a frame lengthen [`ChannelEstimate::get_frame_interval`].
@@ -129,9 +139,8 @@ impl Pacer {
     pub fn set_voters(&mut self, now: Instant, voters: &[VoterId]) {
         let voter_count = voters.len().max(1) as u32;
         self.feedback.retain(|voter, _| voters.contains(voter));
-        for feedback in self.feedback.values_mut() {
-            let period_ms = u32::from(feedback.period_ms) * voter_count.max(self.link_count)
-                / self.voter_count.max(self.link_count);
+        for feedback in self.feedback.values_mut().filter(|_| self.unicast.is_none()) {
+            let period_ms = u32::from(feedback.period_ms) * voter_count / self.voter_count;
             feedback.period_ms = period_ms.try_into().unwrap_or(u16::MAX);
         }
         self.voter_count = voter_count;
@@ -159,17 +168,6 @@ impl Pacer {
         self.turn_bytes += byte_count as f64 + self.channel.frame_overhead_bytes;
     }
 
-    /// On unicast media `channel` describes this node's own share, which the other voters' turns do not divide.
-    pub fn record_unicast_frame(&mut self, now: Instant, byte_count: usize) {
-        self.turn_bytes +=
-            (byte_count as f64 + self.channel.frame_overhead_bytes) / f64::from(self.count_frames_per_period());
-        let cost = self.channel.get_frame_interval(byte_count as f64).div_f64(MAX_UNICAST_OVERLOAD);
-        let drained_at = self.link_drained_at.max(now.saturating_sub(self.period)) + cost;
-        // Without the limit, a node with more to relay than the others would never get a turn.
-        self.link_drained_at = drained_at.min(self.last_turn_at + 3 * self.period);
-        self.next_turn = self.next_turn.max(self.link_drained_at);
-    }
-
     pub fn record_own_event(&mut self, now: Instant, id: EventId) {
         self.uncited.retain(|&(_, sent_at)| now - sent_at < MAX_ROUND_TRIP);
         self.uncited.push_back((id, now));
@@ -179,12 +177,6 @@ impl Pacer {
     pub fn find_overdue_event(&self, now: Instant) -> Option<EventId> {
         let timeout = self.round_trip.mul_f64(1.5) + 4 * self.get_event_interval();
         self.uncited.front().filter(|&&(_, sent_at)| now - sent_at > timeout).map(|&(id, _)| id)
-    }
-
-    /// Scales the traffic since the last turn, in which `event_count` events were relayed, to one event per voter.
-    /// Otherwise a node with a longer period would relay more per turn, and so lengthen its period further.
-    pub fn normalize_relay_traffic(&mut self, event_count: u32) {
-        self.turn_bytes *= f64::from(self.voter_count) / f64::from(event_count.max(self.voter_count / 2).max(1));
     }
 
     /// Returns whether this node's turns are well above the mean size, from which the period is derived.
@@ -197,15 +189,17 @@ impl Pacer {
         let is_stale = self.is_feedback_stale;
         // Repair data and answers grow with the events of other voters, whose period may be shorter.
         let event_count = std::mem::take(&mut self.event_count);
-        if self.link_count == 0
+        if self.unicast.is_none()
             && self.has_hidden_voters(self.neighborhood.count_speakers(now))
             && event_count > self.voter_count
         {
             self.turn_bytes *= f64::from(self.voter_count) / f64::from(event_count);
         }
-        if self.turn_bytes > 0.0 {
+        let weight = if is_stale { 0.5 } else { self.period.div_duration_f64(ADAPTATION_TIME).clamp(0.0625, 0.5) };
+        if let Some(pace) = &mut self.unicast {
+            pace.start_turn(now, weight, self.voter_count);
+        } else if self.turn_bytes > 0.0 {
             // The cap keeps the frames of an idle hour, or one burst of retransmissions, from setting the period.
-            let weight = if is_stale { 0.5 } else { self.period.div_duration_f64(ADAPTATION_TIME).clamp(0.0625, 0.5) };
             self.mean_turn_bytes += weight * (self.turn_bytes.min(4.0 * self.mean_turn_bytes) - self.mean_turn_bytes);
         }
         self.turn_bytes = 0.0;
@@ -254,15 +248,13 @@ impl Pacer {
         }
     }
 
-    /// Returns how many turn frames share the airtime: one per voter, or on unicast media one per copy.
-    fn count_frames_per_period(&self) -> u32 {
-        self.voter_count.max(self.link_count)
-    }
-
     /// Returns the period at which the group would use its airtime if every voter sent as much as this one.
     fn get_own_period(&self) -> Duration {
         let frame_bytes = self.mean_turn_bytes - self.channel.frame_overhead_bytes;
-        self.channel.get_frame_interval(frame_bytes) * self.count_frames_per_period()
+        match &self.unicast {
+            Some(pace) => pace.get_own_period(&self.channel),
+            None => self.channel.get_frame_interval(frame_bytes) * self.voter_count,
+        }
     }
 
     /// A group that advances has a quorum of active voters.
@@ -273,7 +265,7 @@ impl Pacer {
     fn get_own_feedback(&self, now: Instant) -> Feedback {
         let audible_count = self.neighborhood.count_audible_voters(now);
         let mut period = self.get_own_period();
-        if self.link_count == 0 && self.has_hidden_voters(self.neighborhood.count_speakers(now)) {
+        if self.unicast.is_none() && self.has_hidden_voters(self.neighborhood.count_speakers(now)) {
             period = period.mul_f64(MULTI_HOP_OWN_WEIGHT) + self.period.mul_f64(1.0 - MULTI_HOP_OWN_WEIGHT);
         }
         Feedback {
@@ -284,7 +276,7 @@ impl Pacer {
         }
     }
 
-    fn update_rates(&mut self, now: Instant) {
+    pub fn update_rates(&mut self, now: Instant) {
         let own = self.get_own_feedback(now);
         let reports = || self.feedback.values().chain([&own]);
         let periods = sort_and_clamp(reports().map(|feedback| f64::from(feedback.period_ms) / 1e3));
@@ -295,8 +287,12 @@ impl Pacer {
         let (min_bytes, max_bytes) = self.neighborhood.compute_turn_bytes(now);
         let max_period = max_bytes.map_or(MAX_PERIOD, |bytes| get_period(bytes / MIN_TURN_LOAD));
         let load_period = busy_period.min(max_period).max(get_period(min_bytes / MAX_TURN_LOAD));
-        self.is_feedback_stale = load_period != busy_period && load_period.max(busy_period) > min_period;
-        self.period = load_period.max(min_period).clamp(MIN_PERIOD, MAX_PERIOD);
+        self.is_feedback_stale =
+            self.unicast.is_none() && load_period != busy_period && load_period.max(busy_period) > min_period;
+        self.period = match &self.unicast {
+            Some(pace) => busy_period.max(min_period).max(pace.get_min_period()).clamp(MIN_PERIOD, MAX_UNICAST_PERIOD),
+            None => load_period.max(min_period).clamp(MIN_PERIOD, MAX_PERIOD),
+        };
 
         let losses = sort_and_clamp(reports().map(Feedback::get_loss));
         let mut fades = Vec::from_iter(reports().map(|feedback| feedback.fade_ms));
@@ -309,7 +305,7 @@ impl Pacer {
             common_fade: Duration::from_millis(fades[(fades.len() * 2).saturating_sub(1) / 3].into()),
         };
         self.repair_rate =
-            RepairRate::compute(&demand, self.neighborhood.iter_needs(now).filter(|_| self.link_count == 0));
+            RepairRate::compute(&demand, self.neighborhood.iter_needs(now).filter(|_| self.unicast.is_none()));
         self.neighborhood.set_schedule(self.period, self.voter_count as usize);
         self.updated_at = now;
     }
@@ -330,7 +326,7 @@ impl Pacer {
 
     /// Returns whether the symbols cannot wait for the next turn.
     pub fn is_repair_urgent(&self) -> bool {
-        self.link_count == 0 && self.repair_credit >= MAX_SYMBOLS_PER_TURN
+        self.unicast.is_none() && self.repair_credit >= MAX_SYMBOLS_PER_TURN
     }
 
     pub fn has_repair_credit(&self) -> bool {

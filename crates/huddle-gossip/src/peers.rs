@@ -26,7 +26,6 @@ struct Peer {
     /// When it last showed that it holds the latest events, or some that this node lacks.
     ahead_at: Instant,
     voter: Option<VoterId>,
-    claimed_voter: Option<VoterId>,
     strike_count: u32,
     /// Consecutive repair symbols that proved correct.
     passed_audit_count: u32,
@@ -83,18 +82,6 @@ impl Peers {
             }
             self.bindings.insert(voter, (peer, now));
         }
-    }
-
-    /// Records that `peer` sent an event of `voter` as its own, which may not have verified.
-    pub fn record_claim(&mut self, peer: PeerId, voter: VoterId) {
-        self.peers.entry(peer).and_modify(|peer| peer.claimed_voter = Some(voter));
-    }
-
-    /// Returns whether `peer` is unbound and claims a `voter` that is bound to another peer. After a change of address,
-    /// a voter's events may not verify until a request for their self-parent reaches the new address.
-    pub fn may_be_new_address(&self, peer: PeerId, voter: VoterId) -> bool {
-        self.bindings.contains_key(&voter)
-            && self.peers.get(&peer).is_some_and(|peer| peer.voter.is_none() && peer.claimed_voter == Some(voter))
     }
 
     pub fn may_be_voter(&self, now: Instant, peer: PeerId, voter: VoterId) -> bool {

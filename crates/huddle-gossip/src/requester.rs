@@ -26,8 +26,10 @@ const RANGE_BYTES: usize = 14;
 
 /// Returns when `gap` is next requested.
 fn get_due_time(gap: &Gap, gap_count: usize, pacer: &Pacer) -> Instant {
-    let round_trip = pacer.get_round_trip();
+    let round_trip = pacer.get_answer_time();
     match (gap.request_count, gap.detail) {
+        // A copy of a later turn can overtake the event.
+        (0, Detail::Compact) if !pacer.expects_repair() => gap.updated_at + round_trip / 2 + pacer.get_event_interval(),
         // Coded repair gets its chance for as long as it makes progress.
         (0, Detail::Compact) => {
             let is_covered = gap.updated_at - gap.expected_at + round_trip < pacer.get_window();
@@ -39,6 +41,8 @@ fn get_due_time(gap: &Gap, gap_count: usize, pacer: &Pacer) -> Instant {
             (gap.updated_at + timeout + 8 * pacer.get_event_interval()).min(gap.expected_at + Frame::MAX_LAG)
         }
         (0, _) => gap.updated_at + round_trip / 2,
+        // Each node's own share bounds its unicast requests, and nobody else's request brings the event meanwhile.
+        (count, _) if pacer.unicast.is_some() => gap.updated_at + round_trip.mul_f64(1.0 + 0.25 * f64::from(count)),
         (count, _) => gap.updated_at + round_trip.mul_f64(1.0 + 0.25 * f64::from(count * count)),
     }
 }

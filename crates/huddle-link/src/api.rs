@@ -48,6 +48,15 @@ pub enum Recipient {
     All,
     /// One member, over as many hops as it takes.
     Member(MemberId),
+    /// The neighbors that have just sent a message to `Neighbors` or `All`. On a broadcast medium all neighbors get it.
+    Requesters,
+}
+
+impl Recipient {
+    /// Returns whether the message asks whoever hears it for a reply.
+    pub(crate) fn is_request(self) -> bool {
+        matches!(self, Self::Neighbors | Self::All)
+    }
 }
 
 /// Where a control message came from.

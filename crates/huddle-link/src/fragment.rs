@@ -29,6 +29,15 @@ pub(crate) struct FragmentHeader {
     index: u16,
 }
 
+/// Returns how many datagrams a packet of `packet_bytes` takes.
+pub(crate) fn count_datagrams(packet_bytes: usize, max_plaintext_bytes: usize, delivery_ratio: f64) -> usize {
+    if packet_bytes <= max_plaintext_bytes {
+        return 1;
+    }
+    let layout = Layout::from_limit(packet_bytes, max_plaintext_bytes - FRAGMENT_HEADER_BYTES);
+    fountain::compute_send_count(layout.symbol_count, delivery_ratio, MARGIN_SIGMAS)
+}
+
 /// Returns the fragments of `packet`, each at most `max_plaintext_bytes` long.
 pub(crate) fn split_packet(
     packet: &[u8],
@@ -41,7 +50,7 @@ pub(crate) fn split_packet(
     let mut encoder = Encoder::new(packet, layout);
     let is_gossip = class == TrafficClass::Gossip;
     let packet_length = packet.len() as u16;
-    (0..fountain::compute_send_count(layout.symbol_count, delivery_ratio, MARGIN_SIGMAS) as u16).map(move |index| {
+    (0..count_datagrams(packet.len(), max_plaintext_bytes, delivery_ratio) as u16).map(move |index| {
         encode_packet(
             Header::Fragment(FragmentHeader { is_gossip, packet_id, packet_length, index }),
             &encoder.encode_symbol(index),

@@ -14,6 +14,7 @@
 mod api;
 mod blob;
 mod channel;
+mod directory;
 mod fountain;
 mod fragment;
 mod inspector;

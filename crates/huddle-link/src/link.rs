@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use crate::api::*;
 use crate::blob::{BlobClient, BlobServer};
 use crate::channel::{ChannelEstimator, ProbeHeader, TrafficClass};
+use crate::directory::{Directory, Identity};
 use crate::fragment::{self, Reassembler};
 use crate::packet::{Header, REPORT_HEADER_BYTES, Rejection, decode_packet, encode_packet};
 use crate::peer_table::PeerTable;
@@ -18,6 +19,10 @@ use crate::seal::{Cipher, Content, OpenError, SEAL_OVERHEAD_BYTES};
 
 /// The least interval between updates of the estimate and removals of expired state. Traffic drives them, not a timer.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+/// On unicast media, a gossip frame of up to this length carries the sender's identity. Hellos are that short.
+const MAX_IDENTIFIED_FRAME_BYTES: usize = 12;
+/// One in this many longer frames does too.
+const FRAMES_PER_IDENTITY: u32 = 32;
 
 /// One group's link layer.
 ///
@@ -31,6 +36,8 @@ pub struct Link {
     rng: Xoshiro256PlusPlus,
     channel: ChannelEstimator,
     router: Router,
+    /// `None` on a broadcast medium.
+    directory: Option<Directory>,
     blob_server: BlobServer,
     blob_client: BlobClient,
     reassemblers: PeerTable<Reassembler>,
@@ -55,6 +62,7 @@ impl Link {
             cipher: Cipher::new(&config.group_key),
             channel: ChannelEstimator::new(config.medium, Xoshiro256PlusPlus::from_rng(&mut rng)),
             router: Router::new(config.member, Xoshiro256PlusPlus::from_rng(&mut rng)),
+            directory: (config.medium != Medium::Broadcast).then(|| Directory::new(config.medium)),
             blob_server: BlobServer::default(),
             blob_client: BlobClient::default(),
             reassemblers: PeerTable::default(),
@@ -72,6 +80,11 @@ impl Link {
         self.channel.set_voter_count(voter_count);
     }
 
+    /// Sets whether this node tells its unicast neighbors that it is a voter.
+    pub fn set_voting(&mut self, is_voter: bool) {
+        self.directory.iter_mut().for_each(|directory| directory.is_voter = is_voter);
+    }
+
     /// Processes a datagram. Pass every datagram that the device hears to the link of each of its groups: other
     /// groups' traffic is rejected cheaply, and counts toward the channel's load.
     pub fn handle_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) {
@@ -80,6 +93,7 @@ impl Link {
             Ok((content, plaintext)) => {
                 self.statistics.received_count += 1;
                 self.statistics.received_bytes += datagram.len() as u64;
+                self.directory.iter_mut().for_each(|directory| directory.record_datagram(now, peer));
                 match self.handle_plaintext(now, peer, content, plaintext) {
                     Ok(()) => {}
                     Err(Rejection::Malformed) => self.statistics.drops.malformed += 1,
@@ -130,24 +144,47 @@ impl Link {
         // A report must not be the cause of fragmentation.
         let free_bytes = self.get_max_frame_bytes().checked_sub(frame.len());
         let has_room = free_bytes.is_none_or(|free_bytes| free_bytes >= REPORT_HEADER_BYTES);
-        match has_room.then(|| self.channel.poll_report(now, destination)).flatten() {
-            None if free_bytes.is_some() => {
-                self.send_plaintext(destination, TrafficClass::Gossip, Content::Gossip, frame)
+        if let Some(identity) = self.poll_identity(frame.len()) {
+            self.send_packet(destination, Header::Identity(identity), frame);
+        } else {
+            match has_room.then(|| self.channel.poll_report(now, destination)).flatten() {
+                None if free_bytes.is_some() => {
+                    self.send_plaintext(destination, TrafficClass::Gossip, Content::Gossip, frame)
+                }
+                report => self.send_packet(destination, Header::Gossip(report), frame),
             }
-            report => self.send_packet(destination, Header::Gossip(report), frame),
         }
         self.send_train_if_due(destination, TrafficClass::Gossip);
         Ok(())
+    }
+
+    /// Returns whether a message of `byte_count` bytes to `recipient` is within the airtime for messages, which only
+    /// unicast media limit. Treat a refused message as lost.
+    pub fn admit_message(&mut self, now: Instant, recipient: Recipient, byte_count: usize) -> bool {
+        let (max_bytes, topology) = (self.get_max_frame_bytes(), self.channel.get_topology());
+        let Some(directory) = &mut self.directory else { return true };
+        let datagram_count = fragment::count_datagrams(byte_count, max_bytes, self.channel.get_delivery_ratio());
+        let airtime = self.channel.get_airtime(byte_count.min(max_bytes) + SEAL_OVERHEAD_BYTES) * datagram_count as u32;
+        directory.admit_message(now, recipient, airtime, topology)
     }
 
     /// Sends a control message once. It is lost about as often as one datagram.
     pub fn send_message(&mut self, now: Instant, recipient: Recipient, payload: &[u8]) -> Result<(), LinkError> {
         check_length(payload, MAX_MESSAGE_BYTES)?;
         self.run_maintenance(now);
-        let forwarding = self.router.originate_message(now, recipient, self.channel.get_topology());
-        let destination = forwarding.destination;
-        self.forward_message(forwarding, payload);
-        self.send_train_if_due(destination, TrafficClass::Message);
+        let (topology, directory) = (self.channel.get_topology(), self.directory.as_mut());
+        let forwardings = match directory
+            .and_then(|directory| directory.select_receivers(now, recipient, topology, &mut self.rng))
+        {
+            Some(destinations) => {
+                let header = self.router.create_header(recipient);
+                destinations.into_iter().map(|destination| Forwarding { header, destination, copy_count: 1 }).collect()
+            }
+            None => vec![self.router.originate_message(now, recipient, topology)],
+        };
+        let last_destination = forwardings.last().map(|forwarding| forwarding.destination);
+        forwardings.into_iter().for_each(|forwarding| self.forward_message(forwarding, payload));
+        last_destination.into_iter().for_each(|destination| self.send_train_if_due(destination, TrafficClass::Message));
         Ok(())
     }
 
@@ -223,6 +260,14 @@ impl Link {
         if self.medium == Medium::Broadcast { Destination::Broadcast } else { destination }
     }
 
+    /// Returns the identity to send with a gossip frame of `frame_bytes`, if one is due.
+    fn poll_identity(&mut self, frame_bytes: usize) -> Option<Identity> {
+        let identity = Identity { member: self.member, is_voter: self.directory.as_ref()?.is_voter };
+        let has_room = frame_bytes + Identity::HEADER_BYTES <= self.get_max_frame_bytes();
+        let is_due = frame_bytes <= MAX_IDENTIFIED_FRAME_BYTES || self.rng.random_ratio(1, FRAMES_PER_IDENTITY);
+        (has_room && is_due).then_some(identity)
+    }
+
     fn run_maintenance(&mut self, now: Instant) {
         let elapsed = now - self.maintenance_time;
         if elapsed < MAINTENANCE_INTERVAL {
@@ -231,6 +276,7 @@ impl Link {
         self.maintenance_time = now;
         self.channel.update_estimate(now, elapsed);
         self.router.remove_expired(now);
+        self.directory.iter_mut().for_each(|directory| directory.remove_expired(now));
         self.blob_server.remove_expired(now);
         self.blob_client.remove_expired(now);
         self.reassemblers.remove_expired(now);
@@ -289,6 +335,10 @@ impl Link {
                 self.channel.handle_probe(now, peer, header, datagram_bytes);
                 Ok(())
             }
+            (Header::Identity(identity), frame) => {
+                self.directory.as_mut().ok_or(Rejection::Malformed)?.record_identity(now, peer, identity);
+                self.handle_whole_packet(now, peer, (Header::Gossip(None), frame))
+            }
             packet => self.handle_whole_packet(now, peer, packet),
         }
     }
@@ -317,6 +367,7 @@ impl Link {
     ) -> Result<(), Rejection> {
         let (topology, estimate) = (self.channel.get_topology(), self.channel.get_estimate());
         let disposition = self.router.handle_message(now, peer, (header, payload), topology, estimate)?;
+        self.directory.iter_mut().for_each(|directory| directory.record_message(now, peer, &header));
         if disposition.is_delivered {
             let sender = Sender { member: header.origin, peer };
             self.events.push_back(LinkEvent::Message { sender, payload: payload.to_vec() });
@@ -360,7 +411,7 @@ impl Link {
         let destination = self.resolve_destination(destination);
         let payload = self.cipher.seal_datagram(content, plaintext);
         self.channel.record_sent(destination, class, payload.len());
-        tracing::trace!(?class, byte_count = payload.len(), "sending a datagram");
+        tracing::trace!(?class, ?destination, byte_count = payload.len(), "sending a datagram");
         self.statistics.sent_count += 1;
         self.statistics.sent_bytes += payload.len() as u64;
         self.transmits.push_back(Transmit { destination, payload });

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::Priority;
 use crate::blob::{SymbolHeader, SymbolRequest};
 use crate::channel::{ProbeHeader, Report, TrafficClass};
+use crate::directory::Identity;
 use crate::fragment::FragmentHeader;
 use crate::router::MessageHeader;
 
@@ -29,12 +30,16 @@ pub(crate) enum Header {
     Symbol(SymbolHeader),
     /// The body is padding.
     Probe(ProbeHeader),
+    /// The body is a gossip frame. Only unicast media use it.
+    Identity(Identity),
 }
 
 impl Header {
     pub fn get_class(&self) -> TrafficClass {
         match self {
-            Self::Gossip(_) | Self::Fragment(FragmentHeader { is_gossip: true, .. }) => TrafficClass::Gossip,
+            Self::Gossip(_) | Self::Identity(_) | Self::Fragment(FragmentHeader { is_gossip: true, .. }) => {
+                TrafficClass::Gossip
+            }
             Self::Probe(_) | Self::Symbol(SymbolHeader { priority: Priority::Spare, .. }) => TrafficClass::Spare,
             Self::Symbol(_) | Self::SymbolRequest(_) => TrafficClass::Urgent,
             _ => TrafficClass::Message,

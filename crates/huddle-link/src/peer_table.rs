@@ -34,7 +34,11 @@ impl<T: Default> PeerTable<T> {
     }
 
     pub(crate) fn remove_expired(&mut self, now: Instant) {
-        self.entries.retain(|_, (use_time, _)| now - *use_time < PEER_TIMEOUT);
+        self.remove_unused_since(now.saturating_sub(PEER_TIMEOUT));
+    }
+
+    pub(crate) fn remove_unused_since(&mut self, cutoff: Instant) {
+        self.entries.retain(|_, (use_time, _)| *use_time >= cutoff);
     }
 
     pub(crate) fn len(&self) -> usize {

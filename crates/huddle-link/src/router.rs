@@ -42,9 +42,16 @@ pub(crate) struct MessageHeader {
     pub origin: MemberId,
     /// Distinguishes a retry from a duplicate.
     nonce: [u8; 2],
-    recipient: Recipient,
+    pub recipient: Recipient,
     /// `None` if the message takes one hop.
     relay: Option<RelayHeader>,
+}
+
+impl MessageHeader {
+    /// Returns the address of the member that sent this copy.
+    pub fn get_last_hop(&self) -> MemberId {
+        self.relay.map_or(self.origin, |relay| relay.previous_hop)
+    }
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -107,18 +114,22 @@ impl Router {
         }
     }
 
+    /// Returns the header of a new message that takes one hop.
+    pub fn create_header(&mut self, recipient: Recipient) -> MessageHeader {
+        self.next_nonce = self.next_nonce.wrapping_add(1);
+        MessageHeader { origin: self.member, nonce: self.next_nonce.to_le_bytes(), recipient, relay: None }
+    }
+
     /// Routes a message from this node.
     pub fn originate_message(&mut self, now: Instant, recipient: Recipient, topology: Topology) -> Forwarding {
-        self.next_nonce = self.next_nonce.wrapping_add(1);
-        let header =
-            MessageHeader { origin: self.member, nonce: self.next_nonce.to_le_bytes(), recipient, relay: None };
+        let header = self.create_header(recipient);
         let route = self.find_route(now, recipient);
         let is_neighbor = route.is_some_and(|route| recipient == Recipient::Member(route.next_hop));
         // A forged origin can capture a route, so a bypass also applies to an apparent neighbor.
         let route = route.filter(|_| !self.rng.random_bool(PATH_BYPASS_PROBABILITY));
         if let Some(route) = route.filter(|_| is_neighbor) {
             Forwarding { header, destination: Destination::Peer(route.peer), copy_count: 1 }
-        } else if recipient == Recipient::Neighbors
+        } else if matches!(recipient, Recipient::Neighbors | Recipient::Requesters)
             || (route.is_none() && !topology.has_hidden_voters() && !self.rng.random_bool(UNCERTAIN_FLOOD_PROBABILITY))
         {
             Forwarding { header, destination: Destination::Broadcast, copy_count: 1 }
@@ -152,8 +163,7 @@ impl Router {
         if !self.insert_seen(&header, payload) {
             return Ok(Disposition::default());
         }
-        let next_hop = header.relay.map_or(header.origin, |relay| relay.previous_hop);
-        self.insert_route(header.origin, Route { next_hop, peer, update_time: now });
+        self.insert_route(header.origin, Route { next_hop: header.get_last_hop(), peer, update_time: now });
         let forwarding = relay.and_then(|relay| self.select_hop(now, header, relay, topology)).filter(|forwarding| {
             let frame_count = forwarding.copy_count * topology.count_copies(forwarding.destination);
             let cost_bytes = frame_count as f64 * (payload.len() as f64 + estimate.frame_overhead_bytes);

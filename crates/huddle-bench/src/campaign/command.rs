@@ -1,6 +1,7 @@
 //! The `campaign` and `merge-campaigns` commands.
 
 use std::fs;
+use std::io::Write;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -11,8 +12,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::RangedU64ValueParser;
-use huddle_types::MAX_VOTERS;
+use huddle_types::{MAX_VOTERS, Medium};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::{Summary, generate_scenario, run_trial};
 use crate::scenario::Scenario;
@@ -25,18 +27,36 @@ pub struct CampaignOptions {
     /// Seeds to run, without END
     #[arg(long, value_name = "START..END", value_parser = parse_seed_range)]
     seeds: Range<u64>,
-    /// Directory for campaign.json and, for each seed that fails, the scenario SEED.toml
+    /// Directory for campaign.json, runs.csv and, for each seed that fails, the scenario SEED.toml
     #[arg(long = "output", value_name = "DIR")]
     output_directory: PathBuf,
     /// Member count of every scenario [default: random, from 1 to 80]
     #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAX_VOTERS as u64))]
     members: Option<usize>,
+    /// Runs only the seeds whose scenario has this medium
+    #[arg(long, value_parser = parse_medium, value_delimiter = ',')]
+    medium: Vec<Medium>,
     /// Number of concurrent simulations [default: one per core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     /// Starts no further seed after this many seconds
     #[arg(long, value_name = "SECONDS")]
     time_limit: Option<u64>,
+}
+
+/// A finished run.
+struct Trial {
+    summary: Summary,
+    scenario: Scenario,
+    cpu_time: Duration,
+}
+
+impl Trial {
+    fn run(scenario: Scenario) -> Self {
+        let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let start_time = read_cpu_time();
+        Self { summary: run_trial(&scenario), scenario, cpu_time: read_cpu_time() - start_time }
+    }
 }
 
 fn parse_seed_range(text: &str) -> Result<Range<u64>> {
@@ -46,6 +66,10 @@ fn parse_seed_range(text: &str) -> Result<Range<u64>> {
     Ok(range)
 }
 
+fn parse_medium(text: &str) -> Result<Medium> {
+    Ok(serde_json::from_value(text.into())?)
+}
+
 impl CampaignOptions {
     /// Runs the seeds in ascending order, and prints each failure as it occurs.
     pub fn run_campaign(&self) -> Result<Summary> {
@@ -53,15 +77,17 @@ impl CampaignOptions {
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let start_time = Instant::now();
         let has_time = |_: &u64| self.time_limit.is_none_or(|limit_s| start_time.elapsed().as_secs() < limit_s);
-        let seeds = Mutex::new(self.seeds.clone().take_while(has_time));
-        let take_scenario = &|| seeds.lock().next().map(|seed| generate_scenario(seed, self.members));
+        let scenarios = self.seeds.clone().take_while(has_time).map(|seed| generate_scenario(seed, self.members));
+        let is_selected = |scenario: &Scenario| self.medium.is_empty() || self.medium.contains(&scenario.radio.medium);
+        let scenarios = Mutex::new(scenarios.filter(is_selected));
+        let take_scenario = &|| scenarios.lock().next();
         let thread_count = self.threads.map_or_else(thread::available_parallelism, Ok)?;
         thread::scope(|scope| {
             let (sender, receiver) = mpsc::channel();
             for sender in std::iter::repeat_n(sender, thread_count.get()) {
                 scope.spawn(move || {
                     while let Some(scenario) = take_scenario()
-                        && sender.send((run_trial(&scenario), scenario)).is_ok()
+                        && sender.send(Trial::run(scenario)).is_ok()
                     {}
                 });
             }
@@ -70,10 +96,18 @@ impl CampaignOptions {
     }
 
     /// Rewrites `campaign.json` periodically, so that an interrupted campaign leaves a valid result.
-    fn collect_trials(&self, trials: mpsc::Receiver<(Summary, Scenario)>) -> Result<Summary> {
+    fn collect_trials(&self, trials: mpsc::Receiver<Trial>) -> Result<Summary> {
         let mut summary = Summary::default();
         let mut last_progress_time = Instant::now();
-        for (trial, scenario) in trials {
+        let path = self.output_directory.join("runs.csv");
+        let mut runs = fs::File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        writeln!(runs, "seed,members,medium,cpu_ms,formation_ms,drain_ms,failure_count")?;
+        for Trial { summary: trial, scenario, cpu_time } in trials {
+            let [formation_ms, drain_ms] =
+                ["formation_ms", "drain_ms"].map(|name| trial.counts.get(name).unwrap_or(&0));
+            let (Scenario { seed, group, radio, .. }, cpu_ms) = (&scenario, cpu_time.as_millis());
+            let (member_count, medium, failure_count) = (group.members, radio.medium, trial.failures.len());
+            writeln!(runs, "{seed},{member_count},{medium:?},{cpu_ms},{formation_ms},{drain_ms},{failure_count}")?;
             if let Some(failure) = trial.failures.first() {
                 let path = self.write_file(&format!("{}.toml", scenario.seed), &toml::to_string(&scenario)?)?;
                 println!("{failure}\n  replay: huddle-bench sim {} --output DIR", path.display());

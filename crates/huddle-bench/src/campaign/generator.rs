@@ -46,7 +46,6 @@ pub fn generate_scenario(seed: u64, member_count: Option<usize>) -> Scenario {
         choose_weighted(&mut rng, &[(10.0, 4), (20.0, 4), (if member_count > 13 { 15.0 } else { 60.0 }, 2)]);
     let mut generator = Generator { rng, member_count, leave_count, faulty_count, dishonest_count, duration_s };
     let radio = generator.generate_radio();
-    let is_single_hop = radio.hop_count == 1 && radio.max_links == 0;
     Scenario {
         name: format!("campaign-{seed}"),
         seed,
@@ -56,7 +55,7 @@ pub fn generate_scenario(seed: u64, member_count: Option<usize>) -> Scenario {
         group: generator.generate_group(),
         radio,
         load: generator.generate_load(),
-        churn: generator.generate_churn(is_single_hop),
+        churn: generator.generate_churn(),
         faults: generator.generate_faults(),
         byzantine: generator.generate_attacks(),
         scheduler: generator.generate_scheduler(),
@@ -91,10 +90,10 @@ impl Generator {
     }
 
     /// `min_voters` keeps the faulty members below a third of every roster, whoever is suspended or leaves.
-    fn generate_group(&self) -> Group {
+    fn generate_group(&mut self) -> Group {
         let min_voters = u8::try_from(3 * self.faulty_count + 1 + self.leave_count).unwrap_or(u8::MAX);
         Group {
-            sync_ms: 0,
+            sync_ms: self.choose_value(&[(0, 7), (5, 1), (30, 1), (150, 1)]),
             members: self.member_count,
             count: 1,
             initial_balance: 100_000_000,
@@ -140,10 +139,9 @@ impl Generator {
         Load { transfers_per_s: self.choose_value(&rates), phases, ..Load::default() }
     }
 
-    fn generate_churn(&mut self, is_single_hop: bool) -> Churn {
-        // Random departures have no upper bound, so they give notice, and occur only if no member is faulty or relays.
-        let has_turnover =
-            self.faulty_count + self.leave_count == 0 && self.member_count >= 4 && self.rng.random() && is_single_hop;
+    fn generate_churn(&mut self) -> Churn {
+        // Random departures have no upper bound, so they give notice, and occur only if no member is faulty.
+        let has_turnover = self.faulty_count + self.leave_count == 0 && self.member_count >= 4 && self.rng.random();
         let changes_per_s = if has_turnover { self.choose_value(&[(0.2, 1), (0.5, 1)]) } else { 0.0 };
         Churn {
             hourly_ratio: (changes_per_s * 3600.0 / self.member_count as f64).round(),

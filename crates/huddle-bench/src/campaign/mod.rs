@@ -33,6 +33,11 @@ fn simulate_scenario(scenario: &Scenario) -> Result<Summary> {
     let mut summary = Summary::default();
     summary.failures.extend(find_failure(&report));
     summary.add_count("virtual_time_s", driver.get_time().0 / 1_000_000);
+    summary.add_count("formation_ms", report.formation_ms as u64);
+    summary.add_count(
+        "drain_ms",
+        (driver.get_time().0 / 1000).saturating_sub((report.formation_ms + scenario.duration_s * 1000.0) as u64),
+    );
     summary.add_count(format!("members.up_to_{:03}", scenario.group.members.next_power_of_two()), 1);
     summary.add_count(format_name("medium", scenario.radio.medium), 1);
     summary.add_count("scheduler", scenario.scheduler.is_some().into());

@@ -135,7 +135,10 @@ impl Group {
         let id = NodeId(self.id_counters.node.fetch_add(1, Ordering::Relaxed));
         let secret_key = SecretKey::from_seed(self.joining.rng.random());
         let key = secret_key.get_public_key();
-        let remaining = self.members.values().filter(|member| member.presence != Presence::Gone);
+        // A newcomer takes the position of a member that is still leaving, so turnover leaves at most one gap.
+        let remaining = (self.members.values()).filter(|member| {
+            !matches!(member.presence, Presence::Gone | Presence::Stopping { is_permanent: true, .. })
+        });
         let used_slots: BTreeSet<usize> = remaining.map(|member| member.slot).collect();
         let slot = (0..used_slots.len()).find(|slot| !used_slots.contains(slot)).unwrap_or(used_slots.len());
         let placement = Placement::spread_evenly(self.index as u32, slot, self.scenario.group.members);

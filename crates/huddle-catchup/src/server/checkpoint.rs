@@ -242,7 +242,7 @@ impl CheckpointServer {
             served.create_offer(context, demand?.known_account_count)
         });
         let offer = Offer { progress: Progress::from_ledger(ledger), is_catching_up, is_stalled, checkpoints };
-        shared.send_message(Recipient::Neighbors, Message::Offer(offer));
+        shared.send_message(Recipient::Requesters, Message::Offer(offer));
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

@@ -76,6 +76,7 @@ impl Engine {
 
     /// Stops the retries for the entries of this account that `event` carries.
     pub(super) fn record_carried_entries(&mut self, event: &Event) {
+        self.items.record_event(event);
         for item in &event.body().payload.items {
             if let Item::Carried(signed) = item
                 && signed.key == self.key

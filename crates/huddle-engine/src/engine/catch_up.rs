@@ -17,6 +17,8 @@ const CONTACT_TIMEOUT: Duration = Duration::from_millis(1500);
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// While ordering is stalled, each voter adds this much to the interval between a node's checks.
 const STALLED_CHECK_INTERVAL_PER_VOTER: Duration = Duration::from_millis(250);
+/// On a slow channel a block takes several periods, which is no reason for a check.
+const STALLED_CHECK_PERIODS: u32 = 4;
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(3);
 const SOCKET_DRAIN_TIME: Duration = Duration::from_millis(20);
 const MISSED_RECORD_BATCH: usize = 1024;
@@ -120,7 +122,8 @@ impl Engine {
         let is_behind = self.gossip.is_behind(self.now)
             || !self.recovery.is_ready && (self.gossip.is_group_far_ahead(self.now) || self.lacks_target());
         let stall_delay = STALLED_CHECK_INTERVAL_PER_VOTER
-            .mul_f64(self.ledger.roster().voters.len() as f64 * (0.5 + self.contact.jitter));
+            .mul_f64(self.ledger.roster().voters.len() as f64 * (0.5 + self.contact.jitter))
+            + STALLED_CHECK_PERIODS * self.gossip.get_period();
         let stall_time = self.progress.get_stall_time().filter(|_| !self.ledger.is_closed());
         is_behind && self.check_timer(earliest)
             || self.check_timer(stall_time.map(|time| time.max(earliest) + stall_delay))

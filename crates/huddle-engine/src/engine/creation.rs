@@ -117,6 +117,7 @@ impl Engine {
         let event = Arc::new(Event::sign(self.ledger.group(), body, &self.secret_key));
         self.local.last_event = Some(event.to_ref());
         self.store.append_event(&event);
+        self.items.record_event(&event);
         // Frames leave gossip only after the sync that this requests has succeeded.
         self.report.request_sync(self.now);
         self.gossip.publish_event(self.now, event.clone());
@@ -170,7 +171,10 @@ impl Engine {
                 self.creator.unsent_nonce = end_nonce;
             }
         }
-        self.items.fill_payload(&mut payload, |item| self.ledger.has_effect(item));
+        let (roster, frontier) = (self.ledger.roster(), &self.ledger.ordering().frontier);
+        let is_live =
+            |id: EventId| roster.find_index(id.voter).is_some() && frontier.get(&id.voter) < Some(&id.sequence);
+        self.items.fill_payload(&mut payload, |item| self.ledger.has_effect(item), is_live);
         payload
     }
 

@@ -258,8 +258,10 @@ impl Engine {
     }
 
     fn send_message(&mut self, recipient: Recipient, message: &Message) {
+        let payload = codec::encode(message);
         if self.call_hook(|hook, _| hook.filter_message(message)).unwrap_or(true)
-            && let Err(error) = self.link.send_message(self.now, recipient, &codec::encode(message))
+            && self.link.admit_message(self.now, recipient, payload.len())
+            && let Err(error) = self.link.send_message(self.now, recipient, &payload)
         {
             tracing::warn!(%error, "dropped an outgoing message");
         }

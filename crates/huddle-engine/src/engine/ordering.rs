@@ -192,6 +192,7 @@ impl Engine {
         self.creator.set_voter(voter);
         self.gossip.set_roster(self.now, roster, voter);
         self.link.set_voter_count(roster.voters.len());
+        self.link.set_voting(voter.is_some());
         self.monitor.set_roster(self.now, roster, voter);
         self.order.latest_headers.retain(|&id, _| roster.find_index(id).is_some());
         self.lifecycle.is_outbox_stale = true;

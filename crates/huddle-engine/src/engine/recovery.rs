@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use huddle_link::{MemberId, Recipient, Sender};
-use huddle_types::{EventId, Operation, PeerId, VoterId};
+use huddle_types::{EventId, Operation, PeerId, SignedHeader, VoterId};
 use rand::RngExt;
 
 use super::Engine;
@@ -254,10 +254,25 @@ impl Engine {
                 _ => {}
             }
         }
+        if confirmed.is_empty() && refutations.is_empty() {
+            return;
+        }
+        // On unicast media each receiver costs a copy, so a challenger gets only what concerns it.
+        let voters = if self.link.is_broadcast() { Vec::new() } else { self.ledger.roster().voters.clone() };
+        for voter in voters {
+            let own_claims = confirmed.extract_if(.., |claim| claim.last_event.voter == voter.id).collect();
+            let own_refutations = refutations.extract_if(.., |signed| signed.header.id.voter == voter.id).collect();
+            self.send_reply(Recipient::Member(MemberId::from(&voter.key)), own_claims, own_refutations);
+        }
+        let recipient =
+            if std::mem::take(&mut self.replies.is_relayed) { Recipient::All } else { Recipient::Requesters };
+        self.send_reply(recipient, confirmed, refutations);
+    }
+
+    fn send_reply(&mut self, recipient: Recipient, confirmed: Vec<Claim>, refutations: Vec<SignedHeader>) {
         if !confirmed.is_empty() || !refutations.is_empty() {
             let log_length = self.ledger.log().length();
             let reply = Reply::sign(self.ledger.group(), &self.secret_key, log_length, confirmed, refutations);
-            let recipient = select_recipient(std::mem::take(&mut self.replies.is_relayed));
             self.send_message(recipient, &Message::Reply(reply));
         }
     }

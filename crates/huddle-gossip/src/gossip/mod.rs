@@ -20,7 +20,7 @@ use crate::coding::{Coder, RepairPlan};
 use crate::pacer::Pacer;
 use crate::pool::Pool;
 use crate::responder::Responder;
-use crate::unicast::Unicast;
+use crate::unicast::{Unicast, UnicastPace};
 use crate::wire::{EpochTable, Frame, ParentHint};
 use receive::FrameHistory;
 
@@ -97,6 +97,8 @@ impl Gossip {
     /// Creates an instance that knows no roster and only buffers what it overhears.
     pub fn new(config: GossipConfig, verifier: Arc<dyn Verifier>, channel: ChannelEstimate, now: Instant) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
+        let mut pacer = Pacer::new(now, channel, rng.random());
+        pacer.unicast = (config.medium != Medium::Broadcast).then(|| UnicastPace::new(now));
         Self {
             config,
             own_voter: None,
@@ -104,7 +106,7 @@ impl Gossip {
             former_voters: Vec::new(),
             pool: Pool::new(config.group, verifier),
             coder: Coder::default(),
-            pacer: Pacer::new(now, channel, rng.random()),
+            pacer,
             responder: Responder::default(),
             budget: RecoveryBudget::default(),
             unicast: (config.medium != Medium::Broadcast).then(|| Unicast::new(config.medium, config.max_frame_bytes)),
@@ -153,7 +155,7 @@ impl Gossip {
         self.set_frontier(now, frontier);
         self.history.mark_all_unread();
         if let Some(unicast) = &mut self.unicast {
-            unicast.restart_discovery(now);
+            unicast.handle_restore(now);
         }
         self.set_roster(now, roster, None);
         // No further repair data covers what is still missing, and reporting that lag would widen every member's coding
@@ -180,7 +182,7 @@ impl Gossip {
         }
         self.own_voter = own_voter;
         if let Some(unicast) = &mut self.unicast {
-            unicast.set_roster(own_voter.is_some(), &self.pool);
+            unicast.set_roster(now, own_voter);
         }
         self.budget.total_drained_at.take_if(|_| own_voter.is_none());
         let previous_voter = own_voter.and_then(|voter| self.serving_voter.replace(voter));
@@ -246,10 +248,7 @@ impl Gossip {
 
     /// Updates the estimate from which the period is derived.
     pub fn set_channel(&mut self, channel: ChannelEstimate) {
-        self.pacer.channel = channel;
-        if let Some(unicast) = &self.unicast {
-            self.pacer.channel.airtime_share *= unicast.get_share_factor(&self.pool);
-        }
+        self.pacer.channel = self.unicast.as_ref().map_or(channel, |unicast| unicast.apply_share(channel, &self.pool));
     }
 
     /// Sets whether this node has a reason to create an event at its next turn.
@@ -268,6 +267,9 @@ impl Gossip {
             self.probe = (now, 0);
         }
         self.is_waiting = is_waiting;
+        if let Some(unicast) = &mut self.unicast {
+            unicast.is_waiting = is_waiting;
+        }
     }
 
     /// Returns whether this node should create an event now.

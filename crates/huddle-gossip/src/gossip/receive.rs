@@ -72,8 +72,9 @@ impl Gossip {
             self.pacer.skip_past_turns(now);
         }
         let frame = Frame::parse(bytes, self.get_epochs());
-        if let (Some(unicast), Ok(frame)) = (&mut self.unicast, &frame) {
-            unicast.record_turn(now, peer, frame, bytes.len(), &self.pacer);
+        if let Some(unicast) = &mut self.unicast {
+            let sections = frame.as_ref().map_or(&[][..], |frame| &frame.sections);
+            unicast.record_frame(now, peer, sections, bytes.len(), &self.pacer);
         }
         let is_unknown_epoch = frame == Err(WireError::UnknownEpoch);
         let has_event = is_unknown_epoch || frame.as_ref().is_ok_and(|frame| frame.event.is_some());
@@ -93,9 +94,6 @@ impl Gossip {
             }
             self.process_frame(now, peer, frame)
         });
-        if let Some(unicast) = &mut self.unicast {
-            unicast.record_frame(now, peer, &self.pool);
-        }
         let is_read = result != Err(WireError::UnknownEpoch);
         self.statistics.malformed_frames += u64::from(result.is_err());
         self.history.push(HeardFrame { heard_at: now, peer, bytes: bytes.into(), is_read });
@@ -109,7 +107,9 @@ impl Gossip {
         let mut history = std::mem::take(&mut self.history);
         for heard in history.frames.iter_mut().filter(|heard| !heard.is_read) {
             if let Ok(mut frame) = Frame::parse(&heard.bytes, self.get_epochs()) {
-                frame.sections.retain(|section| !matches!(section, Section::Request(_)));
+                frame
+                    .sections
+                    .retain(|section| !matches!(section, Section::Request(_) | Section::Hello(_) | Section::Pull(_)));
                 // Coverage expands relative to what had arrived by then, so each frame keeps its own time.
                 heard.is_read = self.process_frame(heard.heard_at, heard.peer, frame) != Err(WireError::UnknownEpoch);
             }
@@ -132,9 +132,8 @@ impl Gossip {
                 self.pacer.loss.record_direct_event(now, last_heard_at, lost_count, self.pool.period, voter_count);
             }
             self.last_event_at = Some(now);
-            self.record_unicast_holder(peer, id);
-            if self.unicast.is_some() {
-                self.pool.peers.record_claim(peer, id.voter);
+            if let Some(unicast) = &mut self.unicast {
+                unicast.record_turn(now, peer, id);
             }
             self.repeat_exposures(now, peer, &parsed.1);
             let origin = if Some(id.voter) == self.own_voter { Origin::Retransmission } else { Origin::Creator };
@@ -207,6 +206,11 @@ impl Gossip {
             Section::Fork(headers) => self.pool.handle_fork(*headers),
             Section::Suspects(voters) => self.pool.peers.handle_accusation(peer, voters, self.pool.table.get_voters()),
             Section::CopyIndex(_) => {}
+            Section::Hello(hello) => {
+                if let Some(unicast) = &mut self.unicast {
+                    unicast.handle_hello(now, peer, hello, &self.pool, &self.pacer);
+                }
+            }
             Section::Pull(pull) => {
                 if let Some(unicast) = &mut self.unicast {
                     unicast.handle_pull(now, peer, &pull, &self.pool, &self.pacer);
@@ -215,19 +219,15 @@ impl Gossip {
             Section::RelayedEvent(_) if self.unicast.is_none() => return Err(WireError::Malformed),
             Section::RelayedEvent(bytes) => {
                 let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?;
-                self.record_unicast_holder(peer, id);
+                if let Some(unicast) = &mut self.unicast {
+                    unicast.record_held(now, peer, id);
+                }
                 self.pool.record_held_by_peer(now, id, Duration::ZERO);
                 self.pool.insert_compact(now, origin, parsed);
             }
             Section::ExplicitEvent(event) => self.pool.insert_explicit(now, origin, *event),
         }
         Ok(())
-    }
-
-    fn record_unicast_holder(&mut self, peer: PeerId, id: EventId) {
-        if let Some(unicast) = &mut self.unicast {
-            unicast.record_held(peer, id);
-        }
     }
 
     fn process_request(&mut self, now: Instant, peer: PeerId, mut request: Request) {
@@ -332,7 +332,7 @@ impl Gossip {
     fn process_verified(&mut self, now: Instant, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
         if let Some(compact) = compact {
             if let Some(unicast) = &mut self.unicast {
-                unicast.relay_event(now, event.id(), &compact);
+                unicast.relay_event(now, event.id(), &compact, &mut self.pacer);
             }
             self.add_coded_event(now, event.id(), compact, Confidence::Verified);
         }

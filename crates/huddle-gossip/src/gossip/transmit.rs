@@ -9,7 +9,6 @@ use rand::RngExt;
 use super::Gossip;
 use crate::coding::{Confidence, RepairPlan};
 use crate::requester::{address_request, build_request, get_next_request_time, measure_lag};
-use crate::unicast::Unicast;
 use crate::wire::{Detail, ExplicitEvent, Frame, Section};
 
 /// The mean interval between two unrequested summaries of the whole group.
@@ -34,10 +33,10 @@ impl Gossip {
     pub fn publish_event(&mut self, now: Instant, event: Arc<Event>) {
         let compact = self.encode_event(&event);
         let mut frame = Frame::default();
-        let repeat_distance = if self.unicast.is_some() { 0 } else { MIN_REPEAT_DISTANCE };
         if let Some(id) = self.pacer.find_overdue_event(now).filter(|&id| {
-            self.repeated_event < Some(EventId { sequence: id.sequence.saturating_sub(repeat_distance), ..id })
+            self.repeated_event < Some(EventId { sequence: id.sequence.saturating_sub(MIN_REPEAT_DISTANCE), ..id })
         }) && now - self.probe.0 < self.pacer.get_base_window()
+            && self.unicast.is_none()
         {
             let encoding = self.pool.table.get_records(id).first().and_then(|record| record.compact.as_deref());
             frame.sections.extend(encoding.map(|bytes| Section::CompactEvent(bytes.to_vec())));
@@ -53,7 +52,7 @@ impl Gossip {
             self.statistics.sent_event_bytes += bytes.len() as u64;
             self.add_coded_event(now, event.id(), bytes.clone(), Confidence::Verified);
             if let Some(unicast) = &mut self.unicast {
-                unicast.log_event(now, event.id(), bytes);
+                unicast.push_event(now, event.id(), bytes, &self.pacer);
             }
         }
         self.statistics.sent_events += 1;
@@ -74,7 +73,7 @@ impl Gossip {
         let turn = self.is_turn_scheduled().then(|| self.pacer.get_next_turn());
         let summary = self.serving_voter.map(|_| self.next_summary_at);
         let request = self.get_request_time().map(|due| due.max(self.request_allowed_at));
-        let unicast = self.unicast.as_ref().map(|unicast| unicast.poll_timeout(&self.pacer));
+        let unicast = self.unicast.as_ref().map(|unicast| unicast.poll_timeout(&self.pool, &self.pacer));
         [turn, summary, request, unicast, self.get_response_time(), self.get_probe_time()].into_iter().flatten().min()
     }
 
@@ -84,11 +83,9 @@ impl Gossip {
             Some(_) => self.poll_unicast_frame(now)?,
             None => (Destination::Broadcast, self.build_frame(now)?.encode(self.get_epochs())),
         };
-        match self.unicast {
-            Some(_) => self.pacer.record_unicast_frame(now, bytes.len()),
-            None if self.is_active => self.pacer.record_sent_frame(bytes.len()),
-            // A node that skips its turns sends in their airtime.
-            None => {}
+        // A node that skips its turns sends in their airtime.
+        if self.unicast.is_none() && self.is_active {
+            self.pacer.record_sent_frame(bytes.len());
         }
         if self.unicast.is_none() && self.own_voter.is_some() {
             let cost = self.pacer.channel.get_frame_interval(bytes.len() as f64);
@@ -101,16 +98,10 @@ impl Gossip {
 
     fn poll_unicast_frame(&mut self, now: Instant) -> Option<(Destination, Vec<u8>)> {
         while let Some(frame) = self.build_frame(now) {
-            self.unicast.as_mut()?.send_frame(now, frame, &self.pool, &self.pacer, &mut self.rng);
+            let extra_cost = self.unicast.as_mut()?.send_frame(now, frame, &self.pool, &self.pacer, &mut self.rng);
+            self.budget.charge_own(now, extra_cost, 1, 0.0);
         }
-        let unicast = self.unicast.as_mut()?;
-        self.pacer.link_count = unicast.count_neighbors();
-        if self.budget.get_available_time() <= now
-            && let Some(byte_count) = unicast.send_answer(&self.pool, now + self.pacer.get_round_trip() / 2)
-        {
-            self.budget.charge_own(now, self.pacer.channel.get_frame_interval(byte_count as f64), 1, 0.0);
-        }
-        unicast.poll_frame(now, &self.pool, &self.pacer, &mut self.rng)
+        self.unicast.as_mut()?.poll_frame(now, &self.pool, &mut self.pacer, &mut self.rng)
     }
 
     /// Returns the next frame for all members in range.
@@ -119,9 +110,6 @@ impl Gossip {
         let is_turn = !frame.is_empty() || self.is_turn_scheduled() && now >= self.pacer.get_next_turn();
         let mut feedback = None;
         if is_turn {
-            if let Some(event_count) = self.unicast.as_mut().and_then(Unicast::take_relayed_count) {
-                self.pacer.normalize_relay_traffic(event_count);
-            }
             feedback = self.pacer.start_turn(now);
         } else if self.get_response_time().is_some_and(|due| due <= now) {
             frame.sections = self.responder.take_sections(
@@ -178,7 +166,7 @@ impl Gossip {
     }
 
     fn get_response_time(&self) -> Option<Instant> {
-        let has_answers = !self.responder.is_empty() || self.unicast.as_ref().is_some_and(Unicast::has_answers);
+        let has_answers = !self.responder.is_empty();
         // The whole group may wait for a side that only this node holds, and its requests exhaust the budget.
         let is_urgent =
             |voter| self.pool.forks.is_exposed(voter) && self.pool.forks.has_recent_fork(self.history.get_last_heard());
@@ -198,8 +186,10 @@ impl Gossip {
             return None;
         }
         let due = get_next_request_time(&self.pool, &self.pacer)?.max(self.budget.get_available_time());
+        let due =
+            self.unicast.as_ref().map_or(due, |unicast| due.max(unicast.get_request_time(&self.pool, &self.pacer)));
         // A node that hears nothing while the group is busy is in a fade, and would not hear the answer either.
-        let is_deaf = self.is_active && self.history.get_last_heard() < due;
+        let is_deaf = self.is_active && self.unicast.is_none() && self.history.get_last_heard() < due;
         Some(if is_deaf { due + 2 * self.pacer.get_round_trip() } else { due })
     }
 
@@ -228,7 +218,7 @@ impl Gossip {
         if is_allowed && self.get_request_time().is_some_and(|due| due <= now) {
             let max_bytes = self.config.max_frame_bytes * 3 / 4;
             content = build_request(now, &mut self.pool, &self.coder, &self.pacer, max_bytes, &mut self.rng);
-            self.request_allowed_at = self.request_allowed_at.max(now + self.pacer.get_round_trip() / 2);
+            self.request_allowed_at = self.request_allowed_at.max(now + self.pacer.get_answer_time() / 2);
         }
         if content.is_none() && self.get_probe_time().is_some_and(|due| due <= now) {
             (self.probe, self.probe_jitter) = ((now, self.probe.1 + 1), self.rng.random());
@@ -254,9 +244,7 @@ impl Gossip {
     }
 
     fn add_repair(&mut self, now: Instant, plan: RepairPlan, frame: &mut Frame) {
-        // In a mesh the neighbors lag too far behind each other for one coding window. Redundant relays cover the loss.
-        // A node with long events leaves the repair to nodes with room on their links.
-        if self.unicast.as_ref().is_some_and(|unicast| unicast.is_mesh() || self.pacer.is_above_share()) {
+        if self.unicast.as_ref().is_some_and(|unicast| !unicast.should_send_repair(&self.pacer)) {
             return;
         }
         // The coverage takes up to 2 bytes per voter.

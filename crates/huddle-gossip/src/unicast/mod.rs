@@ -1,69 +1,106 @@
 //! Dissemination on media with one receiver per frame.
 //!
-//! A turn's frame is copied to every neighbor, first to those that speak next. A request and its answer involve one
-//! neighbor only. A node that has no link to many of the voters also relays their events in batches.
+//! A turn's frame is copied to the neighbors, first to those that speak next. A node that gets no copies from many of
+//! the voters pulls their events from a neighbor, and in a mesh it has them pushed as well.
 
+mod hellos;
 mod neighbors;
+mod pace;
+mod puller;
 mod relay;
+mod requests;
+mod send_queue;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{Destination, EventId, Instant, Medium, PeerId};
-use rand::Rng;
-use rand::seq::IteratorRandom;
+use huddle_types::{ChannelEstimate, Destination, EventId, Instant, Medium, PeerId, VoterId, codec};
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngExt};
 
+use crate::loss_meter::LossMeter;
 use crate::pacer::Pacer;
 use crate::pool::Pool;
-use crate::wire::{Frame, Pull, Request, Section};
-use neighbors::{Neighbor, Neighbors, TARGET_COUNT};
-use relay::{RelayLog, RelayedEvent};
+use crate::responder::Responder;
+use crate::wire::{Frame, Hello, Pull, Request, Section};
+use hellos::HelloSchedule;
+use neighbors::{MIN_DIRECT_FRACTION, Neighbor, Neighbors, Topology};
+pub(crate) use pace::UnicastPace;
+use puller::Puller;
+use relay::{RelayedEvent, iter_missing};
+use requests::split_request;
+use send_queue::{SendQueue, compute_airtime};
 
 /// The first copy goes to the neighbor whose turn is heard this many round trips later. Earlier turns cannot cite the
 /// event. The measured round trip includes this offset, so a value near 1 would make it grow without bound.
 const FIRST_TURN_OFFSET: f64 = 0.55;
-/// With links to at least this fraction of the other voters, coded repair supplies the events of the rest.
-const MIN_DIRECT_FRACTION: f64 = 0.6;
-/// How much may wait in the transport, whose queue is short and delays all other traffic.
-const MAX_TRANSPORT_BACKLOG: Duration = Duration::from_millis(30);
-/// While most neighbors are non-voters, the group is forming, and its few voters use more of their links.
-const FORMATION_SHARE_FACTOR: f64 = 1.7;
-const MAX_QUEUED_COPIES: usize = 512;
-/// The fraction of a node's airtime that the frame overhead of relayed batches takes, which sets their interval.
-const RELAY_OVERHEAD_SHARE: f64 = 0.25;
+/// With fewer events per round trip, or shorter frames, requests replace coded repair.
+const MIN_CODED_EVENTS_PER_ROUND_TRIP: u32 = 4;
+const MIN_CODED_FRAME_BYTES: usize = 300;
+const MIN_REPEATED_LOSS: f64 = 0.3;
+/// A voter is absent once this long and two periods have passed between its last event and that of another.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// In a crowd the voters use this multiple of the usual share of their own links.
+const CROWDED_LINK_FACTOR: f64 = 1.7;
+/// On a shared channel a non-voter that does not relay gets this fraction of a voter's share, and all of them together
+/// at most this fraction of the group's.
+const NON_VOTER_WEIGHT: f64 = 0.25;
+const MAX_NON_VOTER_FRACTION: f64 = 0.25;
+/// In a mesh a non-voter relays as a voter does, but takes no turns, and so uses about this fraction of its share.
+const MESH_WEIGHT: f64 = 0.5;
+/// A neighbor that is not a voter is dropped after this many of the longest hello intervals without a frame.
+const MISSED_HELLO_LIMIT: u32 = 3;
+/// The number of neighbors that get a summary which is not part of a turn.
+const SUMMARY_COPY_COUNT: usize = 6;
 
-/// The fraction of a node's airtime that its pulls take, which sets their interval.
-const PULL_SHARE: f64 = 0.08;
-/// The fraction of its airtime with which a node answers pulls. Unlimited answers from all neighbors overflow the
-/// link of a node that lags, which then keeps lagging.
-const PULL_ANSWER_SHARE: f64 = 0.25;
-/// The same for a neighbor that is pushed every event, and so lacks only lost ones.
-const TARGET_ANSWER_SHARE: f64 = 0.05;
+/// The number of neighbors to which a node pushes events, on its own link and on a shared channel.
+const TARGET_COUNTS: (usize, usize) = (6, 3);
+/// The fraction of a node's airtime that the frame overhead of pushed batches takes, which sets their interval.
+const PUSH_OVERHEAD_SHARE: f64 = 0.25;
+/// The most that relayed and requested events take, as a multiple of a node's airtime on its own link and on a shared
+/// channel.
+const MAX_RELAY_SHARES: (f64, f64) = (1.4, 0.9);
+/// The most that the answers to one neighbor's requests take.
+const MAX_ANSWER_SHARE: f64 = 0.5;
+/// A request replaces the answers that have waited this long. The requester may have them from others by now.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that lacks more events than this pulls them, which fetches parents first and nothing twice.
+const MAX_REQUESTED_GAPS: usize = 24;
+const RELAY_BURST: Duration = Duration::from_millis(250);
+/// The fraction of a node's airtime that its pulls take, with and without pushes.
+const PULL_SHARES: (f64, f64) = (0.08, 0.4);
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(20);
-/// A node pulls for this many round trips after its last new event. Probes and requests take over from there.
-const PULL_ROUND_TRIPS: u32 = 8;
+/// The bytes that answer a pull in a mesh. A node that lags is pushed everything by all its neighbors, and longer
+/// answers would overflow its link.
+const MESH_ANSWER_BYTES: usize = 600;
+/// The answers to a crowd wait about this long at most. Their receivers would fetch later ones elsewhere too.
+const ANSWER_TIME: Duration = Duration::from_millis(500);
+const MAX_ANSWER_BYTES: usize = 8192;
+/// For this long after its pull, a member of a crowd is pushed new events.
+const PULL_LEASE: Duration = Duration::from_millis(350);
+/// How many members of a crowd pull from one voter, on average. The others pull from each other.
+const PULLERS_PER_VOTER: f64 = 4.0;
 
 pub(crate) struct Unicast {
     medium: Medium,
     max_frame_bytes: usize,
+    own_voter: Option<VoterId>,
     neighbors: Neighbors,
-    is_voter: bool,
-    is_mesh: bool,
-    log: RelayLog,
-    /// Events logged since the last turn.
-    logged_count: u32,
-    /// When this node next answers a pull.
-    pull_allowed_at: Instant,
-    next_pull_at: Instant,
-    pull_count: usize,
-    frames: VecDeque<(Destination, Vec<u8>)>,
-    /// Copies of frames for all neighbors, which are released at the bitrate of the link.
-    copies: VecDeque<(Destination, Vec<u8>)>,
-    /// When the transport will have sent the released frames.
-    transport_idle_at: Instant,
-    /// The neighbor that was answered last. Answers rotate among the neighbors.
-    answered_peer: PeerId,
+    topology: Topology,
+    /// Whether a neighbor's role has changed since `topology` and the targets were derived.
+    is_topology_stale: bool,
+    topology_at: Instant,
+    /// When the present epoch started.
+    roster_at: Instant,
+    hellos: HelloSchedule,
+    puller: Puller,
+    /// Whether this node waits for an ordering.
+    pub is_waiting: bool,
+    /// When the relayed events so far fit within [`MAX_RELAY_SHARES`].
+    relay_drained_at: Instant,
+    send_queue: SendQueue,
+    /// The neighbor that got the last batch. Batches rotate among the neighbors.
+    batch_peer: PeerId,
 }
 
 impl Unicast {
@@ -71,282 +108,416 @@ impl Unicast {
         Self {
             medium,
             max_frame_bytes,
+            own_voter: None,
             neighbors: Neighbors::default(),
-            is_voter: false,
-            is_mesh: false,
-            log: RelayLog::default(),
-            logged_count: 0,
-            pull_allowed_at: Instant::default(),
-            next_pull_at: Instant::default(),
-            pull_count: 0,
-            frames: VecDeque::new(),
-            copies: VecDeque::new(),
-            transport_idle_at: Instant::default(),
-            answered_peer: PeerId(0),
+            topology: Topology::default(),
+            is_topology_stale: true,
+            topology_at: Instant::default(),
+            roster_at: Instant::default(),
+            hellos: HelloSchedule::default(),
+            puller: Puller::default(),
+            is_waiting: false,
+            relay_drained_at: Instant::default(),
+            send_queue: SendQueue::default(),
+            batch_peer: PeerId(0),
         }
     }
 
-    pub fn restart_discovery(&mut self, now: Instant) {
-        self.neighbors.restart_hellos(now);
+    /// Announces this node again, and pulls what has happened since the checkpoint that it has restored.
+    pub fn handle_restore(&mut self, now: Instant) {
+        if !self.topology.is_crowded {
+            self.hellos.restart_backoff();
+        }
+        self.puller.record_progress(now);
     }
 
-    /// Returns the factor that turns the link layer's share into this node's.
-    pub fn get_share_factor(&self, pool: &Pool) -> f64 {
-        let voter_count = pool.table.get_voters().len().max(1);
-        match self.medium {
-            Medium::SharedUnicast => (voter_count as f64).recip(),
-            _ if self.is_voter && self.neighbors.peers.len() > 4 * voter_count => FORMATION_SHARE_FACTOR,
+    /// Starts an epoch, in which this node votes as `own_voter`.
+    pub fn set_roster(&mut self, now: Instant, own_voter: Option<VoterId>) {
+        self.roster_at = now;
+        if std::mem::replace(&mut self.own_voter, own_voter) != own_voter {
+            self.hellos.restart_backoff();
+        }
+        self.is_topology_stale = true;
+    }
+
+    /// Returns `channel` with this node's share in place of the link layer's.
+    pub fn apply_share(&self, channel: ChannelEstimate, pool: &Pool) -> ChannelEstimate {
+        let voter_count = pool.table.get_voters().len().max(1) as f64;
+        let non_voter_count = (self.topology.non_voter_count + usize::from(self.own_voter.is_none())) as f64;
+        let non_voter_fraction =
+            (1.0 - voter_count / (voter_count + NON_VOTER_WEIGHT * non_voter_count)).min(MAX_NON_VOTER_FRACTION);
+        let factor = match (self.medium, self.own_voter) {
+            (Medium::SharedUnicast, _) if self.topology.is_mesh => {
+                (voter_count + MESH_WEIGHT * non_voter_count).recip()
+            }
+            (Medium::SharedUnicast, Some(_)) => (1.0 - non_voter_fraction) / voter_count,
+            (Medium::SharedUnicast, None) => non_voter_fraction / non_voter_count,
+            (_, Some(_)) if self.topology.is_crowded => CROWDED_LINK_FACTOR,
             _ => 1.0,
-        }
+        };
+        ChannelEstimate { airtime_share: channel.airtime_share * factor, ..channel }
     }
 
-    /// Returns the interval at which hellos would use all of the airtime. Non-voters send them too.
-    fn compute_hello_cost(&self, pool: &Pool, pacer: &Pacer) -> Duration {
-        let sender_count = if self.medium == Medium::SharedUnicast { self.count_neighbors() + 1 } else { 1 };
-        pacer.channel.get_frame_interval(0.0).mul_f64(self.get_share_factor(pool))
-            * self.count_neighbors()
-            * sender_count
+    /// In a mesh the neighbors lag too far behind each other for one coding window, and redundant relays cover the
+    /// loss. A node with long events leaves the repair to nodes with room on their links.
+    pub fn should_send_repair(&self, pacer: &Pacer) -> bool {
+        !self.topology.is_mesh && pacer.expects_repair() && !pacer.is_above_share()
     }
 
-    pub fn count_neighbors(&self) -> u32 {
-        self.neighbors.peers.len() as u32
-    }
-
-    /// Returns whether this node relays events.
-    pub fn is_mesh(&self) -> bool {
-        self.is_mesh
-    }
-
-    /// Returns how many events this node relayed since the last call, if it is in a mesh.
-    pub fn take_relayed_count(&mut self) -> Option<u32> {
-        self.is_mesh.then_some(std::mem::take(&mut self.logged_count))
-    }
-
-    /// Starts an epoch, in which this node may be a voter.
-    pub fn set_roster(&mut self, is_voter: bool, pool: &Pool) {
-        self.is_voter = is_voter;
-        self.update_topology(pool);
-    }
-
-    fn update_topology(&mut self, pool: &Pool) {
-        let voters = pool.table.get_voters();
-        let direct_count = self.neighbors.peers.values().filter(|neighbor| neighbor.is_voter(voters)).count();
-        let other_count = voters.len().saturating_sub(self.is_voter.into());
-        self.is_mesh = (direct_count as f64) < MIN_DIRECT_FRACTION * other_count as f64;
-    }
-
-    /// Records a frame from `peer`, and greets a new neighbor.
-    pub fn record_frame(&mut self, now: Instant, peer: PeerId, pool: &Pool) {
-        let is_new = !self.neighbors.peers.contains_key(&peer);
-        let Some(neighbor) = self.neighbors.record_frame(now, peer) else { return };
-        if let Some(voter) = pool.peers.get_voter(peer)
-            && neighbor.voter.replace(voter) != Some(voter)
-        {
-            self.update_topology(pool);
-        }
-        if is_new {
-            self.send_sections(Destination::Peer(peer), Vec::new(), pool);
-        }
-    }
-
-    /// Learns the phase of `peer` if `frame`, of `byte_count` bytes, is a copy of its turn's frame.
-    pub fn record_turn(&mut self, now: Instant, peer: PeerId, frame: &Frame, byte_count: usize, pacer: &Pacer) {
-        if let Some(&Section::CopyIndex(index)) = frame.sections.last()
-            && let Some(neighbor) = self.neighbors.peers.get_mut(&peer)
+    /// Records a frame of `byte_count` bytes from `peer`. `sections` is empty if the frame is unreadable.
+    pub fn record_frame(&mut self, now: Instant, peer: PeerId, sections: &[Section], byte_count: usize, pacer: &Pacer) {
+        self.is_topology_stale |= !self.neighbors.peers.contains_key(&peer);
+        if let Some(neighbor) = self.neighbors.record_frame(now, peer)
+            && let Some(&Section::CopyIndex(index)) = sections.last()
         {
             neighbor.turn_at = Some(now.saturating_sub(compute_airtime(byte_count, pacer) * index.into()));
         }
     }
 
-    /// Records that `peer` sent the event `id`.
-    pub fn record_held(&mut self, peer: PeerId, id: EventId) {
-        if self.is_mesh
-            && let Some(neighbor) = self.neighbors.peers.get_mut(&peer)
+    /// Records the role of `peer`, and answers if it is looking for neighbors and this node can be of use to it.
+    pub fn handle_hello(&mut self, now: Instant, peer: PeerId, hello: Hello, pool: &Pool, pacer: &Pacer) {
+        self.update_neighbor(peer, |neighbor| (neighbor.voter, neighbor.needs_push) = (hello.voter, hello.needs_push));
+        if hello.needs_reply
+            && (self.own_voter.is_some() || self.topology.is_sparse)
+            && !self.hellos.has_sent_since(now.saturating_sub(pacer.get_round_trip()))
         {
-            neighbor.relay_queue.record_held(id);
+            self.send_hello(Destination::Peer(peer), pool);
         }
     }
 
-    /// Lets neighbors pull a verified event.
-    pub fn log_event(&mut self, now: Instant, id: EventId, compact: &Arc<[u8]>) -> RelayedEvent {
-        let event = RelayedEvent { id, compact: compact.clone(), verified_at: now };
-        self.logged_count = self.logged_count.saturating_add(1);
-        if let Some(displaced_id) = self.log.push_event(event.clone()) {
-            self.neighbors.peers.values_mut().for_each(|neighbor| neighbor.relay_queue.remove_event(displaced_id));
+    fn update_neighbor(&mut self, peer: PeerId, update: impl FnOnce(&mut Neighbor)) {
+        if let Some(neighbor) = self.neighbors.peers.get_mut(&peer) {
+            let role = (neighbor.voter, neighbor.needs_push);
+            update(neighbor);
+            self.is_topology_stale |= role != (neighbor.voter, neighbor.needs_push);
         }
-        event
     }
 
-    /// Queues the events that `peer` lacks.
+    /// Records that `peer` sent the event `id` as its own new one.
+    pub fn record_turn(&mut self, now: Instant, peer: PeerId, id: EventId) {
+        self.update_neighbor(peer, |neighbor| neighbor.voter = neighbor.voter.max(Some(id.voter)));
+        self.record_held(now, peer, id);
+    }
+
+    /// Records that `peer` sent the event `id`.
+    pub fn record_held(&mut self, now: Instant, peer: PeerId, id: EventId) {
+        if let Some(neighbor) = self.neighbors.peers.get_mut(&peer).filter(|neighbor| neighbor.is_target) {
+            neighbor.relay_queue.record_held(now, id);
+        }
+    }
+
+    /// Queues the events that `peer` lacks, and a summary if it must get some of them by other means.
     pub fn handle_pull(&mut self, now: Instant, peer: PeerId, pull: &Pull, pool: &Pool, pacer: &Pacer) {
-        let Some(neighbor) = self.neighbors.peers.get_mut(&peer) else { return };
-
-        if now >= self.pull_allowed_at {
-            let byte_count =
-                neighbor.relay_queue.push_missing(now, pacer.get_round_trip(), self.log.iter_missing(pull, pool));
-            let share = if self.is_mesh && neighbor.is_target { TARGET_ANSWER_SHARE } else { PULL_ANSWER_SHARE };
-            self.pull_allowed_at = now + pacer.get_byte_cost(byte_count as f64).div_f64(share);
+        self.update_neighbor(peer, |neighbor| neighbor.needs_push = pull.needs_push);
+        let max_bytes = if pull.needs_push { MESH_ANSWER_BYTES } else { self.compute_answer_bytes(peer, pacer) };
+        let Some(Neighbor { relay_queue, responder, pulled_at, .. }) = self.neighbors.peers.get_mut(&peer) else {
+            return;
+        };
+        // On a shared channel the frame overhead of pushes would cost more time than the wait for the next pull.
+        *pulled_at = Some(now).filter(|_| !pull.needs_push && self.medium == Medium::Unicast);
+        let mut is_incomplete = pull.epoch < pool.table.epochs.iter().next().map_or(0, |(epoch, _)| epoch);
+        let missing = iter_missing(pull, &pool.table).inspect(|event| is_incomplete |= event.is_none()).flatten();
+        relay_queue.handle_pull(now, pacer.get_answer_time(), missing, max_bytes);
+        if is_incomplete && !pull.needs_push && responder.is_empty() {
+            responder.push_section(Section::Summary(pool.table.build_summary(Some(pull.epoch))));
         }
     }
 
-    /// Queues another voter's verified event for some neighbors, if this node is in a mesh.
-    pub fn relay_event(&mut self, now: Instant, id: EventId, compact: &Arc<[u8]>) {
-        let event = self.log_event(now, id, compact);
-        if !self.is_mesh {
+    /// Returns what the events that wait for other neighbors than `peer` leave of [`ANSWER_TIME`].
+    fn compute_answer_bytes(&self, peer: PeerId, pacer: &Pacer) -> usize {
+        let others = self.neighbors.peers.iter().filter(|&(&other, _)| other != peer);
+        let queued_bytes: usize = others.map(|(_, neighbor)| neighbor.relay_queue.get_byte_count()).sum();
+        let total_bytes = ANSWER_TIME.as_secs_f64() * pacer.channel.bytes_per_s * pacer.channel.airtime_share;
+        (total_bytes as usize).saturating_sub(queued_bytes).clamp(MESH_ANSWER_BYTES, MAX_ANSWER_BYTES)
+    }
+
+    /// Queues another voter's verified event for the neighbors to which this node pushes.
+    pub fn relay_event(&mut self, now: Instant, id: EventId, compact: &Arc<[u8]>, pacer: &mut Pacer) {
+        pacer.unicast.iter_mut().for_each(|pace| pace.verified_count = pace.verified_count.saturating_add(1));
+        self.puller.record_progress(now);
+        self.push_event(now, id, compact, pacer);
+    }
+
+    /// Queues an event for the targets, and for the members of a crowd that pull from this node. The latter include
+    /// an own event, since they get no copies.
+    pub fn push_event(&mut self, now: Instant, id: EventId, compact: &Arc<[u8]>, pacer: &Pacer) {
+        let (is_own, is_crowded) = (Some(id.voter) == self.own_voter, self.topology.is_crowded);
+        let is_receiver = |neighbor: &Neighbor| {
+            neighbor.is_target && !is_own || is_crowded && neighbor.pulled_at.is_some_and(|at| now - at < PULL_LEASE)
+        };
+        if !self.topology.is_sparse && !is_crowded {
             return;
         }
-        for neighbor in self.neighbors.peers.values_mut().filter(|neighbor| neighbor.is_target) {
-            neighbor.relay_queue.push_event(&event);
+        let target_count = self.neighbors.peers.values().filter(|neighbor| is_receiver(neighbor)).count();
+        let due_at = now + pacer.channel.get_frame_interval(0.0).mul_f64(target_count as f64 / PUSH_OVERHEAD_SHARE);
+        for neighbor in self.neighbors.peers.values_mut().filter(|neighbor| is_receiver(neighbor)) {
+            if neighbor.voter != Some(id.voter) {
+                neighbor.relay_queue.push_event(RelayedEvent { id, compact: compact.clone(), due_at });
+            }
         }
     }
 
     /// Queues the answer to `request`. Nobody else hears it, so this node answers for every creator.
     pub fn handle_request(&mut self, now: Instant, peer: PeerId, request: &Request, pool: &Pool) {
-        let Some(Neighbor { responder, .. }) = self.neighbors.peers.get_mut(&peer) else { return };
+        let Some(Neighbor { responder, requested_at, .. }) = self.neighbors.peers.get_mut(&peer) else { return };
+        if responder.is_empty() || now - *requested_at > ANSWER_TIMEOUT {
+            (*responder, *requested_at) = (Responder::default(), now);
+        }
         responder.handle_request(now, peer, request, request.relay, &pool.table);
         if request.ranges.is_empty() && responder.is_empty() {
             responder.push_section(Section::Summary(pool.table.build_summary(Some(request.epoch))));
         }
     }
 
-    /// Sends `request` to its relay or another neighbor, and each range that names a substitute to that voter too. One
-    /// side of a fork may have no other honest holder.
-    fn send_request(&mut self, mut request: Request, pool: &Pool, rng: &mut impl Rng) {
-        request.relay_limit = u8::MAX;
-        let peers = || self.neighbors.peers.keys().copied();
-        let relay_peer =
-            peers().find(|&peer| pool.peers.get_voter(peer) == Some(request.relay)).or_else(|| peers().choose(rng));
-        for peer in Vec::from_iter(peers()) {
-            let (is_relay, voter) = (Some(peer) == relay_peer, pool.peers.get_voter(peer));
-            let ranges = request.ranges.iter().filter(|range| {
-                is_relay
-                    || voter.is_some() && range.substitute == voter
-                    || pool.peers.may_be_new_address(peer, range.first.id.voter)
-            });
-            let part = Request { ranges: ranges.cloned().collect(), ..request };
-            if is_relay || !part.ranges.is_empty() {
-                self.send_sections(Destination::Peer(peer), vec![Section::Request(part)], pool);
+    /// Sends the request and the summary in `frame` to few neighbors, and the rest of it to all that get copies.
+    /// Returns the cost of the request's parts after the first, as an interval at this node's share.
+    pub fn send_frame(
+        &mut self,
+        now: Instant,
+        mut frame: Frame,
+        pool: &Pool,
+        pacer: &Pacer,
+        rng: &mut impl Rng,
+    ) -> Duration {
+        self.update_topology(now, pool, pacer, rng);
+        let mut extra_cost = Duration::ZERO;
+        let is_selective = |section: &mut Section| matches!(section, Section::Request(_) | Section::Summary(_));
+        for section in frame.sections.extract_if(.., is_selective) {
+            if let Section::Request(request) = section {
+                let source = self.puller.source.filter(|_| self.is_fed_by_pulls(pool));
+                for (index, (peer, part)) in
+                    split_request(request, source, is_loss_high(pacer), &self.neighbors, pool, rng)
+                        .into_iter()
+                        .enumerate()
+                {
+                    let byte_count = self.send_sections(Destination::Peer(peer), vec![Section::Request(part)], pool);
+                    extra_cost += pacer.channel.get_frame_interval(byte_count as f64) * u32::from(index > 0);
+                }
+            } else {
+                for &peer in self.neighbors.list_matching(|_| true).sample(rng, SUMMARY_COPY_COUNT) {
+                    self.send_sections(Destination::Peer(peer), vec![section.clone()], pool);
+                }
             }
         }
+        // These sections only accompany others.
+        let is_accompanying = |section: &Section| matches!(section, Section::Feedback(_) | Section::Suspects(_));
+        if frame.event.is_some() || frame.repair.is_some() || !frame.sections.iter().all(is_accompanying) {
+            self.send_copies(now, frame, pool, pacer);
+        }
+        extra_cost
     }
 
-    /// Sends the request in `frame` to few neighbors, and the rest of it to all of them.
-    pub fn send_frame(&mut self, now: Instant, mut frame: Frame, pool: &Pool, pacer: &Pacer, rng: &mut impl Rng) {
-        for section in frame.sections.extract_if(.., |section| matches!(section, Section::Request(_))) {
-            if let Section::Request(request) = section {
-                self.send_request(request, pool, rng);
-            }
-        }
-        if frame.is_empty() {
-            return;
-        }
-
-        let peers = self
-            .neighbors
-            .list_by_next_turn(now + pacer.get_round_trip().mul_f64(FIRST_TURN_OFFSET), pacer.get_period());
-
-        self.copies.drain(..(self.copies.len() + peers.len()).saturating_sub(MAX_QUEUED_COPIES));
+    fn send_copies(&mut self, now: Instant, mut frame: Frame, pool: &Pool, pacer: &Pacer) {
+        let voters = pool.table.get_voters();
+        let mut peers = self.neighbors.list_matching(|neighbor| !self.topology.is_crowded || neighbor.is_voter(voters));
+        let first_turn = now + pacer.get_round_trip().mul_f64(FIRST_TURN_OFFSET);
+        self.neighbors.sort_by_next_turn(&mut peers, first_turn, pacer.get_period());
         let section_count = frame.sections.len();
-        for (peer, index) in peers.into_iter().zip(0..=u8::MAX) {
+        let repeat_count = 1 + usize::from(!pacer.expects_repair() && is_loss_high(pacer));
+        for (peer, index) in peers.repeat(repeat_count).into_iter().zip(0..=u8::MAX) {
             frame.sections.truncate(section_count);
             frame.sections.extend(frame.event.is_some().then_some(Section::CopyIndex(index)));
-            self.copies.push_back((Destination::Peer(peer), frame.encode(&pool.table.epochs)));
+            self.send_queue.push_copy(peer, frame.encode(&pool.table.epochs));
         }
-    }
-
-    pub fn has_answers(&self) -> bool {
-        self.neighbors.peers.values().any(|neighbor| !neighbor.responder.is_empty())
-    }
-
-    /// Sends one frame of answers, and returns its length.
-    pub fn send_answer(&mut self, pool: &Pool, suppressed_until: Instant) -> Option<usize> {
-        let waiting = self.neighbors.peers.iter_mut().filter(|(_, neighbor)| !neighbor.responder.is_empty());
-        let (&peer, neighbor) = waiting.min_by_key(|(peer, _)| **peer <= self.answered_peer)?;
-        let sections = neighbor
-            .responder
-            .take_sections(self.max_frame_bytes.saturating_sub(Frame::HEADER_BYTES), suppressed_until);
-        self.answered_peer = peer;
-        Some(self.send_sections(Destination::Peer(peer), sections, pool))
     }
 
     /// Returns when the next hello, batch, pull or copy is due.
-    pub fn poll_timeout(&self, pacer: &Pacer) -> Instant {
-        let max_delay = self.get_batch_delay(pacer);
-        let release_time = self.transport_idle_at.saturating_sub(MAX_TRANSPORT_BACKLOG / 3);
-        let queues = self.neighbors.peers.values().map(|neighbor| &neighbor.relay_queue);
-        queues
-            .filter_map(|queue| queue.get_due_time(self.max_frame_bytes, max_delay))
-            .map(|due| due.max(release_time))
-            .chain(self.get_pull_time(pacer))
-            .chain(self.copies.front().map(|_| release_time))
-            .fold(self.neighbors.next_hello_at, Instant::min)
+    pub fn poll_timeout(&self, pool: &Pool, pacer: &Pacer) -> Instant {
+        let earliest_batch = self.send_queue.get_release_time().max(self.relay_drained_at.saturating_sub(RELAY_BURST));
+        let batch =
+            self.neighbors.peers.values().filter_map(|neighbor| neighbor.get_batch_time(self.max_frame_bytes)).min();
+        [batch.map(|due| due.max(earliest_batch)), self.get_pull_time(pool, pacer), self.send_queue.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .fold(self.hellos.get_due_time(self.compute_hello_cost(pacer)), Instant::min)
     }
 
     pub fn poll_frame(
         &mut self,
         now: Instant,
         pool: &Pool,
-        pacer: &Pacer,
+        pacer: &mut Pacer,
         rng: &mut impl Rng,
     ) -> Option<(Destination, Vec<u8>)> {
-        if now >= self.neighbors.next_hello_at {
-            self.neighbors.record_hello(now, self.compute_hello_cost(pool, pacer), pool.table.get_voters(), rng);
-            self.send_sections(Destination::Broadcast, Vec::new(), pool);
+        self.update_topology(now, pool, pacer, rng);
+        self.update_pace(now, pacer);
+        if now >= self.hellos.get_due_time(self.compute_hello_cost(pacer)) {
+            let timeout = MISSED_HELLO_LIMIT * HelloSchedule::get_max_interval(self.compute_hello_cost(pacer));
+            self.neighbors.remove_silent(now.saturating_sub(timeout), pool.table.get_voters());
+            self.is_topology_stale = true;
+            self.update_topology(now, pool, pacer, rng);
+            self.hellos.record_sent(now);
+            self.send_hello(Destination::Broadcast, pool);
         }
-        if self.get_pull_time(pacer).is_some_and(|due| due <= now) {
-            self.send_pull(now, pool, pacer);
+        if self.get_pull_time(pool, pacer).is_some_and(|due| due <= now) {
+            self.send_pull(now, pool, pacer, rng);
         }
         // Events that wait here rather than in the transport are dropped once the neighbor turns out to hold them.
-        let has_room = self.transport_idle_at - now <= MAX_TRANSPORT_BACKLOG;
-        if has_room && self.frames.is_empty() && self.copies.is_empty() {
+        if self.send_queue.is_idle(now) && self.relay_drained_at <= now + RELAY_BURST {
             self.send_batch(now, pool, pacer);
         }
-        let (destination, bytes) = self.frames.pop_front().or_else(|| self.copies.pop_front_if(|_| has_room))?;
-        self.transport_idle_at = self.transport_idle_at.max(now) + compute_airtime(bytes.len(), pacer);
-        Some((destination, bytes))
+        self.send_queue.poll_frame(now, pacer)
     }
 
-    fn get_pull_time(&self, pacer: &Pacer) -> Option<Instant> {
-        let end = self.log.get_last_verified()? + PULL_ROUND_TRIPS * pacer.get_round_trip();
-        (self.is_mesh && self.next_pull_at <= end && !self.neighbors.peers.is_empty()).then_some(self.next_pull_at)
-    }
-
-    /// Sends a pull to the next neighbor in rotation.
-    fn send_pull(&mut self, now: Instant, pool: &Pool, pacer: &Pacer) {
-        self.pull_count += 1;
-        let Some(&peer) = self.neighbors.peers.keys().nth(self.pull_count % self.neighbors.peers.len()) else { return };
-        let sequences = pool.table.get_voters().iter().map(|&voter| pool.get_received_sequence(voter) as u8).collect();
-        let pull = Section::Pull(Pull { epoch: pool.table.epoch, sequences });
-        let byte_count = self.send_sections(Destination::Peer(peer), vec![pull], pool);
-        let interval = pacer.channel.get_frame_interval(byte_count as f64).div_f64(PULL_SHARE);
-        self.next_pull_at = now + interval.max(MIN_PULL_INTERVAL);
-    }
-
-    fn send_batch(&mut self, now: Instant, pool: &Pool, pacer: &Pacer) {
-        let (max_bytes, max_delay) = (self.max_frame_bytes, self.get_batch_delay(pacer));
-        let mut queues = self.neighbors.peers.iter_mut().map(|(&peer, neighbor)| (peer, &mut neighbor.relay_queue));
-        if let Some((peer, queue)) =
-            queues.find(|(_, queue)| queue.get_due_time(max_bytes, max_delay).is_some_and(|due| due <= now))
-        {
-            let sections = queue.take_batch(max_bytes);
-            self.send_sections(Destination::Peer(peer), sections, pool);
+    fn update_pace(&self, now: Instant, pacer: &mut Pacer) {
+        // Repair data would arrive later than an answer, or has no room.
+        let is_uncoded = !self.topology.is_mesh
+            && !self.is_follower()
+            && (pacer.get_event_interval() * MIN_CODED_EVENTS_PER_ROUND_TRIP > pacer.get_round_trip()
+                || self.max_frame_bytes < MIN_CODED_FRAME_BYTES);
+        let Some(pace) = &mut pacer.unicast else { return };
+        pace.is_uncoded = is_uncoded;
+        let was_follower = pace.is_follower();
+        if pace.set_role(self.topology, self.own_voter.is_some()) {
+            // The events that it had to pull were not lost.
+            if was_follower {
+                pacer.loss = LossMeter::default();
+            }
+            pacer.update_rates(now);
         }
     }
 
-    fn get_batch_delay(&self, pacer: &Pacer) -> Duration {
-        let target_count = self.neighbors.peers.len().min(TARGET_COUNT);
-        pacer.channel.get_frame_interval(0.0).mul_f64(target_count as f64 / RELAY_OVERHEAD_SHARE)
+    /// Returns whether this node is a non-voter that pulls whenever it gets no copies.
+    fn is_follower(&self) -> bool {
+        self.own_voter.is_none() && !self.topology.is_sparse
     }
 
-    /// Queues a frame, and returns its length. A frame without sections is a hello.
+    fn update_topology(&mut self, now: Instant, pool: &Pool, pacer: &Pacer, rng: &mut impl Rng) {
+        if !std::mem::take(&mut self.is_topology_stale) && now - self.topology_at < ABSENCE_TIMEOUT {
+            return;
+        }
+        self.topology_at = now;
+        let cutoff = self.puller.get_progress_time().saturating_sub(ABSENCE_TIMEOUT + 2 * pacer.get_period());
+        let is_present = |voter| {
+            pool.table.get_chain(voter).and_then(|chain| chain.verified_at).max(Some(self.roster_at)) >= Some(cutoff)
+        };
+        let topology = self.neighbors.compute_topology(pool.table.get_voters(), self.own_voter, is_present);
+        if std::mem::replace(&mut self.topology, topology).is_mesh != topology.is_mesh && topology.is_sparse {
+            self.hellos.restart_backoff();
+        }
+        let target_count = match self.medium {
+            _ if !topology.is_sparse => 0,
+            Medium::SharedUnicast => TARGET_COUNTS.1,
+            _ => TARGET_COUNTS.0,
+        };
+        let cutoff = now.saturating_sub(HelloSchedule::get_max_interval(self.compute_hello_cost(pacer)));
+        self.neighbors.select_targets(target_count, cutoff, rng);
+    }
+
+    /// Returns the interval at which hellos would use all of this node's airtime.
+    fn compute_hello_cost(&self, pacer: &Pacer) -> Duration {
+        pacer.channel.get_frame_interval(0.0) * self.neighbors.peers.len() as u32
+    }
+
+    fn send_hello(&mut self, destination: Destination, pool: &Pool) {
+        let voter_neighbor_count = self.neighbors.peers.len().saturating_sub(self.topology.non_voter_count);
+        let lacks_voters = voter_neighbor_count + usize::from(self.own_voter.is_some()) < pool.table.get_voters().len();
+        let needs_reply = destination == Destination::Broadcast && lacks_voters && self.hellos.is_recently_restarted();
+        let hello = Hello { voter: self.own_voter, needs_push: self.topology.is_mesh, needs_reply };
+        self.send_sections(destination, vec![Section::Hello(hello)], pool);
+    }
+
+    /// Returns whether this node expects most of the events that it lacks from its pulls.
+    fn is_fed_by_pulls(&self, pool: &Pool) -> bool {
+        !self.topology.is_mesh && (self.topology.is_crowded && self.own_voter.is_none() || has_backlog(pool))
+    }
+
+    /// Returns the earliest time of a request. Requests wait for as long as pulls supply events.
+    pub fn get_request_time(&self, pool: &Pool, pacer: &Pacer) -> Instant {
+        if self.is_fed_by_pulls(pool) {
+            self.puller.get_stall_time(pacer.get_answer_time())
+        } else {
+            Instant::default()
+        }
+    }
+
+    fn get_pull_time(&self, pool: &Pool, pacer: &Pacer) -> Option<Instant> {
+        let is_follower = self.is_follower() || self.is_fed_by_pulls(pool);
+        if self.neighbors.peers.is_empty() || !(is_follower || self.topology.is_mesh) {
+            return None;
+        }
+        self.puller.get_due_time(pacer.get_answer_time(), is_follower && self.is_waiting)
+    }
+
+    fn send_pull(&mut self, now: Instant, pool: &Pool, pacer: &Pacer, rng: &mut impl Rng) {
+        let (voters, needs_push) = (pool.table.get_voters(), self.topology.is_mesh);
+        let source = if needs_push {
+            self.puller.rotate_source(&self.neighbors.list_matching(|_| true))
+        } else {
+            let copy_timeout = 2 * (pacer.get_period() + pacer.get_round_trip());
+            let senders =
+                self.neighbors.list_matching(|neighbor| neighbor.turn_at > Some(now.saturating_sub(copy_timeout)));
+            if senders.len() as f64 >= MIN_DIRECT_FRACTION * voters.len() as f64 && !has_backlog(pool) {
+                return self.puller.record_sent(now, copy_timeout / 2);
+            }
+            self.puller.select_source(&self.list_sources(now.saturating_sub(copy_timeout), voters, rng), rng)
+        };
+        let sequences = voters.iter().map(|&voter| pool.get_received_sequence(voter) as u8).collect();
+        let pull = Section::Pull(Pull { epoch: pool.table.epoch, needs_push, sequences });
+        let byte_count = source.map_or(0, |peer| self.send_sections(Destination::Peer(peer), vec![pull], pool));
+        let (share, min_interval) =
+            if needs_push { (PULL_SHARES.0, MIN_PULL_INTERVAL) } else { (PULL_SHARES.1, pacer.get_answer_time()) };
+        self.puller
+            .record_sent(now, pacer.channel.get_frame_interval(byte_count as f64).div_f64(share).max(min_interval));
+    }
+
+    /// Lists either the voters or the non-voters, preferably those heard since `cutoff`. On a shared channel only the
+    /// voters have the airtime to answer.
+    fn list_sources(&self, cutoff: Instant, voters: &[VoterId], rng: &mut impl Rng) -> Vec<PeerId> {
+        let non_voter_count = self.topology.non_voter_count;
+        let voter_count = self.neighbors.peers.len().saturating_sub(non_voter_count);
+        let is_voter_drawn = self.medium == Medium::SharedUnicast
+            || self.own_voter.is_some()
+            || rng.random::<f64>() * (non_voter_count as f64) < PULLERS_PER_VOTER * voter_count as f64;
+        let mut sources =
+            self.neighbors.list_matching(|neighbor| neighbor.is_voter(voters) == (is_voter_drawn && voter_count > 0));
+        let is_present = |peer: &PeerId| self.neighbors.peers[peer].heard_at > cutoff;
+        // The members of a crowd hear only their sources.
+        if (self.own_voter.is_some() || !self.topology.is_crowded) && sources.iter().any(is_present) {
+            sources.retain(is_present);
+        }
+        sources
+    }
+
+    /// Sends one frame of answers or relayed events, if one is due.
+    fn send_batch(&mut self, now: Instant, pool: &Pool, pacer: &Pacer) {
+        let max_bytes = self.max_frame_bytes;
+        let is_due = |neighbor: &Neighbor| neighbor.get_batch_time(max_bytes).is_some_and(|due| due <= now);
+        // In a crowd a voter that waits among the joiners would hold up all of them.
+        let is_deferred = |neighbor: &Neighbor| self.topology.is_crowded && !neighbor.is_voter(pool.table.get_voters());
+        let due = self.neighbors.peers.iter_mut().filter(|(_, neighbor)| is_due(neighbor));
+        let next = due.min_by_key(|(peer, neighbor)| (is_deferred(neighbor), **peer <= self.batch_peer));
+        let Some((&peer, neighbor)) = next else { return };
+        let is_answer = neighbor.get_answer_time().is_some_and(|due| due <= now);
+        let sections = if is_answer {
+            neighbor.responder.take_sections(max_bytes.saturating_sub(Frame::HEADER_BYTES), now)
+        } else {
+            neighbor.relay_queue.take_batch(now, max_bytes)
+        };
+        let max_share = if self.medium == Medium::Unicast { MAX_RELAY_SHARES.0 } else { MAX_RELAY_SHARES.1 };
+        let cost = pacer.channel.get_frame_interval(codec::get_encoded_size(&sections) as f64);
+        if is_answer {
+            let drained_at = neighbor.answer_allowed_at.max(now.saturating_sub(RELAY_BURST));
+            neighbor.answer_allowed_at = drained_at + cost.div_f64(MAX_ANSWER_SHARE);
+        }
+        (self.batch_peer, self.relay_drained_at) = (peer, self.relay_drained_at.max(now) + cost.div_f64(max_share));
+        self.send_sections(Destination::Peer(peer), sections, pool);
+    }
+
+    /// Queues a frame, and returns its length.
     fn send_sections(&mut self, destination: Destination, sections: Vec<Section>, pool: &Pool) -> usize {
         let bytes = Frame { sections, ..Frame::default() }.encode(&pool.table.epochs);
         let byte_count = bytes.len();
-        self.frames.push_back((destination, bytes));
+        self.send_queue.push_frame(destination, bytes);
         byte_count
     }
 }
 
-fn compute_airtime(byte_count: usize, pacer: &Pacer) -> Duration {
-    pacer.channel.get_frame_interval(byte_count as f64).mul_f64(pacer.channel.airtime_share)
+/// Returns whether a second frame is cheaper than the requests that it saves.
+fn is_loss_high(pacer: &Pacer) -> bool {
+    pacer.loss.get_loss() > MIN_REPEATED_LOSS
+}
+
+fn has_backlog(pool: &Pool) -> bool {
+    pool.missing.gaps.len() > MAX_REQUESTED_GAPS
 }

@@ -1,10 +1,9 @@
-//! The peers to which this node has a unicast link, and their discovery.
+//! The peers to which this node has a unicast link, and the topology that they imply.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_types::{Instant, PeerId, VoterId};
-
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -12,38 +11,67 @@ use super::relay::RelayQueue;
 use crate::responder::Responder;
 
 const MAX_NEIGHBORS: usize = 256;
-/// The number of neighbors to which a node in a mesh pushes events.
-pub(super) const TARGET_COUNT: usize = 6;
-const MIN_HELLO_INTERVAL: Duration = Duration::from_millis(200);
-/// The interval between hellos doubles this many times.
-const MAX_HELLO_BACKOFF: u32 = 6;
-/// A neighbor that is not a voter is dropped after this many of the longest hello intervals without a frame.
-const MISSED_HELLO_LIMIT: u32 = 3;
+/// Radios that form meshes hold about this many links at most.
+const MAX_MESH_LINKS: usize = 8;
+/// With links to at least this fraction of the other voters, coded repair supplies the events of the rest.
+pub(super) const MIN_DIRECT_FRACTION: f64 = 0.6;
+/// Copies to this many non-voters are affordable whatever the size of the roster.
+const MAX_COPIED_NON_VOTERS: usize = 6;
 
 #[derive(Default)]
 pub(super) struct Neighbor {
     pub heard_at: Instant,
-    /// The voter whose own events it last sent.
+    /// The voter id in its last hello or turn. Nothing authenticates it.
     pub voter: Option<VoterId>,
     /// When its last turn's frame would have arrived as the first copy.
     pub turn_at: Option<Instant>,
-    /// Whether events are pushed to it in a mesh.
+    /// Whether its last hello or pull asked for other voters' events to be pushed.
+    pub needs_push: bool,
+    /// Whether this node has selected it for that.
     pub is_target: bool,
+    /// When it last pulled as a member of a crowd.
+    pub pulled_at: Option<Instant>,
     pub responder: Responder,
+    /// When the oldest request that `responder` holds arrived.
+    pub requested_at: Instant,
+    /// When the answers to its requests so far are within its limit.
+    pub answer_allowed_at: Instant,
     pub relay_queue: RelayQueue,
 }
 
 impl Neighbor {
-    pub fn is_voter(&self, voters: &[VoterId]) -> bool {
-        self.voter.is_some_and(|voter| voters.binary_search(&voter).is_ok())
+    pub fn get_answer_time(&self) -> Option<Instant> {
+        (!self.responder.is_empty()).then_some(self.answer_allowed_at)
     }
+
+    /// Returns when its next answer or batch of relayed events is due.
+    pub fn get_batch_time(&self, max_frame_bytes: usize) -> Option<Instant> {
+        self.get_answer_time().into_iter().chain(self.relay_queue.get_due_time(max_frame_bytes)).min()
+    }
+
+    /// Returns whether it claims to be one of `voters`, or a voter of a later roster.
+    pub fn is_voter(&self, voters: &[VoterId]) -> bool {
+        self.voter.is_some_and(|voter| voters.binary_search(&voter).is_ok() || Some(&voter) > voters.last())
+    }
+}
+
+/// What this node's links imply for the way that events travel.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Topology {
+    pub non_voter_count: usize,
+    /// The number of neighbors that get a copy of each turn.
+    pub copy_count: usize,
+    /// Whether this node has so few links that it must relay.
+    pub is_sparse: bool,
+    /// Whether the events of some voters can reach this node only through relays.
+    pub is_mesh: bool,
+    /// Whether copies to the non-voters would slow the voters, as while a group forms. Non-voters then pull.
+    pub is_crowded: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Neighbors {
     pub peers: BTreeMap<PeerId, Neighbor>,
-    pub next_hello_at: Instant,
-    hello_count: u32,
 }
 
 impl Neighbors {
@@ -52,39 +80,66 @@ impl Neighbors {
         if self.peers.len() >= MAX_NEIGHBORS && !self.peers.contains_key(&peer) {
             return None;
         }
-        let is_target = self.peers.len() < TARGET_COUNT;
-        let neighbor = self.peers.entry(peer).or_insert_with(|| Neighbor { is_target, ..Neighbor::default() });
+        let neighbor = self.peers.entry(peer).or_default();
         neighbor.heard_at = now;
         Some(neighbor)
     }
 
-    /// Makes the next hellos frequent, for peers that may have dropped this node.
-    pub fn restart_hellos(&mut self, now: Instant) {
-        (self.next_hello_at, self.hello_count) = (now, 0);
+    /// `is_present` tells a voter that is out of range from one that is gone.
+    pub fn compute_topology(
+        &self,
+        voters: &[VoterId],
+        own_voter: Option<VoterId>,
+        is_present: impl Fn(VoterId) -> bool,
+    ) -> Topology {
+        let claimed: BTreeSet<VoterId> = self.peers.values().filter_map(|neighbor| neighbor.voter).collect();
+        let mut hidden_voters = voters.iter().filter(|voter| !claimed.contains(voter) && Some(**voter) != own_voter);
+        let other_count = voters.len().saturating_sub(own_voter.is_some().into());
+        let non_voter_count = self.peers.values().filter(|neighbor| !neighbor.is_voter(voters)).count();
+        let is_sparse =
+            self.peers.len() <= MAX_MESH_LINKS || (self.peers.len() as f64) < MIN_DIRECT_FRACTION * other_count as f64;
+        let is_crowded = !is_sparse && non_voter_count > MAX_COPIED_NON_VOTERS.max(voters.len() / 2);
+        Topology {
+            non_voter_count,
+            copy_count: self.peers.len() - if is_crowded { non_voter_count } else { 0 },
+            is_sparse,
+            is_mesh: is_sparse && hidden_voters.any(|&voter| is_present(voter) || self.peers.len() + 1 < other_count),
+            is_crowded,
+        }
     }
 
-    /// Schedules the next hello after one that costs `cost` of this node's airtime, drops silent non-voters and draws
-    /// new targets.
-    pub fn record_hello(&mut self, now: Instant, cost: Duration, voters: &[VoterId], rng: &mut impl Rng) {
-        let min_interval = MIN_HELLO_INTERVAL.max(cost);
-        self.next_hello_at = now + min_interval * (1 << self.hello_count);
-        self.hello_count = MAX_HELLO_BACKOFF.min(self.hello_count + 1);
-        let timeout = min_interval * (MISSED_HELLO_LIMIT << MAX_HELLO_BACKOFF);
-        self.peers.retain(|_, neighbor| now - neighbor.heard_at < timeout || neighbor.is_voter(voters));
+    /// Drops the non-voters that were last heard before `cutoff`.
+    pub fn remove_silent(&mut self, cutoff: Instant, voters: &[VoterId]) {
+        self.peers.retain(|_, neighbor| neighbor.heard_at >= cutoff || neighbor.is_voter(voters));
+    }
+
+    /// Selects up to `target_count` of the neighbors that need pushes, preferably those heard since `cutoff`.
+    pub fn select_targets(&mut self, target_count: usize, cutoff: Instant, rng: &mut impl Rng) {
         let mut candidates: Vec<&mut Neighbor> = self.peers.values_mut().collect();
         candidates.shuffle(rng);
-        candidates.sort_by_key(|neighbor| now - neighbor.heard_at > timeout / MISSED_HELLO_LIMIT);
-        candidates.into_iter().enumerate().for_each(|(rank, neighbor)| neighbor.is_target = rank < TARGET_COUNT);
+        candidates.sort_by_key(|neighbor| (!neighbor.needs_push, neighbor.heard_at < cutoff));
+        for (rank, neighbor) in candidates.into_iter().enumerate() {
+            neighbor.is_target = neighbor.needs_push && rank < target_count;
+        }
     }
 
-    /// Lists the neighbors in the order of their next turns after `start`, and then those that take no turns.
-    pub fn list_by_next_turn(&self, start: Instant, period: Duration) -> Vec<PeerId> {
-        let mut peers: Vec<PeerId> = self.peers.keys().copied().collect();
+    /// Returns the neighbor that was heard last among those that claim to be `voter`.
+    pub fn find_voter(&self, voter: VoterId) -> Option<PeerId> {
+        let claimants = self.peers.iter().filter(|(_, neighbor)| neighbor.voter == Some(voter));
+        claimants.max_by_key(|(_, neighbor)| neighbor.heard_at).map(|(&peer, _)| peer)
+    }
+
+    /// Lists the neighbors for which `predicate` holds.
+    pub fn list_matching(&self, predicate: impl Fn(&Neighbor) -> bool) -> Vec<PeerId> {
+        self.peers.iter().filter(|(_, neighbor)| predicate(neighbor)).map(|(&peer, _)| peer).collect()
+    }
+
+    /// Sorts `peers` in the order of their next turns after `start`, and then those that take no turns.
+    pub fn sort_by_next_turn(&self, peers: &mut [PeerId], start: Instant, period: Duration) {
         peers.sort_by_cached_key(|peer| {
             std::cmp::Reverse(
                 self.peers[peer].turn_at.map(|turn_at| (start - turn_at).as_micros() % period.as_micros()),
             )
         });
-        peers
     }
 }

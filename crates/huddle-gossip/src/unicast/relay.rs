@@ -1,127 +1,148 @@
-//! Relaying of other voters' events in a mesh: batches that are pushed unasked, and pulls that repair their loss.
+//! The sending side of relaying: other voters' events that are pushed to a neighbor, or that it has pulled.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{EventId, Instant};
+use huddle_types::{EventId, Instant, Sequence};
 use rustc_hash::FxHashMap;
 
-use crate::pool::Pool;
+use crate::pool::Table;
 use crate::wire::{Pull, Section};
 
 /// The frame header and the length of its section list.
 const FRAME_HEADER_BYTES: usize = 2;
 /// A section's tag and length, for an event of up to 127 bytes.
 const SECTION_HEADER_BYTES: usize = 2;
-const MAX_LOG_EVENTS: usize = 1024;
-/// Bounds what a neighbor that claims to hold nothing can cost.
-const MAX_SENDS_PER_EVENT: u8 = 5;
-/// A pull covers about this many events per voter, far fewer than the low byte of a sequence distinguishes.
-const PULL_DEPTH: usize = 24;
-const MAX_EVENTS_PER_PULL: usize = 64;
+const MAX_QUEUED_EVENTS: usize = 256;
+/// A low byte of a sequence that is at most this far above the own one is from a peer that is ahead.
+const MAX_PULL_LEAD: u8 = 64;
 
-#[derive(Clone)]
-pub(crate) struct RelayedEvent {
+pub(super) struct RelayedEvent {
     pub id: EventId,
     pub compact: Arc<[u8]>,
-    pub verified_at: Instant,
+    /// When a batch leaves with it even if it does not fill a frame.
+    pub due_at: Instant,
 }
 
-/// The latest verified events, parents first.
-#[derive(Default)]
-pub(super) struct RelayLog(VecDeque<RelayedEvent>);
-
-impl RelayLog {
-    /// Appends `event`, and returns the id of the event that it displaces.
-    pub fn push_event(&mut self, event: RelayedEvent) -> Option<EventId> {
-        let displaced = (self.0.len() >= MAX_LOG_EVENTS).then(|| self.0.pop_front()).flatten();
-        self.0.push_back(event);
-        displaced.map(|event| event.id)
-    }
-
-    pub fn get_last_verified(&self) -> Option<Instant> {
-        self.0.back().map(|event| event.verified_at)
-    }
-
-    /// Iterates over the events that the sender of `pull` lacks.
-    pub fn iter_missing<'a>(&'a self, pull: &'a Pull, pool: &'a Pool) -> impl Iterator<Item = &'a RelayedEvent> {
-        let voters = pool.table.epochs.iter().find(|&(epoch, _)| epoch == pull.epoch).map_or(&[][..], |(_, ids)| ids);
-        self.0.iter().skip(self.0.len().saturating_sub(PULL_DEPTH * voters.len())).filter(move |event| {
-            let held = voters.binary_search(&event.id.voter).ok().and_then(|index| pull.sequences.get(index));
-            held.is_some_and(|&held| (event.id.sequence as u8).wrapping_sub(held).cast_signed() > 0)
-        })
-    }
+/// Iterates over the events that the sender of `pull` lacks, parents first. It yields `None` for an event that `table`
+/// cannot supply in compact form, and then no later event of that voter.
+pub(super) fn iter_missing<'a>(
+    pull: &Pull,
+    table: &'a Table,
+) -> impl Iterator<Item = Option<(EventId, Arc<[u8]>)>> + 'a {
+    let voters = table.epochs.iter().find(|&(epoch, _)| epoch == pull.epoch).map_or(&[][..], |(_, ids)| ids);
+    let columns: Vec<usize> = voters.iter().filter_map(|&voter| Some(table.get_chain(voter)?.column)).collect();
+    // An event has more ancestors than each of its parents.
+    let create_entry = move |id: EventId| {
+        let record = table.get_records(id).first();
+        let count_ancestors = |column: &usize| record.map_or(0, |record| u64::from(record.clock.get(*column)));
+        Reverse((columns.iter().map(count_ancestors).sum::<u64>(), id))
+    };
+    let first_ids = voters.iter().zip(&pull.sequences).filter_map(|(&voter, &received)| {
+        let complete = table.get_chain(voter)?.complete;
+        let lag =
+            Some((complete as u8).wrapping_sub(received)).filter(|lag| (1..=u8::MAX - MAX_PULL_LEAD).contains(lag));
+        Some(EventId { voter, sequence: complete.checked_sub(Sequence::from(lag?))? + 1 })
+    });
+    let mut heap: BinaryHeap<_> = first_ids.map(&create_entry).collect();
+    std::iter::from_fn(move || {
+        let Reverse((_, id)) = heap.pop()?;
+        let compact = table.get_records(id).first().and_then(|record| record.compact.clone());
+        if compact.is_some() && id.sequence < table.get_chain(id.voter)?.complete {
+            heap.push(create_entry(EventId { sequence: id.sequence + 1, ..id }));
+        }
+        Some(compact.map(|compact| (id, compact)))
+    })
 }
 
 /// The events that wait for one neighbor's next batch.
 #[derive(Default)]
 pub(super) struct RelayQueue {
     events: VecDeque<RelayedEvent>,
-    /// How often each event of the log was queued, and when it last was.
-    sends: FxHashMap<EventId, (u8, Instant)>,
-    /// The latest events that the neighbor sent, and so does not need.
-    held_ids: VecDeque<EventId>,
+    byte_count: usize,
+    /// When each recent event crossed the link, in either direction.
+    sent_at: FxHashMap<EventId, Instant>,
 }
 
 impl RelayQueue {
-    pub fn push_event(&mut self, event: &RelayedEvent) {
-        if !self.held_ids.contains(&event.id) {
-            self.sends.insert(event.id, (1, event.verified_at));
-            self.events.push_back(event.clone());
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Queues `event`, unless it has just crossed the link.
+    pub fn push_event(&mut self, event: RelayedEvent) {
+        if !self.sent_at.contains_key(&event.id) && self.events.len() < MAX_QUEUED_EVENTS {
+            self.byte_count += measure_section(&event);
+            self.events.push_back(event);
         }
     }
 
-    /// Queues those of the `missing` events that are not in flight, and returns their total length.
-    pub fn push_missing<'a>(
+    /// Replaces the queue with the first `max_bytes` of the `missing` events that are not in flight. Queued events
+    /// beyond those stay if they are still missing.
+    pub fn handle_pull(
         &mut self,
         now: Instant,
         round_trip: Duration,
-        missing: impl Iterator<Item = &'a RelayedEvent>,
-    ) -> usize {
-        let queued_count = self.events.len();
-        let unsent = missing.filter(|event| {
-            let (send_count, sent_at) = self.sends.entry(event.id).or_default();
-            let is_due = *send_count == 0 || *send_count < MAX_SENDS_PER_EVENT && now - *sent_at > round_trip;
-            if is_due {
-                (*send_count, *sent_at) = (*send_count + 1, now);
+        missing: impl Iterator<Item = (EventId, Arc<[u8]>)>,
+        max_bytes: usize,
+    ) {
+        self.sent_at.retain(|_, sent_at| now - *sent_at < round_trip);
+        let mut queued: FxHashMap<EventId, Instant> =
+            self.events.drain(..).map(|event| (event.id, event.due_at)).collect();
+        self.byte_count = 0;
+        for (id, compact) in missing.take(2 * MAX_QUEUED_EVENTS) {
+            match queued.remove(&id) {
+                Some(due_at) => self.push_event(RelayedEvent { id, compact, due_at }),
+                None if self.byte_count < max_bytes => self.push_event(RelayedEvent { id, compact, due_at: now }),
+                None if queued.is_empty() => break,
+                None => {}
             }
-            is_due
-        });
-        self.events.extend(unsent.take(MAX_EVENTS_PER_PULL).cloned());
-        self.events.range(queued_count..).map(|event| event.compact.len()).sum()
+        }
     }
 
-    pub fn record_held(&mut self, id: EventId) {
-        self.events.retain(|event| event.id != id);
-        self.held_ids.truncate(MAX_EVENTS_PER_PULL);
-        self.held_ids.push_front(id);
+    /// Records that the neighbor sent the event `id`, and so does not need it.
+    pub fn record_held(&mut self, now: Instant, id: EventId) {
+        if let Some(event) =
+            self.events.iter().position(|event| event.id == id).and_then(|index| self.events.remove(index))
+        {
+            self.byte_count -= measure_section(&event);
+        }
+        self.record_crossing(now, id);
     }
 
-    /// Forgets an event that has left the log.
-    pub fn remove_event(&mut self, id: EventId) {
-        self.sends.remove(&id);
-        self.events.retain(|event| event.id != id);
+    fn record_crossing(&mut self, now: Instant, id: EventId) {
+        if self.sent_at.len() >= 2 * MAX_QUEUED_EVENTS {
+            let mut times = Vec::from_iter(self.sent_at.values().copied());
+            let median = *times.select_nth_unstable(MAX_QUEUED_EVENTS).1;
+            self.sent_at.retain(|_, sent_at| *sent_at > median);
+        }
+        self.sent_at.insert(id, now);
     }
 
-    /// Returns when the next batch is due: once it fills a frame, or one of its events is `max_delay` old.
-    pub fn get_due_time(&self, max_frame_bytes: usize, max_delay: Duration) -> Option<Instant> {
-        let verified_at = self.events.iter().map(|event| event.verified_at).min()?;
-        let is_full = self.count_fitting_events(max_frame_bytes) < self.events.len();
-        Some(if is_full { verified_at } else { verified_at + max_delay })
+    /// Returns when the next batch is due: once it fills a frame, or its first event is due.
+    pub fn get_due_time(&self, max_frame_bytes: usize) -> Option<Instant> {
+        let due_at = self.events.front()?.due_at;
+        Some(if FRAME_HEADER_BYTES + self.byte_count > max_frame_bytes { Instant::default() } else { due_at })
     }
 
-    pub fn take_batch(&mut self, max_frame_bytes: usize) -> Vec<Section> {
-        let event_count = self.count_fitting_events(max_frame_bytes).max(1).min(self.events.len());
-        self.events.drain(..event_count).map(|event| Section::RelayedEvent(event.compact.to_vec())).collect()
+    /// Takes the events that fit in one frame, or one event if it is longer.
+    pub fn take_batch(&mut self, now: Instant, max_frame_bytes: usize) -> Vec<Section> {
+        let (mut sections, mut frame_bytes) = (Vec::new(), FRAME_HEADER_BYTES);
+        while let Some(event) = self
+            .events
+            .pop_front_if(|event| sections.is_empty() || frame_bytes + measure_section(event) <= max_frame_bytes)
+        {
+            frame_bytes += measure_section(&event);
+            self.byte_count -= measure_section(&event);
+            self.record_crossing(now, event.id);
+            sections.push(Section::RelayedEvent(event.compact.to_vec()));
+        }
+        sections
     }
+}
 
-    fn count_fitting_events(&self, max_frame_bytes: usize) -> usize {
-        let mut byte_count = FRAME_HEADER_BYTES;
-        let fitting = self.events.iter().take_while(|event| {
-            byte_count += SECTION_HEADER_BYTES + event.compact.len() + event.compact.len() / 128;
-            byte_count <= max_frame_bytes
-        });
-        fitting.count()
-    }
+fn measure_section(event: &RelayedEvent) -> usize {
+    SECTION_HEADER_BYTES + event.compact.len() + event.compact.len() / 128
 }

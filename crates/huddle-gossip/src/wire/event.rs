@@ -1,5 +1,7 @@
 //! The two wire forms of an event.
 
+use std::cmp::Ordering;
+
 use huddle_types::{Event, EventBody, EventId, Payload, Signature, TimestampMs, VoterId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -158,7 +160,7 @@ impl CompactEvent {
 }
 
 /// A parent of an [`ExplicitEvent`].
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ParentHint {
     /// The parent's voter and sequence.
     pub id: EventId,
@@ -176,6 +178,27 @@ impl ParentHint {
         self.hash_prefix.is_empty() || hash.starts_with(&self.hash_prefix)
     }
 }
+
+/// Compares byte by byte, because `memcmp` is slow on the dangling pointer of an empty `Vec`.
+impl Ord for ParentHint {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.id.cmp(&other.id).then_with(|| self.hash_prefix.iter().cmp(&other.hash_prefix))
+    }
+}
+
+impl PartialOrd for ParentHint {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for ParentHint {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for ParentHint {}
 
 impl From<EventId> for ParentHint {
     fn from(id: EventId) -> Self {

@@ -117,11 +117,24 @@ pub struct Summary {
     pub sequences: Vec<Sequence>,
 }
 
-/// Asks a neighbor in a unicast mesh for the recent events that the sender has not received.
+/// Announces the sender's role over a unicast link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The id under which the sender votes.
+    pub voter: Option<VoterId>,
+    /// Whether the sender lacks links to some voters, and asks for their events to be pushed.
+    pub needs_push: bool,
+    /// Whether the sender is looking for neighbors, and asks for their hellos.
+    pub needs_reply: bool,
+}
+
+/// Asks a unicast neighbor for the events that the sender has not received.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pull {
     /// The sender's epoch.
     pub epoch: Epoch,
+    /// As in [`Hello`].
+    pub needs_push: bool,
     /// For each voter in roster order, the low byte of the last sequence up to which the sender received every event.
     pub sequences: Vec<u8>,
 }
@@ -143,6 +156,8 @@ pub enum Section {
     RelayedEvent(Vec<u8>),
     /// How many unicast copies of this turn's frame were queued before this one.
     CopyIndex(u8),
+    /// See [`Hello`].
+    Hello(Hello),
     /// See [`Pull`].
     Pull(Pull),
     /// The sides of forks that the sender's recent events cite.

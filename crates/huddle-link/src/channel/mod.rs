@@ -53,6 +53,12 @@ const MIN_RELATIVE_TRAIN_DELIVERY: f64 = 0.7;
 const SATURATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A saturated channel's throughput is measured with some error, so the fitted airtime may be this fraction of it.
 const SATURATION_TOLERANCE: f64 = 0.8;
+/// The most cross traffic per probe, in probes, that is inferred rather than heard. More makes the channel look faster.
+const MAX_UNHEARD_CROSS_TRAFFIC: f64 = 1.2;
+/// On unicast media, standing queues refute a model by which the utilization is lower than this.
+const MIN_PLAUSIBLE_UTILIZATION: f64 = 0.3;
+/// The most that one saturation then lengthens the airtime by.
+const MAX_UNICAST_BACKOFF: f64 = 4.0;
 /// The cost of reports and fragmentation is averaged over at least this many frames, and decays by this per update.
 const EXPANSION_WINDOW_FRAMES: f64 = 16.0;
 const EXPANSION_DECAY: f64 = 0.9;
@@ -318,15 +324,21 @@ impl ChannelEstimator {
     fn collect_samples(&mut self, now: Instant) -> bool {
         let rate_in_range = (self.load.get_rate(TrafficClass::Gossip) + self.load.get_rate(TrafficClass::Message))
             * self.get_topology().get_hidden_factor().recip();
+        let hidden_factor = self.get_topology().get_hidden_factor();
         let mut has_new_sample = false;
         for (peer, neighbor) in self.neighbors.iter_mut() {
             let train = neighbor.train.take_if(|train| train.is_finished(now));
             let Some(mut sample) = train.and_then(|train| train.compute_sample()) else { continue };
             if self.medium == Medium::SharedUnicast {
                 // A receiver hears too little of the cross traffic to count it during one train.
-                sample.cross_traffic = rate_in_range * sample.interval_s.max(0.0);
+                let cross_traffic = rate_in_range * sample.interval_s.max(0.0);
+                let airtime_s = hidden_factor * self.pooled_model.compute_airtime_s(cross_traffic);
+                let max_airtime_s = MAX_UNHEARD_CROSS_TRAFFIC * self.pooled_model.compute_airtime_s(sample.probe);
+                sample.cross_traffic = cross_traffic * (max_airtime_s / airtime_s.max(max_airtime_s));
             }
-            if sample.delivery_ratio >= MIN_RELATIVE_TRAIN_DELIVERY * self.delivery_ratio {
+            // Probes that all arrive at one instant have waited for a paused process.
+            let has_duration = sample.interval_s != 0.0 || sample.interval_error_s != 0.0;
+            if has_duration && sample.delivery_ratio >= MIN_RELATIVE_TRAIN_DELIVERY * self.delivery_ratio {
                 self.samples.insert_sample(now, peer, sample);
                 has_new_sample = true;
             }
@@ -349,9 +361,22 @@ impl ChannelEstimator {
         if states.map(|has_queue| if has_queue { 1 } else { -1 }).sum::<i32>() <= 0 {
             return;
         }
-        let model = AirtimeModel::from_airtime(self.load.get_total_rate(), 1.0, self.pooled_model.overhead_bytes);
-        self.saturation = Some((now, model));
         self.is_draining = true;
+        let rate = self.load.get_total_rate();
+        // On unicast media a node sees too little of the traffic to measure the throughput, and a burst of copies
+        // queues although the model is right.
+        let utilization = self.pooled_model.compute_airtime_s(rate);
+        if self.medium != Medium::Broadcast && utilization > MIN_PLAUSIBLE_UTILIZATION {
+            return self.neighbors.iter_mut().for_each(|(_, neighbor)| neighbor.reports.clear_delay());
+        }
+        let model = if self.medium == Medium::Broadcast {
+            AirtimeModel::from_airtime(rate, 1.0, self.pooled_model.overhead_bytes)
+        } else {
+            let backoff = (2.0 * MIN_PLAUSIBLE_UTILIZATION / utilization).min(MAX_UNICAST_BACKOFF);
+            let byte_time_s = (backoff * self.pooled_model.byte_time_s).min(AirtimeModel::MAX_BYTE_TIME_S);
+            AirtimeModel { byte_time_s, ..self.pooled_model }
+        };
+        self.saturation = Some((now, model));
         self.local_model = Some(model);
         self.samples.clear();
         for (_, neighbor) in self.neighbors.iter_mut() {

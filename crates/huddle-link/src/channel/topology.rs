@@ -9,6 +9,8 @@ const MAX_HIDDEN_FACTOR: f64 = 4.0;
 const MAX_SPARSE_NEIGHBOR_COUNT: usize = 3;
 /// Radios that form meshes hold about this many links at most.
 const MAX_MESH_LINK_COUNT: usize = 8;
+/// With unicast links to this fraction of the voters, the rest are more likely absent than out of range.
+const MIN_LINKED_FRACTION: f64 = 0.7;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Topology {
@@ -21,9 +23,12 @@ pub(crate) struct Topology {
 impl Topology {
     /// Returns whether some voter may well be out of range.
     pub fn has_hidden_voters(self) -> bool {
-        let sparse_count =
-            if self.medium == Medium::Broadcast { MAX_SPARSE_NEIGHBOR_COUNT } else { MAX_MESH_LINK_COUNT };
-        self.neighbor_count + 1 < self.voter_count || self.neighbor_count <= sparse_count
+        if self.medium == Medium::Broadcast {
+            self.neighbor_count + 1 < self.voter_count || self.neighbor_count <= MAX_SPARSE_NEIGHBOR_COUNT
+        } else {
+            self.neighbor_count <= MAX_MESH_LINK_COUNT
+                || ((self.neighbor_count + 1) as f64) < MIN_LINKED_FRACTION * self.voter_count as f64
+        }
     }
 
     /// Returns how many voters divide the capacity that this node sends on.
@@ -43,7 +48,8 @@ impl Topology {
         match self.medium {
             Medium::Broadcast => (other_count / self.neighbor_count.max(1) as f64).clamp(1.0, MAX_HIDDEN_FACTOR),
             Medium::Unicast => 1.0,
-            Medium::SharedUnicast => other_count.max(self.neighbor_count as f64),
+            // Non-voters mostly address the voters, so counting them fully would overstate a voter's estimate.
+            Medium::SharedUnicast => other_count.midpoint(other_count.max(self.neighbor_count as f64)),
         }
     }
 }

@@ -1,6 +1,6 @@
 use huddle_link::{LinkEvent, Recipient};
 use huddle_radio::RadioConfig;
-use huddle_types::{Instant, Medium, PeerId};
+use huddle_types::{Destination, Instant, Medium, PeerId};
 
 use crate::network::{Network, create_link, generate_bytes, get_sender};
 
@@ -86,4 +86,46 @@ fn replayed_message_is_delivered_once_and_a_flood_is_limited_per_peer() {
     assert_eq!(deliver_messages(7, 1000, 1), 400);
     assert_eq!(deliver_messages(0, 1, 1), 1);
     assert_eq!(receiver.get_statistics().drops.rate_limited, 600);
+}
+
+fn create_unicast_network(medium: Medium, member_count: usize) -> Network {
+    let mut network = create_network(RadioConfig { medium, loss: 0.0, ..RadioConfig::default() }, member_count);
+    for index in 0..member_count {
+        network.call_link(index, |link, now| link.send_gossip(now, Destination::Broadcast, &[0])).unwrap();
+    }
+    network.run_for(2.0);
+    network
+}
+
+#[test]
+fn unicast_message_to_a_neighbor_or_a_requester_is_one_frame() {
+    let mut network = create_unicast_network(Medium::Unicast, 20);
+    send_message(&mut network, 3, Recipient::Neighbors, b"request");
+    network.run_for(1.0);
+    for (recipient, receiver) in [(Recipient::Requesters, 3), (Recipient::Member(get_sender(7).member), 7)] {
+        network.nodes.iter_mut().for_each(|node| node.events.clear());
+        let start_count = network.get_statistics().total.frame_count;
+        send_message(&mut network, 0, recipient, b"reply");
+        network.run_for(1.0);
+        assert_eq!(network.get_statistics().total.frame_count - start_count, 1);
+        assert_eq!(network.nodes[receiver].events.len(), 1);
+    }
+}
+
+#[test]
+fn requests_of_all_members_take_a_bounded_part_of_a_shared_unicast_channel() {
+    let mut network = create_unicast_network(Medium::SharedUnicast, 12);
+    let mut run_requests = |duration_s: usize| {
+        let start = network.get_statistics();
+        for index in (0..12).cycle().take(duration_s * 50) {
+            if network.call_link(index, |link, now| link.admit_message(now, Recipient::Neighbors, 40)) {
+                send_message(&mut network, index, Recipient::Neighbors, &[0; 40]);
+            }
+            network.run_for(0.02);
+        }
+        network.get_statistics().compute_airtime_ratio(&start)
+    };
+    run_requests(5);
+    let airtime_ratio = run_requests(20);
+    assert!((0.05..0.2).contains(&airtime_ratio), "airtime is {airtime_ratio}, and would be 0.7 without a limit");
 }

@@ -1,0 +1,65 @@
+//! The frames that wait for the transport, whose own queue is short and delays all other traffic.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_types::{Destination, Instant, PeerId};
+
+use crate::pacer::Pacer;
+
+const MAX_TRANSPORT_BACKLOG: Duration = Duration::from_millis(30);
+const MAX_QUEUED_COPIES: usize = 512;
+
+#[derive(Default)]
+pub(super) struct SendQueue {
+    /// Frames that leave at once.
+    frames: VecDeque<(Destination, Vec<u8>)>,
+    /// Copies of frames for many neighbors, which are released at the bitrate of the link.
+    copies: VecDeque<(Destination, Vec<u8>)>,
+    /// When the transport will have sent the released frames.
+    transport_idle_at: Instant,
+}
+
+impl SendQueue {
+    pub fn push_frame(&mut self, destination: Destination, bytes: Vec<u8>) {
+        self.frames.push_back((destination, bytes));
+    }
+
+    /// Queues a copy, and drops the oldest one if the queue is full.
+    pub fn push_copy(&mut self, peer: PeerId, bytes: Vec<u8>) {
+        self.copies.drain(..(self.copies.len() + 1).saturating_sub(MAX_QUEUED_COPIES));
+        self.copies.push_back((Destination::Peer(peer), bytes));
+    }
+
+    /// Returns whether a frame would leave at `now` without delaying another.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.has_room(now) && self.frames.is_empty() && self.copies.is_empty()
+    }
+
+    fn has_room(&self, now: Instant) -> bool {
+        self.transport_idle_at - now <= MAX_TRANSPORT_BACKLOG
+    }
+
+    /// Returns when the transport is about to run out of frames.
+    pub fn get_release_time(&self) -> Instant {
+        self.transport_idle_at.saturating_sub(MAX_TRANSPORT_BACKLOG / 3)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.copies.front().map(|_| self.get_release_time())
+    }
+
+    pub fn poll_frame(&mut self, now: Instant, pacer: &mut Pacer) -> Option<(Destination, Vec<u8>)> {
+        let (has_room, is_copy, period) = (self.has_room(now), self.frames.is_empty(), pacer.get_period());
+        let (destination, bytes) = self.frames.pop_front().or_else(|| self.copies.pop_front_if(|_| has_room))?;
+        self.transport_idle_at = self.transport_idle_at.max(now) + compute_airtime(bytes.len(), pacer);
+        if let Some(pace) = &mut pacer.unicast {
+            pace.record_frame(now, (bytes.len(), is_copy), &pacer.channel, period);
+        }
+        Some((destination, bytes))
+    }
+}
+
+pub(super) fn compute_airtime(byte_count: usize, pacer: &Pacer) -> Duration {
+    pacer.channel.get_frame_interval(byte_count as f64).mul_f64(pacer.channel.airtime_share)
+}

@@ -1,0 +1,202 @@
+//! The neighbors on a unicast medium, where each receiver of a control message costs a copy.
+//!
+//! Nothing authenticates what a neighbor says about itself, so a claim adds a receiver and never displaces one.
+
+use std::time::Duration;
+
+use huddle_types::{Destination, Instant, Medium, PeerId};
+use rand::{Rng, RngExt};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{MemberId, Recipient};
+use crate::channel::Topology;
+use crate::peer_table::PeerTable;
+use crate::router::MessageHeader;
+use crate::token_bucket::{RateLimit, TokenBucket};
+
+/// Up to this many non-voters get every request, since they may be the only members in range that can answer it.
+const MAX_ASKED_NON_VOTER_COUNT: usize = 8;
+/// The members of a crowd on a shared channel hear each other only every few minutes.
+const NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(600);
+/// The links of a mesh change as members come and go.
+const MESH_LINK_TIMEOUT: Duration = Duration::from_secs(30);
+const BYPASS_PROBABILITY: f64 = 0.1;
+/// How long a neighbor that sent a request shares the airtime for requests.
+const REQUESTER_TIMEOUT: Duration = Duration::from_secs(8);
+/// A request entitles its sender to this many replies from one node, within this time.
+const REPLIES_PER_REQUEST: u8 = 2;
+const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
+/// In seconds of airtime. Replies get twice as much.
+const MESSAGE_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.1, burst_tokens: 0.25 };
+/// A crowd's requests count this many times, because the few voters that answer them also feed the crowd.
+const CROWD_COST_FACTOR: usize = 2;
+/// A flood counts this many times. The relays have limits of their own.
+const FLOOD_COST_FACTOR: usize = 2;
+
+/// What a node says about itself.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub member: MemberId,
+    pub is_voter: bool,
+}
+
+impl Identity {
+    /// The encoded size of a header with an identity.
+    pub const HEADER_BYTES: usize = 6;
+}
+
+#[derive(Default)]
+struct Neighbor {
+    heard_at: Instant,
+    member: Option<MemberId>,
+    is_voter: Option<bool>,
+    requested_at: Option<Instant>,
+    reply_count: u8,
+}
+
+impl Neighbor {
+    fn has_open_request(&self, now: Instant) -> bool {
+        self.reply_count > 0 && self.requested_at.is_some_and(|at| now - at < REPLY_TIMEOUT)
+    }
+
+    fn is_linked(&self, now: Instant, topology: Topology) -> bool {
+        !topology.has_hidden_voters() || now - self.heard_at < MESH_LINK_TIMEOUT
+    }
+}
+
+pub(crate) struct Directory {
+    medium: Medium,
+    pub is_voter: bool,
+    neighbors: PeerTable<Neighbor>,
+    /// For messages to one member, for requests, and for replies to requesters.
+    buckets: [TokenBucket; 3],
+}
+
+impl Directory {
+    pub fn new(medium: Medium) -> Self {
+        Self { medium, is_voter: false, neighbors: PeerTable::default(), buckets: Default::default() }
+    }
+
+    pub fn record_datagram(&mut self, now: Instant, peer: PeerId) {
+        self.neighbors.get_or_insert(now, peer).heard_at = now;
+    }
+
+    pub fn record_identity(&mut self, now: Instant, peer: PeerId, identity: Identity) {
+        let neighbor = self.neighbors.get_or_insert(now, peer);
+        (neighbor.member, neighbor.is_voter) = (Some(identity.member), Some(identity.is_voter));
+    }
+
+    /// Records a message that `peer` originated or relayed.
+    pub fn record_message(&mut self, now: Instant, peer: PeerId, header: &MessageHeader) {
+        let neighbor = self.neighbors.get_or_insert(now, peer);
+        neighbor.member = Some(header.get_last_hop());
+        if header.origin == header.get_last_hop() && header.recipient.is_request() {
+            (neighbor.requested_at, neighbor.reply_count) = (Some(now), REPLIES_PER_REQUEST);
+        }
+    }
+
+    /// Lists the neighbors that get a message to `recipient`, or returns `None` if it may need relays.
+    pub fn select_receivers(
+        &mut self,
+        now: Instant,
+        recipient: Recipient,
+        topology: Topology,
+        rng: &mut impl Rng,
+    ) -> Option<Vec<Destination>> {
+        let has_all_voters = self.has_all_voters(now, topology);
+        match recipient {
+            Recipient::Neighbors => Some(self.list_responders()),
+            Recipient::Requesters => Some(self.take_requesters(now)),
+            Recipient::All => has_all_voters.then(|| self.list_responders()),
+            // In a mesh, a neighbor can claim the address of a member that is further away.
+            Recipient::Member(_)
+                if topology.has_hidden_voters() && !has_all_voters && rng.random_bool(BYPASS_PROBABILITY) =>
+            {
+                None
+            }
+            Recipient::Member(member) => Some(
+                self.list_matching(|neighbor| neighbor.member == Some(member) && neighbor.is_linked(now, topology)),
+            )
+            .filter(|peers| !peers.is_empty()),
+        }
+    }
+
+    fn has_all_voters(&self, now: Instant, topology: Topology) -> bool {
+        let voters = self.neighbors.values().filter(|neighbor| neighbor.is_voter == Some(true));
+        voters.filter(|neighbor| neighbor.is_linked(now, topology)).count() + usize::from(self.is_voter)
+            >= topology.voter_count
+    }
+
+    /// Lists the neighbors whose requests are open, and counts a reply to each.
+    fn take_requesters(&mut self, now: Instant) -> Vec<Destination> {
+        let cost = if self.is_crowded() { REPLIES_PER_REQUEST } else { 1 };
+        self.list_matching(|neighbor| {
+            let is_open = neighbor.has_open_request(now);
+            neighbor.reply_count = neighbor.reply_count.saturating_sub(cost);
+            is_open
+        })
+    }
+
+    /// Lists the receivers of a request: all links, or only the voters if most neighbors are joiners.
+    fn list_responders(&mut self) -> Vec<Destination> {
+        if self.is_crowded() {
+            self.list_matching(|neighbor| neighbor.is_voter == Some(true))
+        } else {
+            vec![Destination::Broadcast]
+        }
+    }
+
+    fn list_matching(&mut self, mut predicate: impl FnMut(&mut Neighbor) -> bool) -> Vec<Destination> {
+        let peers = self.neighbors.iter_mut().filter_map(|(peer, neighbor)| predicate(neighbor).then_some(peer));
+        peers.map(Destination::Peer).collect()
+    }
+
+    fn count_by_role(&self, is_voter: bool) -> usize {
+        self.neighbors.values().filter(|neighbor| neighbor.is_voter == Some(is_voter)).count()
+    }
+
+    fn is_crowded(&self) -> bool {
+        let voter_count = self.count_by_role(true);
+        (voter_count > 0 || self.is_voter) && self.count_by_role(false) > MAX_ASKED_NON_VOTER_COUNT.max(voter_count)
+    }
+
+    /// Returns whether a message to `recipient` may be sent, each copy of which takes `airtime`. All requesters together
+    /// take a bounded part of a shared channel, or of each responder's link, and so do all non-voters' other messages.
+    pub fn admit_message(&mut self, now: Instant, recipient: Recipient, airtime: Duration, topology: Topology) -> bool {
+        let (link_count, non_voter_count) = (self.neighbors.len(), self.count_by_role(false));
+        let is_recent = |neighbor: &&Neighbor| neighbor.requested_at.is_some_and(|at| now - at < REQUESTER_TIMEOUT);
+        let (copy_count, other_count) = match recipient {
+            Recipient::Requesters if self.medium == Medium::Unicast => return true,
+            Recipient::Requesters => {
+                let responder_count = if self.is_crowded() { self.count_by_role(true) } else { link_count };
+                (self.neighbors.values().filter(|neighbor| neighbor.has_open_request(now)).count(), responder_count / 2)
+            }
+            Recipient::Member(_) if self.is_voter => return true,
+            Recipient::Member(member) if self.neighbors.values().any(|neighbor| neighbor.member == Some(member)) => {
+                (1, non_voter_count)
+            }
+            Recipient::Member(_) => (link_count, non_voter_count),
+            _ if self.is_crowded() => (self.count_by_role(true), CROWD_COST_FACTOR * non_voter_count),
+            _ => (link_count, self.neighbors.values().filter(is_recent).count()),
+        };
+        let frame_count = if self.medium == Medium::Unicast {
+            copy_count.max(other_count / self.count_receivers(recipient))
+        } else if recipient == Recipient::All && !self.has_all_voters(now, topology) && topology.has_hidden_voters() {
+            FLOOD_COST_FACTOR * copy_count * (other_count + 1)
+        } else {
+            copy_count * (other_count + 1)
+        };
+        let bucket =
+            &mut self.buckets[if recipient == Recipient::Requesters { 2 } else { usize::from(recipient.is_request()) }];
+        bucket.try_consume(now, MESSAGE_LIMIT, airtime.as_secs_f64() * frame_count as f64)
+    }
+
+    /// Returns over how many neighbors' links all members' messages of the kind of `recipient` are spread.
+    fn count_receivers(&self, recipient: Recipient) -> usize {
+        if recipient.is_request() { 1 } else { self.count_by_role(true).max(1) }
+    }
+
+    pub fn remove_expired(&mut self, now: Instant) {
+        self.neighbors.remove_unused_since(now.saturating_sub(NEIGHBOR_TIMEOUT));
+    }
+}
