@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_types::{Instant, PeerId, VoterId};
+use huddle_types::{EventId, Instant, PeerId, VoterId};
 use rustc_hash::FxHashMap;
 
 const MAX_PEERS: usize = 1024;
@@ -16,6 +16,9 @@ const BINDING_TIMEOUT: Duration = Duration::from_secs(3);
 const AUDITS_PER_STRIKE: u32 = 64;
 const MAX_STRIKES: u32 = 10;
 const MUTING_DURATION: Duration = Duration::from_secs(300);
+/// A forker is exposed before it has sent conflicting encodings of this many events.
+const MAX_CONFLICT_COUNT: usize = 4;
+const CONFLICT_DURATION: Duration = Duration::from_secs(30);
 const ACCUSATION_DURATION: Duration = Duration::from_secs(10);
 /// The number of frames that list the suspects after the list has changed.
 const ANNOUNCEMENT_COUNT: u8 = 2;
@@ -34,6 +37,8 @@ struct Peer {
     failure_count: u32,
     failed_at: Instant,
     muted_until: Instant,
+    /// Its latest own events of which it sent two encodings, and when.
+    conflicts: Vec<(EventId, Instant)>,
 }
 
 impl Peer {
@@ -119,6 +124,18 @@ impl Peers {
     /// Records that `peer` sent what no honest member does. A failed audit is no such proof, since a forker can cause one.
     pub fn mute_peer(&mut self, now: Instant, peer: PeerId) {
         self.peers.entry(peer).and_modify(|peer| peer.muted_until = now + MUTING_DURATION);
+    }
+
+    /// Records that `peer` sent two encodings of its own event `id`. Unless both verify, that is no provable fork, but
+    /// it spoils the symbols of honest members in the same way.
+    pub fn record_conflict(&mut self, now: Instant, peer: PeerId, id: EventId) {
+        let Some(Peer { conflicts, .. }) = self.peers.get_mut(&peer) else { return };
+        conflicts.retain(|&(other, time)| other != id && now - time < CONFLICT_DURATION);
+        conflicts.push((id, now));
+        if conflicts.len() >= MAX_CONFLICT_COUNT {
+            conflicts.clear();
+            self.mute_peer(now, peer);
+        }
     }
 
     pub fn is_muted(&self, now: Instant, peer: PeerId) -> bool {

@@ -355,7 +355,8 @@ impl Gossip {
             self.pool.forks.plan_announcements(&self.pool.table, own_voter, id.voter);
         }
         self.fork_proofs.push_back(proof);
-        if self.is_drawn(FORK_ANNOUNCER_COUNT) {
+        // A member without a vote cannot order the proof.
+        if self.is_drawn(FORK_ANNOUNCER_COUNT) || self.own_voter.is_none() {
             self.responder.push_unrequested(now, &self.pool.table, id);
         }
     }

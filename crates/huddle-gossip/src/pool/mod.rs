@@ -118,13 +118,15 @@ impl Pool {
     pub fn parse_compact(&self, bytes: &[u8]) -> Result<(EventId, CompactEvent, Arc<[u8]>), WireError> {
         let mut padding = bytes;
         let event = CompactEvent::parse(&mut padding, &self.table.epochs)?;
-        if padding.iter().any(|&byte| byte != 0) {
+        let encoding = &bytes[..bytes.len() - padding.len()];
+        // Symbols combine bytes, so an event must have the same bytes at every member.
+        if padding.iter().any(|&byte| byte != 0) || event.encode(&self.table.epochs).as_deref() != Some(encoding) {
             return Err(WireError::Malformed);
         }
         let bit_count = CompactEvent::get_sequence_bits(self.table.epochs.get_voters(event.epoch)?.len());
         let reference = self.table.get_chain(event.voter).map_or(0, |chain| chain.complete);
         let id = EventId { voter: event.voter, sequence: expand_sequence(event.sequence, bit_count, reference) };
-        Ok((id, event, bytes[..bytes.len() - padding.len()].into()))
+        Ok((id, event, encoding.into()))
     }
 
     pub fn insert_compact(&mut self, now: Instant, origin: Origin, parsed: (EventId, CompactEvent, Arc<[u8]>)) {
@@ -155,6 +157,13 @@ impl Pool {
         let is_credible = is_credible && (!is_exposed || self.missing.contains(id));
         let missing_parents = Vec::new();
         let orphan = Orphan { id, event, compact, byte_count, origin, received_at: now, is_credible, missing_parents };
+        if let Origin::Creator(peer) = origin
+            && is_credible
+            && !is_exposed
+            && self.has_other_encoding(&orphan)
+        {
+            self.peers.record_conflict(now, peer, id);
+        }
         if is_credible && !is_exposed {
             self.add_gaps(now, EventId { sequence: id.sequence.saturating_sub(1), ..id }, self.period);
         }
@@ -202,6 +211,9 @@ impl Pool {
             match orphan.event.resolve(orphan.id, &self.table, &self.forks, &self.group, &*self.verifier) {
                 Ok(event) => {
                     ready.extend(self.orphans.take_children(orphan.id));
+                    if orphan.event.get_detail() == Detail::Hashes {
+                        self.request_other_sides(now, &event);
+                    }
                     let id = orphan.id;
                     let side_count = self.table.get_records(id).len();
                     self.accept_event(now, event, orphan);
@@ -211,6 +223,19 @@ impl Pool {
                 }
                 Err(Unresolved::MissingParents(parents)) => self.wait_for_parents(now, orphan, parents),
                 Err(Unresolved::Mismatch) => self.reject_event(now, orphan),
+            }
+        }
+    }
+
+    /// Seeks the parents of `event` that conflict with held events. Ordering ignores those that are below its frontier,
+    /// but each proves a fork.
+    fn request_other_sides(&mut self, now: Instant, event: &Event) {
+        for parent in &event.body().parents {
+            let is_conflicting = |record: &table::Record| record.event.is_some() && record.hash != parent.hash;
+            if !self.forks.is_exposed(parent.id.voter) && self.table.get_records(parent.id).iter().any(is_conflicting) {
+                let side = ParentHint { id: parent.id, hash_prefix: parent.hash.0.to_vec() };
+                self.forks.record_side(event.id().voter, side.clone());
+                self.request_event(now, side);
             }
         }
     }
@@ -249,6 +274,14 @@ impl Pool {
             Some(distance @ 1..) => distance <= limit,
             _ => self.table.get_records(id).iter().any(|record| record.event.is_some()),
         })
+    }
+
+    /// Returns whether `orphan` differs from a verified event with its id, or from one that its sender sent before.
+    fn has_other_encoding(&self, orphan: &Orphan) -> bool {
+        let unverified = self.orphans.get(orphan.id).iter().chain(&self.mismatched);
+        let earlier = unverified.filter(|held| (held.id, held.origin) == (orphan.id, orphan.origin));
+        let verified = self.table.get_records(orphan.id).iter().map(|record| &record.compact);
+        verified.chain(earlier.map(|held| &held.compact)).any(|compact| compact.is_some() && *compact != orphan.compact)
     }
 
     fn is_duplicate(&self, orphan: &Orphan) -> bool {

@@ -4,7 +4,7 @@ use huddle_types::{Event, EventBody, EventId, EventRef, GroupId, Hash, Signature
 
 use super::forks::Forks;
 use super::table::{Record, Table};
-use crate::wire::{CompactEvent, Detail, ExplicitEvent, ParentHint};
+use crate::wire::{CompactEvent, CompactTimestamp, Detail, ExplicitEvent, ParentHint};
 
 /// Forked parents make several bodies possible. This many are tried before the explicit form is requested.
 const MAX_GUESSES: u32 = 8;
@@ -79,6 +79,7 @@ impl WireEvent {
                     Ok(event) => return Ok(event),
                     Err(error) => tracing::trace!(?id, %error, "event does not verify"),
                 },
+                None if guess.missing.is_empty() => {}
                 None => error = Unresolved::MissingParents(guess.missing),
             }
             if choices + 1 >= 1 << guess.fork_count {
@@ -144,8 +145,10 @@ impl<'a> Guess<'a> {
         }
         let mut parents = self.take_parents()?;
         parents.sort_by_key(|parent| parent.id);
-        let timestamp_ms = event.timestamp.expand(self_parent.map_or(0, |record| record.timestamp_ms));
-        Some(EventBody { id, timestamp_ms, coin: event.coin, parents, payload: event.payload.clone() })
+        let self_parent_ms = self_parent.map_or(0, |record| record.timestamp_ms);
+        let timestamp_ms = event.timestamp.expand(self_parent_ms);
+        let is_canonical = CompactTimestamp::new(timestamp_ms, self_parent_ms) == event.timestamp;
+        is_canonical.then(|| EventBody { id, timestamp_ms, coin: event.coin, parents, payload: event.payload.clone() })
     }
 
     fn expand_explicit(&mut self, event: &ExplicitEvent) -> Option<EventBody> {

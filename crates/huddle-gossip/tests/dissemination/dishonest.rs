@@ -1,8 +1,8 @@
-//! Voters that withhold their events.
+//! Voters that withhold their events, or send them in more than one form.
 
 use std::sync::Arc;
 
-use huddle_gossip::wire::Frame;
+use huddle_gossip::wire::{CompactEvent, CompactTimestamp, Detail, ExplicitEvent, Frame, Section};
 use huddle_radio::RadioConfig;
 use huddle_types::{Event, EventBody, EventId, PeerId};
 
@@ -63,4 +63,69 @@ fn an_event_that_one_voter_holds_is_requested_from_that_voter() {
         network.run_for(SECOND / 2);
         assert_convergence(&mut network, 3 * SECOND);
     }
+}
+
+#[test]
+fn an_event_is_accepted_in_its_canonical_encoding_only() {
+    let mut network = start_network_with_withholder(5);
+    let canonical = build_next_frame(&mut network);
+    let (now, timestamp_ms) = (network.now, network.members[0].last_event.as_ref().unwrap().body().timestamp_ms);
+    let gossip = &mut network.members[1].gossip;
+    let mut event = CompactEvent::parse(&mut &canonical[1..], gossip.get_epochs()).unwrap();
+    event.timestamp = CompactTimestamp::Absolute(timestamp_ms);
+    let mut variants = vec![[&canonical[..1], &event.encode(gossip.get_epochs()).unwrap()].concat()];
+    for bit_index in 8..8 * canonical.len() {
+        let mut variant = canonical.clone();
+        variant[bit_index / 8] ^= 1 << (bit_index % 8);
+        variants.push(variant);
+    }
+    for variant in &variants {
+        gossip.handle_frame(now, PeerId(0), variant);
+        assert!(gossip.poll_event().is_none(), "{variant:?} verifies like {canonical:?}");
+    }
+    gossip.handle_frame(now, PeerId(0), &canonical);
+    assert!(gossip.poll_event().is_some());
+}
+
+#[test]
+fn a_voter_that_keeps_sending_a_second_encoding_is_muted() {
+    let mut network = start_network_with_withholder(7);
+    for index in 0..8 {
+        let valid = build_next_frame(&mut network);
+        let mut frames = [valid.clone(), valid];
+        *frames[index % 2].last_mut().unwrap() ^= 1;
+        for member in &mut network.members[1..] {
+            frames.iter().for_each(|frame| member.gossip.handle_frame(network.now, PeerId(0), frame));
+        }
+        network.run_for(SECOND / 4);
+    }
+    for member in &network.members[1..] {
+        let muted = Vec::from_iter((0..7).filter(|&peer| member.gossip.is_peer_muted(network.now, PeerId(peer))));
+        assert_eq!(muted, [0]);
+    }
+    assert_convergence(&mut network, 5 * SECOND);
+}
+
+#[test]
+fn a_citation_of_another_side_of_an_ordered_event_exposes_the_forker() {
+    let mut network = start_network_with_withholder(7);
+    network.members[1].is_creating = false;
+    network.run_for(SECOND);
+    let ordered = network.members[0].last_event.clone().unwrap();
+    assert!(network.members[2].ordered.iter().any(|&(event, _)| event == ordered.to_ref()));
+    let body = EventBody { coin: !ordered.body().coin, ..ordered.body().clone() };
+    let other_side = Arc::new(Event::sign(&GROUP, body, &network.members[0].key));
+
+    let citer = &mut network.members[1];
+    citer.gossip.insert_stored_event(network.now, other_side.clone());
+    let self_parent = citer.last_event.clone().unwrap();
+    let id = EventId { sequence: self_parent.id().sequence + 1, ..self_parent.id() };
+    let body = EventBody { id, parents: vec![other_side.to_ref(), self_parent.to_ref()], ..self_parent.body().clone() };
+    let event = ExplicitEvent::new(&Event::sign(&GROUP, body, &citer.key), Detail::Hashes);
+    let frame = Frame { sections: vec![Section::ExplicitEvent(Box::new(event))], ..Frame::default() };
+    for member in &mut network.members[2..] {
+        member.gossip.handle_frame(network.now, PeerId(1), &frame.encode(member.gossip.get_epochs()));
+    }
+    network.run_for(5 * SECOND);
+    assert!(network.members[2..].iter().any(|member| !member.fork_proofs.is_empty()));
 }
