@@ -40,6 +40,8 @@ fn get_due_time(gap: &Gap, gap_count: usize, pacer: &Pacer) -> Instant {
             };
             (gap.updated_at + timeout + 8 * pacer.get_event_interval()).min(gap.expected_at + Frame::MAX_LAG)
         }
+        // The creator of an ambiguous event lists the sides that it cited in its next frame.
+        (0, Detail::HashPrefixes) if gap.awaits_sides => gap.updated_at + pacer.get_period() + round_trip,
         (0, _) => gap.updated_at + round_trip / 2,
         // Each node's own share bounds its unicast requests, and nobody else's request brings the event meanwhile.
         (count, _) if pacer.unicast.is_some() => gap.updated_at + round_trip.mul_f64(1.0 + 0.25 * f64::from(count)),

@@ -109,6 +109,11 @@ impl Coder {
         self.window.get(id).filter(|_| is_new).map(|encoding| encoding.count_chunks())
     }
 
+    /// Leaves the events of `voter` out of this node's symbols, because receivers may hold other bytes for them.
+    pub fn exclude_voter(&mut self, now: Instant, voter: VoterId) {
+        self.window.exclude_voter(now, voter);
+    }
+
     pub fn iter_pivots(&self) -> impl Iterator<Item = EventId> {
         self.decoder.iter_pivots()
     }

@@ -57,8 +57,7 @@ impl Window {
         let (held_confidence, was_ambiguous, is_different) = held.unwrap_or((Confidence::Decoded, false, false));
         let is_ambiguous = was_ambiguous || is_different && held_confidence.min(confidence) >= Confidence::FromCreator;
         if is_ambiguous {
-            self.excluded_until.retain(|_, until| *until > now);
-            self.excluded_until.insert(id.voter, now + EXCLUSION);
+            self.exclude_voter(now, id.voter);
             self.encodings.entry(id).and_modify(|held| held.is_ambiguous = true);
         }
         if held.is_none() || confidence > held_confidence {
@@ -79,6 +78,11 @@ impl Window {
     pub fn restore(&mut self, now: Instant, id: EventId, bytes: Arc<[u8]>) {
         self.insert(now, id, bytes, Confidence::Verified);
         self.encodings.entry(id).and_modify(|encoding| encoding.is_restored = true);
+    }
+
+    pub fn exclude_voter(&mut self, now: Instant, voter: VoterId) {
+        self.excluded_until.retain(|_, until| *until > now);
+        self.excluded_until.insert(voter, now + EXCLUSION);
     }
 
     pub fn remove_second_hand(&mut self) {

@@ -351,6 +351,7 @@ impl Gossip {
             return;
         }
         self.pool.stop_seeking(id.voter);
+        self.coder.exclude_voter(now, id.voter);
         if let Some(own_voter) = self.own_voter {
             self.pool.forks.plan_announcements(&self.pool.table, own_voter, id.voter);
         }

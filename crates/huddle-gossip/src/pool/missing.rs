@@ -16,6 +16,8 @@ pub(crate) struct Gap {
     /// When the gap was found, last requested, or last covered by useful repair data.
     pub updated_at: Instant,
     pub request_count: u32,
+    /// Whether the event is held in a form that an exposed fork makes ambiguous.
+    pub awaits_sides: bool,
     /// The value of `request_count` when a peer's request last postponed this node's.
     deferred_count: Option<u32>,
 }
@@ -36,6 +38,7 @@ impl Missing {
             expected_at,
             updated_at: now,
             request_count: 0,
+            awaits_sides: false,
             deferred_count: None,
         });
         if detail > gap.detail {

@@ -390,6 +390,8 @@ impl Pool {
         if is_needed && !self.is_ordered(orphan.id) && self.table.get_records(orphan.id).is_empty() {
             let detail = if orphan.compact.is_some() { Detail::HashPrefixes } else { Detail::Hashes };
             self.missing.insert(now, now, orphan.id.into(), detail);
+            let awaits_sides = self.forks.has_recent_fork(now) && !self.forks.is_exposed(orphan.id.voter);
+            self.missing.gaps.entry(orphan.id.into()).and_modify(|gap| gap.awaits_sides = awaits_sides);
         }
     }
 
@@ -449,7 +451,7 @@ impl Pool {
         let Some(chain) = chain.filter(|chain| last.sequence > chain.ordered) else { return };
         let limit = chain.complete.saturating_add(self.get_max_gap());
         let first_sequence = chain.complete.saturating_add(1);
-        if last.sequence > limit {
+        if last.sequence > limit && !self.forks.is_exposed(last.voter) {
             self.record_far_ahead_voter(now, last.voter);
         }
         for sequence in first_sequence..=last.sequence.min(limit) {
