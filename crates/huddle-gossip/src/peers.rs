@@ -29,6 +29,7 @@ struct Peer {
     /// When it last showed that it holds the latest events, or some that this node lacks.
     ahead_at: Instant,
     voter: Option<VoterId>,
+    claimed_voter: Option<VoterId>,
     strike_count: u32,
     /// Consecutive repair symbols that proved correct.
     passed_audit_count: u32,
@@ -41,7 +42,15 @@ struct Peer {
     conflicts: Vec<(EventId, Instant)>,
 }
 
+/// The peer from which each voter's new events verify, and when the last one did.
+type Bindings = FxHashMap<VoterId, (PeerId, Instant)>;
+
 impl Peer {
+    /// Falls back to the peer's own claim, because no event verifies at a member that has only just restored.
+    fn get_probable_voter(&self, bindings: &Bindings) -> Option<VoterId> {
+        self.voter.or(self.claimed_voter.filter(|voter| !bindings.contains_key(voter)))
+    }
+
     fn add_strike(&mut self) {
         self.strike_count = (self.strike_count + u32::from(!self.is_suspect)).min(MAX_STRIKES);
         (self.is_suspect, self.passed_audit_count) = (true, 0);
@@ -51,8 +60,7 @@ impl Peer {
 #[derive(Default)]
 pub(crate) struct Peers {
     peers: FxHashMap<PeerId, Peer>,
-    /// The peer from which each voter's new events verify, and when the last one did.
-    bindings: FxHashMap<VoterId, (PeerId, Instant)>,
+    bindings: Bindings,
     /// The suspects that each voter last listed, in increasing order.
     accusations: BTreeMap<VoterId, Vec<VoterId>>,
     pending_announcement_count: u8,
@@ -87,6 +95,11 @@ impl Peers {
             }
             self.bindings.insert(voter, (peer, now));
         }
+    }
+
+    /// Records that `peer` sent an event of `voter` as its own, which may not have verified.
+    pub fn record_claim(&mut self, peer: PeerId, voter: VoterId) {
+        self.peers.entry(peer).and_modify(|peer| peer.claimed_voter = Some(voter));
     }
 
     pub fn may_be_voter(&self, now: Instant, peer: PeerId, voter: VoterId) -> bool {
@@ -158,15 +171,15 @@ impl Peers {
     /// Suspects each voter that over a third of `voters`, and so an honest one, has listed. A node whose decoder holds
     /// wrong data lacks the events with which it could find the sender by itself.
     pub fn handle_accusation(&mut self, peer: PeerId, mut suspects: Vec<VoterId>, voters: &[VoterId]) {
-        let Some(accuser) = self.get_voter(peer).filter(|_| suspects.len() <= voters.len()) else { return };
+        let accuser = self.peers.get(&peer).and_then(|peer| peer.get_probable_voter(&self.bindings));
+        let Some(accuser) = accuser.filter(|_| suspects.len() <= voters.len()) else { return };
         suspects.retain(|&voter| self.is_voter_trusted(voter));
         self.accusations.insert(accuser, suspects.clone());
         for voter in suspects {
             let lists = voters.iter().filter_map(|accuser| self.accusations.get(accuser));
-            if 3 * lists.filter(|list| list.binary_search(&voter).is_ok()).count() > voters.len()
-                && let Some(accused) = self.bindings.get(&voter).and_then(|(peer, _)| self.peers.get_mut(peer))
-            {
-                accused.add_strike();
+            if 3 * lists.filter(|list| list.binary_search(&voter).is_ok()).count() > voters.len() {
+                let peers = self.peers.values_mut();
+                peers.filter(|peer| peer.get_probable_voter(&self.bindings) == Some(voter)).for_each(Peer::add_strike);
                 self.accusations.values_mut().for_each(|list| list.retain(|&other| other != voter));
             }
         }

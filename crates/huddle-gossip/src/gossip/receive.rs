@@ -105,6 +105,7 @@ impl Gossip {
 
     pub(super) fn replay_unread_frames(&mut self) {
         let mut history = std::mem::take(&mut self.history);
+        history.frames.iter().filter(|heard| !heard.is_read).for_each(|heard| self.preview_accusations(heard));
         for heard in history.frames.iter_mut().filter(|heard| !heard.is_read) {
             if let Ok(mut frame) = Frame::parse(&heard.bytes, self.get_epochs()) {
                 frame
@@ -115,6 +116,20 @@ impl Gossip {
             }
         }
         self.history = history;
+    }
+
+    /// Learns the group's suspects before a replay, which their symbols would otherwise spoil.
+    fn preview_accusations(&mut self, &HeardFrame { heard_at, peer, ref bytes, .. }: &HeardFrame) {
+        let Ok(frame) = Frame::parse(bytes, self.get_epochs()) else { return };
+        self.pool.peers.record_frame(heard_at, peer);
+        if let Some(Ok((id, ..))) = frame.event.map(|bytes| self.pool.parse_compact(&bytes)) {
+            self.pool.peers.record_claim(peer, id.voter);
+        }
+        for section in frame.sections {
+            if let Section::Suspects(voters) = section {
+                self.pool.peers.handle_accusation(peer, voters, self.pool.table.get_voters());
+            }
+        }
     }
 
     fn process_frame(&mut self, now: Instant, peer: PeerId, frame: Frame) -> Result<(), WireError> {
@@ -135,6 +150,7 @@ impl Gossip {
             if let Some(unicast) = &mut self.unicast {
                 unicast.record_turn(now, peer, id);
             }
+            self.pool.peers.record_claim(peer, id.voter);
             self.repeat_exposures(now, peer, &parsed.1);
             let origin = if Some(id.voter) == self.own_voter { Origin::Retransmission } else { Origin::Creator };
             self.pool.insert_compact(now, origin(peer), parsed);

@@ -1,9 +1,9 @@
-//! Voters that withhold their events, or send them in more than one form.
+//! Voters that withhold their events, send them in more than one form, or corrupt symbols.
 
 use std::sync::Arc;
 
 use huddle_gossip::wire::{CompactEvent, CompactTimestamp, Detail, ExplicitEvent, Frame, Section};
-use huddle_radio::RadioConfig;
+use huddle_radio::{RadioConfig, RadioFault};
 use huddle_types::{Event, EventBody, EventId, PeerId};
 
 use crate::network::{GROUP, Network};
@@ -128,4 +128,27 @@ fn a_citation_of_another_side_of_an_ordered_event_exposes_the_forker() {
     }
     network.run_for(5 * SECOND);
     assert!(network.members[2..].iter().any(|member| !member.fork_proofs.is_empty()));
+}
+
+#[test]
+fn a_member_that_has_verified_no_event_adopts_the_suspects_of_the_group() {
+    let mut network = Network::new(16, RadioConfig::default(), 1);
+    network.radio.set_fault(network.now, PeerId(0), RadioFault::Disconnect(true));
+    network.members[0].is_creating = false;
+    for member in &mut network.members[1..5] {
+        member.tamper = Some(|frame| frame.repair.iter_mut().for_each(|repair| repair.symbols[0][40] ^= 1));
+    }
+    network.run_for(10 * SECOND);
+    network.radio.set_fault(network.now, PeerId(0), RadioFault::Disconnect(false));
+    network.run_for(2 * SECOND);
+    let frontier = network.members[5].consensus.state().frontier.clone();
+    let anchors = network.members[5].gossip.export_anchors(&frontier);
+    network.run_for(2 * SECOND);
+
+    let gossip = &mut network.members[0].gossip;
+    let before = gossip.get_statistics();
+    gossip.restore(network.now, &network.roster, None, &frontier, &anchors);
+    let after = gossip.get_statistics();
+    assert!(after.decoded_events > before.decoded_events + 20, "{before:?} {after:?}");
+    assert_eq!(after.decoder_resets, before.decoder_resets);
 }
