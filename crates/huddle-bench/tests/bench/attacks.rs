@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use huddle_bench::backend::NodeId;
+use huddle_bench::byzantine::{AttackContext, build_explicit_frame};
 use huddle_bench::driver::Driver;
 use huddle_bench::report::Report;
-use huddle_bench::scenario::Behavior;
+use huddle_bench::scenario::{Behavior, Fault, FaultKind};
 use huddle_bench::sim::{Simulation, create_driver};
-use huddle_engine::{EntryKind, EntryResult, PageQuery, Phase};
+use huddle_engine::{EntryKind, EntryResult, Hook, HookContext, PageQuery, Phase};
+use huddle_gossip::wire::Detail;
+use huddle_types::{Destination, EventBody, Instant};
 
 use crate::command::run_processes;
 use crate::{assert_clean, parse_scenario, simulate_scenario};
@@ -146,6 +149,52 @@ fn a_fork_whose_sides_reach_different_members_is_exposed() {
         let report = simulate_scenario(&["group.members=10", "radio.medium=unicast", "duration_s=5", &attack]);
         assert_eq!(report.findings.exposed_count, 3, "{report}");
     }
+}
+
+/// Sends, once, an event that conflicts with an own event that was ordered long before.
+struct LateFork {
+    has_sent: bool,
+}
+
+impl Hook for LateFork {
+    fn run_timers(&mut self, context: &mut HookContext) -> Option<Instant> {
+        const DISTANCE: usize = 40;
+        const COPY_COUNT: usize = 12;
+        if !std::mem::replace(&mut self.has_sent, true) {
+            let voter = context.get_own_voter().unwrap().id;
+            let mut own_events = context.ordered_events.iter().rev().filter(|event| event.id().voter == voter);
+            let body = own_events.nth(DISTANCE).unwrap().body();
+            let conflict = context.sign_event(EventBody { coin: !body.coin, ..body.clone() });
+            let frame = build_explicit_frame(&conflict, Detail::Hashes);
+            (0..COPY_COUNT).for_each(|_| context.send_frame(Destination::Broadcast, &frame));
+        }
+        None
+    }
+}
+
+#[test]
+fn a_late_fork_that_only_a_partitioned_member_hears_leads_to_an_expulsion() {
+    let mut driver = create_driver(&parse_scenario(&["group.members=7", "duration_s=100"]).unwrap()).unwrap();
+    driver.form_groups().unwrap();
+    driver.run_for(Duration::from_secs(6)).unwrap();
+    let [founder, witness, forker] = [0, 1, 2].map(NodeId);
+    let partition = Fault { kind: FaultKind::Partition, duration_s: Some(12.0), ..Fault::default() };
+    driver.groups_mut()[0].start_fault(partition, &[witness, forker]);
+    driver.run_for(Duration::from_secs(1)).unwrap();
+    driver.backend.call_engine(forker, |engine, now| engine.set_hook(now, Box::new(LateFork { has_sent: false })));
+    driver.run_for(Duration::from_secs(10)).unwrap();
+    let list_proofs = |driver: &Driver<Simulation>, node| driver.backend.get_engine(node).unwrap().list_fork_proofs();
+    assert_eq!([founder, witness].map(|node| list_proofs(&driver, node).len()), [0, 1]);
+
+    let forker_key = driver.groups()[0].get_key(forker);
+    let is_expelled = |driver: &mut Driver<Simulation>| {
+        list_proofs(driver, founder).iter().any(|view| view.accused == forker_key && view.is_expelled)
+    };
+    assert!(
+        driver.run_until(Duration::from_secs(60), is_expelled).unwrap(),
+        "{}",
+        driver.groups()[0].describe_members()
+    );
 }
 
 /// Returns the fraction of slots that votes decided. One run has only about five, so this pools eight seeds.
