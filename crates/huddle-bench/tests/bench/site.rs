@@ -2,12 +2,13 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::process::{Command, Output};
-use std::time::UNIX_EPOCH;
+use std::process::{Child, Command, Output};
+use std::time::{Duration, UNIX_EPOCH};
 
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_huddle-bench");
@@ -15,8 +16,9 @@ const SCENARIO: &str = "group_count = 2\nmembers_min = 4\nmembers_mean = 4\nmemb
     quiet_transfers_per_s = 10\nsecond_group_ratio = 0.4\nramp_s = 1\nformation_s = 8\nduration_s = 4\ndrain_s = 8\n\
     [radio]\nlatency_ms = 5\nloss = 0.05\n";
 
-fn run_shards(directory: &Path) {
-    std::fs::write(directory.join("site.toml"), SCENARIO).unwrap();
+/// Starts two shards, and returns them with their start time.
+fn start_shards(directory: &Path, scenario: &str) -> ([Child; 2], u64) {
+    std::fs::write(directory.join("site.toml"), scenario).unwrap();
     let port = std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
     let start_unix_s = UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
     let shards = [0, 1].map(|index| {
@@ -26,6 +28,10 @@ fn run_shards(directory: &Path) {
         );
         Command::new(PROGRAM).current_dir(directory).args(arguments.split(' ')).spawn().unwrap()
     });
+    (shards, start_unix_s)
+}
+
+fn wait_for_shards(shards: [Child; 2]) {
     assert_eq!(shards.map(|mut shard| shard.wait().unwrap().code()), [Some(0); 2]);
 }
 
@@ -50,7 +56,7 @@ fn merge_altered_result(directory: &Path, pointer: &str, value: Value) -> (Optio
 fn site_settles_and_merge_detects_altered_or_missing_results() {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
-    run_shards(directory);
+    wait_for_shards(start_shards(directory, SCENARIO).0);
     let (exit_code, text) = merge_results(directory, &["results"]);
     assert!(exit_code == Some(0) && text.contains("closed=2 ") && text.contains("failed_nodes=0"), "{text}");
 
@@ -68,4 +74,20 @@ fn site_settles_and_merge_detects_altered_or_missing_results() {
         let (exit_code, text) = merge_altered_result(directory, pointer, value);
         assert!(exit_code == Some(expected_exit_code) && text.contains(expected_text), "{pointer}: {text}");
     }
+}
+
+/// The shard is stopped from before the last transfers until its audit is due, while its nodes keep running.
+#[test]
+fn shard_that_reads_its_streams_late_reports_no_violation() {
+    let directory = tempfile::tempdir().unwrap();
+    // With five members per group, each shard has one of the founders.
+    let scenario = SCENARIO.replace("members_min = 4\nmembers_mean = 4", "members_min = 5\nmembers_mean = 5");
+    let (shards, start_unix_s) = start_shards(directory.path(), &scenario);
+    for (time_s, signal) in [(11, Signal::STOP), (30, Signal::CONT)] {
+        std::thread::sleep(Duration::from_secs(start_unix_s + time_s).saturating_sub(UNIX_EPOCH.elapsed().unwrap()));
+        kill_process(Pid::from_child(&shards[1]), signal).unwrap();
+    }
+    wait_for_shards(shards);
+    let (exit_code, text) = merge_results(directory.path(), &["results"]);
+    assert!(exit_code == Some(0) && text.contains("closed=2 "), "{text}");
 }
