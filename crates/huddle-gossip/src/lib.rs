@@ -16,6 +16,7 @@ mod repair_rate;
 mod requester;
 mod responder;
 mod statistics;
+mod subscription;
 mod unicast;
 pub mod wire;
 

@@ -257,6 +257,11 @@ impl Pacer {
         }
     }
 
+    /// Returns whether the group has been advancing with voters that this node does not hear.
+    pub fn hears_few_voters(&self, now: Instant) -> bool {
+        self.neighborhood.count_audible_voters(now).is_some_and(|count| self.has_hidden_voters(count))
+    }
+
     /// A group that advances has a quorum of active voters.
     fn has_hidden_voters(&self, audible_count: usize) -> bool {
         3 * (audible_count + 1) <= 2 * self.voter_count as usize

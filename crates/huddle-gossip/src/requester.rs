@@ -133,7 +133,7 @@ fn list_voters_in_range(pool: &Pool) -> Vec<VoterId> {
 }
 
 /// Lists the voters that probably hold what this node lacks.
-fn list_voters_ahead(pool: &Pool) -> Vec<VoterId> {
+pub(crate) fn list_voters_ahead(pool: &Pool) -> Vec<VoterId> {
     list_latest_voters(pool, |voter| pool.peers.get_lead_time(voter))
 }
 

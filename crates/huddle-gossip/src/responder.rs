@@ -38,7 +38,9 @@ impl Responder {
     }
 
     pub fn push_section(&mut self, section: Section) {
-        self.queue.push_back((None, section));
+        if self.queue.len() < MAX_QUEUED_SECTIONS {
+            self.queue.push_back((None, section));
+        }
     }
 
     /// Drops a queued answer that another member has just sent.

@@ -20,6 +20,7 @@ use crate::coding::{Coder, RepairPlan};
 use crate::pacer::Pacer;
 use crate::pool::Pool;
 use crate::responder::Responder;
+use crate::subscription::{Relay, Subscriber};
 use crate::unicast::{Unicast, UnicastPace};
 use crate::wire::{EpochTable, Frame, ParentHint};
 use receive::FrameHistory;
@@ -60,6 +61,8 @@ pub struct Gossip {
     coder: Coder,
     pacer: Pacer,
     responder: Responder,
+    subscriber: Subscriber,
+    relay: Relay,
     budget: RecoveryBudget,
     /// `None` on a broadcast medium.
     unicast: Option<Unicast>,
@@ -108,6 +111,8 @@ impl Gossip {
             coder: Coder::default(),
             pacer,
             responder: Responder::default(),
+            subscriber: Subscriber::default(),
+            relay: Relay::default(),
             budget: RecoveryBudget::default(),
             unicast: (config.medium != Medium::Broadcast).then(|| Unicast::new(config.medium, config.max_frame_bytes)),
             history: FrameHistory::default(),

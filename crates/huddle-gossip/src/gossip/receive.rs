@@ -232,7 +232,14 @@ impl Gossip {
                     unicast.handle_pull(now, peer, &pull, &self.pool, &self.pacer);
                 }
             }
-            Section::RelayedEvent(_) if self.unicast.is_none() => return Err(WireError::Malformed),
+            Section::Subscription(relay) if Some(relay) == self.own_voter && self.unicast.is_none() => {
+                self.relay.handle_subscription(now)
+            }
+            Section::Subscription(_) => {}
+            // Only a subscriber takes such an event as a claim that it exists.
+            Section::RelayedEvent(bytes) if self.unicast.is_none() && !self.subscriber.is_subscribed(now) => {
+                self.pool.insert_compact(now, origin, self.pool.parse_compact(&bytes)?)
+            }
             Section::RelayedEvent(bytes) => {
                 let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?;
                 if let Some(unicast) = &mut self.unicast {
@@ -350,6 +357,7 @@ impl Gossip {
             if let Some(unicast) = &mut self.unicast {
                 unicast.relay_event(now, event.id(), &compact, &mut self.pacer);
             }
+            self.relay.push_event(now, &compact);
             self.add_coded_event(now, event.id(), compact, Confidence::Verified);
         }
         self.coder.release_symbols(now, event.id(), &mut self.pool);

@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use super::Gossip;
 use crate::coding::{Confidence, RepairPlan};
-use crate::requester::{address_request, build_request, get_next_request_time, measure_lag};
+use crate::requester::{address_request, build_request, get_next_request_time, list_voters_ahead, measure_lag};
 use crate::wire::{Detail, ExplicitEvent, Frame, Section};
 
 /// The mean interval between two unrequested summaries of the whole group.
@@ -74,7 +74,10 @@ impl Gossip {
         let summary = self.serving_voter.map(|_| self.next_summary_at);
         let request = self.get_request_time().map(|due| due.max(self.request_allowed_at));
         let unicast = self.unicast.as_ref().map(|unicast| unicast.poll_timeout(&self.pool, &self.pacer));
-        [turn, summary, request, unicast, self.get_response_time(), self.get_probe_time()].into_iter().flatten().min()
+        [turn, summary, request, unicast, self.relay.poll_timeout(), self.get_response_time(), self.get_probe_time()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns the next frame to send.
@@ -106,6 +109,7 @@ impl Gossip {
 
     /// Returns the next frame for all members in range.
     fn build_frame(&mut self, now: Instant) -> Option<Frame> {
+        self.relay.take_batch(now).into_iter().for_each(|section| self.responder.push_section(section));
         let mut frame = self.turn_frame.take().unwrap_or_default();
         let is_turn = !frame.is_empty() || self.is_turn_scheduled() && now >= self.pacer.get_next_turn();
         let mut feedback = None;
@@ -121,6 +125,7 @@ impl Gossip {
         if is_turn || frame.is_empty() {
             self.add_request(now, &mut frame);
             self.add_summary(now, &mut frame);
+            self.add_subscription(now, &mut frame);
         }
         if is_turn || self.pacer.is_repair_urgent() {
             self.unsent_repair = self.pacer.plan_repair(frame.event.is_some(), self.rng.random());
@@ -230,6 +235,17 @@ impl Gossip {
         let request = content.and_then(|content| address_request(&self.pool, self.own_voter, content, &mut self.rng));
         self.statistics.sent_requests += u64::from(request.is_some());
         frame.sections.extend(request.map(Section::Request));
+    }
+
+    fn add_subscription(&mut self, now: Instant, frame: &mut Frame) {
+        if frame.is_empty() || self.unicast.is_some() {
+            return;
+        }
+        let has_many_gaps = self.pool.missing.gaps.len() > self.pool.table.get_voters().len();
+        if (has_many_gaps || self.pool.table.has_backlog()) && self.pacer.hears_few_voters(now) {
+            self.subscriber.record_backlog(now);
+        }
+        frame.sections.extend(self.subscriber.take_renewal(now, || list_voters_ahead(&self.pool)));
     }
 
     fn add_summary(&mut self, now: Instant, frame: &mut Frame) {

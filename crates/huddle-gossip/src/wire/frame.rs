@@ -152,7 +152,7 @@ pub enum Section {
     CompactEvent(Vec<u8>),
     /// A retransmitted event with explicit parents.
     ExplicitEvent(Box<ExplicitEvent>),
-    /// A [`CompactEvent`] that the sender has verified and passes on unasked, in a unicast mesh.
+    /// A [`CompactEvent`] that the sender has verified and passes on to a subscriber, or in a unicast mesh.
     RelayedEvent(Vec<u8>),
     /// How many unicast copies of this turn's frame were queued before this one.
     CopyIndex(u8),
@@ -166,6 +166,8 @@ pub enum Section {
     Suspects(Vec<VoterId>),
     /// Two conflicting events, in a form that verifies without their parents.
     Fork(Box<[SignedHeader; 2]>),
+    /// Asks this voter to relay the events that it verifies in the next seconds, on a broadcast medium.
+    Subscription(VoterId),
 }
 
 /// The plaintext of one gossip datagram.
