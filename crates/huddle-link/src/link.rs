@@ -42,6 +42,8 @@ pub struct Link {
     blob_client: BlobClient,
     reassemblers: PeerTable<Reassembler>,
     next_packet_id: u8,
+    /// The time of the latest call.
+    now: Instant,
     maintenance_time: Instant,
     events: VecDeque<LinkEvent>,
     transmits: VecDeque<Transmit>,
@@ -68,6 +70,7 @@ impl Link {
             reassemblers: PeerTable::default(),
             next_packet_id: rng.random(),
             rng,
+            now,
             maintenance_time: now,
             events: VecDeque::new(),
             transmits: VecDeque::new(),
@@ -204,9 +207,14 @@ impl Link {
         source: Sender,
         priority: Priority,
     ) -> Result<(), LinkError> {
-        self.blob_client.start_fetch(now, id, source, priority, &self.channel)?;
+        self.blob_client.start_fetch(now, id, source, priority, &self.channel, self.rng.random())?;
         self.handle_timeout(now);
         Ok(())
+    }
+
+    /// Sets how many neighbors probably fetch the same urgent blobs. Each request then waits for theirs.
+    pub fn set_competitor_count(&mut self, competitor_count: usize) {
+        self.blob_client.competitor_count = competitor_count as u32;
     }
 
     /// Ends the fetch of `id`, if there is one, without an event.
@@ -232,7 +240,7 @@ impl Link {
 
     /// Returns the time of the next [`Self::handle_timeout`] call. An idle link has none.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.blob_client.poll_timeout().into_iter().chain(self.blob_server.poll_timeout()).min()
+        self.blob_client.poll_timeout().into_iter().chain(self.blob_server.poll_timeout(&self.channel)).min()
     }
 
     /// Returns the length of the largest gossip frame that takes one datagram.
@@ -269,6 +277,7 @@ impl Link {
     }
 
     fn run_maintenance(&mut self, now: Instant) {
+        self.now = self.now.max(now);
         let elapsed = now - self.maintenance_time;
         if elapsed < MAINTENANCE_INTERVAL {
             return;
@@ -322,11 +331,7 @@ impl Link {
             (Header::Symbol(header), symbol) => {
                 let interval = self.channel.get_symbol_interval(header.priority, symbol.len());
                 if self.medium == Medium::Broadcast {
-                    self.blob_server.handle_overheard_symbol(
-                        now,
-                        header,
-                        interval.div_f64(self.channel.get_delivery_ratio()),
-                    );
+                    self.blob_server.handle_overheard_symbol(now, header, symbol.len(), &self.channel);
                 }
                 self.events.extend(self.blob_client.handle_symbol(now, peer, header, symbol, interval)?);
                 Ok(())
@@ -410,7 +415,7 @@ impl Link {
     fn send_plaintext(&mut self, destination: Destination, class: TrafficClass, content: Content, plaintext: &[u8]) {
         let destination = self.resolve_destination(destination);
         let payload = self.cipher.seal_datagram(content, plaintext);
-        self.channel.record_sent(destination, class, payload.len());
+        self.channel.record_sent(self.now, destination, class, payload.len());
         tracing::trace!(?class, ?destination, byte_count = payload.len(), "sending a datagram");
         self.statistics.sent_count += 1;
         self.statistics.sent_bytes += payload.len() as u64;

@@ -27,24 +27,31 @@ struct Timing {
     stall_timeout: Duration,
     /// How much each symbol extends the deadline. A source that is slower on average runs out of time.
     time_per_symbol: Duration,
-    margin_sigmas: f64,
+    /// The margin for loss in the first request, and in the later ones.
+    margin_sigmas: (f64, f64),
+    /// Spreads the requests of simultaneous receivers, so that most overhear another and send none.
+    max_request_delay: Duration,
 }
 
 impl Timing {
-    fn new(priority: Priority, symbol_bytes: usize, channel: &ChannelEstimator) -> Self {
+    fn new(priority: Priority, symbol_bytes: usize, competitor_count: u32, channel: &ChannelEstimator) -> Self {
         let symbol_airtime = channel.get_airtime(symbol_bytes);
+        let is_busy = channel.get_symbol_interval(priority, symbol_bytes) > 2 * symbol_airtime;
         match priority {
             Priority::Urgent => Self {
                 retry_interval: Duration::from_millis(150) + 4 * symbol_airtime,
                 stall_timeout: Duration::from_millis(1500) + 32 * symbol_airtime,
                 time_per_symbol: Duration::from_millis(50) + 32 * symbol_airtime,
-                margin_sigmas: 2.5,
+                // On a busy channel a surplus symbol costs more time than it is likely to save.
+                margin_sigmas: (if is_busy { 0.8 } else { 2.5 }, 2.5),
+                max_request_delay: 2 * symbol_airtime * competitor_count,
             },
             Priority::Spare => Self {
                 retry_interval: Duration::from_millis(400) + 3 * channel.get_symbol_interval(priority, symbol_bytes),
                 stall_timeout: Duration::from_secs(20) + 2400 * symbol_airtime,
                 time_per_symbol: Duration::from_secs(1) + 2400 * symbol_airtime,
-                margin_sigmas: 0.5,
+                margin_sigmas: (0.5, 0.5),
+                max_request_delay: Duration::from_millis(400),
             },
         }
     }
@@ -62,9 +69,12 @@ struct Fetch {
     /// Set once symbols from several peers have decoded to wrong bytes.
     is_source_only: bool,
     request_time: Instant,
+    request_delay: Duration,
     /// Other peers can postpone each request once.
     is_request_postponed: bool,
     deadline: Instant,
+    /// By how much the symbols of other blobs can still extend `deadline`.
+    contention_credit: Duration,
 }
 
 impl Fetch {
@@ -87,7 +97,7 @@ impl Fetch {
             .min(self.timing.stall_timeout / 3);
         if is_from_source {
             self.is_request_postponed = false;
-            self.request_time = now + if header.is_last { REORDER_DELAY } else { retry_interval };
+            self.request_time = now + self.request_delay + if header.is_last { REORDER_DELAY } else { retry_interval };
         } else {
             self.postpone_request(now + retry_interval);
         }
@@ -130,9 +140,11 @@ pub(crate) struct BlobClient {
     fetches: BTreeMap<BlobTag, Fetch>,
     /// The latest fetch of each priority that timed out.
     failed_fetches: [Option<FailedFetch>; 2],
+    pub competitor_count: u32,
 }
 
 impl BlobClient {
+    /// `jitter` is random, from 0 to 1.
     pub fn start_fetch(
         &mut self,
         now: Instant,
@@ -140,6 +152,7 @@ impl BlobClient {
         source: Sender,
         priority: Priority,
         channel: &ChannelEstimator,
+        jitter: f64,
     ) -> Result<(), LinkError> {
         if !id.is_valid() {
             return Err(LinkError::InvalidBlobId);
@@ -151,8 +164,8 @@ impl BlobClient {
         }
         let failed = self.failed_fetches.iter_mut().find_map(|slot| slot.take_if(|failed| failed.id == id));
         let symbols = active_symbols.or(failed.map(|failed| failed.symbols)).unwrap_or_default();
-        let timing = Timing::new(priority, id.symbol_bytes.into(), channel);
-        let deadline = now + timing.stall_timeout;
+        let timing = Timing::new(priority, id.symbol_bytes.into(), self.competitor_count, channel);
+        let (deadline, request_delay) = (now + timing.stall_timeout, timing.max_request_delay.mul_f64(jitter));
         let fetch = Fetch {
             id,
             source,
@@ -160,9 +173,11 @@ impl BlobClient {
             timing,
             symbols,
             is_source_only: false,
-            request_time: now,
+            request_time: now + request_delay,
+            request_delay,
             is_request_postponed: false,
             deadline,
+            contention_credit: timing.stall_timeout + timing.time_per_symbol * id.get_layout().symbol_count as u32,
         };
         self.fetches.insert(tag, fetch);
         Ok(())
@@ -188,6 +203,14 @@ impl BlobClient {
         symbol: &[u8],
         symbol_interval: Duration,
     ) -> Result<Option<LinkEvent>, Rejection> {
+        // Transfers share the idle airtime, so a source is not at fault for the time that the others take.
+        for (_, fetch) in self.fetches.iter_mut().filter(|(tag, _)| **tag != header.tag) {
+            if fetch.priority == header.priority {
+                let extension = (2 * symbol_interval).min(fetch.contention_credit);
+                fetch.contention_credit -= extension;
+                fetch.deadline = (fetch.deadline + extension).min(now + fetch.timing.stall_timeout);
+            }
+        }
         let Some(fetch) = self.fetches.get_mut(&header.tag) else { return Ok(None) };
         if symbol.len() != usize::from(fetch.id.symbol_bytes) {
             return Err(Rejection::Malformed);
@@ -209,9 +232,12 @@ impl BlobClient {
 
     pub fn poll_request(&mut self, now: Instant, delivery_ratio: f64) -> Option<(PeerId, SymbolRequest)> {
         let (&tag, fetch) = self.fetches.iter_mut().find(|(_, fetch)| fetch.request_time <= now)?;
-        (fetch.request_time, fetch.is_request_postponed) = (now + fetch.timing.retry_interval, false);
+        (fetch.request_time, fetch.is_request_postponed) =
+            (now + fetch.timing.retry_interval + fetch.request_delay, false);
         let missing_count = fetch.id.get_layout().symbol_count.saturating_sub(fetch.symbols.len()).max(1);
-        let send_count = fountain::compute_send_count(missing_count, delivery_ratio, fetch.timing.margin_sigmas);
+        let (first_margin, later_margin) = fetch.timing.margin_sigmas;
+        let margin_sigmas = if fetch.symbols.is_empty() { first_margin } else { later_margin };
+        let send_count = fountain::compute_send_count(missing_count, delivery_ratio, margin_sigmas);
         let symbol_count = send_count.try_into().unwrap_or(u16::MAX);
         Some((
             fetch.source.peer,

@@ -41,6 +41,7 @@ struct Stream {
 #[derive(Default)]
 struct SendQueue {
     streams: VecDeque<Stream>,
+    /// When the guaranteed rate allows the next symbol.
     next_send_time: Instant,
     /// The limit to which other senders' symbols can postpone `next_send_time`.
     max_send_time: Instant,
@@ -115,10 +116,19 @@ impl BlobServer {
     }
 
     /// Postpones the next own symbol for one from another sender, so that all senders together keep to the rate.
-    pub fn handle_overheard_symbol(&mut self, now: Instant, header: SymbolHeader, interval: Duration) {
+    pub fn handle_overheard_symbol(
+        &mut self,
+        now: Instant,
+        header: SymbolHeader,
+        symbol_bytes: usize,
+        channel: &ChannelEstimator,
+    ) {
         let queue = &mut self.queues[header.priority as usize];
+        let interval = channel.get_symbol_interval(header.priority, symbol_bytes).div_f64(channel.get_delivery_ratio());
         queue.free_time = now + interval * if header.is_last { 1 } else { STREAM_TIMEOUT_INTERVALS };
-        queue.next_send_time = (queue.next_send_time + interval).min(queue.max_send_time);
+        let delay =
+            channel.get_guaranteed_interval(header.priority, symbol_bytes).div_f64(channel.get_delivery_ratio());
+        queue.next_send_time = (queue.next_send_time + delay).min(queue.max_send_time);
         // The receivers of an own stream of the same blob hear this symbol too. They ask again if it does not help.
         if let Some(stream) = queue.streams.iter_mut().find(|stream| stream.tag == header.tag) {
             stream.remaining_count = (stream.remaining_count - 1).max(1);
@@ -127,7 +137,7 @@ impl BlobServer {
 
     pub fn get_free_time(&self, priority: Priority) -> Instant {
         let queue = &self.queues[priority as usize];
-        queue.free_time.max(queue.next_send_time)
+        if queue.streams.is_empty() { queue.free_time } else { queue.free_time.max(queue.next_send_time) }
     }
 
     pub fn poll_symbol(
@@ -136,10 +146,10 @@ impl BlobServer {
         priority: Priority,
         channel: &ChannelEstimator,
     ) -> Option<(Destination, SymbolHeader, Vec<u8>)> {
-        let queue = &mut self.queues[priority as usize];
-        if now < queue.next_send_time {
+        if now < self.get_send_time(priority, channel)? {
             return None;
         }
+        let queue = &mut self.queues[priority as usize];
         let Stream { tag, destination, remaining_count } = queue.streams.pop_front()?;
         let blob = self.blobs.get_mut(&tag)?;
         let header = SymbolHeader { tag, index: blob.next_index, priority, is_last: remaining_count == 1 };
@@ -149,16 +159,25 @@ impl BlobServer {
         if !header.is_last {
             queue.streams.push_back(Stream { tag, destination, remaining_count: remaining_count - 1 });
         }
-        let interval = channel.get_symbol_interval(priority, symbol.len());
+        let interval = channel.get_guaranteed_interval(priority, symbol.len());
         // A timer that fires late must not lower the rate.
-        let send_time = if now - queue.next_send_time < interval { queue.next_send_time } else { now };
+        let send_time = if now - queue.next_send_time < interval { queue.next_send_time.min(now) } else { now };
         queue.next_send_time = send_time + interval;
         queue.max_send_time = send_time + interval * get_max_slowdown(priority);
         Some((destination, header, symbol))
     }
 
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        self.queues.iter().filter(|queue| !queue.streams.is_empty()).map(|queue| queue.next_send_time).min()
+    /// Returns when the next symbol of `priority` is due, if there is one.
+    fn get_send_time(&self, priority: Priority, channel: &ChannelEstimator) -> Option<Instant> {
+        let queue = Some(&self.queues[priority as usize]).filter(|queue| !queue.streams.is_empty())?;
+        Some(match priority {
+            Priority::Urgent => queue.next_send_time.min(channel.get_idle_time()),
+            Priority::Spare => queue.next_send_time,
+        })
+    }
+
+    pub fn poll_timeout(&self, channel: &ChannelEstimator) -> Option<Instant> {
+        [Priority::Urgent, Priority::Spare].into_iter().filter_map(|each| self.get_send_time(each, channel)).min()
     }
 
     pub fn remove_expired(&mut self, now: Instant) {

@@ -3,6 +3,7 @@
 use huddle_types::{Instant, Medium, PeerId};
 
 use super::Topology;
+use super::backlog::URGENT_TARGET;
 use super::traffic::{AirtimeModel, RateMeter, Traffic};
 use crate::peer_table::PeerTable;
 use crate::token_bucket::{RateLimit, TokenBucket};
@@ -11,15 +12,15 @@ use crate::token_bucket::{RateLimit, TokenBucket};
 const SHARED_TARGET: f64 = 0.67;
 /// The target for a device's own link, which also has to carry its other applications.
 const UNICAST_TARGET: f64 = 0.44;
-/// What spare-priority blobs may use when the channel is at its target.
+/// What spare-priority blobs may use when the channel is at its target, without gossip yielding to them.
 const MIN_SPARE_SHARE: f64 = 0.01;
+/// A small group gives them this many voters' airtime, up to the maximum, which adds about 3 ms to any period.
+const SPARE_VOTER_COUNT: f64 = 1.2;
+const MAX_GUARANTEED_SPARE_SHARE: f64 = 0.06;
 /// Spare-priority blobs stop this far below the target, so that they yield before gossip reaches it.
 const SPARE_MARGIN: f64 = 0.1;
-/// Urgent blobs fill the channel up to this utilization. The rest is for the signatures of the checkpoint that a
-/// catch-up starts (`journal/peak-latency.md`).
-const URGENT_TARGET: f64 = 0.87;
-/// Slower than this, receivers time out.
-const MIN_URGENT_SHARE: f64 = 0.05;
+/// A crowd that waits for a checkpoint overloads the channel, and only the transfer ends that.
+const MIN_URGENT_SHARE: f64 = 0.14;
 /// The most that one burst of control traffic counts toward its mean.
 const MAX_CONTROL_UTILIZATION: f64 = 0.25;
 /// The most that gossip yields to the group's control traffic, which dishonest members can inflate.
@@ -32,6 +33,12 @@ const MESSAGE_BURST_S: f64 = 0.05;
 /// Makes room for that repair too, and compensates for the meter's delay.
 const BURST_YIELD_FACTOR: f64 = 2.0;
 const MAX_BURST_FRACTION: f64 = 0.33;
+/// Gossip yields likewise to urgent blobs beyond this mean utilization, which a single catch-up does not reach.
+const URGENT_ALLOWANCE: f64 = 0.09;
+const URGENT_TIME_CONSTANT_S: f64 = 3.0;
+/// Gossip yields to any urgent blob as long as its period stays below this, and keeps [`MIN_YIELDED_FRACTION`].
+const MAX_YIELDED_PERIOD_S: f64 = 0.2;
+const MIN_YIELDED_FRACTION: f64 = 0.45;
 /// The least fraction of the target that a group claims, however many other senders it hears.
 const MIN_FAIR_FRACTION: f64 = 0.03;
 const TIME_CONSTANT_S: f64 = 1.0;
@@ -61,7 +68,9 @@ pub(crate) enum TrafficClass {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Shares {
     pub gossip: f64,
+    /// What urgent blobs can expect, and what they get without idle airtime.
     pub urgent: f64,
+    pub min_urgent: f64,
     pub spare: f64,
 }
 
@@ -74,6 +83,7 @@ pub(super) struct LoadMeter {
     senders: PeerTable<RateMeter>,
     message_buckets: PeerTable<TokenBucket>,
     control_utilization: f64,
+    urgent_utilization: f64,
     foreign_utilization: f64,
 }
 
@@ -121,6 +131,9 @@ impl LoadMeter {
         let utilization = self.compute_control_utilization(model).min(MAX_CONTROL_UTILIZATION);
         let weight = 1.0 - (-elapsed_s / CONTROL_TIME_CONSTANT_S).exp();
         self.control_utilization += weight * (utilization - self.control_utilization);
+        let weight = 1.0 - (-elapsed_s / URGENT_TIME_CONSTANT_S).exp();
+        self.urgent_utilization +=
+            weight * (self.compute_utilization(TrafficClass::Urgent, model) - self.urgent_utilization);
         let foreign = self.compute_utilization(TrafficClass::Foreign, model).min(1.0);
         if self.compute_utilization(TrafficClass::Gossip, model) < IDLE_UTILIZATION {
             let foreign_fraction =
@@ -146,7 +159,7 @@ impl LoadMeter {
 
     /// A group takes what other groups leave of the target, and at least its part by number of senders. A group above
     /// its part therefore yields to one below it, which is max-min fairness.
-    pub fn compute_shares(&self, model: AirtimeModel, topology: Topology) -> Shares {
+    pub fn compute_shares(&self, model: AirtimeModel, topology: Topology, turn: Traffic) -> Shares {
         let target = if topology.medium == Medium::Unicast { UNICAST_TARGET } else { SHARED_TARGET };
         let foreign = self.compute_utilization(TrafficClass::Foreign, model);
         let own_count = topology.voter_count.max(1) as f64;
@@ -157,30 +170,41 @@ impl LoadMeter {
         let control = self.compute_control_utilization(model);
         let messages = self.compute_utilization(TrafficClass::Message, model);
         let mean_yield = self.control_utilization.min(MAX_CONTROL_FRACTION * group_share);
-        // Urgent blobs count half, since they are paced and messages are not.
-        let burst = messages.midpoint(control);
-        let burst_yield = (BURST_YIELD_FACTOR * (burst - MESSAGE_ALLOWANCE)).min(MAX_BURST_FRACTION * group_share);
+        let burst = (messages - MESSAGE_ALLOWANCE).max(0.0) + (self.urgent_utilization - URGENT_ALLOWANCE).max(0.0);
+        let burst_yield = (BURST_YIELD_FACTOR * burst).min(MAX_BURST_FRACTION * group_share);
+        let kept_share =
+            (own_count * model.compute_airtime_s(turn) / MAX_YIELDED_PERIOD_S).max(MIN_YIELDED_FRACTION * group_share);
+        let cheap_yield = (BURST_YIELD_FACTOR * (control - messages)).min(group_share - kept_share);
+        let idle = (URGENT_TARGET - regular - messages).max(0.0);
+        let min_urgent = self.compute_min_urgent_share(idle, model);
+        let min_spare =
+            (SPARE_VOTER_COUNT * group_share / own_count).clamp(MIN_SPARE_SHARE, MAX_GUARANTEED_SPARE_SHARE);
+        let spare_yield =
+            (self.compute_utilization(TrafficClass::Spare, model).min(min_spare) - MIN_SPARE_SHARE).max(0.0);
         Shares {
-            gossip: group_share - mean_yield.max(burst_yield),
-            urgent: self.compute_urgent_share(regular + messages, model),
-            spare: (target - SPARE_MARGIN - regular - control).max(MIN_SPARE_SHARE),
+            gossip: group_share
+                - mean_yield.max(burst_yield).max(cheap_yield)
+                - spare_yield.min(MAX_CONTROL_FRACTION * group_share),
+            urgent: idle.max(min_urgent),
+            min_urgent,
+            spare: (target - SPARE_MARGIN - regular - control).max(min_spare),
         }
     }
 
-    /// Returns what fair queueing gives one more sender: the idle airtime, or an equal part of that and of the heavier
-    /// senders' airtime. Sending faster would only queue this node's gossip behind its symbols.
-    fn compute_urgent_share(&self, utilization: f64, model: AirtimeModel) -> f64 {
+    /// Returns what fair queueing gives one more sender if others send more than the `idle` airtime: an equal part of
+    /// that and of their airtime. Sending faster would only queue this node's gossip behind its symbols.
+    fn compute_min_urgent_share(&self, idle: f64, model: AirtimeModel) -> f64 {
         let mut senders: Vec<f64> =
             self.senders.values().map(|meter| model.compute_airtime_s(meter.get_rate())).collect();
         senders.sort_unstable_by(f64::total_cmp);
-        let (mut contested, mut sender_count) = ((URGENT_TARGET - utilization).max(0.0), 1.0);
+        let (mut contested, mut sender_count) = (idle, 1.0);
         while let Some(heaviest) = senders.pop_if(|heaviest| *heaviest > contested / sender_count) {
             contested += heaviest;
             sender_count += 1.0;
         }
         // This node's own gossip counts toward its part, and is about that of the median sender.
-        let own = if sender_count > 1.0 { senders.get(senders.len() / 2).copied().unwrap_or(0.0) } else { 0.0 };
-        (contested / sender_count - own).max(MIN_URGENT_SHARE)
+        let own = senders.get(senders.len() / 2).copied().unwrap_or(0.0);
+        if sender_count > 1.0 { (contested / sender_count - own).max(MIN_URGENT_SHARE) } else { MIN_URGENT_SHARE }
     }
 
     fn compute_control_utilization(&self, model: AirtimeModel) -> f64 {

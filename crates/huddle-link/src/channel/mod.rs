@@ -3,6 +3,7 @@
 //! Each node fits an airtime model to the probe trains that it hears, and reports it. The estimate is the median of the
 //! reported models, which averages out each receiver's jitter and ignores a minority of false reports.
 
+mod backlog;
 mod fit;
 mod load;
 mod report;
@@ -16,6 +17,7 @@ use huddle_types::{ChannelEstimate, Destination, Instant, Medium, PeerId};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
+use backlog::Backlog;
 use fit::SampleWindow;
 pub(crate) use load::TrafficClass;
 use load::{LoadMeter, Shares};
@@ -88,6 +90,7 @@ pub(crate) struct ChannelEstimator {
     neighbors: PeerTable<Neighbor>,
     samples: SampleWindow,
     load: LoadMeter,
+    backlog: Backlog,
     /// Every datagram heard so far.
     heard: Traffic,
     /// Datagrams sent to all neighbors, modulo 2^16. It starts at random so that receivers notice a restart.
@@ -120,8 +123,13 @@ impl ChannelEstimator {
             rng,
             neighbors: PeerTable::default(),
             samples: SampleWindow::default(),
-            shares: load.compute_shares(AirtimeModel::INITIAL, Topology { medium, voter_count: 0, neighbor_count: 0 }),
+            shares: load.compute_shares(
+                AirtimeModel::INITIAL,
+                Topology { medium, voter_count: 0, neighbor_count: 0 },
+                Traffic::default(),
+            ),
             load,
+            backlog: Backlog::default(),
             heard: Traffic::default(),
             // The ratio of their airtimes must be defined even if peers report no overhead.
             gossip_frames: Traffic::from_datagram(1),
@@ -159,8 +167,13 @@ impl ChannelEstimator {
             self.load.record_sender(now, peer, class, traffic * self.delivery_ratio.recip());
             let airtime_s = self.pooled_model.compute_airtime_s(traffic) / self.delivery_ratio;
             let class = self.load.limit_messages(now, peer, class, airtime_s, self.voter_count);
-            self.load.record_traffic(class, traffic * (self.get_topology().get_hidden_factor() / self.delivery_ratio));
+            self.record_load(now, class, traffic * (self.get_topology().get_hidden_factor() / self.delivery_ratio));
         }
+    }
+
+    fn record_load(&mut self, now: Instant, class: TrafficClass, traffic: Traffic) {
+        self.load.record_traffic(class, traffic);
+        self.backlog.record_airtime(now, self.pooled_model.compute_airtime_s(traffic));
     }
 
     /// Accounts for a gossip frame that would take `datagram_bytes` without a report or fragmentation.
@@ -170,9 +183,9 @@ impl ChannelEstimator {
         self.gossip_frames += Traffic::from_datagram(datagram_bytes);
     }
 
-    pub fn record_sent(&mut self, destination: Destination, class: TrafficClass, datagram_bytes: usize) {
+    pub fn record_sent(&mut self, now: Instant, destination: Destination, class: TrafficClass, datagram_bytes: usize) {
         let copy_count = self.get_topology().count_copies(destination);
-        self.load.record_traffic(class, Traffic::from_datagram(datagram_bytes) * copy_count as f64);
+        self.record_load(now, class, Traffic::from_datagram(datagram_bytes) * copy_count as f64);
         if self.medium == Medium::Broadcast {
             // Own datagrams are cross traffic too. The weight cancels the later correction for loss and range.
             self.heard += Traffic::from_datagram(datagram_bytes)
@@ -270,7 +283,9 @@ impl ChannelEstimator {
         self.neighbors.remove_expired(now);
         self.pool_models();
 
-        self.shares = self.load.compute_shares(self.pooled_model, self.get_topology());
+        let copy_count = self.get_topology().count_copies(Destination::Broadcast) as f64;
+        self.shares =
+            self.load.compute_shares(self.pooled_model, self.get_topology(), self.get_mean_frame() * copy_count);
         self.shares.gossip /= 1.0 + self.compute_relative_cost();
         if self.is_draining {
             self.shares.gossip *= DRAIN_FRACTION;
@@ -302,6 +317,17 @@ impl ChannelEstimator {
     pub fn get_symbol_interval(&self, priority: Priority, symbol_bytes: usize) -> Duration {
         let share = if priority == Priority::Urgent { self.shares.urgent } else { self.shares.spare };
         self.get_airtime(symbol_bytes).div_f64(share)
+    }
+
+    /// Returns the interval at which symbols of `symbol_bytes` are sent even if no airtime is idle.
+    pub fn get_guaranteed_interval(&self, priority: Priority, symbol_bytes: usize) -> Duration {
+        let share = if priority == Priority::Urgent { self.shares.min_urgent } else { self.shares.spare };
+        self.get_airtime(symbol_bytes).div_f64(share)
+    }
+
+    /// Returns from when an urgent symbol takes only idle airtime.
+    pub fn get_idle_time(&self) -> Instant {
+        self.backlog.get_drain_time()
     }
 
     fn compute_probe_count(&self, probe: Traffic) -> u8 {
