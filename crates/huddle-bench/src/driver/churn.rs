@@ -22,7 +22,7 @@ impl Group {
             self.add_newcomer();
             return self.plan_membership_change(false);
         }
-        let node = self.list_active_nodes().choose(&mut self.churn_rng).copied();
+        let node = self.exclude_residents(self.list_active_nodes()).choose(&mut self.churn_rng).copied();
         if let Some(node) = node {
             self.start_absence(node, FaultKind::Kill, FaultKind::Leave, None);
         }
@@ -40,7 +40,13 @@ impl Group {
     }
 
     fn list_possible_sleepers(&self) -> Vec<NodeId> {
-        self.select_nodes(|member| member.is_honest() && member.presence != Presence::Gone)
+        self.exclude_residents(self.select_nodes(|member| member.is_honest() && member.presence != Presence::Gone))
+    }
+
+    fn exclude_residents(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+        let last_resident = self.members.keys().take(self.scenario.churn.resident_count).next_back();
+        nodes.retain(|node| Some(node) > last_resident);
+        nodes
     }
 
     fn plan_membership_change(&mut self, is_join: bool) {

@@ -159,11 +159,13 @@ pub struct Churn {
     pub asleep_ratio: f64,
     /// The mean of the exponentially distributed length of a sleep.
     pub sleep_mean_s: f64,
+    /// How many members, the founder first, neither sleep nor depart at random, like the staff of a stall.
+    pub resident_count: usize,
 }
 
 impl Default for Churn {
     fn default() -> Self {
-        Self { hourly_ratio: 0.0, silent_ratio: 0.7, asleep_ratio: 0.0, sleep_mean_s: 120.0 }
+        Self { hourly_ratio: 0.0, silent_ratio: 0.7, asleep_ratio: 0.0, sleep_mean_s: 120.0, resident_count: 0 }
     }
 }
 
