@@ -9,7 +9,7 @@ use huddle_fuzz::SAMPLE_GROUP;
 use huddle_fuzz::ledger_support::{ALICE, AcceptingVerifier};
 use huddle_ledger::verify_chain;
 use huddle_store::testing::Replica;
-use huddle_store::{SliceQuery, Store};
+use huddle_store::{LogPageQuery, SliceQuery, Store};
 use huddle_types::codec;
 
 thread_local! {
@@ -37,7 +37,9 @@ fn list_seeds() -> Vec<Vec<u8>> {
         (Query::Slice(query), Answer::Slice(slice))
     });
     let others = [chain, runs].map(|answer| (Query::EpochRuns(0..1), answer));
-    slices.iter().chain(&others).map(codec::encode).collect()
+    let query = LogPageQuery { range: 1..4, tree_length: create_client().get_log_length() };
+    let page = Answer::Page(SERVER.with(|server| server.read_page(&query)).unwrap().unwrap());
+    slices.iter().chain(&others).chain([&(Query::Page(query), page)]).map(codec::encode).collect()
 }
 
 fn check_input(input: &[u8]) {
@@ -49,6 +51,17 @@ fn check_input(input: &[u8]) {
                 assert!(slice.records.iter().all(|(position, record)| SAMPLE_GROUP.log[*position as usize] == *record));
                 CLIENT.set(create_client());
             }
+        }
+        Ok((Query::Page(query), Answer::Page(page))) => {
+            SERVER.with(|server| server.read_page(&query)).unwrap();
+            if CLIENT.with_borrow_mut(|client| client.insert_page(&query, page.clone())).unwrap() {
+                assert!(page.slice.records.iter().all(|(position, record)| SAMPLE_GROUP.log[*position as usize] == *record));
+                CLIENT.set(create_client());
+            }
+        }
+        Ok((Query::History(id, range), _)) => drop(SERVER.with(|server| server.read_history_page(id, range)).unwrap()),
+        Ok((Query::Record(range, position), _)) => {
+            SERVER.with(|server| server.read_record_slice(range, position)).unwrap();
         }
         Ok((_, Answer::Chain(pinned, chain))) => {
             let _ = verify_chain(SAMPLE_GROUP.ledger.group(), &pinned.unwrap_or(roster), &chain, &AcceptingVerifier);

@@ -3,15 +3,15 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use huddle_link::{BlobId, FetchError, Priority, Sender};
+use huddle_link::{BlobId, FetchError, Sender};
 use huddle_store::Result;
-use huddle_types::{AccountId, Event, Genesis, Instant, Medium, PublicKey, RosterPin, Verifier};
+use huddle_types::{AccountId, Event, Genesis, Instant, Medium, Position, PublicKey, RosterPin, Verifier};
 use rand::SeedableRng;
 
-use crate::client::{CheckpointClient, RecordClient};
+use crate::client::{CheckpointClient, MissedHistory, RecordClient, Subject};
 use crate::context::Shared;
 use crate::server::{CheckpointServer, QueryServer};
-use crate::wire::{Progress, Query};
+use crate::wire::Progress;
 use crate::{CatchUpStatistics, Context, Message, Output};
 
 /// A member that is catching up itself answers a request only after two attempts have found no other.
@@ -106,10 +106,25 @@ impl CatchUp {
         self.checkpoint_client.as_ref().is_some_and(|client| client.needs_checkpoint)
     }
 
+    /// Returns how many neighbors are catching up at the same time as this node, up to 24.
+    pub fn count_other_clients(&self) -> usize {
+        self.checkpoint_client.as_ref().map_or(0, |client| client.other_clients.len())
+    }
+
     /// Seeks what revives the archived account `id`, until [`Output::RevivalProof`] or until the account is active.
     /// The own account's proof is sought without this call.
     pub fn request_revival_proof(&mut self, now: Instant, id: AccountId) {
-        if self.record_client.add_revival(id) {
+        self.request_proof(now, Subject::ArchivedAccount(id));
+    }
+
+    /// Seeks the Merkle nodes that [`huddle_store::Store::build_inclusion_proof`] lacks for the own record at `position`,
+    /// until the store has them or no member answers.
+    pub fn request_inclusion_proof(&mut self, now: Instant, position: Position) {
+        self.request_proof(now, Subject::Record(position));
+    }
+
+    fn request_proof(&mut self, now: Instant, subject: Subject) {
+        if self.record_client.request_proof(subject) {
             self.update_time = Some(now);
         }
     }
@@ -134,6 +149,7 @@ impl CatchUp {
                 if let Some(client) = &mut self.checkpoint_client {
                     client.handle_overheard_request(context, sender.peer, request);
                 }
+                self.record_client.handle_overheard_request(context.now);
             }
             Message::Offer(offer) => {
                 self.checkpoint_server.handle_overheard_offer(context.now, sender.peer);
@@ -141,13 +157,9 @@ impl CatchUp {
                 client.handle_offer(context.now, sender, offer);
             }
             Message::Query(responders, query) => {
-                if query.get_priority() == Priority::Spare {
-                    self.record_client.handle_overheard_backfill(context.now);
-                } else if matches!(query, Query::Slice(_)) {
-                    self.record_client.handle_overheard_history_query(context.now);
-                }
-                if let Some(client) = &mut self.checkpoint_client {
-                    client.handle_overheard_query(context.now, responders, &query);
+                match &mut self.checkpoint_client {
+                    Some(client) => client.handle_overheard_query(context.now, responders, &query),
+                    None => self.record_client.handle_overheard_query(context, responders, &query),
                 }
                 return self.query_server.handle_query(context, &mut self.shared, sender, responders, &query);
             }
@@ -180,12 +192,17 @@ impl CatchUp {
     /// Does whatever is due. Calling it early is harmless.
     pub fn handle_timeout(&mut self, context: &mut Context) -> Result<()> {
         self.update_time = None;
+        context.link.set_competitor_count(self.count_other_clients());
         self.checkpoint_server.send_due_offer(context, &mut self.shared, self.checkpoint_client.is_some());
         let Some(client) = &mut self.checkpoint_client else {
             return self.record_client.advance(context, &mut self.shared);
         };
         if let Some(output) = client.advance(context, &mut self.shared)? {
-            self.record_client.delay_history(context.now, client.other_clients.len() as u32);
+            let missed = match &output {
+                Output::Restored(ledger, _) => MissedHistory::find(context.ledger, ledger, &self.shared.key),
+                _ => None,
+            };
+            self.record_client.handle_restore(context.now, missed, client.other_clients.len() as u32);
             self.shared.outputs.push_back(output);
             self.stop(context);
         }

@@ -6,11 +6,14 @@ use std::sync::Arc;
 use huddle_ledger::Ledger;
 use huddle_link::{Link, Recipient};
 use huddle_store::{CertifiedState, Store};
-use huddle_types::{ArchivedAccount, CertificateConflict, Genesis, GroupId, Instant, Medium, PublicKey, Verifier};
+use huddle_types::{
+    ArchivedAccount, CertificateConflict, Checkpoint, Genesis, GroupId, Instant, Medium, PublicKey, Verifier,
+};
 use rand::rngs::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
+use crate::wire::SignatureBlob;
 
 /// The parts of a node that one call of [`CatchUp`](crate::CatchUp) uses.
 pub struct Context<'a> {
@@ -22,6 +25,8 @@ pub struct Context<'a> {
     pub store: &'a mut Store,
     /// `None` for a newcomer until its first [`Output::Restored`].
     pub ledger: Option<&'a Ledger>,
+    /// Returns the unverified signatures of a checkpoint that the node overheard in the voters' events.
+    pub find_overheard_signatures: &'a dyn Fn(&Checkpoint) -> SignatureBlob,
 }
 
 /// An output of [`CatchUp::poll_output`](crate::CatchUp::poll_output).

@@ -5,6 +5,7 @@
 
 mod catch_up;
 mod client;
+mod compression;
 mod context;
 mod server;
 mod state_blob;

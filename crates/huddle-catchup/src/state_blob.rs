@@ -3,21 +3,12 @@
 //! A third of a state is keys and deposit signatures, which a returning member mostly holds already. So the blob is
 //! DEFLATE with those as the preset dictionary.
 
-use std::io::Read;
-use std::sync::Arc;
-
-use flate2::bufread::{ZlibDecoder, ZlibEncoder};
-use flate2::{Compress, Compression, Decompress};
 use huddle_ledger::Ledger;
-use huddle_link::MAX_BLOB_BYTES;
-use huddle_store::CheckpointState;
 use huddle_types::{Checkpoint, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::compression::{compress_value, decompress_value};
 use crate::wire::Digest;
-
-/// A state is mostly hashes and signatures, so no honest blob expands further.
-const MAX_DECOMPRESSED_BYTES: u64 = 2 * MAX_BLOB_BYTES as u64;
 
 /// Names a [`Dictionary`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,24 +48,22 @@ impl Dictionary {
         DictionaryId { account_count: self.account_count, digest: Digest::compute(&self.bytes) }
     }
 
-    /// Returns the blob of `checkpoint` and `state`.
-    pub fn encode_state(&self, checkpoint: &Checkpoint, state: &CheckpointState) -> Vec<u8> {
-        let mut compressor = Compress::new(Compression::best(), false);
-        compressor.set_dictionary(&self.bytes).expect("a new raw stream accepts any dictionary");
-        let mut blob = Vec::new();
-        ZlibEncoder::new_with_compress(&codec::encode(&(checkpoint, state))[..], compressor)
-            .read_to_end(&mut blob)
-            .expect("compression in memory cannot fail");
-        blob
+    /// Returns the blob of `checkpoint` and its `snapshot`. It is the same on every server, so their symbols add up.
+    pub fn encode_state(&self, checkpoint: &Checkpoint, snapshot: &[u8]) -> Vec<u8> {
+        compress_value(&(checkpoint, snapshot), &self.bytes)
     }
 
     /// Decodes the output of [`Self::encode_state`].
-    pub fn decode_state(&self, blob: &[u8]) -> Option<(Checkpoint, Arc<CheckpointState>)> {
-        let mut decompressor = Decompress::new(false);
-        decompressor.set_dictionary(&self.bytes).ok()?;
-        let mut bytes = Vec::new();
-        let decoder = ZlibDecoder::new_with_decompress(blob, decompressor);
-        decoder.take(MAX_DECOMPRESSED_BYTES).read_to_end(&mut bytes).ok()?;
-        codec::decode(&bytes).ok()
+    pub fn decode_state(&self, blob: &[u8]) -> Option<(Checkpoint, Vec<u8>)> {
+        decompress_value(blob, &self.bytes)
     }
+}
+
+/// Returns the blob of a checkpoint's `anchors`, which depend on the events that the server held.
+pub fn encode_anchors(anchors: &[u8]) -> Vec<u8> {
+    compress_value(&anchors, &[])
+}
+
+pub(crate) fn decode_anchors(blob: &[u8]) -> Option<Vec<u8>> {
+    decompress_value(blob, &[])
 }

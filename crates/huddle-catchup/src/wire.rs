@@ -1,15 +1,22 @@
 //! The messages and blobs of catch-up. None is authenticated: a client verifies the content that they lead to.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use huddle_ledger::Ledger;
 use huddle_link::{BlobId, Priority};
-use huddle_store::{EpochRun, LogSlice, SliceQuery};
-use huddle_types::{AccountId, ArchivedAccount, Certificate, Epoch, Hash, Height, Instant, Roster, Signature};
+use huddle_store::{EpochRun, HistoryPage, LogPage, LogPageQuery, LogSlice, SliceQuery};
+use huddle_types::{
+    AccountId, ArchivedAccount, Certificate, Epoch, Hash, Height, Instant, Position, Roster, Signature,
+};
 use serde::{Deserialize, Serialize};
 
-pub use crate::state_blob::{Dictionary, DictionaryId};
+use crate::compression::{compress_value, decompress_value};
+pub use crate::state_blob::{Dictionary, DictionaryId, encode_anchors};
+
+/// A list of certificates or runs ends with the element that takes it past this size.
+pub(crate) const CHAIN_PAGE_BYTES: usize = 32 * 1024;
 
 /// A control message between neighbors.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,16 +43,17 @@ impl Digest {
         Self(std::array::from_fn(|index| hash.0[index]))
     }
 
-    /// Returns a [`Responders::offset`] that all clients with one query share.
+    /// Returns a [`Responders::offset`] that all clients with one query share. The first voters of a roster have been
+    /// present the longest, and so are the likeliest to hold what a client missed.
     pub(crate) fn to_offset(self) -> u16 {
-        u16::from_le_bytes([self.0[0], self.0[1]])
+        u16::from(self.0[0] % 3)
     }
 }
 
 /// Selects the members that answer a message: `count` consecutive voters of their own roster.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Responders {
-    /// Rotates the roster.
+    /// The roster index of the first one.
     pub offset: u16,
     /// Larger values select members outside the roster too, and [`Self::MAX_COUNT`] selects all.
     pub count: u8,
@@ -112,6 +120,8 @@ pub struct Request {
 /// The content of [`Message::Offer`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
+    /// The sender's monotonic clock, from which a client infers how long the offer was queued.
+    pub clock_ms: u32,
     /// How far the sender has executed.
     pub progress: Progress,
     /// Whether the sender is catching up itself, so that the group may be further.
@@ -137,6 +147,8 @@ pub struct CheckpointOffer {
     pub state: BlobId,
     /// The dictionary of `state`.
     pub dictionary: DictionaryId,
+    /// The output of [`encode_anchors`].
+    pub anchors: BlobId,
     /// A [`SignatureBlob`], once at least a quorum has signed.
     pub signatures: Option<BlobId>,
 }
@@ -156,24 +168,32 @@ pub enum Query {
         /// The epoch to reach. Without it, the chain ends at the first roster that endorses the latest certificate.
         target_epoch: Option<Epoch>,
     },
-    /// A part of the log.
+    /// An account's records in a range of the log, without proofs.
+    History(AccountId, Range<Position>),
+    /// The record at a position, with the Merkle nodes of the range around it. The answer is [`Answer::Slice`].
+    Record(Range<Position>, Position),
+    /// Consecutive records.
+    Page(LogPageQuery),
+    /// An account's records in a gap, with proofs.
     Slice(SliceQuery),
     /// The present state of an archived account.
     RevivalProof(AccountId),
     /// The consecutive runs that cover these epochs, or the first of them.
-    EpochRuns(std::ops::Range<Epoch>),
+    EpochRuns(Range<Epoch>),
 }
 
 impl Query {
     pub(crate) fn get_priority(&self) -> Priority {
         match self {
-            Self::Slice(SliceQuery { filter: None | Some((_, 0)), .. }) | Self::EpochRuns(_) => Priority::Spare,
+            Self::Slice(SliceQuery { filter: None | Some((_, 0)), .. }) | Self::Page(_) | Self::EpochRuns(_) => {
+                Priority::Spare
+            }
             _ => Priority::Urgent,
         }
     }
 }
 
-/// The encoding of an [`Answer`], or the blob that holds it.
+/// The output of [`Answer::to_bytes`], or the blob that holds it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplyBody {
     /// A short answer.
@@ -187,12 +207,27 @@ pub enum ReplyBody {
 pub enum Answer {
     /// The roster if the client needs it, and the chain or its start.
     Chain(Option<Roster>, Vec<Certificate>),
-    /// Records and their proof.
+    /// An account's records.
+    History(HistoryPage),
+    /// Consecutive records and their proof.
+    Page(LogPage),
+    /// Selected records and their proof.
     Slice(LogSlice),
     /// The account and its proof.
     RevivalProof(Box<ArchivedAccount>),
     /// At least one run.
     EpochRuns(Vec<EpochRun>),
+}
+
+impl Answer {
+    /// Returns the compressed encoding. Consecutive certificates repeat most keys, and records most fields.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        compress_value(self, &[])
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        decompress_value(bytes, &[])
+    }
 }
 
 pub(crate) fn to_milliseconds(duration: Duration) -> u32 {

@@ -146,13 +146,15 @@ impl Ledger {
 
     pub(crate) fn append_record(&mut self, body: RecordBody) {
         let record = LogRecord { elapsed_s: self.elapsed_s, body };
+        let (position, leaf) = (self.state.log.length(), merkle::hash_record(&record));
         for id in record.get_involved_accounts() {
             if let Some(account) = self.state.accounts.get_mut(&id) {
                 account.record_count = account.record_count.saturating_add(1);
+                account.history_digest = merkle::extend_history(&account.history_digest, position, &leaf);
                 account.last_active_height = self.state.height;
             }
         }
-        self.state.log.append_leaf(merkle::hash_record(&record));
+        self.state.log.append_leaf(leaf);
         self.new_records.push(record);
     }
 

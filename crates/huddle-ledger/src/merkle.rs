@@ -11,6 +11,11 @@ pub fn hash_record(record: &LogRecord) -> Hash {
     Hash::compute("huddle/record", record)
 }
 
+/// Returns the [`huddle_types::Account::history_digest`] that follows `digest` after the record with the hash `leaf`.
+pub fn extend_history(digest: &Hash, position: u64, leaf: &Hash) -> Hash {
+    Hash::compute("huddle/history", &(digest, position, leaf))
+}
+
 /// Returns the parent of two nodes. Keyed mode separates it from every leaf, and costs one compression.
 pub fn hash_parent(left: &Hash, right: &Hash) -> Hash {
     Hash(blake3::keyed_hash(b"huddle/merkle-parent\0\0\0\0\0\0\0\0\0\0\0\0", [left.0, right.0].as_flattened()).into())

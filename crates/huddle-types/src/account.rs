@@ -54,6 +54,8 @@ pub struct Account {
     pub credentials: Vec<Fingerprint>,
     /// The number of log records that involve it, with which a returning member checks that it fetched them all.
     pub record_count: u64,
+    /// A hash chain over those records and their positions, except `Archived` records. It is zero before the first.
+    pub history_digest: Hash,
     /// The height at the latest of those records.
     pub last_active_height: Height,
 }
@@ -76,6 +78,7 @@ impl Account {
             refunds: BTreeMap::new(),
             credentials: Vec::new(),
             record_count: 0,
+            history_digest: Hash::ZERO,
             last_active_height: 0,
         }
     }

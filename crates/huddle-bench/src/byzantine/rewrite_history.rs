@@ -91,13 +91,15 @@ fn forge_offer(context: &mut HookContext) -> Option<wire::Message> {
         height: checkpoint.height,
         epoch: checkpoint.roster.epoch,
         required_buffer_ms: 0,
-        state: publish(Dictionary::default().encode_state(&checkpoint, &state))?,
+        state: publish(Dictionary::default().encode_state(&checkpoint, &state.snapshot))?,
+        anchors: publish(wire::encode_anchors(&state.anchors))?,
         dictionary: Dictionary::default().compute_id(),
         signatures: publish(codec::encode(&signatures)),
     };
     let ledger = context.ledger;
     let progress = Progress::from_ledger(ledger);
     Some(wire::Message::Offer(Offer {
+        clock_ms: 0,
         progress,
         is_catching_up: false,
         is_stalled: false,
@@ -149,6 +151,16 @@ fn forge_reply(context: &mut HookContext, query: &Query) -> Option<wire::Message
             slice.hashes.iter_mut().take(1).for_each(|hash| hash.0[0] ^= 1);
             Answer::Slice(slice)
         }
+        Query::History(account, range) => {
+            let mut page = context.store.read_history_page(*account, range.clone()).ok()??;
+            page.records.iter_mut().for_each(|(_, record)| record.elapsed_s ^= 1);
+            Answer::History(page)
+        }
+        Query::Page(page_query) => {
+            let mut page = context.store.read_page(page_query).ok()??;
+            page.slice.records.iter_mut().for_each(|(_, record)| record.elapsed_s ^= 1);
+            Answer::Page(page)
+        }
         Query::Chain { needs_roster, .. } => {
             let mut certificate = context.store.get_certified_state()?.certificate.clone();
             sign_with_invented_roster(context, &mut certificate);
@@ -156,6 +168,6 @@ fn forge_reply(context: &mut HookContext, query: &Query) -> Option<wire::Message
         }
         _ => return None,
     };
-    let blob = context.link.publish_blob(context.now, &codec::encode(&answer), Priority::Urgent).ok()?;
+    let blob = context.link.publish_blob(context.now, &answer.to_bytes(), Priority::Urgent).ok()?;
     Some(wire::Message::Reply(Digest::compute(query), ReplyBody::Blob(blob)))
 }

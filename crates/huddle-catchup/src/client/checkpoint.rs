@@ -17,8 +17,8 @@ use crate::context::Shared;
 use crate::wire::{Dictionary, Digest, Offer, Progress, Query, ReplyBody, Request, Responders, to_milliseconds};
 use crate::{Context, Message, Output};
 
-/// The interval between requests while none was answered, and once one was.
-const REQUEST_INTERVALS: (Duration, Duration) = (Duration::from_millis(230), Duration::from_millis(400));
+/// The interval between requests while none was answered, and after an offer. Servers announce progress unasked.
+const REQUEST_INTERVALS: (Duration, Duration) = (Duration::from_millis(230), Duration::from_millis(1000));
 /// The interval between requests after this much time without success.
 const SLOW_REQUEST_INTERVAL: Duration = Duration::from_millis(1500);
 const SLOW_REQUEST_DELAY: Duration = Duration::from_secs(6);
@@ -142,6 +142,7 @@ impl CheckpointClient {
         self.trust.requester.handle_blob(context.now, id, bytes);
         if let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.is_fetching()) {
             let result = transfer.handle_blob(shared, id, bytes);
+            transfer.adopt_overheard_signatures(context, shared, |each| self.trust.check_endorsement(each));
             self.extend_deadline(context.now);
             result.unwrap_or_else(|failure| self.handle_failure(context, shared, failure));
         }
@@ -211,7 +212,7 @@ impl CheckpointClient {
                     return Ok(Some(Output::Close { log_length: peer.log_length }));
                 }
                 self.survey_end = Some(decision_time);
-            } else if !self.is_transfer_endorsed() {
+            } else {
                 self.advance_transfer(context, shared);
             }
         }
@@ -267,9 +268,14 @@ impl CheckpointClient {
     }
 
     fn advance_transfer(&mut self, context: &mut Context, shared: &mut Shared) {
+        let is_endorsed = self.is_transfer_endorsed();
+        if is_endorsed && self.transfer.as_ref().is_some_and(|transfer| transfer.get_certified_state().is_some()) {
+            return;
+        }
         if self.get_survey_deadline().is_some_and(|deadline| deadline <= context.now) {
             // No chain leads to a roster that a peer invented. Any other transfer continues if the survey supports it.
-            let is_unendorsed = self.transfer.as_ref().is_some_and(|transfer| transfer.signed.is_some());
+            let is_unendorsed =
+                !is_endorsed && self.transfer.as_ref().is_some_and(|transfer| transfer.certificate.is_some());
             return if is_unendorsed { self.reject_transfer(context, shared) } else { self.start_survey(context.now) };
         }
         let requirements = self.get_requirements(context);
@@ -280,15 +286,16 @@ impl CheckpointClient {
             self.extend_deadline(context.now);
         }
         if let Some(transfer) = &mut self.transfer
-            && let Err(failure) = transfer.start_fetches(context, &self.offers, requirements.max_state_bytes)
+            && let Err(failure) =
+                transfer.start_fetches(context, &self.offers, requirements.max_state_bytes, is_endorsed)
         {
             self.handle_failure(context, shared, failure);
         }
     }
 
     fn is_transfer_endorsed(&mut self) -> bool {
-        let signed = self.transfer.as_ref().and_then(|transfer| transfer.signed.as_ref());
-        signed.is_some_and(|signed| self.trust.check_endorsement(&signed.certificate))
+        let certificate = self.transfer.as_ref().and_then(|transfer| transfer.certificate.as_ref());
+        certificate.is_some_and(|certificate| self.trust.check_endorsement(certificate))
     }
 
     fn verify_transfer(
@@ -297,7 +304,8 @@ impl CheckpointClient {
         shared: &mut Shared,
         peer: Option<Progress>,
     ) -> Result<Option<Output>> {
-        let signed = self.transfer.as_ref().and_then(|transfer| transfer.signed.as_ref());
+        let certified = self.transfer.as_ref().and_then(Transfer::get_certified_state);
+        let signed = certified.as_ref();
         let unendorsed = signed.filter(|signed| !self.trust.check_endorsement(&signed.certificate));
         let target_epoch = unendorsed.map(|signed| signed.certificate.checkpoint.roster.epoch);
         if signed.is_none() || target_epoch.is_some() {
@@ -315,7 +323,7 @@ impl CheckpointClient {
         if is_endorsed && let Some(conflict) = find_conflict(context.store, shared, signed) {
             return Ok(Some(Output::Conflict(Box::new(conflict))));
         }
-        let is_obsolete = checkpoint.roster.epoch < self.trust.get_epoch()
+        let is_obsolete = !is_endorsed && checkpoint.roster.epoch < self.trust.get_epoch()
             || context.ledger.is_some_and(|ledger| get_obsolete_height(ledger) >= checkpoint.height);
         if is_obsolete {
             self.abandon_transfer(context.link);
@@ -345,7 +353,7 @@ impl CheckpointClient {
             && self.last_survey_time.is_none_or(|time| context.now - time >= SERVICE_TIMEOUT / 2);
         if is_survey {
             self.last_survey_time = Some(context.now);
-        } else if self.transfer.as_ref().is_some_and(|transfer| !transfer.needs_offer()) {
+        } else if self.transfer.as_ref().is_some_and(Transfer::is_fetching) {
             self.request_time = context.now + REQUEST_INTERVALS.0;
             return;
         } else if !self.is_unanswered {

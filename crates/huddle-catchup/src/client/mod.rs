@@ -1,7 +1,10 @@
 //! Fetching from neighbors.
 
+mod backfill;
 mod checkpoint;
+mod history;
 mod offers;
+mod proofs;
 mod records;
 mod requester;
 mod transfer;
@@ -10,6 +13,8 @@ mod trust;
 use std::time::Duration;
 
 pub(crate) use self::checkpoint::CheckpointClient;
+pub(crate) use self::history::MissedHistory;
+pub(crate) use self::proofs::Subject;
 pub(crate) use self::records::RecordClient;
 
 /// After a peer has failed, a client selects at least this many responders and prefers what most of them offer.

@@ -15,6 +15,8 @@ const MAX_PEER_COUNT: usize = 256;
 struct Received {
     sender: Sender,
     time: Instant,
+    /// When the offer would have arrived with the least delay seen from its sender.
+    undelayed_time: Instant,
     offer: Offer,
 }
 
@@ -42,7 +44,11 @@ impl Offers {
         let has_room = self.latest.len() < MAX_PEER_COUNT || self.latest.contains_key(&sender.peer);
         let is_admitted = has_room && !self.excluded.contains(&sender.peer);
         if is_admitted {
-            self.latest.insert(sender.peer, Received { sender, time, offer });
+            let undelayed_time = self.latest.get(&sender.peer).map_or(time, |previous| {
+                let elapsed = Duration::from_millis(offer.clock_ms.wrapping_sub(previous.offer.clock_ms).into());
+                time.min(previous.undelayed_time + elapsed)
+            });
+            self.latest.insert(sender.peer, Received { sender, time, undelayed_time, offer });
         }
         is_admitted
     }
@@ -98,8 +104,8 @@ impl Offers {
     /// Returns the usable checkpoint that most peers offer.
     pub fn choose_checkpoint(&self, requirements: &Requirements) -> Option<Digest> {
         let usable = self.iter_checkpoints().filter(|(received, offered)| {
-            let is_fresh =
-                subtract_milliseconds(received.time, offered.required_buffer_ms) >= Some(requirements.buffer_start);
+            let is_fresh = subtract_milliseconds(received.undelayed_time, offered.required_buffer_ms)
+                >= Some(requirements.buffer_start);
             Some(offered.height) > requirements.own_height
                 && offered.epoch >= requirements.min_epoch
                 && offered.state.get_length() <= requirements.max_state_bytes

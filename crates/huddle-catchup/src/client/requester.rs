@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_link::{BlobId, Link, Priority, Recipient, Sender};
-use huddle_types::{Instant, PeerId, codec};
+use huddle_types::{Instant, PeerId};
 use rand::RngExt;
 
 use super::{SURVEY_DURATION, SURVEY_RESPONDER_COUNT};
@@ -50,6 +50,8 @@ pub(super) struct Requester {
     task: Option<Task>,
     /// Peers that sent a wrong answer or none. They get another chance once nobody else answers.
     excluded: BTreeSet<PeerId>,
+    /// Half the count that drew the last accepted answer. The next part is probably as rare.
+    first_responder_count: u8,
 }
 
 impl Requester {
@@ -82,6 +84,10 @@ impl Requester {
     /// Returns whether [`Self::poll_answer`] would send the query at `now`.
     pub fn is_send_due(&self, now: Instant) -> bool {
         self.task.as_ref().is_some_and(|task| task.choice.is_none() && task.replies.is_empty() && task.send_time <= now)
+    }
+
+    pub fn has_reply(&self) -> bool {
+        self.task.as_ref().is_some_and(|task| task.choice.is_some() || !task.replies.is_empty())
     }
 
     pub fn is_fetching(&self) -> bool {
@@ -138,9 +144,9 @@ impl Requester {
         let task = self.task.as_mut()?;
         let is_fetching = task.choose_reply(context);
         if let Some(choice) = &mut task.choice {
-            match choice.bytes.take().map(|bytes| codec::decode(&bytes)) {
+            match choice.bytes.take().map(|bytes| Answer::from_bytes(&bytes)) {
                 None if is_fetching => return None,
-                Some(Ok(answer)) => return Some((choice.sender.peer, answer)),
+                Some(Some(answer)) => return Some((choice.sender.peer, answer)),
                 _ => self.finish_answer(context.now, shared, false),
             }
         }
@@ -153,7 +159,7 @@ impl Requester {
     /// Ends the query if its answer `is_accepted`, and otherwise asks again without the peers that gave that answer.
     pub fn finish_answer(&mut self, now: Instant, shared: &mut Shared, is_accepted: bool) {
         if is_accepted {
-            self.task = None;
+            self.first_responder_count = self.task.take().map_or(0, |task| task.responder_count / 2);
         } else if let Some(Task { choice: Some(choice), replies, query, .. }) = &self.task {
             tracing::debug!(peer = ?choice.sender.peer, ?query, "rejected an answer");
             shared.statistics.rejected_count += 1;
@@ -193,8 +199,10 @@ impl Requester {
         if task.responder_count == Responders::MAX_COUNT {
             self.excluded.clear();
         }
-        task.responder_count =
-            task.responder_count.saturating_mul(2).clamp(shared.initial_responder_count, Responders::MAX_COUNT);
+        task.responder_count = task
+            .responder_count
+            .saturating_mul(2)
+            .clamp(shared.initial_responder_count.max(self.first_responder_count), Responders::MAX_COUNT);
         let interval = if priority == Priority::Urgent { URGENT_RETRY_INTERVAL } else { SPARE_RETRY_INTERVAL };
         task.send_time =
             now + interval.mul_f64(shared.rng.random_range(1.0..1.5) * BACKOFF_FACTOR.powi(task.attempt_count));

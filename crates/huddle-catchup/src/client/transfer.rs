@@ -1,4 +1,4 @@
-//! The fetch of one checkpoint: its state at once, and its signatures as soon as the voters have made them.
+//! The fetch of one checkpoint: its state at once, and its signatures unless enough of them were overheard.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -10,11 +10,14 @@ use huddle_types::{Certificate, Checkpoint, MAX_VOTERS, PeerId, Signature, codec
 use super::offers::Offers;
 use crate::Context;
 use crate::context::Shared;
+use crate::state_blob::decode_anchors;
 use crate::wire::{Dictionary, Digest, SignatureBlob};
 
+const MAX_ANCHOR_BYTES: usize = 64 * 1024;
 const MAX_SIGNATURE_BYTES: usize = 2 + MAX_VOTERS * (1 + size_of::<Signature>());
 
-type StateBlob = (Checkpoint, Arc<CheckpointState>);
+/// A checkpoint and its snapshot.
+type StateBlob = (Checkpoint, Vec<u8>);
 
 /// A peer to exclude, and why.
 pub(super) enum Failure {
@@ -22,7 +25,7 @@ pub(super) enum Failure {
     Undelivered(PeerId),
 }
 
-/// One of a checkpoint's two blobs.
+/// One of a checkpoint's blobs.
 #[derive(Default)]
 enum Part<T> {
     #[default]
@@ -68,9 +71,10 @@ pub(super) struct Transfer {
     state: Part<StateBlob>,
     /// The dictionary of the state being fetched.
     dictionary: Dictionary,
+    anchors: Part<Vec<u8>>,
     signatures: Part<SignatureBlob>,
     /// Holds valid signatures of a quorum of the checkpoint's own roster, which alone gives no trust.
-    pub signed: Option<CertifiedState>,
+    pub certificate: Option<Certificate>,
 }
 
 impl Transfer {
@@ -79,17 +83,19 @@ impl Transfer {
             digest,
             state: Part::Missing,
             dictionary: Dictionary::default(),
+            anchors: Part::Missing,
             signatures: Part::Missing,
-            signed: None,
+            certificate: None,
         }
     }
 
-    /// Fetches what is missing from the peers that offer it. With a quorum's signatures held, it fetches further ones.
+    /// Fetches what is missing from the peers that offer it. Until `is_endorsed`, it fetches further signatures.
     pub fn start_fetches(
         &mut self,
         context: &mut Context,
         offers: &Offers,
         max_state_bytes: usize,
+        is_endorsed: bool,
     ) -> Result<(), Failure> {
         let sources = offers.list_sources(self.digest);
         if matches!(self.state, Part::Missing) {
@@ -105,28 +111,57 @@ impl Transfer {
             self.state.start_fetch(context, source)?;
         }
 
-        let held_bytes =
-            self.signed.as_ref().map_or(0, |signed| codec::get_encoded_size(&signed.certificate.signatures));
+        let mut anchors = sources.iter().map(|(sender, offered)| (*sender, offered.anchors));
+        self.anchors.start_fetch(context, anchors.find(|(_, id)| id.get_length() <= MAX_ANCHOR_BYTES))?;
+
+        let held_bytes = self.certificate.as_ref().map_or(0, |held| codec::get_encoded_size(&held.signatures));
         let mut signatures: Vec<_> =
             sources.iter().filter_map(|(sender, offered)| Some((*sender, offered.signatures?))).collect();
         signatures.retain(|(_, id)| (held_bytes + 1..=MAX_SIGNATURE_BYTES).contains(&id.get_length()));
         // A dishonest peer can claim any length, so the median is more likely to be honest than the maximum.
         signatures.sort_by_key(|(_, id)| id.get_length());
-        self.signatures.start_fetch(context, signatures.get(signatures.len() / 2).copied())
+        // Reading overheard signatures takes the roster in the state.
+        let is_deferred = |id: BlobId| {
+            !matches!(self.state, Part::Received(..))
+                && context.link.is_broadcast()
+                && id.get_length() > context.link.get_max_frame_bytes()
+        };
+        let source = signatures.get(signatures.len() / 2).copied().filter(|&(_, id)| !is_endorsed && !is_deferred(id));
+        self.signatures.start_fetch(context, source)
+    }
+
+    /// Takes the signatures that the node overheard, if they are valid and satisfy `is_endorsed`.
+    pub fn adopt_overheard_signatures(
+        &mut self,
+        context: &Context,
+        shared: &Shared,
+        is_endorsed: impl FnOnce(&Certificate) -> bool,
+    ) {
+        let (Part::Received((checkpoint, _), _), Part::Missing, None) =
+            (&self.state, &self.signatures, &self.certificate)
+        else {
+            return;
+        };
+        let signatures = (context.find_overheard_signatures)(checkpoint);
+        tracing::debug!(signature_count = signatures.len(), "read the overheard signatures");
+        let certificate = Certificate { checkpoint: checkpoint.clone(), signatures };
+        if is_endorsed(&certificate) && certificate.check_signatures(&shared.group, &*shared.verifier).is_ok() {
+            self.certificate = Some(certificate);
+        }
     }
 
     /// `bytes` is `None` if the fetch failed.
     pub fn handle_blob(&mut self, shared: &Shared, id: BlobId, bytes: Option<&[u8]>) -> Result<(), Failure> {
-        let is_offered_state = |(checkpoint, state): &StateBlob| {
+        let is_offered_state = |(checkpoint, snapshot): &StateBlob| {
             Digest::compute(checkpoint) == self.digest
-                && huddle_ledger::Snapshot::compute_hash(&state.snapshot) == checkpoint.snapshot_hash
+                && huddle_ledger::Snapshot::compute_hash(snapshot) == checkpoint.snapshot_hash
         };
         let result =
             self.state.finish_fetch(id, bytes, |bytes| self.dictionary.decode_state(bytes).filter(is_offered_state));
+        let result = result.and(self.anchors.finish_fetch(id, bytes, decode_anchors));
         result.and(self.signatures.finish_fetch(id, bytes, |bytes| codec::decode(bytes).ok()))?;
 
-        let (Part::Received((checkpoint, state), _), Part::Received(signatures, peer)) =
-            (&self.state, &self.signatures)
+        let (Part::Received((checkpoint, _), _), Part::Received(signatures, peer)) = (&self.state, &self.signatures)
         else {
             return Ok(());
         };
@@ -134,22 +169,28 @@ impl Transfer {
         let failure = Failure::Forged(*peer);
         self.signatures = Part::Missing;
         certificate.check_signatures(&shared.group, &*shared.verifier).map_err(|_| failure)?;
-        certificate.signatures.extend(self.signed.take().into_iter().flat_map(|signed| signed.certificate.signatures));
-        self.signed = Some(CertifiedState { certificate, state: state.clone() });
+        certificate.signatures.extend(self.certificate.take().into_iter().flat_map(|held| held.signatures));
+        self.certificate = Some(certificate);
         Ok(())
     }
 
+    /// Returns the checkpoint once all its parts have arrived.
+    pub fn get_certified_state(&self) -> Option<CertifiedState> {
+        let (Part::Received((_, snapshot), _), Part::Received(anchors, _)) = (&self.state, &self.anchors) else {
+            return None;
+        };
+        let state = Arc::new(CheckpointState { snapshot: snapshot.clone(), anchors: anchors.clone() });
+        Some(CertifiedState { certificate: self.certificate.clone()?, state })
+    }
+
     fn iter_fetched_ids(&self) -> impl Iterator<Item = &BlobId> {
-        self.state.get_fetched_id().into_iter().chain(self.signatures.get_fetched_id())
+        [self.state.get_fetched_id(), self.anchors.get_fetched_id(), self.signatures.get_fetched_id()]
+            .into_iter()
+            .flatten()
     }
 
     pub fn is_fetching(&self) -> bool {
         self.iter_fetched_ids().next().is_some()
-    }
-
-    /// Returns whether a further offer is needed to finish.
-    pub fn needs_offer(&self) -> bool {
-        matches!(self.state, Part::Missing) || matches!(self.signatures, Part::Missing)
     }
 
     pub fn cancel_fetches(&self, link: &mut Link) {

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use huddle_ledger::{Ledger, verify_chain};
 use huddle_store::Result;
-use huddle_types::{Certificate, Epoch, Roster, RosterPin};
+use huddle_types::{Certificate, Epoch, Roster, RosterPin, codec};
 use rand::RngExt;
 
 use super::requester::Requester;
 use crate::Context;
 use crate::context::Shared;
-use crate::wire::{Answer, Query};
+use crate::wire::{Answer, CHAIN_PAGE_BYTES, Query};
 
 /// Lets one client of a crowd ask for all. The wait for the checkpoint hides the delay.
 const MAX_QUERY_DELAY: Duration = Duration::from_millis(300);
@@ -19,6 +19,8 @@ pub(super) struct Trust {
     pin: RosterPin,
     /// `None` while only the pin is known.
     roster: Option<Roster>,
+    /// The roster trusted before `roster`, since a chain may lead past the checkpoint in transfer.
+    previous_roster: Option<Roster>,
     /// Whether a neighbor answered that `roster` endorses its latest certificate.
     is_recent: bool,
     /// The latest epoch to reach. It outlives its checkpoint, so that the search for a rare chain is not restarted.
@@ -28,7 +30,14 @@ pub(super) struct Trust {
 
 impl Trust {
     pub fn new(pin: RosterPin) -> Self {
-        Self { pin, roster: None, is_recent: false, target_epoch: None, requester: Requester::default() }
+        Self {
+            pin,
+            roster: None,
+            previous_roster: None,
+            is_recent: false,
+            target_epoch: None,
+            requester: Requester::default(),
+        }
     }
 
     pub fn get_epoch(&self) -> Epoch {
@@ -40,7 +49,7 @@ impl Trust {
         if self.roster.is_none() {
             self.roster = self.pin.find_roster(certificate);
         }
-        self.roster.as_ref().is_some_and(|roster| certificate.is_endorsed_by(roster))
+        self.roster.iter().chain(&self.previous_roster).any(|roster| certificate.is_endorsed_by(roster))
     }
 
     /// Fetches the chain toward the neighbors' `peer_epoch` while the client waits for its checkpoint, and toward
@@ -69,7 +78,7 @@ impl Trust {
             let Some((_, answer)) = self.requester.poll_answer(context, shared) else { return Ok(()) };
             let chain = self.verify_answer(shared, answer).filter(|chain| target_epoch.is_none() || !chain.is_empty());
             self.requester.finish_answer(context.now, shared, chain.is_some());
-            self.is_recent = chain.as_ref().is_some_and(Vec::is_empty);
+            self.is_recent = chain.as_ref().is_some_and(|chain| codec::get_encoded_size(chain) < CHAIN_PAGE_BYTES);
             chain.iter().flatten().try_for_each(|certificate| context.store.insert_certificate(certificate))?;
         }
     }
@@ -82,7 +91,11 @@ impl Trust {
         }
         let roster = self.roster.as_mut()?;
         if !chain.is_empty() {
-            *roster = verify_chain(&shared.group, roster, &chain, &*shared.verifier).ok()?.checkpoint.get_next_roster();
+            let next =
+                verify_chain(&shared.group, roster, &chain, &*shared.verifier).ok()?.checkpoint.get_next_roster();
+            let first = std::mem::replace(roster, next);
+            self.previous_roster =
+                Some(chain.iter().nth_back(1).map_or(first, |each| each.checkpoint.get_next_roster()));
         }
         Some(chain)
     }

@@ -31,7 +31,7 @@ const DELAY_PER_LIMITED_RANK: Duration = Duration::from_millis(4);
 /// Signatures are verified in batches of this duration.
 const SIGNATURE_INTERVAL: Duration = Duration::from_millis(50);
 /// For this long after a request, the server announces new checkpoints and certificates unasked.
-const ANNOUNCEMENT_DURATION: Duration = Duration::from_millis(1200);
+const ANNOUNCEMENT_DURATION: Duration = Duration::from_millis(2500);
 /// Exceeds the longest interval between a client's requests.
 const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long ordering must stand still under demand before clients are told to settle for an old checkpoint.
@@ -82,8 +82,7 @@ pub(crate) struct CheckpointServer {
 /// Starts the responders in the older half of the roster: a voter that has just returned estimates the channel badly.
 fn compute_request_offset(roster: &Roster) -> u16 {
     let rotation_count = (roster.epoch / EPOCHS_PER_ROTATION) as usize;
-    let first_index = rotation_count * usize::from(UNLIMITED_RANK_COUNT) % roster.voters.len().div_ceil(2);
-    (roster.voters.len() - first_index) as u16
+    (rotation_count * usize::from(UNLIMITED_RANK_COUNT) % roster.voters.len().div_ceil(2)) as u16
 }
 
 impl CheckpointServer {
@@ -140,7 +139,7 @@ impl CheckpointServer {
                 self.arrivals.iter().for_each(|&(time, id)| freshness.count_event(time, id));
                 ServedCheckpoint::new(Certificate::new_unsigned(checkpoint.clone()), state.clone(), freshness)
             });
-            if self.is_announcing(context.now) {
+            if self.pending.is_some() && self.is_announcing(context.now) {
                 self.schedule_offer(context.now);
             }
         }
@@ -230,8 +229,10 @@ impl CheckpointServer {
             served.certificate.signatures.extend(&stored.certificate.signatures);
         }
         let demand = self.get_demand(now);
-        let is_stalled =
-            demand.is_some_and(|demand| now - demand.first_request_time.max(self.last_block_time) >= STALL_TIMEOUT);
+        // A group whose certified checkpoint is still current is only idle.
+        let is_idle = self.certified.as_ref().is_some_and(|served| served.get_required_buffer(now).is_zero());
+        let is_stalled = !is_idle
+            && demand.is_some_and(|demand| now - demand.first_request_time.max(self.last_block_time) >= STALL_TIMEOUT);
         let max_buffer =
             demand.map(|demand| (now - demand.earliest_buffer_start).min(MAX_REQUIRED_BUFFER) + FRESHNESS_TOLERANCE);
         let checkpoints = [&mut self.certified, &mut self.pending].map(|served| {
@@ -241,7 +242,13 @@ impl CheckpointServer {
             served.take_signatures(now, &mut self.unverified_signatures, shared);
             served.create_offer(context, demand?.known_account_count)
         });
-        let offer = Offer { progress: Progress::from_ledger(ledger), is_catching_up, is_stalled, checkpoints };
+        let offer = Offer {
+            clock_ms: (now.0 / 1000) as u32,
+            progress: Progress::from_ledger(ledger),
+            is_catching_up,
+            is_stalled,
+            checkpoints,
+        };
         shared.send_message(Recipient::Requesters, Message::Offer(offer));
     }
 

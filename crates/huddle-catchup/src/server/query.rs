@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use huddle_ledger::Ledger;
 use huddle_link::{PeerTable, Priority, RateLimit, Recipient, Sender, TokenBucket};
-use huddle_store::{Result, Store};
-use huddle_types::{Epoch, Instant, Medium, codec};
+use huddle_store::{Result, SliceQuery, Store};
+use huddle_types::{Certificate, Epoch, Instant, Medium, Roster, codec};
 
 use super::find_rank;
 use crate::context::Shared;
-use crate::wire::{Answer, Digest, Query, ReplyBody, Responders};
+use crate::wire::{Answer, CHAIN_PAGE_BYTES, Digest, Query, ReplyBody, Responders};
 use crate::{Context, Message};
 
 /// The replies that one peer can always draw from the whole group. Every node counts them, selected or not.
@@ -29,8 +29,8 @@ const RECORDS_PER_TOKEN: f64 = 8192.0;
 const MAX_REDUNDANT_INLINE_BYTES: usize = 64;
 /// An upper bound on what the layers below add to an inline answer.
 const REPLY_OVERHEAD_BYTES: usize = 48;
-/// A list of certificates or runs ends with the element that takes it past this size.
-const PAGE_BYTES: usize = 32 * 1024;
+/// A trusted roster needs one remaining voter beyond its quorum per this many, since some will not sign in time.
+const VOTERS_PER_SPARE_SIGNER: usize = 12;
 
 #[derive(Default)]
 struct PeerLimits {
@@ -83,10 +83,8 @@ impl QueryServer {
             Recipient::Member(sender.member)
         };
         let answer = answer_query(context.store, ledger, query)?;
-        if let Query::Slice(slice_query) = query {
-            limits.work.try_consume(now, WORK_LIMIT, slice_query.estimate_scan_length() as f64 / RECORDS_PER_TOKEN);
-        }
-        let Some(bytes) = answer.as_ref().map(codec::encode) else { return Ok(()) };
+        limits.work.try_consume(now, WORK_LIMIT, estimate_scan_length(query) as f64 / RECORDS_PER_TOKEN);
+        let Some(bytes) = answer.as_ref().map(Answer::to_bytes) else { return Ok(()) };
         let is_short = bytes.len() + REPLY_OVERHEAD_BYTES <= context.link.get_max_frame_bytes()
             && (rank == Some(0) || bytes.len() <= MAX_REDUNDANT_INLINE_BYTES);
         let body = if is_short && is_within_peer_limit && priority == Priority::Urgent {
@@ -102,9 +100,20 @@ impl QueryServer {
     }
 }
 
+fn estimate_scan_length(query: &Query) -> u64 {
+    match query {
+        Query::Slice(query) => query.estimate_scan_length(),
+        Query::History(id, range) => SliceQuery { range: range.clone(), filter: Some((*id, 0)) }.estimate_scan_length(),
+        _ => 0,
+    }
+}
+
 fn answer_query(store: &Store, ledger: &Ledger, query: &Query) -> Result<Option<Answer>> {
     match query {
         Query::Chain { epoch, needs_roster, target_epoch } => read_chain(store, *epoch, *needs_roster, *target_epoch),
+        Query::History(id, range) => Ok(store.read_history_page(*id, range.clone())?.map(Answer::History)),
+        Query::Record(range, position) => Ok(store.read_record_slice(range.clone(), *position)?.map(Answer::Slice)),
+        Query::Page(query) => Ok(store.read_page(query)?.map(Answer::Page)),
         Query::Slice(query) => Ok(store.read_slice(query)?.map(Answer::Slice)),
         Query::RevivalProof(id) => Ok(store.find_revival_proof(ledger, *id)?.map(Box::new).map(Answer::RevivalProof)),
         Query::EpochRuns(epochs) => read_epoch_runs(store, epochs.clone()),
@@ -114,27 +123,47 @@ fn answer_query(store: &Store, ledger: &Ledger, query: &Query) -> Result<Option<
 fn read_chain(store: &Store, epoch: Epoch, needs_roster: bool, target_epoch: Option<Epoch>) -> Result<Option<Answer>> {
     let Some(roster) = store.read_roster(epoch)? else { return Ok(None) };
     let chain = match target_epoch {
-        // The client fetches a newer certificate than the last one.
-        None => store.read_chain(&roster)?.and_then(|mut chain| chain.pop().map(|_| chain)),
-        Some(target_epoch) => match store.read_epoch_run(target_epoch.saturating_sub(1))? {
-            Some(run) => store.read_chain_to(&roster, &run.certificate)?,
-            None => None,
-        },
+        None => read_recent_chain(store, &roster)?,
+        Some(target_epoch) => read_chain_to_epoch(store, &roster, target_epoch)?,
     };
     let Some(mut chain) = chain else { return Ok(None) };
     let mut page_bytes = 0;
     chain.retain(|certificate| {
-        let has_room = page_bytes < PAGE_BYTES;
+        let has_room = page_bytes < CHAIN_PAGE_BYTES;
         page_bytes += codec::get_encoded_size(certificate);
         has_room
     });
     Ok(Some(Answer::Chain(needs_roster.then_some(roster), chain)))
 }
 
+/// Returns a chain after which the client's roster will probably endorse the next certificate.
+fn read_recent_chain(store: &Store, trusted: &Roster) -> Result<Option<Vec<Certificate>>> {
+    let Some(mut chain) = store.read_chain(trusted)? else { return Ok(None) };
+    let Some(latest) = chain.pop() else { return Ok(None) };
+    let last_roster = chain.last().map_or_else(|| trusted.clone(), |last| last.checkpoint.get_next_roster());
+    let present = latest.checkpoint.get_next_roster();
+    let remaining = last_roster.voters.iter().filter(|voter| present.find_voter_by_key(&voter.key).is_some());
+    let min_count = last_roster.get_quorum() + last_roster.voters.len().div_ceil(VOTERS_PER_SPARE_SIGNER);
+    if last_roster.epoch < present.epoch
+        && remaining.count() < min_count.min(last_roster.voters.len())
+        && let Some(steps) = read_chain_to_epoch(store, &last_roster, present.epoch)?
+    {
+        chain.extend(steps);
+    }
+    Ok(Some(chain))
+}
+
+fn read_chain_to_epoch(store: &Store, trusted: &Roster, epoch: Epoch) -> Result<Option<Vec<Certificate>>> {
+    match store.read_epoch_run(epoch.saturating_sub(1))? {
+        Some(run) => store.read_chain_to(trusted, &run.certificate),
+        None => Ok(None),
+    }
+}
+
 fn read_epoch_runs(store: &Store, mut epochs: Range<Epoch>) -> Result<Option<Answer>> {
     let mut runs = Vec::new();
     let mut page_bytes = 0;
-    while page_bytes < PAGE_BYTES
+    while page_bytes < CHAIN_PAGE_BYTES
         && !epochs.is_empty()
         && let Some(run) = store.read_epoch_run(epochs.start)?
     {

@@ -10,7 +10,7 @@ use huddle_types::{Certificate, EventId, Frontier, Height, Instant, Signature, V
 
 use crate::Context;
 use crate::context::Shared;
-use crate::wire::{CheckpointOffer, Dictionary, DictionaryId, Digest, to_milliseconds};
+use crate::wire::{CheckpointOffer, Dictionary, DictionaryId, Digest, encode_anchors, to_milliseconds};
 
 /// Gossip repairs this many missing events faster than the group certifies another checkpoint.
 const MAX_MISSED_EVENT_COUNT: usize = 16;
@@ -63,6 +63,7 @@ pub(super) struct ServedCheckpoint {
     pub freshness: Freshness,
     state: Arc<CheckpointState>,
     state_blob: Publication,
+    anchor_blob: Publication,
     /// The dictionary of `state_blob`.
     dictionary: Option<DictionaryId>,
     /// When this node first held the signatures of a quorum.
@@ -75,12 +76,13 @@ pub(super) struct ServedCheckpoint {
 impl ServedCheckpoint {
     pub fn new(certificate: Certificate, state: Arc<CheckpointState>, freshness: Freshness) -> Self {
         let quorum_time = (!certificate.signatures.is_empty()).then(Instant::default);
-        let (state_blob, signature_blob) = Default::default();
+        let (state_blob, anchor_blob, signature_blob) = Default::default();
         Self {
             certificate,
             freshness,
             state,
             state_blob,
+            anchor_blob,
             dictionary: None,
             quorum_time,
             signature_blob,
@@ -149,7 +151,10 @@ impl ServedCheckpoint {
             height: checkpoint.height,
             epoch: checkpoint.roster.epoch,
             required_buffer_ms: to_milliseconds(self.get_required_buffer(context.now)),
-            state: self.state_blob.get_or_publish(context, || dictionary.encode_state(checkpoint, &self.state))?,
+            state: self
+                .state_blob
+                .get_or_publish(context, || dictionary.encode_state(checkpoint, &self.state.snapshot))?,
+            anchors: self.anchor_blob.get_or_publish(context, || encode_anchors(&self.state.anchors))?,
             dictionary: dictionary_id,
             signatures: None,
         };

@@ -1,10 +1,10 @@
 use huddle_catchup::wire::{Answer, CheckpointOffer, Dictionary, Digest, Query, ReplyBody, Request, Responders};
 use huddle_catchup::{Message, Output};
-use huddle_ledger::testing::TestGroup;
+use huddle_ledger::testing::{TestGroup, derive_key};
 use huddle_link::Recipient;
-use huddle_store::SliceQuery;
 use huddle_store::testing::{create_group, pay_accounts, replace_voters};
-use huddle_types::{AccountId, codec};
+use huddle_store::{Direction, SliceQuery};
+use huddle_types::{AccountId, Hash, codec};
 
 use crate::honest::{RETURNER, create_absence};
 use crate::network::Network;
@@ -64,8 +64,8 @@ fn omitted_own_records_are_fetched_from_other_peers() {
         let mut network = create_absence(13, seed);
         // Backfill would supply the omitted records too.
         network.nodes[RETURNER].alter_message = Box::new(|message| {
-            if let Message::Query(_, Query::Slice(SliceQuery { range, filter: None })) = message {
-                *range = 0..0;
+            if let Message::Query(_, Query::Page(query)) = message {
+                query.range = 0..0;
             }
         });
         for index in [4, 5, 6, 7] {
@@ -75,7 +75,9 @@ fn omitted_own_records_are_fetched_from_other_peers() {
                 match message {
                     Message::Query(_, query) => {
                         original_digest = Some(Digest::compute(query));
-                        if let Query::Slice(SliceQuery { filter: Some((account, _)), .. }) = query {
+                        if let Query::Slice(SliceQuery { filter: Some((account, _)), .. })
+                        | Query::History(account, _) = query
+                        {
                             *account = AccountId(999);
                         }
                     }
@@ -98,7 +100,7 @@ fn malformed_and_mismatched_answers_are_rejected() {
         _ => select_all(message),
     });
     network.nodes[5].alter_message = Box::new(|message| match message {
-        Message::Reply(_, body) => *body = ReplyBody::Inline(codec::encode(&Answer::EpochRuns(Vec::new()))),
+        Message::Reply(_, body) => *body = ReplyBody::Inline(Answer::EpochRuns(Vec::new()).to_bytes()),
         _ => select_all(message),
     });
     start_with_servers(&mut network, RETURNER, &[4, 5]);
@@ -112,7 +114,8 @@ fn server_that_swaps_blobs_or_withholds_signatures_only_costs_time() {
     let mut network = create_absence(13, 0);
     network.nodes[4].alter_message = Box::new(|message| match message {
         Message::Offer(offer) => {
-            let swap_blobs = |each: CheckpointOffer| Some(CheckpointOffer { state: each.signatures?, ..each });
+            let swap_blobs =
+                |each: CheckpointOffer| Some(CheckpointOffer { state: each.signatures?, signatures: None, ..each });
             offer.checkpoints = offer.checkpoints.map(|each| each.and_then(swap_blobs));
         }
         _ => select_all(message),
@@ -170,4 +173,49 @@ fn flooding_peer_gets_bounded_service_and_does_not_block_others() {
     network.wait_for_history(RETURNER, 0);
     assert!(network.nodes[0].catch_up.get_statistics().rate_limited_count > 500);
     assert!(network.nodes[0].link.get_statistics().sent_count < 120);
+}
+
+#[test]
+fn altered_own_records_fail_the_hash_chain_and_are_fetched_with_proofs() {
+    let mut network = create_absence(13, 0);
+    let gap_start = network.get_store(RETURNER).get_log_length();
+    network.run_for(0.1);
+    let range = gap_start..network.get_store(4).get_log_length();
+    let mut page = network.get_store(4).read_history_page(AccountId(RETURNER as u32), range).unwrap().unwrap();
+    page.records[7].1.elapsed_s += 1;
+    let mut digest = None;
+    network.nodes[RETURNER].alter_message = Box::new(move |message| match message {
+        Message::Query(_, query @ Query::History(..)) => digest = Some(Digest::compute(query)),
+        Message::Reply(replied, body) if Some(*replied) == digest => {
+            *body = ReplyBody::Inline(Answer::History(page.clone()).to_bytes());
+        }
+        _ => {}
+    });
+    network.start_catch_up(&[RETURNER]);
+    network.wait_for_history(RETURNER, 6);
+    let store = network.get_store(RETURNER);
+    let (position, _) = store.read_history(gap_start, Direction::Ascending, 8).unwrap().pop().unwrap();
+    assert!(!store.get_log_gaps().is_empty() && store.find_proof_query(position).unwrap().is_none());
+}
+
+#[test]
+fn overheard_signatures_replace_the_fetch_only_if_all_are_valid() {
+    for forged_count in [0, 1] {
+        let mut network = create_absence(30, 0);
+        network.nodes[RETURNER].alter_message = Box::new(|message| {
+            if let Message::Offer(offer) = message {
+                offer.checkpoints.iter_mut().flatten().for_each(|each| each.signatures = None);
+            }
+        });
+        let group = *network.groups[0].ledger.group();
+        network.nodes[RETURNER].find_overheard_signatures = Box::new(move |checkpoint| {
+            let digests =
+                std::iter::repeat_n(Hash::ZERO, forged_count).chain(std::iter::repeat(checkpoint.compute_hash(&group)));
+            let voters = checkpoint.roster.voters.iter().zip(digests);
+            (0..).zip(voters.map(|(voter, digest)| derive_key(voter.account).sign(&digest))).collect()
+        });
+        network.start_catch_up(&[RETURNER]);
+        network.run_for(3.0);
+        assert_eq!(network.nodes[RETURNER].is_following, forged_count == 0);
+    }
 }

@@ -1,4 +1,6 @@
-use huddle_catchup::Output;
+use huddle_catchup::wire::Query;
+use huddle_catchup::{Message, Output};
+use huddle_store::Direction;
 use huddle_store::testing::{create_group, pay_accounts, replace_voters};
 use huddle_types::{AccountId, Item, Operation};
 
@@ -152,4 +154,58 @@ fn archived_member_with_an_empty_disk_gets_its_history_and_revival_proofs() {
         }
     }
     assert!(!network.groups[0].ledger.is_archived(own) && !network.groups[0].ledger.is_archived(other));
+}
+
+#[test]
+fn own_records_arrive_without_proofs_and_get_one_on_demand() {
+    let mut network = create_absence(8, 0);
+    network.nodes[RETURNER].alter_message = Box::new(|message| {
+        if let Message::Query(_, Query::Page(query)) = message {
+            query.range = 0..0;
+        }
+    });
+    network.start_catch_up(&[RETURNER]);
+    network.wait_for_history(RETURNER, 4);
+    let store = network.get_store(RETURNER);
+    let (position, _) = store.read_history(3000, Direction::Ascending, 1).unwrap().remove(0);
+    let (length, now) = (store.get_log_length(), network.now);
+    let is_proven =
+        |network: &Network| network.get_store(RETURNER).build_inclusion_proof(position, length).unwrap().is_some();
+    assert!(!is_proven(&network));
+    network.nodes[RETURNER].catch_up.request_inclusion_proof(now, position);
+    network.run_until(2, is_proven);
+}
+
+#[test]
+fn newcomers_that_arrive_at_different_times_share_their_backfill() {
+    let measure_sent_bytes = |newcomer_count: u32| {
+        let mut group = create_group(8);
+        pay_accounts(&mut group, 0, (0..40_000).map(|index| 1 + index * index % 7));
+        let mut network = Network::new(group, 0);
+        let newcomers: Vec<_> = (0..newcomer_count).map(|index| network.add_newcomer(AccountId(100 + index))).collect();
+        for &newcomer in &newcomers {
+            pay_accounts(&mut network.groups[0], 0, [1; 20]);
+            network.start_catch_up(&[newcomer]);
+            network.run_until(4, |network| network.nodes[newcomer].is_following);
+        }
+        newcomers.iter().for_each(|&newcomer| network.wait_for_backfill(newcomer, 200));
+        let statistics = network.nodes.iter().map(|node| node.link.get_statistics());
+        statistics.map(|each| each.sent_bytes - each.sent_urgent_bytes).sum::<u64>()
+    };
+    let (single_bytes, crowd_bytes) = (measure_sent_bytes(1), measure_sent_bytes(10));
+    assert!(crowd_bytes < 4 * single_bytes, "10 newcomers cost {crowd_bytes} bytes, and one costs {single_bytes}");
+}
+
+#[test]
+fn backfill_passes_over_records_that_no_member_holds() {
+    let mut network = create_absence(8, 0);
+    let lost = network.get_store(RETURNER).get_log_length()..3000;
+    let lost_start = lost.start;
+    network.nodes[RETURNER].alter_message = Box::new(move |message| match message {
+        Message::Query(_, Query::Page(query)) if lost.contains(&query.range.start) => query.range = 0..0,
+        _ => {}
+    });
+    network.start_catch_up(&[RETURNER]);
+    network.run_until(300, |network| network.get_store(RETURNER).get_record(6000).unwrap().is_some());
+    assert_eq!(network.get_store(RETURNER).get_log_gaps()[0].start, lost_start);
 }

@@ -1,13 +1,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_catchup::wire::SignatureBlob;
 use huddle_catchup::{CatchUp, CatchUpConfig, Context, Message, Output};
 use huddle_ledger::testing::{Input, TestGroup, derive_key};
 use huddle_link::{Link, LinkConfig, LinkEvent, MemberId};
 use huddle_radio::{Placement, Radio, RadioConfig};
 use huddle_store::testing::Replica;
 use huddle_store::{Direction, Store};
-use huddle_types::{AccountId, DirectVerifier, GroupKey, Instant, Item, Medium, PeerId, RosterPin, codec};
+use huddle_types::{AccountId, Checkpoint, DirectVerifier, GroupKey, Instant, Item, Medium, PeerId, RosterPin, codec};
 
 const STEP: Duration = Duration::from_millis(2);
 const BLOCK_INTERVAL_US: u64 = 250_000;
@@ -24,6 +25,7 @@ pub struct Node {
     pub is_online: bool,
     /// Alters the messages that the node receives and sends.
     pub alter_message: Box<dyn FnMut(&mut Message)>,
+    pub find_overheard_signatures: Box<dyn Fn(&Checkpoint) -> SignatureBlob>,
     /// The outputs other than messages and requests for a checkpoint.
     pub results: Vec<Output>,
 }
@@ -43,7 +45,8 @@ impl Node {
     fn call_catch_up<T>(&mut self, now: Instant, call: impl FnOnce(&mut CatchUp, &mut Context) -> T) -> T {
         let Replica { ledger, store, .. } = &mut self.replica;
         let ledger = self.has_ledger.then_some(&*ledger);
-        call(&mut self.catch_up, &mut Context { now, link: &mut self.link, store, ledger })
+        let find_overheard_signatures = &*self.find_overheard_signatures;
+        call(&mut self.catch_up, &mut Context { now, link: &mut self.link, store, ledger, find_overheard_signatures })
     }
 
     fn follow_group(&mut self, now: Instant, group: &TestGroup) {
@@ -141,6 +144,7 @@ impl Network {
             is_following: is_member,
             is_online: is_member,
             alter_message: Box::new(|_| {}),
+            find_overheard_signatures: Box::new(|_| SignatureBlob::new()),
             results: Vec::new(),
         };
         node.follow_group(self.now, group);

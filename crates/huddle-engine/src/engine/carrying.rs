@@ -13,6 +13,8 @@ use crate::message::{CarryRequest, Message};
 
 /// A second copy is cheaper than the timeout that a lost request costs.
 const COPY_COUNT: usize = 2;
+/// A node that is far behind cannot read the event that carries its entries, and repeats them at this interval.
+const UNREADABLE_ECHO_TIMEOUT: Duration = Duration::from_secs(2);
 /// The fraction of the channel for the requests of all non-voters together.
 const AIRTIME_SHARE: f64 = 0.2;
 /// The key, the signature and the link's header.
@@ -23,7 +25,8 @@ const PRESENT_WEIGHT: u32 = 64;
 impl Engine {
     /// Asks a voter to carry what this node cannot order by itself, if that is due.
     pub(super) fn request_carrier(&mut self) {
-        if !self.recovery.is_ready || self.creator.voter.is_some() {
+        // After a pause or an outage a node cannot create events until it has caught up, but its nonces still hold.
+        if !self.recovery.is_ready || self.creator.voter.is_some() && !self.catch_up.needs_checkpoint() {
             return;
         }
         let revival = self.lifecycle.revival.clone();
@@ -34,7 +37,11 @@ impl Engine {
             None if revival.is_some() => self.get_final_nonce(),
             None => return,
         };
-        let echo_timeout = self.gossip.get_round_trip() + 2 * self.gossip.get_period();
+        let echo_timeout = if self.catch_up.needs_checkpoint() {
+            UNREADABLE_ECHO_TIMEOUT
+        } else {
+            self.gossip.get_round_trip() + 2 * self.gossip.get_period()
+        };
         if !self.check_timer(self.carry_schedule.get_send_time(end_nonce, echo_timeout)) {
             return;
         }
@@ -58,7 +65,7 @@ impl Engine {
     /// Returns how many copies of a request to send, and a random delay that keeps simultaneous joiners within
     /// [`AIRTIME_SHARE`]. Without it, 79 joiners leave the founder 1/80 of the channel.
     fn plan_channel_access(&mut self, byte_count: usize) -> (usize, Duration) {
-        let other_count = self.count_other_non_voters();
+        let other_count = self.count_other_non_voters().max(self.catch_up.count_other_clients());
         let channel = ChannelEstimate { airtime_share: AIRTIME_SHARE, ..self.link.get_channel_estimate() };
         let mean_delay = channel.get_frame_interval(byte_count as f64) * other_count as u32;
         let copy_count = if mean_delay < self.gossip.get_round_trip() { COPY_COUNT } else { 1 };

@@ -30,6 +30,8 @@ pub(super) struct Contact {
     last_frame_at: Instant,
     /// Datagrams before this time waited in the socket while the process was stopped.
     pub stale_until: Instant,
+    /// Until this time, a catch-up that follows a stop suspends this node's turns.
+    turns_suspended_until: Instant,
     /// When a catch-up was last in progress.
     checked_at: Option<Instant>,
     /// From 0 to 1. It spreads the checks of members that stalled at the same moment.
@@ -44,13 +46,16 @@ impl Engine {
 
     pub(super) fn call_catch_up<T>(&mut self, call: impl FnOnce(&mut CatchUp, &mut Context) -> T) -> T {
         let ledger = self.has_ledger().then_some(&self.ledger);
-        call(&mut self.catch_up, &mut Context { now: self.now, link: &mut self.link, store: &mut self.store, ledger })
+        let find_overheard_signatures = &|checkpoint: &_| self.gossip.find_overheard_signatures(checkpoint);
+        let (now, link, store) = (self.now, &mut self.link, &mut self.store);
+        call(&mut self.catch_up, &mut Context { now, link, store, ledger, find_overheard_signatures })
     }
 
     /// Ends any catch-up, and makes the next rely on no frame heard before now.
     pub(super) fn reset_contact(&mut self) {
         self.contact = Contact {
             stale_until: self.contact.stale_until,
+            turns_suspended_until: self.contact.turns_suspended_until,
             since: self.now,
             last_frame_at: self.now,
             checked_at: None,
@@ -62,6 +67,10 @@ impl Engine {
     pub(super) fn start_catch_up(&mut self) {
         tracing::debug!(height = self.ledger.height(), "checking whether the group is ahead");
         self.catch_up.start(self.now, self.contact.since);
+        // A crowd would request thousands of events before the first offer shows that a checkpoint is cheaper.
+        if self.contact.since == self.now || !self.recovery.is_ready {
+            self.gossip.postpone_requests(self.now);
+        }
     }
 
     /// Drops the datagrams that the socket buffered during a long stop. They would pass for recent ones.
@@ -78,7 +87,14 @@ impl Engine {
             self.skip_buffered_datagrams();
             self.reset_contact();
             self.start_catch_up();
+            self.contact.turns_suspended_until = self.now + PAUSE_TIMEOUT;
         }
+    }
+
+    /// Returns whether this node has just continued after a stop. Its voter id is then probably retired, and the turns
+    /// of a crowd of such nodes would take the airtime of their checkpoint.
+    pub(super) fn are_turns_suspended(&self) -> bool {
+        self.catch_up.is_catching_up() && self.now < self.contact.turns_suspended_until
     }
 
     pub(super) fn handle_gossip_frame(&mut self, peer: PeerId, frame: &[u8]) {
@@ -136,7 +152,11 @@ impl Engine {
                 Output::CheckpointNeeded if self.creator.voter.is_some() => self.submit_item(Item::RequestCheckpoint),
                 Output::CheckpointNeeded | Output::HistoryExtended => {}
                 Output::Restored(ledger, certified) => self.install_checkpoint(*ledger, &certified)?,
-                Output::Close { log_length } => self.set_claimed_length(log_length),
+                Output::Close { log_length } => {
+                    self.set_claimed_length(log_length);
+                    self.gossip.resume_requests();
+                    self.creator.is_rule_stale = true;
+                }
                 Output::RevivalProof(_) => self.lifecycle.is_outbox_stale = true,
                 Output::Conflict(conflict) => self.record_conflict(&conflict),
             }

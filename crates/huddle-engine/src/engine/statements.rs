@@ -59,6 +59,9 @@ impl Engine {
         self.begin_call(now);
         let record = self.get_final_record(position)?;
         self.request_checkpoint(position);
+        if self.order.own_account.is_some_and(|own| record.get_involved_accounts().contains(&own)) {
+            self.catch_up.request_inclusion_proof(self.now, position);
+        }
         let mut archived_accounts = Vec::new();
         for account in record.get_involved_accounts() {
             archived_accounts.extend(self.store.get_archived_account(account)?);

@@ -1,5 +1,6 @@
 //! The interface between dissemination and the engine.
 
+mod overheard;
 mod receive;
 mod transmit;
 
@@ -285,6 +286,11 @@ impl Gossip {
     /// Sets whether this node is fetching a checkpoint. It then requests no events, unless the group waits for it.
     pub fn set_catching_up(&mut self, is_catching_up: bool) {
         self.is_catching_up = is_catching_up;
+    }
+
+    /// Ends [`Self::postpone_requests`].
+    pub fn resume_requests(&mut self) {
+        self.behind_since = None;
     }
 
     /// Returns whether a checkpoint is probably cheaper than the missing events. Peers can fake the evidence.

@@ -51,6 +51,10 @@ impl FrameHistory {
         }
     }
 
+    pub fn iter_frames(&self) -> impl Iterator<Item = &[u8]> {
+        self.frames.iter().map(|frame| &*frame.bytes)
+    }
+
     pub fn get_last_heard(&self) -> Instant {
         self.frames.back().map_or(Instant::default(), |frame| frame.heard_at)
     }

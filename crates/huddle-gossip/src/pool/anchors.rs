@@ -3,6 +3,8 @@
 //! Anchors are not authenticated. A wrong one only makes a signature check fail, and the node then requests that event
 //! with whole hashes.
 
+use std::collections::BTreeSet;
+
 use huddle_types::{EventId, Frontier, Hash, MAX_VOTERS, Sequence, TimestampMs, VoterId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +41,7 @@ impl Table {
         let tips: Vec<EventId> = tips.into_iter().map(|(voter, sequence)| EventId { voter, sequence }).collect();
         let mut events = Vec::new();
         let mut clocks = Writer::new();
-        for id in tips.iter().flat_map(|&tip| self.list_citable_events(tip, &tips)) {
+        for id in self.list_anchors(&tips) {
             let Some(record) = self.get_records(id).first() else { continue };
             events.push((id, record.hash, record.timestamp_ms));
             for tip in &tips {
@@ -49,26 +51,37 @@ impl Table {
         codec::encode(&Anchors { epochs, tips, events, clocks: clocks.finish() })
     }
 
-    /// Lists `tip` and the events below it that some other tip does not descend from, which a later event may cite.
-    fn list_citable_events(&self, tip: EventId, tips: &[EventId]) -> impl Iterator<Item = EventId> + use<> {
-        let records = tips.iter().filter_map(|&other| self.get_records(other).first());
-        let uncited = records.map(|record| self.get_next_sequence(Some(record), tip.voter));
-        // What most tips lack will be cited however old it is, as after a voter that lagged.
-        let mut sorted: Vec<Sequence> = uncited.clone().collect();
-        sorted.sort_unstable();
-        let widely_uncited = sorted.get(sorted.len() / 8).map_or(tip.sequence, |&sequence| {
-            sequence.clamp(tip.sequence.saturating_sub(MAX_DEPTH as Sequence), tip.sequence)
-        });
-        let recent =
-            uncited.filter(|sequence| sequence.saturating_add(get_max_depth(tips.len()) as Sequence) > tip.sequence);
-        let first = recent.fold(widely_uncited, Sequence::min);
+    /// Lists the ordered events that the held events above `tips` cite, and those that later events may cite.
+    fn list_anchors(&self, tips: &[EventId]) -> BTreeSet<EventId> {
+        let is_ordered = |id: &EventId| {
+            tips.binary_search_by_key(&id.voter, |tip| tip.voter).is_ok_and(|index| id.sequence <= tips[index].sequence)
+        };
+        let mut anchors = BTreeSet::new();
+        let mut latest_records = Vec::new();
+        for &EventId { voter, sequence } in tips {
+            let complete = self.get_chain(voter).map_or(0, |chain| chain.complete).max(sequence);
+            let records = (sequence..complete).flat_map(|last| self.get_records(EventId { voter, sequence: last + 1 }));
+            let parents = records.filter_map(|record| record.event.as_ref()).flat_map(|event| &event.body().parents);
+            anchors.extend(parents.map(|parent| parent.id).filter(is_ordered));
+            latest_records.extend(self.get_records(EventId { voter, sequence: complete }).first());
+        }
+        anchors.extend(tips.iter().flat_map(|&tip| self.list_citable_events(tip, &latest_records)));
+        anchors
+    }
+
+    /// Lists `tip` and the events below it that one of the voters' `latest_records` does not descend from.
+    fn list_citable_events(&self, tip: EventId, latest_records: &[&Record]) -> impl Iterator<Item = EventId> + use<> {
+        let uncited = latest_records.iter().map(|record| self.get_next_sequence(Some(record), tip.voter));
+        let max_depth = get_max_depth(latest_records.len()) as Sequence;
+        let recent = uncited.filter(|sequence| sequence.saturating_add(max_depth) > tip.sequence);
+        let first = recent.fold(tip.sequence, Sequence::min);
         (first..=tip.sequence).map(move |sequence| EventId { voter: tip.voter, sequence })
     }
 
     /// Loads `bytes` into a table that holds only the checkpoint's roster and `frontier`.
     pub fn import_anchors(&mut self, bytes: &[u8], frontier: &Frontier) -> Result<(), WireError> {
         let anchors: Anchors = codec::decode(bytes)?;
-        if anchors.tips.len() > 2 * MAX_VOTERS || anchors.events.len() > anchors.tips.len() * (MAX_DEPTH + 1) {
+        if anchors.tips.len() > 2 * MAX_VOTERS || anchors.events.len() > 2 * MAX_VOTERS * MAX_DEPTH {
             return Err(WireError::Malformed);
         }
         // A voter of an earlier epoch that is not in the roster counts as retired, so it must not be a future voter.

@@ -132,5 +132,5 @@ fn encodings_stay_within_their_budgets() {
     let snapshot_size = group.certify_checkpoint().bytes.len();
     let certificate_size = codec::get_encoded_size(group.certificates.last().unwrap());
     println!("80 voters: snapshot {snapshot_size} bytes, certificate {certificate_size} bytes");
-    assert!(snapshot_size < 20_000 && certificate_size < 8100);
+    assert!(snapshot_size < 22_600 && certificate_size < 8100);
 }

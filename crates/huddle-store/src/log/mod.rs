@@ -1,11 +1,13 @@
 //! The log: its stored chunks, its tail in memory, and its gaps.
 //!
 //! The stored part ends at the latest certified checkpoint. The tail after it is not written, because replaying the
-//! journal produces it again. Inside a gap, the store may hold single records with the Merkle nodes that prove them.
+//! journal produces it again. Inside a gap, the store may hold single records and Merkle nodes.
 
 mod chunk;
 mod discard;
+mod history;
 mod packing;
+mod page;
 mod read;
 mod slice;
 mod tree;
@@ -18,6 +20,8 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use self::chunk::{CHUNK_LENGTH, Chunk};
+pub use self::history::HistoryPage;
+pub use self::page::{LogPage, LogPageQuery};
 pub use self::slice::{LogSlice, SliceQuery};
 use self::tree::Node;
 use crate::database::Database;
@@ -45,8 +49,6 @@ struct State {
     expected_own_count: Option<u64>,
     /// The first position at which an own record may be missing.
     history_gap_start: Option<Position>,
-    /// Whether the last gap has had no slice yet.
-    has_unlinked_gap: bool,
     are_foreign_records_discarded: bool,
 }
 
@@ -124,9 +126,19 @@ impl Store {
         self.log.state.stored_length = gap.end;
         if !gap.is_empty() {
             self.log.state.history_gap_start.get_or_insert(gap.start);
-            self.log.state.has_unlinked_gap = gap.start > 0;
             self.log.state.gaps.push(gap);
         }
+        Ok(())
+    }
+
+    /// Saves verified `records` that lie in gaps, and removes `filled` from the gaps.
+    fn fill_gaps(&mut self, records: Vec<(Position, LogRecord)>, filled: Range<Position>) -> Result<()> {
+        records.iter().try_for_each(|(_, record)| self.index_record(record))?;
+        self.save_records(records)?;
+        let split_gap =
+            |gap: &Range<Position>| [gap.start..gap.end.min(filled.start), gap.start.max(filled.end)..gap.end];
+        self.log.state.gaps = self.log.state.gaps.iter().flat_map(split_gap).filter(|gap| !gap.is_empty()).collect();
+        self.save_log_state();
         Ok(())
     }
 

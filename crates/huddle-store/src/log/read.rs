@@ -32,12 +32,6 @@ impl Store {
         &self.log.state.gaps
     }
 
-    /// Returns whether the Merkle nodes across the last gap are missing, without which the records before it have no
-    /// proof against a later checkpoint. Any slice of the gap supplies them.
-    pub fn has_unlinked_gap(&self) -> bool {
-        self.log.state.has_unlinked_gap
-    }
-
     /// Returns the own account, once the ledger has one for the owner's key.
     pub fn get_own_account(&self) -> Option<AccountId> {
         self.log.state.own_account

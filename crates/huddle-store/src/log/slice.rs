@@ -15,7 +15,7 @@ use crate::{Direction, Result, Store};
 const SLICE_BYTES: usize = 16 * 1024;
 const MIN_TRANSFER_BYTES: usize = 10;
 /// The most records that one query examines, which bounds the time for which it blocks a node.
-const MAX_SCAN_LENGTH: usize = 1 << 16;
+pub(super) const MAX_SCAN_LENGTH: usize = 1 << 16;
 
 /// Selects a [`LogSlice`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ pub struct LogSlice {
 
 impl LogSlice {
     /// Appends the slice to the tree at `range.start`. Returns `None` if it is malformed.
-    fn extend_tree(&self, range: &Range<Position>, builder: &mut TreeBuilder) -> Option<()> {
+    pub(super) fn extend_tree(&self, range: &Range<Position>, builder: &mut TreeBuilder) -> Option<()> {
         if self.end <= range.start || self.end > range.end {
             return None;
         }
@@ -78,14 +78,24 @@ impl LogSlice {
 impl Store {
     /// Answers a peer's `query`. Returns `None` if this store lacks the first record of the range or a Merkle node.
     pub fn read_slice(&self, query: &SliceQuery) -> Result<Option<LogSlice>> {
+        self.read_slice_within(query, query.range.clone())
+    }
+
+    /// Returns the slice of `range` that holds only the record at `position`.
+    pub fn read_record_slice(&self, range: Range<Position>, position: Position) -> Result<Option<LogSlice>> {
+        self.read_slice_within(&SliceQuery { range, filter: None }, position..position.saturating_add(1))
+    }
+
+    /// Like [`Self::read_slice`], but examines only the records at `scanned`.
+    pub(super) fn read_slice_within(&self, query: &SliceQuery, scanned: Range<Position>) -> Result<Option<LogSlice>> {
         let range = &query.range;
-        if range.end > self.get_log_length() {
+        if range.end > self.get_log_length() || scanned.start < range.start || scanned.end > range.end {
             return Ok(None);
         }
         let mut nodes: Vec<Node> = Vec::new();
         let mut records = Vec::new();
         let (mut next_position, mut end, mut record_bytes) = (range.start, range.start, 0);
-        for row in self.scan_log(range.clone(), Direction::Ascending).take(MAX_SCAN_LENGTH) {
+        for row in self.scan_log(scanned, Direction::Ascending).take(MAX_SCAN_LENGTH) {
             let (position, record) = row?;
             end = position + 1;
             if query.selects_record(&record) {
@@ -112,10 +122,9 @@ impl Store {
     /// An authentic answer to a query with a filter may still omit records: see [`Self::get_history_length`].
     pub fn insert_slice(&mut self, query: &SliceQuery, slice: LogSlice) -> Result<bool> {
         let (range, end) = (&query.range, slice.end);
-        let gaps = &self.log.state.gaps;
-        let Some(gap_index) = gaps.iter().position(|gap| gap.contains(&range.start) && gap.end == range.end) else {
+        if !self.get_log_gaps().iter().any(|gap| gap.contains(&range.start) && gap.end == range.end) {
             return Ok(false);
-        };
+        }
         let Some(mut builder) = self.resume_tree(range.start)? else { return Ok(false) };
         let Some(records) = slice.extend_tree(range, &mut builder).map(|()| slice.records) else { return Ok(false) };
         let is_contiguous = records.len() as u64 == end - range.start;
@@ -126,15 +135,7 @@ impl Store {
         }
 
         self.save_nodes(builder.into_new_nodes());
-        records.iter().try_for_each(|(_, record)| self.index_record(record))?;
-        self.save_records(records)?;
-        let gaps = &mut self.log.state.gaps;
-        self.log.state.has_unlinked_gap &= gap_index + 1 < gaps.len();
-        if is_contiguous && gaps[gap_index].start == range.start {
-            gaps[gap_index].start = end;
-            gaps.retain(|gap| !gap.is_empty());
-        }
-        self.save_log_state();
+        self.fill_gaps(records, if is_contiguous { range.start..end } else { 0..0 })?;
         Ok(true)
     }
 }

@@ -46,6 +46,7 @@ pub(super) fn create_missing_node_error() -> StoreError {
 }
 
 /// Extends a tree by records and whole subtrees, and collects the nodes that the store keeps.
+#[derive(Default)]
 pub(super) struct TreeBuilder {
     pub peaks: Vec<Hash>,
     new_nodes: Vec<(Node, Hash)>,
@@ -141,6 +142,28 @@ impl Store {
             reader.find_hash(Node { level, index }).map_err(|error| result = Err(error)).ok()?
         });
         result.map(|()| proof)
+    }
+
+    /// Returns a gap across which the Merkle nodes are missing. Without them, the records before it have no proof against
+    /// a later checkpoint. Any slice of the gap supplies them.
+    pub fn find_unlinked_gap(&self) -> Result<Option<Range<Position>>> {
+        // No record precedes a gap at position 0.
+        let first_held = self.get_log_gaps().first().filter(|gap| gap.start == 0).map_or(0, |gap| gap.end);
+        Ok(self.find_proof_query(first_held)?.map(|(gap, _)| gap))
+    }
+
+    /// Returns a gap, and a position in it, whose [`Self::read_record_slice`] the proof of the record at `position`
+    /// needs. Returns `None` once no Merkle node is missing.
+    pub fn find_proof_query(&self, position: Position) -> Result<Option<(Range<Position>, Position)>> {
+        for gap in self.get_log_gaps().iter().filter(|gap| gap.end > position) {
+            let split = position.max(gap.start);
+            let after = if split == position { position + 1 } else { split };
+            let nodes = cover_range(gap.start..split).chain(cover_range(after..gap.end));
+            if TreeReader::new(self).find_hashes(nodes)?.is_none() {
+                return Ok(Some((gap.clone(), split)));
+            }
+        }
+        Ok(None)
     }
 
     pub(super) fn find_peaks(&self, length: u64) -> Result<Option<Vec<Hash>>> {

@@ -2,7 +2,7 @@ use huddle_ledger::merkle::{self, Accumulator};
 use huddle_ledger::testing::{FOUNDER, TestGroup};
 use huddle_store::Direction::{Ascending, Descending};
 use huddle_store::testing::{Replica, certify_state, create_group, pay_accounts};
-use huddle_store::{LogSlice, MemoryDisk, SliceQuery, Store};
+use huddle_store::{LogPage, LogPageQuery, LogSlice, MemoryDisk, SliceQuery, Store};
 use huddle_types::{AccountId, Hash, LogRecord, Position};
 use proptest::prelude::*;
 
@@ -118,6 +118,19 @@ proptest! {
     }
 
     #[test]
+    fn pages_in_any_order_restore_the_log(starts in prop::collection::vec((0..4000u64, 1..700u64), 0..6)) {
+        let (group, server, mut client) = create_gaps(&[(50, 2500), (150, 1300)]);
+        let tree_length = client.get_log_length();
+        let mut ranges = starts.into_iter().map(|(start, length)| start..tree_length.min(start + length));
+        while let Some(range) = ranges.next().or(client.get_log_gaps().last().cloned()) {
+            let query = LogPageQuery { range, tree_length };
+            prop_assert!(client.insert_page(&query, server.read_page(&query)?.unwrap())?);
+        }
+        prop_assert!(client.read_log(0, Ascending, usize::MAX)? == list_records(&group));
+        assert_history_is_proven(&client, &group);
+    }
+
+    #[test]
     fn arbitrary_query_is_answered_or_declined(start in 0..700u64, end in prop_oneof![0..700u64, any::<u64>()]) {
         let (_, server, client) = create_gaps(&[(150, 300)]);
         let query = SliceQuery { range: start..end, filter: None };
@@ -153,6 +166,49 @@ fn altered_slices_are_refused() {
         }
     }
     assert!(!client.has_uncommitted_writes());
+}
+
+#[test]
+fn altered_pages_are_refused() {
+    let (_, server, mut client) = create_gaps(&[(10, 3000)]);
+    client.commit().unwrap();
+    let alterations: [fn(&mut LogPage); 6] = [
+        |page| page.peaks[0] = Hash::ZERO,
+        |page| page.peaks.push(Hash::ZERO),
+        |page| page.peaks.clear(),
+        |page| page.slice.records[1].1.elapsed_s += 1,
+        |page| page.slice.hashes[0] = Hash::ZERO,
+        |page| page.slice.end = 0,
+    ];
+    let query = LogPageQuery { range: 1001..1500, tree_length: client.get_log_length() };
+    for alter_page in alterations {
+        let mut page = server.read_page(&query).unwrap().unwrap();
+        alter_page(&mut page);
+        assert_eq!(client.insert_page(&query, page), Ok(false));
+    }
+    let sparse_query = SliceQuery { range: 1001..query.tree_length, filter: Some((OWN, 2)) };
+    let slice = server.read_slice(&sparse_query).unwrap().unwrap();
+    assert_eq!(client.insert_page(&query, LogPage { slice, ..server.read_page(&query).unwrap().unwrap() }), Ok(false));
+    assert!(!client.has_uncommitted_writes());
+}
+
+#[test]
+fn history_without_proofs_gets_each_proof_on_demand() {
+    let (group, server, mut client) = create_gaps(&[(200, 900), (100, 700)]);
+    for gap in client.get_log_gaps().to_vec() {
+        client.insert_history_page(server.read_history_page(OWN, gap).unwrap().unwrap()).unwrap();
+    }
+    assert_eq!(client.get_history_length(), client.get_log_length());
+    assert_eq!(client.find_unlinked_gap(), Ok(Some(client.get_log_gaps()[0].clone())));
+    for (position, _) in list_own_records(&group) {
+        while let Some((range, selected)) = client.find_proof_query(position).unwrap() {
+            let slice = server.read_record_slice(range.clone(), selected).unwrap().unwrap();
+            let filter = (selected > range.start).then_some((OWN, 1));
+            assert!(client.insert_slice(&SliceQuery { range, filter }, slice).unwrap());
+        }
+    }
+    assert_eq!(client.find_unlinked_gap(), Ok(None));
+    assert_history_is_proven(&client, &group);
 }
 
 #[test]
