@@ -36,6 +36,8 @@ pub(super) struct Contact {
     checked_at: Option<Instant>,
     /// From 0 to 1. It spreads the checks of members that stalled at the same moment.
     jitter: f64,
+    /// Whether the present catch-up follows an absence.
+    is_probably_behind: bool,
 }
 
 impl Engine {
@@ -60,6 +62,7 @@ impl Engine {
             last_frame_at: self.now,
             checked_at: None,
             jitter: self.rng.random(),
+            is_probably_behind: false,
         };
         self.call_catch_up(CatchUp::stop);
     }
@@ -67,10 +70,7 @@ impl Engine {
     pub(super) fn start_catch_up(&mut self) {
         tracing::debug!(height = self.ledger.height(), "checking whether the group is ahead");
         self.catch_up.start(self.now, self.contact.since);
-        // A crowd would request thousands of events before the first offer shows that a checkpoint is cheaper.
-        if self.contact.since == self.now || !self.recovery.is_ready {
-            self.gossip.postpone_requests(self.now);
-        }
+        self.contact.is_probably_behind = self.contact.since == self.now || !self.recovery.is_ready;
     }
 
     /// Drops the datagrams that the socket buffered during a long stop. They would pass for recent ones.
@@ -129,7 +129,9 @@ impl Engine {
             self.call_catch_up(CatchUp::handle_timeout)?;
             self.handle_catch_up_outputs()?;
         }
-        self.gossip.set_catching_up(self.catch_up.needs_checkpoint());
+        // A crowd would request thousands of events before the first offer shows that a checkpoint is cheaper.
+        let is_undecided = self.contact.is_probably_behind && self.catch_up.is_catching_up();
+        self.gossip.set_catching_up(is_undecided || self.catch_up.needs_checkpoint());
         self.process_missed_records()
     }
 
@@ -154,7 +156,6 @@ impl Engine {
                 Output::Restored(ledger, certified) => self.install_checkpoint(*ledger, &certified)?,
                 Output::Close { log_length } => {
                     self.set_claimed_length(log_length);
-                    self.gossip.resume_requests();
                     self.creator.is_rule_stale = true;
                 }
                 Output::RevivalProof(_) => self.lifecycle.is_outbox_stale = true,

@@ -288,11 +288,6 @@ impl Gossip {
         self.is_catching_up = is_catching_up;
     }
 
-    /// Ends [`Self::postpone_requests`].
-    pub fn resume_requests(&mut self) {
-        self.behind_since = None;
-    }
-
     /// Returns whether a checkpoint is probably cheaper than the missing events. Peers can fake the evidence.
     pub fn is_behind(&self, now: Instant) -> bool {
         now - self.frontier_moved_at > BEHIND_TIMEOUT && self.is_group_far_ahead(now)
