@@ -14,6 +14,10 @@ use crate::wire::{CompactEvent, Frame, FrameStatus, Repair, Request, Section, Su
 
 const HISTORY_DURATION: Duration = Duration::from_secs(8);
 const MAX_HISTORY_BYTES: usize = 512 * 1024;
+/// Multiplies both limits once the frontier has stood still for [`STALL_TIMEOUT`]. On a flooded channel a checkpoint takes
+/// longer to fetch than the normal history lasts, and is useless without the frames since.
+const STALLED_HISTORY_FACTOR: u32 = 3;
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many of the members that find a fork send both sides unasked, on average.
 const FORK_ANNOUNCER_COUNT: f64 = 6.0;
 const MAX_PROMPT_REQUESTERS: usize = 8;
@@ -40,12 +44,13 @@ pub(super) struct FrameHistory {
 }
 
 impl FrameHistory {
-    fn push(&mut self, frame: HeardFrame) {
-        let now = frame.heard_at;
+    fn push(&mut self, frame: HeardFrame, is_stalled: bool) {
+        let (now, factor) = (frame.heard_at, if is_stalled { STALLED_HISTORY_FACTOR } else { 1 });
+        let (max_age, max_bytes) = (HISTORY_DURATION * factor, MAX_HISTORY_BYTES * factor as usize);
         self.byte_count += frame.get_size();
         self.frames.push_back(frame);
-        while let Some(oldest) = (self.frames)
-            .pop_front_if(|oldest| now - oldest.heard_at > HISTORY_DURATION || self.byte_count > MAX_HISTORY_BYTES)
+        while let Some(oldest) =
+            (self.frames).pop_front_if(|oldest| now - oldest.heard_at > max_age || self.byte_count > max_bytes)
         {
             self.byte_count -= oldest.get_size();
         }
@@ -100,7 +105,8 @@ impl Gossip {
         });
         let is_read = result != Err(WireError::UnknownEpoch);
         self.statistics.malformed_frames += u64::from(result.is_err());
-        self.history.push(HeardFrame { heard_at: now, peer, bytes: bytes.into(), is_read });
+        let is_stalled = now - self.frontier_moved_at > STALL_TIMEOUT;
+        self.history.push(HeardFrame { heard_at: now, peer, bytes: bytes.into(), is_read }, is_stalled);
         // A few frames of an unknown epoch more likely come from members that are behind.
         if !is_read && self.history.is_mostly_unread() {
             self.pool.far_ahead_at = Some(now);
