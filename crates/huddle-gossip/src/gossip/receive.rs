@@ -105,6 +105,7 @@ impl Gossip {
         });
         let is_read = result != Err(WireError::UnknownEpoch);
         self.statistics.malformed_frames += u64::from(result.is_err());
+        self.pool.request_deadlocked_events(now);
         let is_stalled = now - self.frontier_moved_at > STALL_TIMEOUT;
         self.history.push(HeardFrame { heard_at: now, peer, bytes: bytes.into(), is_read }, is_stalled);
         // A few frames of an unknown epoch more likely come from members that are behind.

@@ -2,6 +2,7 @@
 
 mod anchors;
 mod backoff;
+mod deadlock;
 mod forks;
 mod missing;
 mod orphans;
@@ -77,6 +78,7 @@ pub(crate) struct Pool {
     pub far_ahead_at: Option<Instant>,
     /// When this node last started or woke.
     pub fresh_since: Instant,
+    deadlock_checked_at: Instant,
     pub outputs: VecDeque<PoolOutput>,
 }
 
@@ -94,6 +96,7 @@ impl Pool {
             period: Duration::ZERO,
             far_ahead_at: None,
             fresh_since: Instant::default(),
+            deadlock_checked_at: Instant::default(),
             outputs: VecDeque::new(),
         }
     }

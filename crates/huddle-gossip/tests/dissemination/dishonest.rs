@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use huddle_consensus::Consensus;
 use huddle_gossip::wire::{CompactEvent, CompactTimestamp, Detail, ExplicitEvent, Frame, Section};
 use huddle_radio::{RadioConfig, RadioFault};
-use huddle_types::{Event, EventBody, EventId, PeerId};
+use huddle_types::{Event, EventBody, EventId, PeerId, VoterId};
 
 use crate::network::{GROUP, Network};
 use crate::{SECOND, assert_convergence, start_network};
@@ -151,4 +152,25 @@ fn a_member_that_has_verified_no_event_adopts_the_suspects_of_the_group() {
     let after = gossip.get_statistics();
     assert!(after.decoded_events > before.decoded_events + 20, "{before:?} {after:?}");
     assert_eq!(after.decoder_resets, before.decoder_resets);
+}
+
+#[test]
+fn a_member_that_restores_with_false_anchors_follows_the_group() {
+    const MEMBER_COUNT: u32 = 40;
+    let mut network = Network::new(MEMBER_COUNT, RadioConfig::default(), 1);
+    network.members[0].is_creating = false;
+    network.run_for(2 * SECOND);
+    let state = network.members[1].consensus.state().clone();
+    let mut anchors = network.members[1].gossip.export_anchors(&state.frontier);
+    // The last bytes describe the ancestry of the anchors.
+    anchors.iter_mut().rev().step_by(41).take(8).for_each(|byte| *byte ^= 1);
+    network.run_for(SECOND);
+    let member = &mut network.members[0];
+    member.gossip.restore(network.now, &network.roster, None, &state.frontier, &anchors);
+    member.consensus = Consensus::new(GROUP, network.roster.clone(), VoterId(MEMBER_COUNT), state);
+    let expected = network.members[1].consensus.state().frontier.clone();
+    network.run_for(10 * SECOND);
+    let frontier = &network.members[0].consensus.state().frontier;
+    assert!(frontier.iter().all(|(voter, sequence)| *sequence >= expected[voter]), "{frontier:?} {expected:?}");
+    assert!(network.members[0].gossip.get_statistics().rejected_events > 0, "the anchors must have been false");
 }
