@@ -40,7 +40,7 @@ use crate::clock::WallClock;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::presence::Progress;
-use crate::solicitations::SolicitationLimits;
+use crate::solicitations::{SolicitationLimits, is_catch_up_reply};
 use crate::tables::{LOCAL_STATE, LocalState};
 use crate::{Fault, Notification, Phase, TicketStore};
 
@@ -259,12 +259,22 @@ impl Engine {
 
     fn send_message(&mut self, recipient: Recipient, message: &Message) {
         let payload = codec::encode(message);
-        if self.call_hook(|hook, _| hook.filter_message(message)).unwrap_or(true)
+        if is_catch_up_reply(message) && !self.admit_reply(payload.len()) {
+            self.increment_counter("dropped_replies");
+        } else if self.call_hook(|hook, _| hook.filter_message(message)).unwrap_or(true)
             && self.link.admit_message(self.now, recipient, payload.len())
             && let Err(error) = self.link.send_message(self.now, recipient, &payload)
         {
             tracing::warn!(%error, "dropped an outgoing message");
         }
+    }
+
+    /// On a flooded channel a voter's replies queue ahead of its events, which a quorum may need.
+    fn admit_reply(&mut self, byte_count: usize) -> bool {
+        let (channel, voter_count) = (self.link.get_channel_estimate(), self.ledger.roster().voters.len());
+        !self.link.is_broadcast()
+            || !self.gossip.is_own_event_delayed(self.now)
+                && self.solicitations.admit_reply(self.now, byte_count, channel, voter_count)
     }
 
     fn send_gossip_frames(&mut self) {

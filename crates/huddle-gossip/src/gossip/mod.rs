@@ -288,6 +288,11 @@ impl Gossip {
         self.is_catching_up = is_catching_up;
     }
 
+    /// Returns whether this voter takes turns that no other voter cites in time, as when its frames wait for the channel.
+    pub fn is_own_event_delayed(&self, now: Instant) -> bool {
+        self.is_active && self.pool.table.get_voters().len() > 1 && self.pacer.find_overdue_event(now).is_some()
+    }
+
     /// Returns whether a checkpoint is probably cheaper than the missing events. Peers can fake the evidence.
     pub fn is_behind(&self, now: Instant) -> bool {
         now - self.frontier_moved_at > BEHIND_TIMEOUT && self.is_group_far_ahead(now)
