@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use huddle_types::{Event, EventBody, EventId, Payload, Signature, TimestampMs, VoterId, codec};
 use serde::{Deserialize, Serialize};
 
+use super::payload::{encode_payload, parse_payload};
 use super::{EpochTable, EpochTag, Reader, WireError, Writer};
 
 /// The bits that the creator's roster index and the low bits of its sequence share. A small group has a short period,
@@ -110,7 +111,7 @@ impl CompactEvent {
         let has_payload = self.payload != Payload::default();
         writer.write_flag(has_payload);
         if has_payload {
-            trailer.extend(codec::encode(&self.payload));
+            trailer.extend(encode_payload(&self.payload));
         }
         self.write_parents(&mut writer, voters)?;
         Some([&writer.finish(), &trailer, self.signature.0.as_slice()].concat())
@@ -153,7 +154,7 @@ impl CompactEvent {
             ABSOLUTE_TIMESTAMP => CompactTimestamp::Absolute(codec::decode_prefix(bytes)?),
             count => CompactTimestamp::Steps(count),
         };
-        let payload = if has_payload { codec::decode_prefix(bytes)? } else { Payload::default() };
+        let payload = if has_payload { parse_payload(bytes)? } else { Payload::default() };
         let signature = codec::decode_prefix(bytes)?;
         Ok(Self { epoch, voter, sequence, coin, timestamp, parents, payload, signature })
     }

@@ -32,7 +32,7 @@ impl Repair {
     /// The most symbols in one frame.
     pub const MAX_SYMBOLS: usize = 16;
     /// Events are coded in chunks of this length, so that a long event does not lengthen every symbol that covers it.
-    pub const CHUNK_BYTES: usize = 104;
+    pub const CHUNK_BYTES: usize = 105;
     /// Enough for the longest valid event.
     pub const MAX_CHUNKS: u8 = 32;
 }
