@@ -39,6 +39,11 @@ const ADAPTATION_TIME: Duration = Duration::from_secs(5);
 /// Over several hops a voter's feedback mostly repeats the period that it uses. That averages the period over the whole
 /// group; otherwise one end would create events faster than the other can relay them.
 const MULTI_HOP_OWN_WEIGHT: f64 = 0.25;
+/// The part of its phase error that a voter corrects per turn.
+const PHASE_GAIN: f64 = 0.15;
+/// A round trip is two link delays and the wait for the next turn.
+const DELAY_PER_ROUND_TRIP: f64 = 0.45;
+const MIN_SPREAD_PERIOD: f64 = 1.0;
 const TURNS_PER_FEEDBACK: u32 = 8;
 const MIN_LISTENER_FEEDBACK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SYMBOLS_PER_TURN: f64 = 12.0;
@@ -205,9 +210,24 @@ impl Pacer {
         self.turn_bytes = 0.0;
         self.update_rates(now);
         self.skip_past_turns(now);
+        self.spread_phase(now);
         self.turn_count = (self.turn_count + 1) % TURNS_PER_FEEDBACK;
         self.last_turn_at = now;
         (is_stale || self.period > ADAPTATION_TIME / 8 || self.turn_count == 2).then(|| self.get_own_feedback(now))
+    }
+
+    /// Moves the next turn away from a crowd of others. Turns crowd whenever the period grows, and then queue.
+    fn spread_phase(&mut self, now: Instant) {
+        // With a shorter period the link delay is not known well enough.
+        if self.period > self.round_trip.mul_f64(MIN_SPREAD_PERIOD) && self.unicast.is_none() {
+            let error = self.neighborhood.compute_phase_error(now, now + self.round_trip.mul_f64(DELAY_PER_ROUND_TRIP));
+            let shift = self.period.mul_f64(PHASE_GAIN * error.abs());
+            self.next_turn = if error > 0.0 {
+                self.next_turn + shift
+            } else {
+                self.next_turn.saturating_sub(shift).max(now + MIN_PERIOD)
+            };
+        }
     }
 
     /// Returns the feedback of a member without turns, if that is due and it may need more repair data than most.
