@@ -115,6 +115,10 @@ impl Peers {
         Some(self.peers.get(&self.bindings.get(&voter)?.0)?.heard_at)
     }
 
+    pub fn get_peer(&self, voter: VoterId) -> Option<PeerId> {
+        Some(self.bindings.get(&voter)?.0)
+    }
+
     pub fn is_voter_trusted(&self, voter: VoterId) -> bool {
         self.bindings.get(&voter).is_none_or(|&(peer, _)| self.is_trusted(peer))
     }

@@ -171,6 +171,11 @@ impl Link {
         directory.admit_message(now, recipient, airtime, topology)
     }
 
+    /// Records that `member` was in range as `peer` at `heard_at`, so that a message to it is not flooded.
+    pub fn record_neighbor(&mut self, heard_at: Instant, member: MemberId, peer: PeerId) {
+        self.router.record_neighbor(heard_at, member, peer);
+    }
+
     /// Sends a control message once. It is lost about as often as one datagram.
     pub fn send_message(&mut self, now: Instant, recipient: Recipient, payload: &[u8]) -> Result<(), LinkError> {
         check_length(payload, MAX_MESSAGE_BYTES)?;

@@ -174,6 +174,10 @@ impl Router {
         Ok(Disposition { is_delivered, forwarding })
     }
 
+    pub fn record_neighbor(&mut self, heard_at: Instant, member: MemberId, peer: PeerId) {
+        self.insert_route(member, Route { next_hop: member, peer, update_time: heard_at });
+    }
+
     pub fn remove_expired(&mut self, now: Instant) {
         self.limits.remove_expired(now);
         self.routes.retain(|_, route| now - route.update_time < ROUTE_TIMEOUT);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use huddle_link::{MemberId, Recipient};
-use huddle_types::{ChannelEstimate, Event, Item, PeerId, SignedEntries, codec};
+use huddle_types::{ChannelEstimate, Event, Item, PeerId, SignedEntries, Voter, codec};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -19,7 +19,7 @@ const UNREADABLE_ECHO_TIMEOUT: Duration = Duration::from_secs(2);
 const AIRTIME_SHARE: f64 = 0.2;
 /// The key, the signature and the link's header.
 const REQUEST_OVERHEAD_BYTES: usize = 112;
-/// How much likelier a voter that was just heard is to be asked than another.
+/// How much likelier a voter that was just heard is to be asked than another, and again one that is in range.
 const PRESENT_WEIGHT: u32 = 64;
 
 impl Engine {
@@ -74,11 +74,20 @@ impl Engine {
 
     fn choose_carrier(&mut self) -> Option<MemberId> {
         let others = self.ledger.roster().voters.iter().filter(|voter| voter.key != self.key);
-        let candidates: Vec<_> = others.map(|voter| (MemberId::from(&voter.key), self.get_last_heard(voter))).collect();
+        let candidates: Vec<_> = others.map(|voter| (voter, self.get_last_heard(voter))).collect();
         let latest = candidates.iter().filter_map(|&(_, heard_at)| heard_at).max();
         let cutoff = latest.map(|latest| latest.saturating_sub(3 * self.gossip.get_period()));
-        let get_weight = |&(_, heard_at): &(MemberId, _)| if heard_at >= cutoff { PRESENT_WEIGHT } else { 1 };
-        candidates.choose_weighted(&mut self.rng, get_weight).ok().map(|&(member, _)| member)
+        let find_neighbor =
+            |voter: &Voter| self.gossip.find_neighbor(voter.id).filter(|&(_, time)| Some(time) >= cutoff);
+        let get_weight = |&(voter, heard_at): &(&Voter, _)| {
+            PRESENT_WEIGHT.pow(u32::from(heard_at >= cutoff) + u32::from(find_neighbor(voter).is_some()))
+        };
+        let &(carrier, _) = candidates.choose_weighted(&mut self.rng, get_weight).ok()?;
+        let member = MemberId::from(&carrier.key);
+        if let Some((peer, heard_at)) = find_neighbor(carrier) {
+            self.link.record_neighbor(heard_at, member, peer);
+        }
+        Some(member)
     }
 
     /// Stops the retries for the entries of this account that `event` carries.

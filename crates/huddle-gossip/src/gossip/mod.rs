@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_types::{
-    ChannelEstimate, Epoch, Event, EventId, EventRef, ForkProof, Frontier, GroupId, Instant, Medium, Roster, Verifier,
-    VoterId,
+    ChannelEstimate, Epoch, Event, EventId, EventRef, ForkProof, Frontier, GroupId, Instant, Medium, PeerId, Roster,
+    Verifier, VoterId,
 };
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -330,6 +330,11 @@ impl Gossip {
     /// Returns when `voter` last had an event verified or was heard directly.
     pub fn get_last_heard(&self, voter: VoterId) -> Option<Instant> {
         self.pool.table.get_chain(voter)?.verified_at.max(self.pool.peers.get_heard_at(voter))
+    }
+
+    /// Returns the address of `voter` and when it was last heard, if it has ever been in range.
+    pub fn find_neighbor(&self, voter: VoterId) -> Option<(PeerId, Instant)> {
+        self.pool.peers.get_peer(voter).zip(self.pool.peers.get_heard_at(voter))
     }
 
     /// Returns how many present and retired voters this node keeps state for.
