@@ -21,18 +21,17 @@ fn run_sweep(scenarios: impl Iterator<Item = Scenario> + Send) -> Summary {
 }
 
 #[test]
-#[ignore = "takes minutes, and these seeds are known to stall: journal/campaign.md"]
 fn random_scenarios_of_40_and_80_members_keep_every_promise_and_converge() {
     run_sweep([generate_scenario(0, Some(80)), generate_scenario(1, Some(40))].into_iter());
 }
 
 #[test]
-fn random_faults_of_40_and_80_honest_members_on_the_default_radio_converge() {
-    run_sweep([generate_scenario(0, Some(80)), generate_scenario(1, Some(40))].into_iter().map(|scenario| Scenario {
+fn random_faults_of_24_to_80_honest_members_on_the_default_radio_converge() {
+    run_sweep((0..).zip([80, 40, 56, 32, 24]).map(|(seed, member_count)| Scenario {
         radio: RadioConfig::default(),
         byzantine: Vec::new(),
         scheduler: None,
-        ..scenario
+        ..generate_scenario(seed, Some(member_count))
     }));
 }
 

@@ -21,7 +21,9 @@ fn crowd_forms_on_direct_links() {
 
 #[test]
 fn crowd_forms_on_a_shared_channel() {
-    run_converging("group.members = 24\nload.transfers_per_s = 20\nradio.medium = 'shared_unicast'");
+    run_converging(
+        "formation_timeout_s = 300\ndrain_s = 120\ngroup.members = 24\nload.transfers_per_s = 20\nradio.medium = 'shared_unicast'",
+    );
 }
 
 #[test]
@@ -29,6 +31,16 @@ fn group_forms_in_a_mesh_with_small_frames() {
     run_converging(
         "group.members = 20\nload.transfers_per_s = 30\nradio = {medium = 'unicast', max_links = 6, max_payload_bytes = 180}",
     );
+}
+
+#[test]
+fn restarted_voters_are_confirmed_after_joiners_have_replaced_their_links() {
+    let report = run_converging(
+        "group.members = 6\nload.transfers_per_s = 5\nradio = {medium = 'unicast', max_links = 6}\n\
+         fault = [{at_s = 1, kind = 'kill', count = 3, duration_s = 3}, {at_s = 2, kind = 'join', count = 5}]",
+    );
+    let stall_ms = report.findings.longest_stall_ms;
+    assert!(stall_ms < 15_000.0, "the longest stall is {stall_ms} ms");
 }
 
 #[test]

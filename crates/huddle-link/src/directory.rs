@@ -20,6 +20,11 @@ const MAX_ASKED_NON_VOTER_COUNT: usize = 8;
 const NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(600);
 /// The links of a mesh change as members come and go.
 const MESH_LINK_TIMEOUT: Duration = Duration::from_secs(30);
+/// A relayed copy arrives at most this long after the direct one.
+const MAX_RELAY_DELAY: Duration = Duration::from_millis(500);
+/// How many members of a crowd fetch blobs from one node at a time, on its own link and on a shared channel.
+const MAX_SERVED_COUNTS: (usize, usize) = (24, 4);
+const SERVICE_TIMEOUT: Duration = Duration::from_millis(200);
 const BYPASS_PROBABILITY: f64 = 0.1;
 /// How long a neighbor that sent a request shares the airtime for requests.
 const REQUESTER_TIMEOUT: Duration = Duration::from_secs(8);
@@ -30,6 +35,8 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 const MESSAGE_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.1, burst_tokens: 0.25 };
 /// A crowd's requests count this many times, because the few voters that answer them also feed the crowd.
 const CROWD_COST_FACTOR: usize = 2;
+/// On a shared channel the factor grows with the crowd, because so does the checkpoint that each request leads to.
+const NON_VOTERS_PER_COST_FACTOR: usize = 12;
 /// A flood counts this many times. The relays have limits of their own.
 const FLOOD_COST_FACTOR: usize = 2;
 
@@ -48,10 +55,14 @@ impl Identity {
 #[derive(Default)]
 struct Neighbor {
     heard_at: Instant,
+    /// Whether a message of it has arrived through a relay since then, as when the link is lost.
+    is_bypassed: bool,
     member: Option<MemberId>,
     is_voter: Option<bool>,
     requested_at: Option<Instant>,
     reply_count: u8,
+    /// When it was last admitted to fetch a blob, or sent an urgent symbol.
+    served_at: Option<Instant>,
 }
 
 impl Neighbor {
@@ -60,7 +71,7 @@ impl Neighbor {
     }
 
     fn is_linked(&self, now: Instant, topology: Topology) -> bool {
-        !topology.has_hidden_voters() || now - self.heard_at < MESH_LINK_TIMEOUT
+        !self.is_bypassed && (!topology.has_hidden_voters() || now - self.heard_at < MESH_LINK_TIMEOUT)
     }
 }
 
@@ -78,7 +89,8 @@ impl Directory {
     }
 
     pub fn record_datagram(&mut self, now: Instant, peer: PeerId) {
-        self.neighbors.get_or_insert(now, peer).heard_at = now;
+        let neighbor = self.neighbors.get_or_insert(now, peer);
+        (neighbor.heard_at, neighbor.is_bypassed) = (now, false);
     }
 
     pub fn record_identity(&mut self, now: Instant, peer: PeerId, identity: Identity) {
@@ -88,6 +100,10 @@ impl Directory {
 
     /// Records a message that `peer` originated or relayed.
     pub fn record_message(&mut self, now: Instant, peer: PeerId, header: &MessageHeader) {
+        for (other, origin) in self.neighbors.iter_mut().filter(|(_, neighbor)| neighbor.member == Some(header.origin))
+        {
+            origin.is_bypassed |= other != peer && now - origin.heard_at > MAX_RELAY_DELAY;
+        }
         let neighbor = self.neighbors.get_or_insert(now, peer);
         neighbor.member = Some(header.get_last_hop());
         if header.origin == header.get_last_hop() && header.recipient.is_request() {
@@ -155,15 +171,21 @@ impl Directory {
         self.neighbors.values().filter(|neighbor| neighbor.is_voter == Some(is_voter)).count()
     }
 
+    /// Where most neighbors of a known role are non-voters, the others probably are too.
+    fn count_non_voters(&self) -> usize {
+        let (voter_count, non_voter_count) = (self.count_by_role(true), self.count_by_role(false));
+        if non_voter_count > voter_count { self.neighbors.len() - voter_count } else { non_voter_count }
+    }
+
     fn is_crowded(&self) -> bool {
         let voter_count = self.count_by_role(true);
-        (voter_count > 0 || self.is_voter) && self.count_by_role(false) > MAX_ASKED_NON_VOTER_COUNT.max(voter_count)
+        (voter_count > 0 || self.is_voter) && self.count_non_voters() > MAX_ASKED_NON_VOTER_COUNT.max(voter_count)
     }
 
     /// Returns whether a message to `recipient` may be sent, each copy of which takes `airtime`. All requesters together
     /// take a bounded part of a shared channel, or of each responder's link, and so do all non-voters' other messages.
     pub fn admit_message(&mut self, now: Instant, recipient: Recipient, airtime: Duration, topology: Topology) -> bool {
-        let (link_count, non_voter_count) = (self.neighbors.len(), self.count_by_role(false));
+        let (link_count, non_voter_count) = (self.neighbors.len(), self.count_non_voters());
         let is_recent = |neighbor: &&Neighbor| neighbor.requested_at.is_some_and(|at| now - at < REQUESTER_TIMEOUT);
         let (copy_count, other_count) = match recipient {
             Recipient::Requesters if self.medium == Medium::Unicast => return true,
@@ -176,7 +198,11 @@ impl Directory {
                 (1, non_voter_count)
             }
             Recipient::Member(_) => (link_count, non_voter_count),
-            _ if self.is_crowded() => (self.count_by_role(true), CROWD_COST_FACTOR * non_voter_count),
+            _ if self.is_crowded() => {
+                let factor =
+                    if self.medium == Medium::Unicast { 0 } else { non_voter_count / NON_VOTERS_PER_COST_FACTOR };
+                (self.count_by_role(true), CROWD_COST_FACTOR.max(factor) * non_voter_count)
+            }
             _ => (link_count, self.neighbors.values().filter(is_recent).count()),
         };
         let frame_count = if self.medium == Medium::Unicast {
@@ -194,6 +220,26 @@ impl Directory {
     /// Returns over how many neighbors' links all members' messages of the kind of `recipient` are spread.
     fn count_receivers(&self, recipient: Recipient) -> usize {
         if recipient.is_request() { 1 } else { self.count_by_role(true).max(1) }
+    }
+
+    /// Returns whether to serve a blob to `peer`. Shared by a whole crowd, the symbols would come so slowly that
+    /// every fetch timed out.
+    pub fn admit_fetch(&mut self, now: Instant, peer: PeerId) -> bool {
+        let is_served = |neighbor: &Neighbor| neighbor.served_at.is_some_and(|at| now - at < SERVICE_TIMEOUT);
+        if self.neighbors.get_mut(peer).is_some_and(|neighbor| is_served(neighbor)) {
+            return true;
+        }
+        let max_count = if self.medium == Medium::Unicast { MAX_SERVED_COUNTS.0 } else { MAX_SERVED_COUNTS.1 };
+        let is_admitted =
+            !self.is_crowded() || self.neighbors.values().filter(|neighbor| is_served(neighbor)).count() < max_count;
+        if is_admitted {
+            self.record_service(now, peer);
+        }
+        is_admitted
+    }
+
+    pub fn record_service(&mut self, now: Instant, peer: PeerId) {
+        self.neighbors.get_mut(peer).into_iter().for_each(|neighbor| neighbor.served_at = Some(now));
     }
 
     pub fn remove_expired(&mut self, now: Instant) {

@@ -131,6 +131,9 @@ impl Link {
                 let previous_bytes = self.statistics.sent_bytes;
                 self.send_packet(destination, Header::Symbol(header), &symbol);
                 if priority == Priority::Urgent {
+                    if let (Some(directory), Destination::Peer(peer)) = (&mut self.directory, destination) {
+                        directory.record_service(now, peer);
+                    }
                     self.statistics.sent_urgent_bytes += self.statistics.sent_bytes - previous_bytes;
                 }
             }
@@ -322,6 +325,11 @@ impl Link {
             (Header::SymbolRequest(request), _) if request.source != self.member => {
                 self.blob_client.handle_overheard_request(now, request);
                 Ok(())
+            }
+            (Header::SymbolRequest(_), _)
+                if self.directory.as_mut().is_some_and(|directory| !directory.admit_fetch(now, peer)) =>
+            {
+                Err(Rejection::RateLimited)
             }
             (Header::SymbolRequest(request), _) => {
                 self.blob_server.handle_request(

@@ -102,7 +102,7 @@ impl Gossip {
     pub fn new(config: GossipConfig, verifier: Arc<dyn Verifier>, channel: ChannelEstimate, now: Instant) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
         let mut pacer = Pacer::new(now, channel, rng.random());
-        pacer.unicast = (config.medium != Medium::Broadcast).then(|| UnicastPace::new(now));
+        pacer.unicast = (config.medium != Medium::Broadcast).then(|| UnicastPace::new(now, config.medium));
         Self {
             config,
             own_voter: None,

@@ -216,7 +216,9 @@ impl Unicast {
         // On a shared channel the frame overhead of pushes would cost more time than the wait for the next pull.
         *pulled_at = Some(now).filter(|_| !pull.needs_push && self.medium == Medium::Unicast);
         let mut is_incomplete = pull.epoch < pool.table.epochs.iter().next().map_or(0, |(epoch, _)| epoch);
-        let missing = iter_missing(pull, &pool.table).inspect(|event| is_incomplete |= event.is_none()).flatten();
+        let missing = iter_missing(pull, &pool.table).inspect(|event| is_incomplete |= event.is_none());
+        // What follows an event that is not supplied would not verify. In a mesh another neighbor may supply it.
+        let missing = missing.take_while(|event| event.is_some() || pull.needs_push).flatten();
         relay_queue.handle_pull(now, pacer.get_answer_time(), missing, max_bytes);
         if is_incomplete && !pull.needs_push && responder.is_empty() {
             responder.push_section(Section::Summary(pool.table.build_summary(Some(pull.epoch))));
@@ -387,10 +389,13 @@ impl Unicast {
             return;
         }
         self.topology_at = now;
-        let cutoff = self.puller.get_progress_time().saturating_sub(ABSENCE_TIMEOUT + 2 * pacer.get_period());
-        let is_present = |voter| {
-            pool.table.get_chain(voter).and_then(|chain| chain.verified_at).max(Some(self.roster_at)) >= Some(cutoff)
-        };
+        let timeout = ABSENCE_TIMEOUT + 2 * pacer.get_period();
+        let get_verified_time = |voter| pool.table.get_chain(voter).and_then(|chain| chain.verified_at);
+        if self.topology.is_sparse {
+            self.neighbors.remove_bypassed_claims(|voter| Some(get_verified_time(voter)?.saturating_sub(timeout)));
+        }
+        let cutoff = self.puller.get_progress_time().saturating_sub(timeout);
+        let is_present = |voter| get_verified_time(voter).max(Some(self.roster_at)) >= Some(cutoff);
         let topology = self.neighbors.compute_topology(pool.table.get_voters(), self.own_voter, is_present);
         if std::mem::replace(&mut self.topology, topology).is_mesh != topology.is_mesh && topology.is_sparse {
             self.hellos.restart_backoff();
@@ -483,12 +488,19 @@ impl Unicast {
     fn send_batch(&mut self, now: Instant, pool: &Pool, pacer: &Pacer) {
         let max_bytes = self.max_frame_bytes;
         let is_due = |neighbor: &Neighbor| neighbor.get_batch_time(max_bytes).is_some_and(|due| due <= now);
-        // In a crowd a voter that waits among the joiners would hold up all of them.
-        let is_deferred = |neighbor: &Neighbor| self.topology.is_crowded && !neighbor.is_voter(pool.table.get_voters());
+        // In a crowd a voter that waits among the joiners would hold up all of them. A joiner's requests come last,
+        // because what it pulls verifies at once and what it requests may not.
+        let is_joiner = |neighbor: &Neighbor| self.topology.is_crowded && !neighbor.is_voter(pool.table.get_voters());
+        let is_answer = |neighbor: &Neighbor| {
+            neighbor.get_answer_time().is_some_and(|due| due <= now)
+                && !(is_joiner(neighbor) && neighbor.relay_queue.get_due_time(max_bytes).is_some_and(|due| due <= now))
+        };
         let due = self.neighbors.peers.iter_mut().filter(|(_, neighbor)| is_due(neighbor));
-        let next = due.min_by_key(|(peer, neighbor)| (is_deferred(neighbor), **peer <= self.batch_peer));
+        let next = due.min_by_key(|(peer, neighbor)| {
+            (is_joiner(neighbor).then(|| is_answer(neighbor)), **peer <= self.batch_peer)
+        });
         let Some((&peer, neighbor)) = next else { return };
-        let is_answer = neighbor.get_answer_time().is_some_and(|due| due <= now);
+        let is_answer = is_answer(neighbor);
         let sections = if is_answer {
             neighbor.responder.take_sections(max_bytes.saturating_sub(Frame::HEADER_BYTES), now)
         } else {

@@ -108,6 +108,14 @@ impl Neighbors {
         }
     }
 
+    /// Treats as non-voters the neighbors that were last heard before `get_cutoff` of their voter. Their events arrive
+    /// through relays, so their links are lost.
+    pub fn remove_bypassed_claims(&mut self, get_cutoff: impl Fn(VoterId) -> Option<Instant>) {
+        for Neighbor { voter, heard_at, .. } in self.peers.values_mut() {
+            voter.take_if(|voter| Some(*heard_at) < get_cutoff(*voter));
+        }
+    }
+
     /// Drops the non-voters that were last heard before `cutoff`.
     pub fn remove_silent(&mut self, cutoff: Instant, voters: &[VoterId]) {
         self.peers.retain(|_, neighbor| neighbor.heard_at >= cutoff || neighbor.is_voter(voters));

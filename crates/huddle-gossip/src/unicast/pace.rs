@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_types::{ChannelEstimate, Instant};
+use huddle_types::{ChannelEstimate, Instant, Medium};
 
 use super::neighbors::Topology;
 
@@ -29,6 +29,7 @@ const MAX_CROWDED_POSTPONEMENT: Duration = Duration::from_secs(2);
 
 /// `channel` arguments describe this node's own share. Byte counts include the overhead of each frame.
 pub(crate) struct UnicastPace {
+    is_shared: bool,
     topology: Topology,
     is_voter: bool,
     /// Whether no repair data is expected, so that a missing event is requested without waiting for it.
@@ -40,13 +41,14 @@ pub(crate) struct UnicastPace {
     extra_bytes: f64,
     pub verified_count: u32,
     turn_at: Instant,
-    /// When the frames sent so far fit within [`MAX_OVERLOAD`].
+    /// When the frames sent so far fit within the overload that is allowed.
     pub drained_at: Instant,
 }
 
 impl UnicastPace {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, medium: Medium) -> Self {
         Self {
+            is_shared: medium == Medium::SharedUnicast,
             topology: Topology::default(),
             is_voter: false,
             is_uncoded: false,
@@ -88,6 +90,16 @@ impl UnicastPace {
         self.topology.copy_count.max(1) as u32
     }
 
+    fn get_max_overload(&self, is_copy: bool) -> f64 {
+        match (self.is_shared, self.topology.is_crowded) {
+            // The events that a crowd pulls then displace turns, so the voters cannot outrun it.
+            (true, true) => 1.0,
+            // The period is the voters' mean, so a busy payer uses what the others leave of their shares.
+            (true, false) if is_copy => MAX_OVERLOAD.max(f64::from(self.count_copies()).sqrt()),
+            _ => MAX_OVERLOAD,
+        }
+    }
+
     pub(super) fn record_frame(
         &mut self,
         now: Instant,
@@ -95,7 +107,7 @@ impl UnicastPace {
         channel: &ChannelEstimate,
         period: Duration,
     ) {
-        let cost = channel.get_frame_interval(byte_count as f64).div_f64(MAX_OVERLOAD);
+        let cost = channel.get_frame_interval(byte_count as f64).div_f64(self.get_max_overload(is_copy));
         let drained_at = self.drained_at.max(now.saturating_sub(period)) + cost;
         if is_copy {
             self.copy_bytes += byte_count as f64 + channel.frame_overhead_bytes;

@@ -7,8 +7,8 @@ const MAX_HIDDEN_FACTOR: f64 = 4.0;
 
 /// So few neighbors can all be non-voters, and flooding among them costs little.
 const MAX_SPARSE_NEIGHBOR_COUNT: usize = 3;
-/// Radios that form meshes hold about this many links at most.
-const MAX_MESH_LINK_COUNT: usize = 8;
+/// Radios that form meshes hold about 6 links, and a link that was replaced still counts for a minute.
+const MAX_MESH_LINK_COUNT: usize = 12;
 /// With unicast links to this fraction of the voters, the rest are more likely absent than out of range.
 const MIN_LINKED_FRACTION: f64 = 0.7;
 
