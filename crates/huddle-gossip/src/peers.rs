@@ -16,7 +16,7 @@ const BINDING_TIMEOUT: Duration = Duration::from_secs(3);
 const AUDITS_PER_STRIKE: u32 = 64;
 const MAX_STRIKES: u32 = 10;
 const MUTING_DURATION: Duration = Duration::from_secs(300);
-/// A forker is exposed before it has sent conflicting encodings of this many events.
+/// Near a roster change this node may derive another encoding than the creator of an event did.
 const MAX_CONFLICT_COUNT: usize = 4;
 const CONFLICT_DURATION: Duration = Duration::from_secs(30);
 const ACCUSATION_DURATION: Duration = Duration::from_secs(10);
@@ -143,8 +143,8 @@ impl Peers {
         self.peers.entry(peer).and_modify(|peer| peer.muted_until = now + MUTING_DURATION);
     }
 
-    /// Records that `peer` sent two encodings of its own event `id`. Unless both verify, that is no provable fork, but
-    /// it spoils the symbols of honest members in the same way.
+    /// Records that `peer` sent two encodings of its own event `id`. That is no provable fork, but it spoils
+    /// the symbols of honest members like one.
     pub fn record_conflict(&mut self, now: Instant, peer: PeerId, id: EventId) {
         let Some(Peer { conflicts, .. }) = self.peers.get_mut(&peer) else { return };
         conflicts.retain(|&(other, time)| other != id && now - time < CONFLICT_DURATION);

@@ -151,6 +151,17 @@ fn a_fork_whose_sides_reach_different_members_is_exposed() {
     }
 }
 
+#[test]
+fn a_forker_whose_first_forks_nobody_heard_is_exposed() {
+    for behavior in ["equivocate", "collude", "fork_bomb"] {
+        let attack = format!("byzantine=[{{behavior='{behavior}',at_s=2}}]");
+        let outage = "fault=[{kind='disconnect',count=3,at_s=1,duration_s=10}]";
+        let report =
+            simulate_scenario(&["group.members=4", "duration_s=45", "load.transfers_per_s=1", outage, &attack]);
+        assert_eq!(report.findings.exposed_count, 1, "{report}");
+    }
+}
+
 /// Sends, once, an event that conflicts with an own event that was ordered long before.
 struct LateFork {
     has_sent: bool,

@@ -279,12 +279,15 @@ impl Pool {
         })
     }
 
-    /// Returns whether `orphan` differs from a verified event with its id, or from one that its sender sent before.
+    /// Returns whether `orphan` has the signature, but not the bytes, of a verified event or of one that its sender sent
+    /// before. Another signature may be a fork, whose signer must stay audible until it is proven.
     fn has_other_encoding(&self, orphan: &Orphan) -> bool {
         let unverified = self.orphans.get(orphan.id).iter().chain(&self.mismatched);
         let earlier = unverified.filter(|held| (held.id, held.origin) == (orphan.id, orphan.origin));
         let verified = self.table.get_records(orphan.id).iter().map(|record| &record.compact);
-        verified.chain(earlier.map(|held| &held.compact)).any(|compact| compact.is_some() && *compact != orphan.compact)
+        let mut encodings = verified.chain(earlier.map(|held| &held.compact)).flatten();
+        encodings
+            .any(|bytes| bytes.ends_with(&orphan.event.get_signature().0) && Some(bytes) != orphan.compact.as_ref())
     }
 
     fn is_duplicate(&self, orphan: &Orphan) -> bool {

@@ -93,8 +93,11 @@ fn a_voter_that_keeps_sending_a_second_encoding_is_muted() {
     let mut network = start_network_with_withholder(7);
     for index in 0..8 {
         let valid = build_next_frame(&mut network);
-        let mut frames = [valid.clone(), valid];
-        *frames[index % 2].last_mut().unwrap() ^= 1;
+        let epochs = network.members[0].gossip.get_epochs();
+        let mut event = CompactEvent::parse(&mut &valid[1..], epochs).unwrap();
+        event.coin = !event.coin;
+        let mut frames = [[&valid[..1], &event.encode(epochs).unwrap()].concat(), valid];
+        frames.rotate_left(index % 2);
         for member in &mut network.members[1..] {
             frames.iter().for_each(|frame| member.gossip.handle_frame(network.now, PeerId(0), frame));
         }
