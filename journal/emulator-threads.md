@@ -22,3 +22,15 @@ thread wakes only for its own. Frames more than 2 s late are now dropped, which 
 
 Faults and statistics are methods of the in-process handle. A network control protocol was left out: both of its users
 embed the emulator, and an unauthenticated port that can partition a test is a liability.
+
+## Bundles replace the threads
+
+At 50 nodes per core one `sendto` per delivery was still too much: in a burst the delivery threads shared the cores with
+dozens of runnable nodes, ran 2 s late and dropped frames. But the model knows every delivery one latency ahead. So the
+emulator now sends a station all its scheduled frames in one datagram, 20 to 50 ms early, and the station holds them
+until they are due. One delivery thread suffices, and a late one does not change the spacing of arrivals, from which the
+link estimates the bitrate.
+
+In profiles of 60 nodes in two groups at 0.5 transfers/s, the delivery thread fell from 13% of the busy time to about 2%.
+One datagram per machine with a local fan-out would save more across machines, and was not built: it needs a second
+relay on every machine, for at most those 2%.

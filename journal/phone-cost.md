@@ -89,3 +89,22 @@ Not tried, with their shares of the profile: caching decompressed keys (under 2%
 1%), serializing hashes as slices (under 1%), fewer allocations (7%) and fewer disk writes. Retaining ordered events
 without their parents' hashes is the largest saving of memory left, but a node could then not serve whole hashes for
 an event whose parents it has pruned.
+
+## Timers on the receive thread
+
+A busy node woke its timer thread for every deadline and to rearm it, and its receive thread twice per batch. Now the
+receive thread, while frames are dense, does one timed wait per batch and runs the timers itself.
+
+Each of four 4-core machines ran each variant once, in rotated order: 60 nodes in two groups at 0.5 transfers/s. The
+cells are medians of whole-machine figures. The machines' speed drifted by more than the differences in CPU time, so only
+the context switches are conclusive.
+
+| Variant | Context switches/s | Cores, median and range |
+| --- | --- | --- |
+| Before (5f53954) | 12,250 | 0.75, 0.59 to 0.96 |
+| Bundles from the emulator | 10,210 | 0.83, 0.67 to 1.09 |
+| Those and timers on the receive thread (865908f) | 8,250 | 0.75, 0.69 to 0.83 |
+| Those and 1 ms of timer slack, not kept | 7,470 | 0.64, 0.53 to 0.68 |
+
+The change first broke the detection of pauses. The timer thread had usually run before the receive thread after
+SIGCONT; now the engine read stale frames first and took them for recent ones. A fault run on real machines found it.
