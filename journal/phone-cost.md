@@ -104,7 +104,9 @@ the context switches are conclusive.
 | Before (5f53954) | 12,250 | 0.75, 0.59 to 0.96 |
 | Bundles from the emulator | 10,210 | 0.83, 0.67 to 1.09 |
 | Those and timers on the receive thread (865908f) | 8,250 | 0.75, 0.69 to 0.83 |
-| Those and 1 ms of timer slack, not kept | 7,470 | 0.64, 0.53 to 0.68 |
+| Those and 1 ms of timer slack (chosen) | 7,470 | 0.64, 0.53 to 0.68 |
 
-The change first broke the detection of pauses. The timer thread had usually run before the receive thread after
+The slack used less CPU time than the row above it on all four machines, both under load and during formation.
+
+Moving the timers first broke the detection of pauses. The timer thread had usually run before the receive thread after
 SIGCONT; now the engine read stale frames first and took them for recent ones. A fault run on real machines found it.

@@ -23,6 +23,7 @@ use crate::proof_carrier::ProofCarrier;
 use crate::quota::enforce_quota;
 use crate::runtime::Runtime;
 use crate::ticket_file::TicketFile;
+use crate::timer::allow_timer_slack;
 use crate::transport::{NextRead, Transport};
 
 /// Minimum time between periodic quota checks. They run after an engine's timer, so they cause no wake-up.
@@ -292,7 +293,11 @@ impl Device {
 impl Workers {
     fn spawn_thread(&self, name: &str, run: fn(&Device)) -> Result<()> {
         let device = self.device.clone();
-        let thread = thread::Builder::new().name(name.into()).spawn(move || run(&device)).map_err(Error::Thread)?;
+        let run_with_slack = move || {
+            allow_timer_slack();
+            run(&device);
+        };
+        let thread = thread::Builder::new().name(name.into()).spawn(run_with_slack).map_err(Error::Thread)?;
         self.threads.lock().push(thread);
         Ok(())
     }

@@ -76,3 +76,11 @@ impl Timer {
         self.timer_thread.notify_one();
     }
 }
+
+/// Lets the kernel wake the calling thread up to 1 ms late, together with another timer (`journal/phone-cost.md`).
+pub(crate) fn allow_timer_slack() {
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    if let Err(error) = rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1_000_000)) {
+        tracing::debug!(%error, "failed to set the timer slack");
+    }
+}
