@@ -154,6 +154,7 @@ impl<'a> GroupCheck<'a> {
                     .get(&device)?
                     .audit
                     .as_ref()
+                    .filter(|audit| audit.observed_since_s <= transfer.time_s)
                     .map(|_| ((self.plan.scenario.get_end_s() - transfer.time_s) * 1e6) as u64),
             });
             let window = &mut windows_us[((transfer.time_s - load_start_s) / WINDOW_S) as usize];

@@ -97,6 +97,8 @@ pub(super) struct Audit {
     pub head: LogHead,
     /// Whether the node has yet to fetch part of the log, which may hold entries of its own.
     pub has_gap: bool,
+    /// When its shard last started. A transfer that fell due earlier has no latency at this member unless it was reported.
+    pub observed_since_s: f64,
     /// The statement file, from one member of each group.
     pub statement: Option<String>,
     pub violations: Vec<String>,

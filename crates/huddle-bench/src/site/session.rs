@@ -92,7 +92,8 @@ impl Session {
         }
         let statement = if self.is_statement_source() { self.client.export_statement().await.ok() } else { None };
         let (statement, has_gap) = (statement.map(|view| view.file), status.missing_entry_count > 0);
-        Ok(Audit { phase: status.phase, head: status.log_head, has_gap, statement, violations })
+        let observed_since_s = self.shard.started_s;
+        Ok(Audit { phase: status.phase, head: status.log_head, has_gap, observed_since_s, statement, violations })
     }
 
     /// Waits until the stream has delivered the node's whole history, so that the member's entries cover any status
