@@ -136,7 +136,7 @@ impl CatchUp {
 
     /// Notes that the store saved a block.
     pub fn handle_block(&mut self, context: &mut Context) {
-        self.checkpoint_server.handle_block(context);
+        self.checkpoint_server.handle_block(context, &mut self.shared);
     }
 
     /// Processes a neighbor's message.
@@ -144,7 +144,7 @@ impl CatchUp {
         match message {
             Message::Request(request) => {
                 if !self.is_catching_up() || request.responder_count >= MIN_LAGGING_RESPONDER_COUNT {
-                    self.checkpoint_server.handle_request(context, &mut self.shared, sender.peer, request);
+                    self.checkpoint_server.handle_request(context, &mut self.shared, sender, request);
                 }
                 if let Some(client) = &mut self.checkpoint_client {
                     client.handle_overheard_request(context, sender.peer, request);

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use huddle_ledger::Ledger;
 use huddle_link::{Link, Recipient};
@@ -15,6 +16,10 @@ use serde::{Deserialize, Serialize};
 use crate::Message;
 use crate::wire::SignatureBlob;
 
+/// A little below 1 Mbit/s, so that the error of the estimate changes no timer there.
+const REFERENCE_BYTES_PER_S: f64 = 110_000.0;
+const MAX_SLOWDOWN: f64 = 8.0;
+
 /// The parts of a node that one call of [`CatchUp`](crate::CatchUp) uses.
 pub struct Context<'a> {
     /// The time of the call.
@@ -27,6 +32,14 @@ pub struct Context<'a> {
     pub ledger: Option<&'a Ledger>,
     /// Returns the unverified signatures of a checkpoint that the node overheard in the voters' events.
     pub find_overheard_signatures: &'a dyn Fn(&Checkpoint) -> SignatureBlob,
+}
+
+impl Context<'_> {
+    /// Lengthens `duration`, which suits a channel of 1 Mbit/s or more, in proportion to a slower channel's airtime.
+    pub fn scale_duration(&self, duration: Duration) -> Duration {
+        let slowdown = REFERENCE_BYTES_PER_S / self.link.get_channel_estimate().bytes_per_s;
+        duration.mul_f64(slowdown.clamp(1.0, MAX_SLOWDOWN))
+    }
 }
 
 /// An output of [`CatchUp::poll_output`](crate::CatchUp::poll_output).

@@ -80,6 +80,8 @@ pub struct Progress {
 impl Progress {
     /// Requesting this many events costs about as much time and airtime as a checkpoint.
     const MAX_REPLAYED_EVENT_COUNT: u64 = 640;
+    /// The same for a non-voter on a broadcast medium, whose checkpoint delays no election.
+    const MAX_NON_VOTER_EVENT_COUNT: u64 = 240;
     /// A small group has a small checkpoint, so each of its blocks counts as at least this many events.
     const MIN_BLOCK_COST: usize = 24;
 
@@ -94,9 +96,10 @@ impl Progress {
     }
 
     /// Returns whether gossip cannot cheaply close the distance to `peer`. A block has about one event per voter.
-    pub(crate) fn is_far_behind(self, peer: Self, voter_count: usize) -> bool {
-        peer.height.saturating_sub(self.height).saturating_mul(voter_count.max(Self::MIN_BLOCK_COST) as u64)
-            > Self::MAX_REPLAYED_EVENT_COUNT
+    pub(crate) fn is_far_behind(self, peer: Self, voter_count: usize, prefers_checkpoint: bool) -> bool {
+        let max_count =
+            if prefers_checkpoint { Self::MAX_NON_VOTER_EVENT_COUNT } else { Self::MAX_REPLAYED_EVENT_COUNT };
+        peer.height.saturating_sub(self.height).saturating_mul(voter_count.max(Self::MIN_BLOCK_COST) as u64) > max_count
             || peer.epoch > self.epoch.saturating_add(1)
             || (peer.is_closed && !self.is_closed)
     }

@@ -12,7 +12,7 @@ use crate::Ledger;
 /// A voter is suspended once both spans have passed. The time dominates on a fast channel, the blocks on a slow one.
 const SUSPENSION: Silence = Silence { block_count: 8, duration_ms: 4000 };
 /// The same for a voter that has no ordered event yet, and may still be applying the blocks that admitted it.
-const NEWCOMER_SUSPENSION: Silence = Silence { block_count: 12, duration_ms: 6000 };
+const NEWCOMER_SUSPENSION: Silence = Silence { block_count: 20, duration_ms: 10_000 };
 /// From here on a voter no longer counts as live when additions are sized.
 const UNRESPONSIVE: Silence = Silence { block_count: 3, duration_ms: 1500 };
 /// Each `Resume` costs the group an epoch, so an account gets one per interval of block time after an initial burst.

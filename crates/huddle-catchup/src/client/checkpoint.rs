@@ -28,6 +28,8 @@ const SERVICE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DEADLINE_EXTENSION_COUNT: u32 = 10;
 /// After this many failures a client no longer relies on a neighbor's survey, which the servers may have ignored.
 const MAX_SHARED_SURVEY_COUNT: u32 = 3;
+/// At most this many overheard requests in a row replace an own one, so that a flood cannot suppress it.
+const MAX_SKIPPED_REQUEST_COUNT: u32 = 12;
 const MAX_COUNTED_CLIENTS: usize = 24;
 /// An offer that arrives sooner after the start waited in the socket while the process was suspended.
 const MIN_OFFER_DELAY: Duration = Duration::from_millis(15);
@@ -40,6 +42,7 @@ pub(crate) struct CheckpointClient {
     start_time: Instant,
     buffer_start: Instant,
     pub needs_checkpoint: bool,
+    prefers_checkpoint: bool,
     /// Up to [`MAX_COUNTED_CLIENTS`] neighbors that are catching up too.
     pub other_clients: BTreeSet<PeerId>,
     /// The count of the last request that was not a survey.
@@ -52,6 +55,7 @@ pub(crate) struct CheckpointClient {
     interval_factor: f64,
     /// Whether the last request has had no offer from a member that is up to date.
     is_unanswered: bool,
+    skipped_request_count: u32,
     offers: Offers,
     /// The client decides nothing before this time, so that it has several offers to compare.
     survey_end: Option<Instant>,
@@ -71,6 +75,7 @@ impl CheckpointClient {
             start_time: now,
             buffer_start,
             needs_checkpoint: false,
+            prefers_checkpoint: false,
             other_clients: BTreeSet::new(),
             responder_count: shared.initial_responder_count,
             last_survey_time: None,
@@ -78,6 +83,7 @@ impl CheckpointClient {
             request_time: now,
             interval_factor: 1.0,
             is_unanswered: false,
+            skipped_request_count: 0,
             offers: Offers::default(),
             survey_end: None,
             first_offer_time: None,
@@ -114,8 +120,17 @@ impl CheckpointClient {
         let is_equivalent = other.progress.map(|progress| progress.epoch)
             <= context.ledger.map(|ledger| ledger.roster().epoch)
             && other.buffered_ms <= to_milliseconds(context.now - self.buffer_start + REQUEST_INTERVALS.0);
-        if !self.is_unanswered && !self.is_survey_due && (is_equivalent || self.transfer.is_some()) {
-            self.request_time = self.request_time.max(context.now + REQUEST_INTERVALS.1.mul_f64(self.interval_factor));
+        let is_replaced = if self.is_unanswered {
+            // On unicast media the offers go only to the requesters.
+            is_equivalent && other.responder_count >= self.responder_count && context.link.is_broadcast()
+        } else {
+            is_equivalent || self.transfer.is_some()
+        };
+        if is_replaced && !self.is_survey_due && self.skipped_request_count < MAX_SKIPPED_REQUEST_COUNT {
+            let interval = if self.is_unanswered { REQUEST_INTERVALS.0 } else { REQUEST_INTERVALS.1 };
+            let time = context.now + context.scale_duration(interval).mul_f64(self.interval_factor);
+            self.skipped_request_count += u32::from(time - self.request_time > interval / 2);
+            self.request_time = self.request_time.max(time);
         }
     }
 
@@ -143,13 +158,14 @@ impl CheckpointClient {
         if let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.is_fetching()) {
             let result = transfer.handle_blob(shared, id, bytes);
             transfer.adopt_overheard_signatures(context, shared, |each| self.trust.check_endorsement(each));
-            self.extend_deadline(context.now);
+            self.extend_deadline(context);
             result.unwrap_or_else(|failure| self.handle_failure(context, shared, failure));
         }
     }
 
-    fn extend_deadline(&mut self, now: Instant) {
-        self.transfer_deadline = now + SERVICE_TIMEOUT / 4 * (3 + self.failure_count.min(MAX_DEADLINE_EXTENSION_COUNT));
+    fn extend_deadline(&mut self, context: &Context) {
+        let timeout = SERVICE_TIMEOUT / 4 * (3 + self.failure_count.min(MAX_DEADLINE_EXTENSION_COUNT));
+        self.transfer_deadline = context.now + context.scale_duration(timeout);
     }
 
     fn handle_failure(&mut self, context: &mut Context, shared: &mut Shared, failure: Failure) {
@@ -163,18 +179,18 @@ impl CheckpointClient {
         }
         // The usual cause of a first timeout is a server that left, and the other offers are still good.
         if is_forged || self.failure_count > 0 {
-            self.start_survey(context.now);
+            self.start_survey(context);
         } else {
             (self.failure_count, self.request_time) = (1, context.now);
         }
     }
 
-    fn start_survey(&mut self, now: Instant) {
+    fn start_survey(&mut self, context: &Context) {
         self.failure_count += 1;
         self.is_survey_due = true;
-        self.extend_deadline(now);
-        self.request_time = now;
-        self.survey_end = Some(now + SURVEY_DURATION);
+        self.extend_deadline(context);
+        self.request_time = context.now;
+        self.survey_end = Some(context.now + context.scale_duration(SURVEY_DURATION));
     }
 
     fn abandon_transfer(&mut self, link: &mut Link) {
@@ -191,9 +207,17 @@ impl CheckpointClient {
     /// Does what is due, and returns the output with which catch-up ends.
     pub fn advance(&mut self, context: &mut Context, shared: &mut Shared) -> Result<Option<Output>> {
         self.offers.remove_expired(context.now);
+        self.transfer_deadline = self.transfer_deadline.max(self.start_time + context.scale_duration(SERVICE_TIMEOUT));
+        self.prefers_checkpoint = context.link.is_broadcast()
+            && context.ledger.is_some_and(|ledger| ledger.roster().find_voter_by_key(&shared.key).is_none());
+        // Gossip may have overtaken the checkpoint meanwhile.
+        let own_height = context.ledger.map(get_obsolete_height);
+        if self.transfer.as_ref().is_some_and(|transfer| Some(transfer.height) <= own_height) {
+            self.abandon_transfer(context.link);
+        }
         if self.survey_end.take_if(|time| *time <= context.now).is_some() {
             let choice = self.offers.choose_checkpoint(&self.get_requirements(context));
-            if self.transfer.as_ref().is_some_and(|transfer| Some(transfer.digest) != choice) {
+            if self.transfer.as_ref().is_some_and(|transfer| Some((transfer.digest, transfer.height)) != choice) {
                 self.abandon_transfer(context.link);
             }
         }
@@ -242,7 +266,7 @@ impl CheckpointClient {
             && context.ledger.is_some_and(|ledger| {
                 // A stalled group makes no checkpoint, but its members hold all events above their certified one.
                 let own = Progress::from_ledger(ledger);
-                let needs_checkpoint = own.is_far_behind(peer, ledger.roster().voters.len())
+                let needs_checkpoint = own.is_far_behind(peer, ledger.roster().voters.len(), self.prefers_checkpoint)
                     || self.has_replay_failed(own) && peer.height > own.height;
                 !needs_checkpoint
                     || (self.offers.is_group_stalled() && !self.offers.has_certified_above(get_obsolete_height(ledger)))
@@ -276,14 +300,14 @@ impl CheckpointClient {
             // No chain leads to a roster that a peer invented. Any other transfer continues if the survey supports it.
             let is_unendorsed =
                 !is_endorsed && self.transfer.as_ref().is_some_and(|transfer| transfer.certificate.is_some());
-            return if is_unendorsed { self.reject_transfer(context, shared) } else { self.start_survey(context.now) };
+            return if is_unendorsed { self.reject_transfer(context, shared) } else { self.start_survey(context) };
         }
         let requirements = self.get_requirements(context);
         if self.transfer.is_none()
-            && let Some(digest) = self.offers.choose_checkpoint(&requirements)
+            && let Some((digest, height)) = self.offers.choose_checkpoint(&requirements)
         {
-            self.transfer = Some(Transfer::new(digest));
-            self.extend_deadline(context.now);
+            self.transfer = Some(Transfer::new(digest, height));
+            self.extend_deadline(context);
         }
         if let Some(transfer) = &mut self.transfer
             && let Err(failure) =
@@ -344,7 +368,7 @@ impl CheckpointClient {
             self.offers.exclude_peer(sender.peer);
         }
         self.abandon_transfer(context.link);
-        self.start_survey(context.now);
+        self.start_survey(context);
     }
 
     fn send_request(&mut self, context: &Context, shared: &mut Shared) {
@@ -365,10 +389,11 @@ impl CheckpointClient {
             self.offers.readmit_peers();
         }
         let responder_count = if is_survey { Responders::MAX_COUNT } else { self.responder_count };
-        self.is_unanswered = true;
+        (self.is_unanswered, self.skipped_request_count) = (true, 0);
         let interval = if elapsed < SLOW_REQUEST_DELAY { REQUEST_INTERVALS.0 } else { SLOW_REQUEST_INTERVAL };
         self.interval_factor = shared.rng.random_range(1.0..1.5);
-        self.request_time = context.now + interval.mul_f64(self.interval_factor);
+        let crowd_factor = 1.0 + self.other_clients.len() as f64 / MAX_COUNTED_CLIENTS as f64;
+        self.request_time = context.now + context.scale_duration(interval).mul_f64(self.interval_factor * crowd_factor);
         shared.send_message(Recipient::Neighbors, Message::Request(self.create_request(context, responder_count)));
     }
 

@@ -102,7 +102,7 @@ impl Offers {
     }
 
     /// Returns the usable checkpoint that most peers offer.
-    pub fn choose_checkpoint(&self, requirements: &Requirements) -> Option<Digest> {
+    pub fn choose_checkpoint(&self, requirements: &Requirements) -> Option<(Digest, Height)> {
         let usable = self.iter_checkpoints().filter(|(received, offered)| {
             let is_fresh = subtract_milliseconds(received.undelayed_time, offered.required_buffer_ms)
                 >= Some(requirements.buffer_start);
@@ -118,6 +118,6 @@ impl Offers {
         let supported = ranked.filter(|(support, _)| !requirements.needs_support || 3 * support >= self.latest.len());
         let best = supported
             .min_by_key(|(support, offered)| Reverse((*support, offered.signatures.is_some(), offered.height)));
-        best.map(|(_, offered)| offered.digest)
+        best.map(|(_, offered)| (offered.digest, offered.height))
     }
 }

@@ -151,7 +151,7 @@ impl Requester {
             }
         }
         if self.is_send_due(context.now) {
-            self.send_query(context.now, shared);
+            self.send_query(context, shared);
         }
         None
     }
@@ -193,7 +193,7 @@ impl Requester {
         task.send_time = now;
     }
 
-    fn send_query(&mut self, now: Instant, shared: &mut Shared) {
+    fn send_query(&mut self, context: &Context, shared: &mut Shared) {
         let Some(task) = &mut self.task else { return };
         let priority = task.query.get_priority();
         if task.responder_count == Responders::MAX_COUNT {
@@ -204,8 +204,10 @@ impl Requester {
             .saturating_mul(2)
             .clamp(shared.initial_responder_count.max(self.first_responder_count), Responders::MAX_COUNT);
         let interval = if priority == Priority::Urgent { URGENT_RETRY_INTERVAL } else { SPARE_RETRY_INTERVAL };
-        task.send_time =
-            now + interval.mul_f64(shared.rng.random_range(1.0..1.5) * BACKOFF_FACTOR.powi(task.attempt_count));
+        task.send_time = context.now
+            + context
+                .scale_duration(interval)
+                .mul_f64(shared.rng.random_range(1.0..1.5) * BACKOFF_FACTOR.powi(task.attempt_count));
         task.attempt_count = (task.attempt_count + 1).min(MAX_BACKOFF_COUNT);
         let responders = Responders { offset: task.digest.to_offset(), count: task.responder_count };
         shared.send_message(Recipient::Neighbors, Message::Query(responders, task.query.clone()));

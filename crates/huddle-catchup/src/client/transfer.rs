@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use huddle_link::{BlobId, Link, Priority, Sender};
 use huddle_store::{CertifiedState, CheckpointState};
-use huddle_types::{Certificate, Checkpoint, MAX_VOTERS, PeerId, Signature, codec};
+use huddle_types::{Certificate, Checkpoint, Height, MAX_VOTERS, PeerId, Signature, codec};
 
 use super::offers::Offers;
 use crate::Context;
@@ -68,6 +68,8 @@ impl<T> Part<T> {
 
 pub(super) struct Transfer {
     pub digest: Digest,
+    /// As its first source claims.
+    pub height: Height,
     state: Part<StateBlob>,
     /// The dictionary of the state being fetched.
     dictionary: Dictionary,
@@ -78,9 +80,10 @@ pub(super) struct Transfer {
 }
 
 impl Transfer {
-    pub fn new(digest: Digest) -> Self {
+    pub fn new(digest: Digest, height: Height) -> Self {
         Self {
             digest,
+            height,
             state: Part::Missing,
             dictionary: Dictionary::default(),
             anchors: Part::Missing,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use huddle_link::{PeerTable, RateLimit, Recipient, TokenBucket};
+use huddle_link::{MemberId, PeerTable, RateLimit, Recipient, Sender, TokenBucket};
 use huddle_types::{Certificate, Event, EventId, Height, Instant, Item, PeerId, Roster, Signature, VoterId};
 
 use super::find_rank;
@@ -30,10 +30,9 @@ const DELAY_PER_RANK: Duration = Duration::from_millis(25);
 const DELAY_PER_LIMITED_RANK: Duration = Duration::from_millis(4);
 /// Signatures are verified in batches of this duration.
 const SIGNATURE_INTERVAL: Duration = Duration::from_millis(50);
-/// For this long after a request, the server announces new checkpoints and certificates unasked.
+/// For this long after a request, the server announces new checkpoints and certificates unasked. Demand lasts twice
+/// as long, which exceeds the longest interval between a client's requests.
 const ANNOUNCEMENT_DURATION: Duration = Duration::from_millis(2500);
-/// Exceeds the longest interval between a client's requests.
-const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long ordering must stand still under demand before clients are told to settle for an old checkpoint.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Gossip buffers frames for 8 s, and the transfer takes a part of that.
@@ -50,7 +49,9 @@ struct Demand {
     last_request_time: Instant,
     /// No client has buffered events from before this time.
     earliest_buffer_start: Instant,
-    /// Every client has the dictionary of the accounts below this id.
+    /// Every client has buffered the events from this time on.
+    latest_buffer_start: Instant,
+    /// Every client that was not offered a fresh checkpoint yet has the dictionary of the accounts below this id.
     known_account_count: u32,
 }
 
@@ -72,6 +73,7 @@ pub(crate) struct CheckpointServer {
     /// Whether a first attempt selects that rank. Only such servers send offers unasked.
     is_primary: bool,
     secondary_limit: TokenBucket,
+    announcement_duration: Duration,
     last_block_time: Instant,
     last_checkpoint_request_time: Option<Instant>,
     earliest_offer_time: Instant,
@@ -104,17 +106,31 @@ impl CheckpointServer {
         }
     }
 
-    pub fn handle_block(&mut self, context: &Context) {
+    pub fn handle_block(&mut self, context: &Context, shared: &mut Shared) {
         self.last_block_time = context.now;
+        let previous_height = self.pending.as_ref().map(ServedCheckpoint::get_height);
         self.follow_store(context);
+        // A checkpoint that started too early for the latest client may have consumed the request for it.
+        if self.pending.as_ref().is_some_and(|served| Some(served.get_height()) != previous_height)
+            && self.is_announcing(context.now)
+            && !self.is_demand_met(context.now)
+        {
+            shared.outputs.push_back(Output::CheckpointNeeded);
+        }
+    }
+
+    /// Returns whether a checkpoint is fresh for every client.
+    fn is_demand_met(&self, now: Instant) -> bool {
+        let buffered = self.demand.map_or(Duration::MAX, |demand| now - demand.latest_buffer_start);
+        self.certified.iter().chain(&self.pending).any(|served| served.get_required_buffer(now) <= buffered)
     }
 
     fn get_demand(&self, now: Instant) -> Option<Demand> {
-        self.demand.filter(|demand| now - demand.last_request_time < DEMAND_TIMEOUT)
+        self.demand.filter(|demand| now - demand.last_request_time < 2 * self.announcement_duration)
     }
 
     fn is_announcing(&self, now: Instant) -> bool {
-        self.is_primary && self.demand.is_some_and(|demand| now - demand.last_request_time < ANNOUNCEMENT_DURATION)
+        self.is_primary && self.demand.is_some_and(|demand| now - demand.last_request_time < self.announcement_duration)
     }
 
     pub fn handle_overheard_offer(&mut self, now: Instant, peer: PeerId) {
@@ -145,11 +161,11 @@ impl CheckpointServer {
         }
     }
 
-    pub fn handle_request(&mut self, context: &Context, shared: &mut Shared, peer: PeerId, request: Request) {
+    pub fn handle_request(&mut self, context: &Context, shared: &mut Shared, sender: Sender, request: Request) {
         let (now, Some(ledger)) = (context.now, context.ledger) else { return };
         let roster = ledger.roster();
         let responders = Responders { offset: compute_request_offset(roster), count: request.responder_count };
-        if !self.request_limits.get_or_insert(now, peer).try_consume(now, REQUEST_LIMIT, 1.0) {
+        if !self.request_limits.get_or_insert(now, sender.peer).try_consume(now, REQUEST_LIMIT, 1.0) {
             shared.statistics.rate_limited_count += 1;
             return;
         }
@@ -162,21 +178,30 @@ impl CheckpointServer {
         }
         self.follow_store(context);
         self.rank = rank;
+        self.announcement_duration = context.scale_duration(ANNOUNCEMENT_DURATION);
         self.schedule_offer(now);
         let own_progress = Progress::from_ledger(ledger);
-        if request.progress.is_some_and(|progress| !progress.is_far_behind(own_progress, roster.voters.len())) {
+        let prefers_checkpoint = context.link.is_broadcast()
+            && roster.voters.iter().all(|voter| MemberId::from(&voter.key) != sender.member);
+        if request
+            .progress
+            .is_some_and(|progress| !progress.is_far_behind(own_progress, roster.voters.len(), prefers_checkpoint))
+        {
             return;
         }
         let dictionary = Dictionary::find_in_ledger(Some(ledger), request.dictionary);
         let known_account_count = dictionary.map_or(0, |_| request.dictionary.account_count);
         let buffered = Duration::from_millis(request.buffered_ms.into()).min(MAX_REQUIRED_BUFFER);
-        let earlier = self.demand.filter(|demand| now - demand.last_request_time < ANNOUNCEMENT_DURATION);
+        let earlier = self.demand.filter(|demand| now - demand.last_request_time < self.announcement_duration);
         self.demand = Some(Demand {
             first_request_time: self.get_demand(now).map_or(now, |demand| demand.first_request_time),
             last_request_time: now,
             earliest_buffer_start: earlier
                 .map_or(now, |demand| demand.earliest_buffer_start)
                 .min(now.saturating_sub(buffered)),
+            latest_buffer_start: earlier
+                .map_or(Instant::default(), |demand| demand.latest_buffer_start)
+                .max(now.saturating_sub(buffered)),
             known_account_count: earlier.map_or(u32::MAX, |demand| demand.known_account_count).min(known_account_count),
         });
 
@@ -223,7 +248,8 @@ impl CheckpointServer {
         }
         let is_within_burst = self.own_offer_limit.try_consume(now, OWN_OFFER_LIMIT, 1.0);
         let sustained_interval = Duration::from_secs_f64(OWN_OFFER_LIMIT.tokens_per_s.recip());
-        self.earliest_offer_time = now + if is_within_burst { MIN_OFFER_INTERVAL } else { sustained_interval };
+        self.earliest_offer_time =
+            now + context.scale_duration(if is_within_burst { MIN_OFFER_INTERVAL } else { sustained_interval });
         self.follow_store(context);
         if let Some((served, stored)) = self.certified.as_mut().zip(context.store.get_certified_state()) {
             served.certificate.signatures.extend(&stored.certificate.signatures);
@@ -232,7 +258,9 @@ impl CheckpointServer {
         // A group whose certified checkpoint is still current is only idle.
         let is_idle = self.certified.as_ref().is_some_and(|served| served.get_required_buffer(now).is_zero());
         let is_stalled = !is_idle
-            && demand.is_some_and(|demand| now - demand.first_request_time.max(self.last_block_time) >= STALL_TIMEOUT);
+            && demand.is_some_and(|demand| {
+                now - demand.first_request_time.max(self.last_block_time) >= context.scale_duration(STALL_TIMEOUT)
+            });
         let max_buffer =
             demand.map(|demand| (now - demand.earliest_buffer_start).min(MAX_REQUIRED_BUFFER) + FRESHNESS_TOLERANCE);
         let checkpoints = [&mut self.certified, &mut self.pending].map(|served| {
@@ -242,6 +270,9 @@ impl CheckpointServer {
             served.take_signatures(now, &mut self.unverified_signatures, shared);
             served.create_offer(context, demand?.known_account_count)
         });
+        if self.is_demand_met(now) {
+            self.demand.iter_mut().for_each(|demand| demand.known_account_count = u32::MAX);
+        }
         let offer = Offer {
             clock_ms: (now.0 / 1000) as u32,
             progress: Progress::from_ledger(ledger),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use huddle_catchup::{CatchUp, Context, Output};
 use huddle_ledger::Ledger;
 use huddle_store::{CertifiedState, Direction, Result as StoreResult};
-use huddle_types::{Instant, Item, PeerId};
+use huddle_types::{Height, Instant, Item, PeerId};
 use rand::RngExt;
 
 use super::Engine;
@@ -15,12 +15,17 @@ use crate::message::Message;
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Peers can fake the signs of being behind, so they start a catch-up at most this often.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// While ordering is stalled, each voter adds this much to the interval between a node's checks.
-const STALLED_CHECK_INTERVAL_PER_VOTER: Duration = Duration::from_millis(250);
+/// While ordering is stalled, each member adds this much to the interval between a node's checks.
+const STALLED_CHECK_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(250);
 /// On a slow channel a block takes several periods, which is no reason for a check.
 const STALLED_CHECK_PERIODS: u32 = 4;
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(3);
 const SOCKET_DRAIN_TIME: Duration = Duration::from_millis(20);
+/// If no block follows a checkpoint for this long and [`RESTORE_TIMEOUT_PERIODS`], another checkpoint is quicker than
+/// the events that gossip lacks. That does not hold for a crowd, whose requests share their answers.
+const RESTORE_TIMEOUT: Duration = Duration::from_millis(800);
+const RESTORE_TIMEOUT_PERIODS: u32 = 4;
+const MAX_UNCROWDED_COUNT: usize = 4;
 const MISSED_RECORD_BATCH: usize = 1024;
 
 #[derive(Default)]
@@ -32,6 +37,8 @@ pub(super) struct Contact {
     pub stale_until: Instant,
     /// Until this time, a catch-up that follows a stop suspends this node's turns.
     turns_suspended_until: Instant,
+    /// The height of the last restored checkpoint, and when to check again if it is still the ledger's.
+    restore_deadline: Option<(Height, Instant)>,
     /// When a catch-up was last in progress.
     checked_at: Option<Instant>,
     /// From 0 to 1. It spreads the checks of members that stalled at the same moment.
@@ -60,6 +67,7 @@ impl Engine {
             turns_suspended_until: self.contact.turns_suspended_until,
             since: self.now,
             last_frame_at: self.now,
+            restore_deadline: None,
             checked_at: None,
             jitter: self.rng.random(),
             is_probably_behind: false,
@@ -139,12 +147,17 @@ impl Engine {
         let earliest = self.contact.checked_at.map_or(self.contact.since, |time| time + MIN_CHECK_INTERVAL);
         let is_behind = self.gossip.is_behind(self.now)
             || !self.recovery.is_ready && (self.gossip.is_group_far_ahead(self.now) || self.lacks_target());
-        let stall_delay = STALLED_CHECK_INTERVAL_PER_VOTER
-            .mul_f64(self.ledger.roster().voters.len() as f64 * (0.5 + self.contact.jitter))
-            + STALLED_CHECK_PERIODS * self.gossip.get_period();
+        let restore_deadline = self.contact.restore_deadline.filter(|&(height, _)| height == self.ledger.height());
+        if is_behind && self.check_timer(earliest) || self.check_timer(restore_deadline.map(|(_, time)| time)) {
+            self.contact.restore_deadline = None;
+            return true;
+        }
         let stall_time = self.progress.get_stall_time().filter(|_| !self.ledger.is_closed());
-        is_behind && self.check_timer(earliest)
-            || self.check_timer(stall_time.map(|time| time.max(earliest) + stall_delay))
+        let Some(stall_time) = stall_time.filter(|&time| self.check_timer(time)) else { return false };
+        let member_count = self.ledger.roster().voters.len() + self.count_other_non_voters();
+        let stall_delay = STALLED_CHECK_INTERVAL_PER_MEMBER.mul_f64(member_count as f64 * (0.5 + self.contact.jitter))
+            + STALLED_CHECK_PERIODS * self.gossip.get_period();
+        self.check_timer(stall_time.max(earliest) + stall_delay)
     }
 
     pub(super) fn handle_catch_up_outputs(&mut self) -> StoreResult<()> {
@@ -179,6 +192,10 @@ impl Engine {
         self.replay_journal()?;
         self.order_received_events()?;
         self.verify_own_sequence();
+        let is_alone = self.link.is_broadcast() && self.count_other_non_voters() <= MAX_UNCROWDED_COUNT;
+        let deadline = self.now + RESTORE_TIMEOUT + RESTORE_TIMEOUT_PERIODS * self.gossip.get_period();
+        let height = certified.certificate.checkpoint.height;
+        self.contact.restore_deadline = (is_alone && self.creator.voter.is_none()).then_some((height, deadline));
         Ok(())
     }
 

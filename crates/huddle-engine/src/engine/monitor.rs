@@ -19,6 +19,8 @@ const NEIGHBOR_PING_COUNT: u32 = 4;
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PING_COUNT: u32 = 14;
 const NON_VOTER_TIMEOUT: Duration = Duration::from_secs(8);
+/// A joiner of a crowd sends about once in the time that the channel takes for this many bytes.
+const NON_VOTER_TIMEOUT_BYTES: f64 = 800_000.0;
 const PING_LIMIT: RateLimit = RateLimit { tokens_per_s: 4.0, burst_tokens: 8.0 };
 
 #[derive(Default)]
@@ -56,8 +58,9 @@ impl Engine {
 
     /// Estimates how many other members are joining or returning at the same time as this one.
     pub(super) fn count_other_non_voters(&self) -> usize {
-        let recent =
-            self.monitor.senders.values().flatten().filter(|(_, heard_at)| self.now - *heard_at < NON_VOTER_TIMEOUT);
+        let airtime = Duration::from_secs_f64(NON_VOTER_TIMEOUT_BYTES / self.link.get_channel_estimate().bytes_per_s);
+        let timeout = NON_VOTER_TIMEOUT.max(airtime);
+        let recent = self.monitor.senders.values().flatten().filter(|(_, heard_at)| self.now - *heard_at < timeout);
         recent.filter(|(member, _)| !self.monitor.heard_at.contains_key(member)).count()
     }
 

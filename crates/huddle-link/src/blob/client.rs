@@ -15,6 +15,8 @@ use crate::packet::Rejection;
 const REORDER_DELAY: Duration = Duration::from_millis(20);
 /// On a busy channel symbols are far apart, and a stream counts as interrupted after this many intervals without one.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 4;
+/// With it, about four of any number of receivers send a request before they overhear one.
+const REQUEST_DELAY_PER_COMPETITOR: Duration = Duration::from_millis(20);
 /// How long the symbols of a failed fetch are kept for a fetch from another source.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -44,7 +46,7 @@ impl Timing {
                 time_per_symbol: Duration::from_millis(50) + 32 * symbol_airtime,
                 // On a busy channel a surplus symbol costs more time than it is likely to save.
                 margin_sigmas: (if is_busy { 0.8 } else { 2.5 }, 2.5),
-                max_request_delay: 2 * symbol_airtime * competitor_count,
+                max_request_delay: REQUEST_DELAY_PER_COMPETITOR.max(2 * symbol_airtime) * competitor_count,
             },
             Priority::Spare => Self {
                 retry_interval: Duration::from_millis(400) + 3 * channel.get_symbol_interval(priority, symbol_bytes),
@@ -72,6 +74,8 @@ struct Fetch {
     request_delay: Duration,
     /// Other peers can postpone each request once.
     is_request_postponed: bool,
+    /// The requests since the last symbol. Each adds `request_delay` to the retry interval.
+    unanswered_count: u32,
     deadline: Instant,
     /// By how much the symbols of other blobs can still extend `deadline`.
     contention_credit: Duration,
@@ -102,9 +106,14 @@ impl Fetch {
             self.postpone_request(now + retry_interval);
         }
         // Wrong symbols from other peers extend the deadline only until the first attempt to decode.
-        self.deadline = (self.deadline + self.timing.time_per_symbol).min(now + self.timing.stall_timeout);
+        self.extend_deadline(now, self.timing.time_per_symbol);
+        self.unanswered_count = 0;
         self.symbols.insert(header.index, (peer, symbol.to_vec()));
         self.try_decode()
+    }
+
+    fn extend_deadline(&mut self, now: Instant, extension: Duration) {
+        self.deadline = (self.deadline + extension).min(now + self.timing.stall_timeout).max(self.deadline);
     }
 
     fn postpone_request(&mut self, time: Instant) {
@@ -165,7 +174,8 @@ impl BlobClient {
         let failed = self.failed_fetches.iter_mut().find_map(|slot| slot.take_if(|failed| failed.id == id));
         let symbols = active_symbols.or(failed.map(|failed| failed.symbols)).unwrap_or_default();
         let timing = Timing::new(priority, id.symbol_bytes.into(), self.competitor_count, channel);
-        let (deadline, request_delay) = (now + timing.stall_timeout, timing.max_request_delay.mul_f64(jitter));
+        let (deadline, request_delay) =
+            (now + timing.stall_timeout + 4 * timing.max_request_delay, timing.max_request_delay.mul_f64(jitter));
         let fetch = Fetch {
             id,
             source,
@@ -176,6 +186,7 @@ impl BlobClient {
             request_time: now + request_delay,
             request_delay,
             is_request_postponed: false,
+            unanswered_count: 0,
             deadline,
             contention_credit: timing.stall_timeout + timing.time_per_symbol * id.get_layout().symbol_count as u32,
         };
@@ -208,7 +219,7 @@ impl BlobClient {
             if fetch.priority == header.priority {
                 let extension = (2 * symbol_interval).min(fetch.contention_credit);
                 fetch.contention_credit -= extension;
-                fetch.deadline = (fetch.deadline + extension).min(now + fetch.timing.stall_timeout);
+                fetch.extend_deadline(now, extension);
             }
         }
         let Some(fetch) = self.fetches.get_mut(&header.tag) else { return Ok(None) };
@@ -232,8 +243,9 @@ impl BlobClient {
 
     pub fn poll_request(&mut self, now: Instant, delivery_ratio: f64) -> Option<(PeerId, SymbolRequest)> {
         let (&tag, fetch) = self.fetches.iter_mut().find(|(_, fetch)| fetch.request_time <= now)?;
+        fetch.unanswered_count += 1;
         (fetch.request_time, fetch.is_request_postponed) =
-            (now + fetch.timing.retry_interval + fetch.request_delay, false);
+            (now + fetch.timing.retry_interval + fetch.request_delay * fetch.unanswered_count, false);
         let missing_count = fetch.id.get_layout().symbol_count.saturating_sub(fetch.symbols.len()).max(1);
         let (first_margin, later_margin) = fetch.timing.margin_sigmas;
         let margin_sigmas = if fetch.symbols.is_empty() { first_margin } else { later_margin };

@@ -174,11 +174,15 @@ impl LoadMeter {
         let burst_yield = (BURST_YIELD_FACTOR * burst).min(MAX_BURST_FRACTION * group_share);
         let kept_share =
             (own_count * model.compute_airtime_s(turn) / MAX_YIELDED_PERIOD_S).max(MIN_YIELDED_FRACTION * group_share);
-        let cheap_yield = (BURST_YIELD_FACTOR * (control - messages)).min(group_share - kept_share);
+        // Only on a broadcast medium do all senders of blobs share one rate, and all receivers one transmission.
+        let is_shared = topology.medium == Medium::Broadcast;
+        let max_cheap_yield = if is_shared { group_share - kept_share } else { 0.0 };
+        let cheap_yield = (BURST_YIELD_FACTOR * (control - messages)).min(max_cheap_yield);
         let idle = (URGENT_TARGET - regular - messages).max(0.0);
         let min_urgent = self.compute_min_urgent_share(idle, model);
+        let spare_voter_count = if is_shared { SPARE_VOTER_COUNT } else { 0.0 };
         let min_spare =
-            (SPARE_VOTER_COUNT * group_share / own_count).clamp(MIN_SPARE_SHARE, MAX_GUARANTEED_SPARE_SHARE);
+            (spare_voter_count * group_share / own_count).clamp(MIN_SPARE_SHARE, MAX_GUARANTEED_SPARE_SHARE);
         let spare_yield =
             (self.compute_utilization(TrafficClass::Spare, model).min(min_spare) - MIN_SPARE_SHARE).max(0.0);
         Shares {
