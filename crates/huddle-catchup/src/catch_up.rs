@@ -1,11 +1,12 @@
 //! The state machine that composes the clients and the servers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use huddle_link::{BlobId, FetchError, Sender};
 use huddle_store::Result;
-use huddle_types::{AccountId, Event, Genesis, Instant, Medium, Position, PublicKey, RosterPin, Verifier};
+use huddle_types::{AccountId, Event, Genesis, Instant, Medium, PeerId, Position, PublicKey, RosterPin, Verifier};
 use rand::SeedableRng;
 
 use crate::client::{CheckpointClient, MissedHistory, RecordClient, Subject};
@@ -16,6 +17,8 @@ use crate::{CatchUpStatistics, Context, Message, Output};
 
 /// A member that is catching up itself answers a request only after two attempts have found no other.
 const MIN_LAGGING_RESPONDER_COUNT: u8 = 12;
+/// A catch-up this soon after a restore suggests that the checkpoint was stale or its anchors were wrong.
+const SUSPICION_DURATION: Duration = Duration::from_secs(15);
 
 /// The parameters of a [`CatchUp`].
 pub struct CatchUpConfig {
@@ -43,6 +46,8 @@ pub struct CatchUp {
     pin: RosterPin,
     checkpoint_client: Option<CheckpointClient>,
     replay_start: Option<Progress>,
+    /// The time of the last restored checkpoint, and the peers that offered it.
+    last_restore: Option<(Instant, BTreeSet<PeerId>)>,
     record_client: RecordClient,
     checkpoint_server: CheckpointServer,
     query_server: QueryServer,
@@ -70,6 +75,7 @@ impl CatchUp {
             pin: config.pin,
             checkpoint_client: None,
             replay_start: None,
+            last_restore: None,
             record_client: RecordClient::new(now),
             checkpoint_server: CheckpointServer::default(),
             query_server: QueryServer::default(),
@@ -81,7 +87,11 @@ impl CatchUp {
     /// must have buffered the events that it overheard from `buffer_start` on.
     pub fn start(&mut self, now: Instant, buffer_start: Instant) {
         if self.checkpoint_client.is_none() {
-            let client = CheckpointClient::new(now, buffer_start, self.pin, &self.shared);
+            let mut client = CheckpointClient::new(now, buffer_start, self.pin, &self.shared);
+            if let Some((_, sources)) = self.last_restore.as_ref().filter(|(time, _)| now - *time < SUSPICION_DURATION)
+            {
+                client.set_suspects(sources.clone());
+            }
             self.checkpoint_client.insert(client).replay_start = self.replay_start;
             self.update_time = Some(now);
         }
@@ -199,7 +209,10 @@ impl CatchUp {
         };
         if let Some(output) = client.advance(context, &mut self.shared)? {
             let missed = match &output {
-                Output::Restored(ledger, _) => MissedHistory::find(context.ledger, ledger, &self.shared.key),
+                Output::Restored(ledger, _) => {
+                    self.last_restore = Some((context.now, client.list_sources()));
+                    MissedHistory::find(context.ledger, ledger, &self.shared.key)
+                }
                 _ => None,
             };
             self.record_client.handle_restore(context.now, missed, client.other_clients.len() as u32);

@@ -95,6 +95,17 @@ impl CheckpointClient {
         }
     }
 
+    /// Makes the client avoid `suspects` while other peers answer, and until its first survey.
+    pub fn set_suspects(&mut self, suspects: BTreeSet<PeerId>) {
+        self.offers.suspects = suspects;
+    }
+
+    /// Returns the peers that offer the checkpoint in transfer.
+    pub fn list_sources(&self) -> BTreeSet<PeerId> {
+        let sources = self.transfer.iter().flat_map(|transfer| self.offers.list_sources(transfer.digest));
+        sources.map(|(sender, _)| sender.peer).collect()
+    }
+
     fn create_request(&self, context: &Context, responder_count: u8) -> Request {
         Request {
             responder_count,
@@ -187,6 +198,7 @@ impl CheckpointClient {
 
     fn start_survey(&mut self, context: &Context) {
         self.failure_count += 1;
+        self.offers.suspects.clear();
         self.is_survey_due = true;
         self.extend_deadline(context);
         self.request_time = context.now;
@@ -281,6 +293,7 @@ impl CheckpointClient {
             buffer_start: self.buffer_start,
             max_state_bytes: INITIAL_MAX_STATE_BYTES.saturating_mul(1 + elapsed_s),
             needs_support: self.failure_count > 0,
+            has_waited: context.now - self.start_time >= REQUEST_INTERVALS.0,
         }
     }
 

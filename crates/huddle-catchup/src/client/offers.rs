@@ -29,6 +29,8 @@ pub(super) struct Requirements {
     pub max_state_bytes: usize,
     /// Whether at least a third of the offers must include it.
     pub needs_support: bool,
+    /// Whether the selected responders have had time to answer.
+    pub has_waited: bool,
 }
 
 #[derive(Default)]
@@ -36,6 +38,8 @@ pub(super) struct Offers {
     latest: BTreeMap<PeerId, Received>,
     /// Peers that sent forged data, or did not send what they offered.
     excluded: BTreeSet<PeerId>,
+    /// Peers that offered a checkpoint which did not end this node's lag. They may be honest.
+    pub suspects: BTreeSet<PeerId>,
 }
 
 impl Offers {
@@ -93,17 +97,21 @@ impl Offers {
         offers.flat_map(|received| received.offer.checkpoints.iter().flatten().map(move |offered| (received, offered)))
     }
 
-    /// Returns the offers of the checkpoint `digest`, oldest first.
+    /// Returns the offers of the checkpoint `digest`, oldest first and the suspects' last.
     pub fn list_sources(&self, digest: Digest) -> Vec<(Sender, CheckpointOffer)> {
         let mut sources: Vec<_> = self.iter_checkpoints().filter(|(_, offered)| offered.digest == digest).collect();
         sources.dedup_by_key(|(received, _)| received.sender);
-        sources.sort_by_key(|(received, _)| received.time);
+        sources.sort_by_key(|(received, _)| (self.suspects.contains(&received.sender.peer), received.time));
         sources.into_iter().map(|(received, offered)| (received.sender, *offered)).collect()
     }
 
     /// Returns the usable checkpoint that most peers offer.
     pub fn choose_checkpoint(&self, requirements: &Requirements) -> Option<(Digest, Height)> {
-        let usable = self.iter_checkpoints().filter(|(received, offered)| {
+        let trusts_suspects = requirements.has_waited && self.latest.keys().all(|peer| self.suspects.contains(peer));
+        let candidates = self.iter_checkpoints();
+        let candidates =
+            candidates.filter(|(received, _)| trusts_suspects || !self.suspects.contains(&received.sender.peer));
+        let usable = candidates.filter(|(received, offered)| {
             let is_fresh = subtract_milliseconds(received.undelayed_time, offered.required_buffer_ms)
                 >= Some(requirements.buffer_start);
             Some(offered.height) > requirements.own_height

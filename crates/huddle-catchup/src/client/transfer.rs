@@ -75,6 +75,8 @@ pub(super) struct Transfer {
     dictionary: Dictionary,
     anchors: Part<Vec<u8>>,
     signatures: Part<SignatureBlob>,
+    /// The last offer of signatures, which later offers omit once the checkpoint is old.
+    signature_source: Option<(Sender, BlobId)>,
     /// Holds valid signatures of a quorum of the checkpoint's own roster, which alone gives no trust.
     pub certificate: Option<Certificate>,
 }
@@ -88,6 +90,7 @@ impl Transfer {
             dictionary: Dictionary::default(),
             anchors: Part::Missing,
             signatures: Part::Missing,
+            signature_source: None,
             certificate: None,
         }
     }
@@ -129,7 +132,8 @@ impl Transfer {
                 && context.link.is_broadcast()
                 && id.get_length() > context.link.get_max_frame_bytes()
         };
-        let source = signatures.get(signatures.len() / 2).copied().filter(|&(_, id)| !is_endorsed && !is_deferred(id));
+        self.signature_source = signatures.get(signatures.len() / 2).copied().or(self.signature_source);
+        let source = self.signature_source.take_if(|(_, id)| !is_endorsed && !is_deferred(*id));
         self.signatures.start_fetch(context, source)
     }
 

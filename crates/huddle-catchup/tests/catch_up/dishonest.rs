@@ -219,3 +219,31 @@ fn overheard_signatures_replace_the_fetch_only_if_all_are_valid() {
         assert_eq!(network.nodes[RETURNER].is_following, forged_count == 0);
     }
 }
+
+#[test]
+fn second_catch_up_avoids_the_sources_of_the_first() {
+    let measure_sent_bytes = |network: &Network, earlier: &[u64]| -> Vec<u64> {
+        let sent = network.nodes.iter().map(|node| node.link.get_statistics().sent_urgent_bytes);
+        sent.zip(earlier.iter().chain(std::iter::repeat(&0))).map(|(now, earlier)| now - earlier).collect()
+    };
+    for seed in 0..4 {
+        let mut network = create_absence(13, seed);
+        // Only node 12 offers a checkpoint that looks fresh at once.
+        (0..12).filter(|&index| index != RETURNER).for_each(|index| {
+            network.nodes[index].alter_message = Box::new(|message| {
+                if let Message::Offer(offer) = message {
+                    offer.checkpoints.iter_mut().flatten().for_each(|each| each.required_buffer_ms += 300);
+                }
+            });
+        });
+        network.nodes[12].alter_message = Box::new(select_all);
+        start_with_servers(&mut network, RETURNER, &[12]);
+        network.wait_for_history(RETURNER, 6);
+        network.disconnect_node(RETURNER);
+        (0..40).for_each(|_| drop(network.groups[0].run_block()));
+        let earlier = measure_sent_bytes(&network, &[]);
+        network.start_catch_up(&[RETURNER]);
+        network.run_until(5, |network| network.nodes[RETURNER].is_following);
+        assert!(earlier[12] > 0 && measure_sent_bytes(&network, &earlier)[12] < 1000, "seed {seed}");
+    }
+}

@@ -154,7 +154,9 @@ impl Engine {
         }
         let stall_time = self.progress.get_stall_time().filter(|_| !self.ledger.is_closed());
         let Some(stall_time) = stall_time.filter(|&time| self.check_timer(time)) else { return false };
-        let member_count = self.ledger.roster().voters.len() + self.count_other_non_voters();
+        // On unicast media the link limits the checks, and a joiner may learn of its admission only from one.
+        let non_voter_count = if self.link.is_broadcast() { self.count_other_non_voters() } else { 0 };
+        let member_count = self.ledger.roster().voters.len() + non_voter_count;
         let stall_delay = STALLED_CHECK_INTERVAL_PER_MEMBER.mul_f64(member_count as f64 * (0.5 + self.contact.jitter))
             + STALLED_CHECK_PERIODS * self.gossip.get_period();
         self.check_timer(stall_time.max(earliest) + stall_delay)
