@@ -227,7 +227,8 @@ impl Engine {
         let Some(account) = self.get_own_account().filter(|account| account.is_open()) else { return };
         let membership = self.ledger.get_membership(account.id);
         let is_counted_on = (membership.voter.is_some() || membership.is_resuming) && !membership.is_retiring;
-        let has_unassigned_requests = self.outbox.iter_unassigned().next().is_some();
+        // A request whose nonce an unknown entry consumed gets another once the history shows that.
+        let has_unassigned_requests = self.outbox.iter_unassigned().next().is_some() || self.has_unknown_entries();
         match (self.local.is_leaving, self.find_pending_membership_operation()) {
             (true, pending) if pending != Some(&Operation::Leave) && !has_unassigned_requests => {
                 self.queue_operation(Operation::Leave);
