@@ -9,13 +9,11 @@ use huddle_fuzz::SAMPLE_GROUP;
 use huddle_fuzz::ledger_support::AcceptingVerifier;
 use huddle_ledger::testing::Input;
 use huddle_ledger::{Ledger, Snapshot};
-use huddle_store::CheckpointState;
 use huddle_types::{Checkpoint, codec};
 
 fn list_seeds() -> Vec<Vec<u8>> {
     let encode_snapshot = |Snapshot { checkpoint, bytes }: &Snapshot| {
-        let state = CheckpointState { snapshot: bytes.clone(), anchors: Vec::new() };
-        [[codec::encode(checkpoint), bytes.clone()].concat(), Dictionary::default().encode_state(checkpoint, &state)]
+        [[codec::encode(checkpoint), bytes.clone()].concat(), Dictionary::default().encode_state(checkpoint, bytes)]
     };
     SAMPLE_GROUP.snapshots.iter().flat_map(encode_snapshot).collect()
 }
