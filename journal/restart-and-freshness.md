@@ -16,6 +16,26 @@ current. A whole group of 80 must still recover from power loss in 5 s.
 A voter used to start catch-up together with its challenge. After a whole-group restart every member then asked all others,
 and offers reached 485 per second. It now starts catch-up only if it hears the group far ahead, or nobody answers.
 
+## The events that a power loss takes
+
+All 80 voters passed their challenge within 1.2 s, yet transfers then took up to 7 s. Each member lacked the 5 to 90 events that
+it had received and not synced, and only requests supplied them. The table counts the transfers slower than 2.5 s after a 3 s
+power loss of 80 members at 150/s, simulated. `crashes.toml` allows about 430 in all.
+
+| Option | Seeds 1, 2, 3 |
+| --- | --- |
+| Requests only | 479, 724, 514 |
+| Coded repair for retransmitted events, for 4 s | 383, 496 |
+| Each voter repeats its last 2 events with its first challenge | 425, 394 |
+| Both | 281, 217, 383 |
+| Both, but repeating once the challenge has passed | 515, 546 |
+| Both, and gossip does not yield airtime to the challenges | 356, 517, 440 |
+| Both, with fewer channel probes at the start | 300, 200, 515 |
+| Both, with 3 events and one extra symbol per voter (chosen) | 134, 431, 169; then 381, 162, 118 |
+
+The period stays at twice its usual length for 3 s because gossip yields to the challenges, so that looked like the cause. Not
+yielding only doubled the retransmissions.
+
 ## Being current
 
 The first version let a non-voter report as current once it had reached the log length that its neighbors claimed.

@@ -102,3 +102,17 @@ fn a_node_that_restarts_after_each_checkpoint_keeps_the_same_log() {
     }
     group.assert_convergence();
 }
+
+#[test]
+fn a_restarted_voter_repeats_its_unordered_events_unasked_and_only_once() {
+    let mut group = TestGroup::form(5, 50.0, 1);
+    group.run_for(2.0);
+    group.start_fault(FaultKind::Partition, 3.0, [1]);
+    group.run_for(0.5);
+    group.start_fault(FaultKind::PowerLoss, 0.0, [1]);
+    group.run_for(2.0);
+    assert!(group.get_counter(1, "engine_sent_challenges") > 1);
+    assert_eq!(group.get_counter(1, "gossip_retransmitted_events"), 3);
+    group.wait_for_phase(1, Phase::Voting);
+    group.assert_convergence();
+}

@@ -174,6 +174,9 @@ impl Engine {
         if is_useful && challenger.send_at <= self.now {
             let interval = 2 * self.gossip.get_round_trip() + CHALLENGE_INTERVAL_PER_VOTER * roster.voters.len() as u32;
             challenger.send_at = self.now + interval.min(MAX_CHALLENGE_INTERVAL);
+            if challenger.sent_count == 0 {
+                self.gossip.repeat_own_events(self.now, challenger.claim.last_event);
+            }
             challenger.sent_count += 1;
             let challenge = challenger.build_challenge(roster);
             let (recipient, message) = (select_recipient(challenge.is_relayed), Message::Challenge(challenge));

@@ -2,6 +2,7 @@
 
 mod overheard;
 mod receive;
+mod restart;
 mod transmit;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -76,6 +77,8 @@ pub struct Gossip {
     repeated_event: Option<EventId>,
     /// The symbols of this turn that did not fit in its frame.
     unsent_repair: Option<RepairPlan>,
+    /// Until this time, retransmitted events earn repair data like new ones.
+    restart_repair_until: Instant,
     is_active: bool,
     is_waiting: bool,
     /// Whether the next turn is now, because this node wakes a quiet group.
@@ -122,6 +125,7 @@ impl Gossip {
             turn_frame: None,
             repeated_event: None,
             unsent_repair: None,
+            restart_repair_until: now,
             is_active: false,
             is_waiting: false,
             is_waking: false,

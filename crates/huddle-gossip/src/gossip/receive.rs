@@ -411,7 +411,7 @@ impl Gossip {
     pub(super) fn add_coded_event(&mut self, now: Instant, id: EventId, compact: Arc<[u8]>, confidence: Confidence) {
         if let Some(chunk_count) = self.coder.insert_event(now, id, compact, confidence)
             && self.own_voter.is_some()
-            && confidence != Confidence::Retransmitted
+            && (confidence != Confidence::Retransmitted || now < self.restart_repair_until)
         {
             self.pacer.add_repair_credit(now, chunk_count);
         }
