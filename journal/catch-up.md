@@ -37,3 +37,61 @@ between runs, so only the rows marked A/B isolate one change.
 
 - A third of the trusted roster plus one would suffice for safety and skip more epochs. The full quorum keeps a margin.
 - Fetching own records before the checkpoint is verified would overlap one round trip.
+
+## Accounting for a wake
+
+`absence.toml` missed its limits, and `peak.toml` had stalls of 2.4 to 5.7 s. A trace of single wakes gave the items below. The
+stalls were not roster changes: when the load stops, all sleepers return at once, their pending transfers are the only ones, and
+the stall is the crowd's time to catch up.
+
+| Item at 80 voters | Before | Change | After |
+| --- | --- | --- | --- |
+| Own records | 290 B each with Merkle proofs, at urgent priority; by arithmetic 17 kB for a median account after 120 s, 130 kB after 15 minutes | A hash chain per account, which adds 2.6 kB to each snapshot | About 15 B each |
+| Anchors | 8.5 kB; 73 to 118 kB once an eighth of the voters were silent | List the parents of held events instead of a quantile's guess | 4.9 kB, 4.0 kB compressed |
+| Signatures | 4.8 kB fetched | Read them from overheard frames; 4 of 6 lone returners needed no fetch | 0 or 4.7 kB |
+| Surplus symbols | 2.5 standard deviations, about 5 symbols | 0.8 on a busy channel | About 2 |
+| Requests and offers | A request and 3 offers each 0.4 s | Servers announce, and clients repeat after 1 s | |
+| First payment | Submitted after the restore | Carried during the catch-up | Arrival p50 from 3.5 to 2.4 s |
+| Debit signatures | 7.5 kB | None | The largest item left |
+
+The test for these was 80 members with six lone pauses of 15 s and a crowd of seven, seed 1, one run per row. Each row adds to the
+one above, and changes within a row were measured only together.
+
+| Change | Catch-up p50, ms | p50, kB | Arrival p50, ms | Longest stall, ms |
+| --- | --- | --- | --- | --- |
+| Start | 2,663 | 53 | 3,651 | 2,794 |
+| Virtual queue, exact anchors, smaller surplus, fewer requests | 2,553 | 43 | 3,533 | 2,324 |
+| Overheard signatures, carrying during catch-up | 2,243 | 44 | 2,405 | 1,285 |
+| History chain, anchors as their own blob, and the crowd changes below | 1,989 | 44 | 2,276 | 851 |
+
+## Crowds
+
+| Test | Cause | Change | Slowest catch-up |
+| --- | --- | --- | --- |
+| 15 of 80 paused for 6 s | Returners requested thousands of events before the first offer, and left the transfer its minimum of 5% | No requests until the verdict; a minimum of 14%; spread symbol requests | From 22.9 to 8.5 s |
+| The same | An offer queued for 400 ms made a stale checkpoint look fresh, which left 140 gaps. Retired voters kept taking turns. | The sender's clock in offers; no turns after a pause | From 8.5 to 4.5 s |
+| 24 of 80 killed | As in the first row | As in the first row | From 6.4 to 4.5 s |
+| 11 return in `queue.toml` | Ten chains and two snapshots shared a fifth of the channel until the frame buffers expired. Most voters lacked the old epochs. | A group with a short period yields at once; queries go to the oldest voters | From 30 to 4.0 s, but the run's churn differed |
+| 79 join at 250 kbit/s | 50 requests and 35 offers per second, mostly from stall checks timed for a roster of two | Timers scale with the rate; checks count non-voters; overheard requests count | Formation in 53 s, from 111 s |
+
+## Backfill
+
+No member of a stall ended with the whole log. Each transfer served one member, newcomers restarted from position 0 and took the
+turns of members that lacked little, and a range that nobody held blocked the remainder of its gap. Pages now verify against a
+recent checkpoint, so all members that lack one share its broadcast, and the member that lacks the least goes first.
+
+## Further wrong guesses
+
+- **The virtual queue would speed up a lone transfer.** It gained 0.1 s. The channel had only a fifth to spare, and bytes mattered.
+- **Gossip need not yield to paced blobs.** That holds for one client. With a crowd, it turned `queue.toml` from 5 s into 26 to 35 s.
+- **Fetching signatures only after the snapshot is free.** After a slow transfer the servers no longer offered them.
+- **Counting non-voters in the stall check suits every medium.** On `shared_unicast` a joiner learns of its admission only from that
+  check, and was suspended first.
+
+## Left
+
+- A client that arrives up to a second too late for a checkpoint waits for the next, about 1.6 s instead of 0.9 s, and both
+  transfers count toward its bytes. Sending it the missing events with the first checkpoint was not tried.
+- The debit signatures could leave the snapshot, since they authenticate themselves. The audit would then follow the restore.
+- The chain from an old stall code grows with the turnover unless a quorum of its roster stays. The code's author could sign a
+  recent roster instead, which makes a newcomer trust that key for longer.

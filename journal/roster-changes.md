@@ -22,3 +22,8 @@ a newcomer in every roster and starve a crowd of joiners. The wait now applies o
 A silent voter slows every election, so the threshold is 4 s and 8 blocks, far below the 15 s limit. It was chosen by
 reasoning and not tuned on a radio. Each block counts for at most 1 s, because block time leaps after an idle period, and
 at least 5 ms, because block time stands still after most clocks are set back and would otherwise suspend nobody.
+
+A voter with no ordered event yet gets 10 s and 20 blocks. With 6 s and 12 blocks, joiners on `shared_unicast` learned of their
+admission 7 to 10 s late and were suspended repeatedly. The rule itself gives a minority no lever: a voter's frontier moves when any
+famous witness descends from its event, and block time is a median. The false suspensions under attack were of joiners whose
+catch-up took longer than their frame buffer (`catch-up.md`).

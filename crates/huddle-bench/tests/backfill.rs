@@ -1,0 +1,39 @@
+//! The log outlives a group's first members, on the simulator.
+
+use std::time::Duration;
+
+use huddle_bench::backend::NodeId;
+use huddle_bench::driver::Driver;
+use huddle_bench::scenario::Scenario;
+use huddle_bench::sim::{Simulation, create_driver};
+use huddle_engine::{PageQuery, Phase};
+
+/// Returns the voters' node numbers, each with whether it holds the whole log.
+fn list_voters(driver: &Driver<Simulation>) -> Vec<(u32, bool)> {
+    let nodes = driver.groups()[0].list_nodes();
+    let engines = nodes.into_iter().filter_map(|node| Some((node.0, driver.backend.get_engine(node)?)));
+    let voters = engines.filter(|(_, engine)| engine.get_phase() == Phase::Voting);
+    voters.map(|(node, engine)| (node, engine.find_log_gap().is_none())).collect()
+}
+
+#[test]
+fn later_members_hold_the_whole_log_under_load_after_the_first_have_left() {
+    const MEMBER_COUNT: u32 = 8;
+    let text = format!(
+        "name = 'backfill'\nduration_s = 100000\ngroup.members = {MEMBER_COUNT}\n\
+         load.transfers_per_s = 10\nchurn = {{hourly_ratio = 120.0, silent_ratio = 0.0}}"
+    );
+    let mut driver = create_driver(&Scenario::parse(&text, &[]).unwrap()).unwrap();
+    driver.form_groups().unwrap();
+    let has_turned_over =
+        |driver: &mut Driver<Simulation>| list_voters(driver).iter().all(|(node, _)| *node >= MEMBER_COUNT);
+    assert!(driver.run_until(Duration::from_secs(600), has_turned_over).unwrap());
+    driver.run_for(Duration::from_secs(20)).unwrap();
+
+    let voters = list_voters(&driver);
+    let holders: Vec<u32> = voters.iter().filter(|(_, has_log)| *has_log).map(|(node, _)| *node).collect();
+    assert!(holders.len() >= 2, "{voters:?}");
+    let query = PageQuery { cursor: 0, limit: 100, is_descending: false };
+    assert_eq!(driver.backend.get_engine(NodeId(holders[0])).unwrap().read_log(query).unwrap().entries.len(), 100);
+    assert!(driver.finish_run().unwrap().is_clean());
+}
