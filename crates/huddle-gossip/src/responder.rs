@@ -43,6 +43,11 @@ impl Responder {
         }
     }
 
+    /// Returns how many sections precede the first relayed event. Anyone can subscribe, so answers go before those.
+    fn count_answers(&self) -> usize {
+        self.queue.iter().take_while(|(_, section)| !matches!(section, Section::RelayedEvent(_))).count()
+    }
+
     /// Drops a queued answer that another member has just sent.
     pub fn cancel_duplicate(&mut self, now: Instant, overheard: &Section) {
         if let Some(index) = self.queue.iter().position(|(_, queued)| queued == overheard)
@@ -55,7 +60,7 @@ impl Responder {
     /// Queues every side of the event `id`.
     pub fn push_unrequested(&mut self, now: Instant, table: &Table, id: EventId) {
         for (_, section) in self.list_sections(now, table, &id.into(), Detail::Compact) {
-            self.queue.push_back((None, section));
+            self.queue.insert(self.count_answers(), (None, section));
         }
     }
 
@@ -86,7 +91,7 @@ impl Responder {
                 let hint = ParentHint { id: EventId { sequence, ..first }, ..range.first.clone() };
                 for (hash, section) in self.list_sections(now, table, &hint, range.detail) {
                     self.suppressed_until.insert((hash, range.detail), Instant(u64::MAX));
-                    self.queue.push_back((Some((hash, range.detail)), section));
+                    self.queue.insert(self.count_answers(), (Some((hash, range.detail)), section));
                     relay_limit = relay_limit.saturating_sub(is_relayed.into());
                 }
             }
@@ -104,7 +109,7 @@ impl Responder {
             };
             Some((record.hash, section))
         });
-        sections.take(MAX_SIDES_PER_EVENT.min(MAX_QUEUED_SECTIONS.saturating_sub(self.queue.len()))).collect()
+        sections.take(MAX_SIDES_PER_EVENT.min(MAX_QUEUED_SECTIONS.saturating_sub(self.count_answers()))).collect()
     }
 
     /// Takes queued sections of up to `max_bytes` in all, or one section if it is longer.
