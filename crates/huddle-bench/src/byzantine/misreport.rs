@@ -21,7 +21,11 @@ impl Hook for FalseTimestamps {
     }
 }
 
-/// Claims total loss, the longest period and lag, and events that do not exist, to make the group waste its airtime.
+/// A group ignores a loss that it cannot afford to repair, so the lower claims cost it more than total loss.
+const CLAIMED_LOSS_PERCENTS: [u8; 3] = [100, 62, 55];
+
+/// Claims a high loss, the longest period, lag and fade, and events that do not exist, and subscribes to relays, to make
+/// the group waste its airtime.
 pub(super) struct FalseFeedback;
 
 impl Hook for FalseFeedback {
@@ -32,9 +36,16 @@ impl Hook for FalseFeedback {
     fn filter_frame(&mut self, context: &mut HookContext, destination: Destination, frame: &[u8]) -> bool {
         let Some(mut frame) = context.parse_frame(frame) else { return true };
         frame.status.lag = Frame::MAX_LAG;
+        if frame.sections.iter().any(|section| matches!(section, Section::Feedback(_))) {
+            frame.sections.extend(context.draw_other_voter().map(|relay| Section::Subscription(relay.id)));
+        }
         for section in &mut frame.sections {
             match section {
-                Section::Feedback(feedback) => (feedback.period_ms, feedback.loss_percent) = (u16::MAX, 100),
+                Section::Feedback(feedback) => {
+                    (feedback.period_ms, feedback.fade_ms) = (u16::MAX, u16::MAX);
+                    feedback.loss_percent =
+                        CLAIMED_LOSS_PERCENTS[context.rng.random_range(0..CLAIMED_LOSS_PERCENTS.len())];
+                }
                 Section::Summary(summary) => {
                     summary.epoch += context.rng.random_range(0..2) * 3;
                     summary.sequences.iter_mut().for_each(|sequence| *sequence += context.rng.random_range(1..20));
