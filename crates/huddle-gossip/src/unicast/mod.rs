@@ -29,15 +29,17 @@ pub(crate) use pace::UnicastPace;
 use puller::Puller;
 use relay::{RelayedEvent, iter_missing};
 use requests::split_request;
-use send_queue::{SendQueue, compute_airtime};
+use send_queue::SendQueue;
 
 /// The first copy goes to the neighbor whose turn is heard this many round trips later. Earlier turns cannot cite the
 /// event. The measured round trip includes this offset, so a value near 1 would make it grow without bound.
 const FIRST_TURN_OFFSET: f64 = 0.55;
-/// With fewer events per round trip, or shorter frames, requests replace coded repair.
-const MIN_CODED_EVENTS_PER_ROUND_TRIP: u32 = 4;
+/// A shorter frame has no room for a repair symbol beside its event.
 const MIN_CODED_FRAME_BYTES: usize = 300;
-const MIN_REPEATED_LOSS: f64 = 0.3;
+/// From this loss on, a turn without repair data is sent twice on an own link. Requests would be much slower.
+const MIN_REPEATED_LOSS: f64 = 0.1;
+/// From this loss on, that pays on a shared channel too, and even a first request goes to several holders.
+const MIN_HIGH_LOSS: f64 = 0.3;
 /// A voter is absent once this long and two periods have passed between its last event and that of another.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// In a crowd the voters use this multiple of the usual share of their own links.
@@ -118,7 +120,7 @@ impl Unicast {
             puller: Puller::default(),
             is_waiting: false,
             relay_drained_at: Instant::default(),
-            send_queue: SendQueue::default(),
+            send_queue: SendQueue::new(max_frame_bytes),
             batch_peer: PeerId(0),
         }
     }
@@ -159,9 +161,9 @@ impl Unicast {
     }
 
     /// In a mesh the neighbors lag too far behind each other for one coding window, and redundant relays cover the
-    /// loss. A node with long events leaves the repair to nodes with room on their links.
+    /// loss. On its own link, a node with long events leaves the repair to nodes with room on theirs.
     pub fn should_send_repair(&self, pacer: &Pacer) -> bool {
-        !self.topology.is_mesh && pacer.expects_repair() && !pacer.is_above_share()
+        !self.topology.is_mesh && pacer.expects_repair() && (self.medium != Medium::Unicast || !pacer.is_above_share())
     }
 
     /// Records a frame of `byte_count` bytes from `peer`. `sections` is empty if the frame is unreadable.
@@ -170,7 +172,8 @@ impl Unicast {
         if let Some(neighbor) = self.neighbors.record_frame(now, peer)
             && let Some(&Section::CopyIndex(index)) = sections.last()
         {
-            neighbor.turn_at = Some(now.saturating_sub(compute_airtime(byte_count, pacer) * index.into()));
+            neighbor.turn_at =
+                Some(now.saturating_sub(self.send_queue.compute_airtime(byte_count, pacer) * index.into()));
         }
     }
 
@@ -288,7 +291,7 @@ impl Unicast {
             if let Section::Request(request) = section {
                 let source = self.puller.source.filter(|_| self.is_fed_by_pulls(pool));
                 for (index, (peer, part)) in
-                    split_request(request, source, is_loss_high(pacer), &self.neighbors, pool, rng)
+                    split_request(request, source, pacer.loss.get_loss() > MIN_HIGH_LOSS, &self.neighbors, pool, rng)
                         .into_iter()
                         .enumerate()
                 {
@@ -315,7 +318,8 @@ impl Unicast {
         let first_turn = now + pacer.get_round_trip().mul_f64(FIRST_TURN_OFFSET);
         self.neighbors.sort_by_next_turn(&mut peers, first_turn, pacer.get_period());
         let section_count = frame.sections.len();
-        let repeat_count = 1 + usize::from(!pacer.expects_repair() && is_loss_high(pacer));
+        let min_loss = if self.medium == Medium::Unicast { MIN_REPEATED_LOSS } else { MIN_HIGH_LOSS };
+        let repeat_count = 1 + usize::from(!pacer.expects_repair() && pacer.loss.get_loss() > min_loss);
         for (peer, index) in peers.repeat(repeat_count).into_iter().zip(0..=u8::MAX) {
             frame.sections.truncate(section_count);
             frame.sections.extend(frame.event.is_some().then_some(Section::CopyIndex(index)));
@@ -362,11 +366,7 @@ impl Unicast {
     }
 
     fn update_pace(&self, now: Instant, pacer: &mut Pacer) {
-        // Repair data would arrive later than an answer, or has no room.
-        let is_uncoded = !self.topology.is_mesh
-            && !self.is_follower()
-            && (pacer.get_event_interval() * MIN_CODED_EVENTS_PER_ROUND_TRIP > pacer.get_round_trip()
-                || self.max_frame_bytes < MIN_CODED_FRAME_BYTES);
+        let is_uncoded = self.max_frame_bytes < MIN_CODED_FRAME_BYTES && !self.topology.is_mesh && !self.is_follower();
         let Some(pace) = &mut pacer.unicast else { return };
         pace.is_uncoded = is_uncoded;
         let was_follower = pace.is_follower();
@@ -523,11 +523,6 @@ impl Unicast {
         self.send_queue.push_frame(destination, bytes);
         byte_count
     }
-}
-
-/// Returns whether a second frame is cheaper than the requests that it saves.
-fn is_loss_high(pacer: &Pacer) -> bool {
-    pacer.loss.get_loss() > MIN_REPEATED_LOSS
 }
 
 fn has_backlog(pool: &Pool) -> bool {

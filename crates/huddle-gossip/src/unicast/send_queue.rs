@@ -9,9 +9,12 @@ use crate::pacer::Pacer;
 
 const MAX_TRANSPORT_BACKLOG: Duration = Duration::from_millis(30);
 const MAX_QUEUED_COPIES: usize = 512;
+/// The link layer sends about this many datagrams per fragment of a long frame.
+const FRAGMENT_REDUNDANCY: f64 = 1.5;
 
 #[derive(Default)]
 pub(super) struct SendQueue {
+    max_frame_bytes: usize,
     /// Frames that leave at once.
     frames: VecDeque<(Destination, Vec<u8>)>,
     /// Copies of frames for many neighbors, which are released at the bitrate of the link.
@@ -21,6 +24,18 @@ pub(super) struct SendQueue {
 }
 
 impl SendQueue {
+    pub fn new(max_frame_bytes: usize) -> Self {
+        Self { max_frame_bytes, ..Self::default() }
+    }
+
+    /// Returns how long a frame of `byte_count` bytes occupies the link.
+    pub fn compute_airtime(&self, byte_count: usize, pacer: &Pacer) -> Duration {
+        let fragment_count = byte_count.div_ceil(self.max_frame_bytes).max(1) as f64;
+        let datagram_count = if fragment_count > 1.0 { FRAGMENT_REDUNDANCY * fragment_count } else { 1.0 };
+        let interval = pacer.channel.get_frame_interval(byte_count as f64 / fragment_count);
+        interval.mul_f64(pacer.channel.airtime_share * datagram_count)
+    }
+
     pub fn push_frame(&mut self, destination: Destination, bytes: Vec<u8>) {
         self.frames.push_back((destination, bytes));
     }
@@ -52,14 +67,10 @@ impl SendQueue {
     pub fn poll_frame(&mut self, now: Instant, pacer: &mut Pacer) -> Option<(Destination, Vec<u8>)> {
         let (has_room, is_copy, period) = (self.has_room(now), self.frames.is_empty(), pacer.get_period());
         let (destination, bytes) = self.frames.pop_front().or_else(|| self.copies.pop_front_if(|_| has_room))?;
-        self.transport_idle_at = self.transport_idle_at.max(now) + compute_airtime(bytes.len(), pacer);
+        self.transport_idle_at = self.transport_idle_at.max(now) + self.compute_airtime(bytes.len(), pacer);
         if let Some(pace) = &mut pacer.unicast {
             pace.record_frame(now, (bytes.len(), is_copy), &pacer.channel, period);
         }
         Some((destination, bytes))
     }
-}
-
-pub(super) fn compute_airtime(byte_count: usize, pacer: &Pacer) -> Duration {
-    pacer.channel.get_frame_interval(byte_count as f64).mul_f64(pacer.channel.airtime_share)
 }
