@@ -15,7 +15,8 @@ pub const STEP: Duration = Duration::from_millis(40);
 /// Small enough that messages are fragmented.
 pub const MAX_PAYLOAD_BYTES: usize = 240;
 const MEMBER_COUNT: u8 = 3;
-const STEP_COUNT: u8 = 80;
+/// The session continues beyond this until all members vote.
+const MIN_STEP_COUNT: u8 = 80;
 
 /// A datagram before encryption.
 #[derive(Serialize, Deserialize)]
@@ -86,7 +87,11 @@ impl Session {
             Vec::from_iter((0..).zip(&invites).map(|(index, invite)| start_engine(index, medium, invite.as_ref())));
         let mut transcripts = vec![Vec::new(); engines.len()];
         let mut last_steps = vec![0; engines.len()];
-        for step in 1..=STEP_COUNT {
+        let is_formed = |founder: &Engine| founder.get_status(Instant(0)).voter_count == u32::from(MEMBER_COUNT);
+        for step in 1..=u8::MAX {
+            if step > MIN_STEP_COUNT && is_formed(&engines[0]) {
+                break;
+            }
             let now = Instant(0) + STEP * step.into();
             let outputs = Vec::from_iter(engines.iter_mut().map(|engine| run_step(engine, now)));
             let transmits =
@@ -105,7 +110,7 @@ impl Session {
                 }
             }
         }
-        assert_eq!(engines[0].get_status(Instant(0)).voter_count, u32::from(MEMBER_COUNT));
+        assert!(is_formed(&engines[0]), "the group did not form on {medium:?}");
         Self { medium, group_key, invites, transcripts }
     }
 }
