@@ -34,7 +34,11 @@ power loss of 80 members at 150/s, simulated. `crashes.toml` allows about 430 in
 | Both, with 3 events and one extra symbol per voter (chosen) | 134, 431, 169; then 381, 162, 118 |
 
 The period stays at twice its usual length for 3 s because gossip yields to the challenges, so that looked like the cause. Not
-yielding only doubled the retransmissions.
+yielding only added retransmissions.
+
+With this and the changes to catch-up up to 2391594, `crashes.toml` has a simulated p99 of 2,213 and 2,196 ms on seeds 1 and 2.
+Real processes had 3,865 ms on a machine with three times as many runnable threads as cores, which misses the limit of 2,500 ms.
+Of the slow transfers, 55% followed the power loss, 22% the pause and 17% the wiped disks.
 
 ## Being current
 

@@ -33,6 +33,11 @@ Entry tags then doubled the log, which would have doubled redb's length to 142 M
 A member that joins at the end and backfills everything has 55.3 MB, although redb splits pages in half for keys that are not the
 highest. [Commits](group-commit.md) have their own entry.
 
+Eight real processes at b235ca1 ordered 3,256,701 transfers in 36 minutes, at 1,500/s with uniform payers, so that each paid as
+often as the busiest of 80, under short ids. The largest store had 56.0 MB. Resident memory was 22 MiB, rose to 27 MiB within the
+seventh minute for a cause that was not traced, and stayed there; its peak was 29.1 MB. A node that was killed at the end was current 0.97 s after
+its restart.
+
 ## Wrong guesses
 
 - redb doubles its length, so the first container kept that length in its header and extended the file only up to the last
