@@ -72,3 +72,47 @@ Where a quiet group's time goes:
 | Formation | 1.15 core-seconds per node at 50 members, as much as 100 s of the load |
 | Signature checks | About a quarter of the machine's busy time. The AVX-512 backend of `curve25519-dalek` took 43 µs against 54 µs in one microbenchmark, and was left out because no phone has it. |
 | Allocation | About 8% |
+
+## 3,232 nodes, and the comparison with groups run alone
+
+`festival.toml` with `group_count=107` (one peak group, twice the festival's share) and the same durations, on 8 × 8
+cores at 7ab55d2: 48 to 53 nodes per core, about 55% busy, with up to 2 cores per machine lost to the hosts. Just after
+the load one machine was destroyed and another lost power. All 19,256 transfers that the remaining shards had accepted
+became final, with no violation. The quiet groups' p99 had a median of 0.88 s, a 90th percentile of 1.5 s and a maximum
+of 4.9 s.
+
+| p99 in percent of the baseline | Baseline with its channel's other group | Baseline alone |
+| --- | --- | --- |
+| Peak group (2.45 s) | 126 | 161 |
+| Quiet groups | 37, 75, 88, 111, 253 | 70, 79, 108, 112 |
+| Quiet groups of the 814-node run at 865908f | 76 to 188, median 136 | 64 to 281, median 131 |
+
+The 20% target is missed for the peak group, and sharing the channel costs 28% by itself. A quiet group has 3 to 90
+samples, so its p99 is its maximum and a single ratio says little. The two baselines ran together on 5 × 4 cores, where
+two shards reported some overload, which flatters the ratios.
+
+Three groups did not close. Losing the machines hit every group at once, and every sleeper woke at the end of the load,
+so all machines were saturated for 40 s. Sleepers now wake one drain before their own group closes. One group of 9 had
+6 members left to report. Two groups of 77 and 68 shared a channel and ordered nothing for the remaining two minutes,
+with 58 and 55 members voting and others still joining or catching up.
+
+## Faults on real machines
+
+`one_group.toml` for 440 s on 5 × 4 cores, one fault at a time, each on one machine's 16 members. The first run, before
+993301a and 231dc04, survived the power loss and never recovered from the pause: 21,548 of 44,288 transfers became final.
+The simulator took the same pause with a p99 of 2.6 s, which pointed to [the node's threads](phone-cost.md).
+
+The second run (7410ceb, MTU 1500) closed with no violation. The 442 transfers that were never reported final were accepted
+by the replaced machine. Its members voted 8 s after they started, but a history stops at its first gap, and 70 s later
+12 of the 16 still lacked some of their own entries among the log's 64,000.
+
+| Fault | Highest median of 10 s on an unaffected machine | Slowest transfer |
+| --- | --- | --- |
+| Power loss, 10 s | 1.1 s | 7 s |
+| Pause, 15 s | 2.3 s | 43 s |
+| Partition, 20 s | 1.3 s | 39 s |
+| Disk at 100 operations/s, 25 s | 6.5 s | 48 s |
+| Clock 10 minutes ahead, 15 s | 2.1 s, still falling from the slow disk | 9 s |
+| Full disk, 20 s; only 2 of 16 nodes needed new blocks and halted | 1.1 s | 10 s |
+| Partition of two machines, 15 s, so no quorum | 14 s | 22 s |
+| Destroyed, and replaced 40 s later | 1.3 s | |

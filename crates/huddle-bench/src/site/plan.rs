@@ -137,6 +137,8 @@ impl Plan {
     /// members.
     fn add_churn(&mut self, group: usize, weight: f64, rng: &mut impl Rng) {
         let (churn, load_s) = (self.scenario.churn, self.groups[group].load_s.clone());
+        // The end of the load would wake every sleeper of the site at the same instant.
+        let last_wake_s = self.groups[group].close_s - self.scenario.drain_s;
         let member = self.groups[group].members.last_mut().expect("the group has a member");
         let uptimes = &mut self.devices[member.device].uptimes;
         if rng.random::<f64>() < weight * churn.hourly_ratio / 2.0 * (load_s.end - load_s.start) / 3600.0 {
@@ -153,7 +155,7 @@ impl Plan {
         let awake_mean_s = churn.sleep_mean_s * (1.0 - asleep_ratio) / asleep_ratio;
         let mut sleep_s = load_s.start + draw_exponential(rng, awake_mean_s);
         while sleep_s + MIN_INTERVAL_S < load_s.end {
-            let wake_s = (sleep_s + draw_exponential(rng, churn.sleep_mean_s).max(MIN_INTERVAL_S)).min(load_s.end);
+            let wake_s = (sleep_s + draw_exponential(rng, churn.sleep_mean_s).max(MIN_INTERVAL_S)).min(last_wake_s);
             let Range { start, end } = uptimes.pop().expect("a device has an uptime").interval_s;
             uptimes.push(Uptime { interval_s: start..sleep_s, gives_notice: !rng.random_bool(churn.silent_ratio) });
             uptimes.push(Uptime { interval_s: wake_s..end, gives_notice: false });
