@@ -116,3 +116,12 @@ by the replaced machine. Its members voted 8 s after they started, but a history
 | Full disk, 20 s; only 2 of 16 nodes needed new blocks and halted | 1.1 s | 10 s |
 | Partition of two machines, 15 s, so no quorum | 14 s | 22 s |
 | Destroyed, and replaced 40 s later | 1.3 s | |
+
+## Two large groups on one channel
+
+A simulation of two groups of 72 at 0.2 transfers/s, each losing 9 members for good and 9 to a power loss, did not converge
+at 7ab55d2: catch-ups took up to 49 s and 1.1 MB. At 8a8714f, after the changes to catch-up's pacing, it converged with a
+p99 of 8.4 s. The same with real processes on 4 contended cores closed both groups at 8a8714f, but one ordered only 6
+blocks in 50 s, and 26 members had not seen the closing when the overtime ended. The guess that the saturation guard had
+lowered the channel estimate was wrong: the estimate stayed right while the period doubled to 1.1 s. The many-machine run
+was not repeated.
