@@ -109,7 +109,9 @@ impl Engine {
         let was_far_ahead = self.gossip.is_group_far_ahead(self.now);
         self.gossip.handle_frame(self.now, peer, frame);
         // The members on this side of a partition were audible all along, but the rest of the group was not.
-        let is_first_from_ahead = !was_far_ahead && self.gossip.is_group_far_ahead(self.now);
+        // After an absence, frames can pass for those of an old epoch for seconds, and the buffer is complete anyway.
+        let is_known_ahead = was_far_ahead || self.contact.is_probably_behind && self.catch_up.needs_checkpoint();
+        let is_first_from_ahead = !is_known_ahead && self.gossip.is_group_far_ahead(self.now);
         let last_contact = if is_first_from_ahead { self.contact.since } else { self.contact.last_frame_at };
         self.contact.last_frame_at = self.now;
         if self.now - last_contact > CONTACT_TIMEOUT.max(4 * self.gossip.get_period()) {

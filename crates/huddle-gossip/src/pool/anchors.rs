@@ -15,7 +15,7 @@ const MAX_DEPTH: usize = 16;
 
 /// Returns how many ordered events per voter are normally described. A small group has more in flight.
 fn get_max_depth(voter_count: usize) -> usize {
-    (240 / voter_count.max(1)).clamp(3, MAX_DEPTH)
+    (96 / voter_count.max(1)).clamp(3, MAX_DEPTH)
 }
 
 #[derive(Serialize, Deserialize)]
