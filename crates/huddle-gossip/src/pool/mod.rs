@@ -412,6 +412,7 @@ impl Pool {
             if self.table.find_records(&hint).next().is_none()
                 && (self.is_in_window(hint.id) || !hint.hash_prefix.is_empty())
             {
+                self.request_self_ancestors(now, hint.id);
                 self.missing.insert(now, now, hint, Detail::HashPrefixes);
             }
         } else if self.table.get_records(hint.id).is_empty() {
@@ -419,6 +420,22 @@ impl Pool {
             self.record_held_by_peer(now, hint.id, Duration::ZERO);
         } else if self.table.find_records(&hint).next().is_none() {
             self.missing.insert(now, now, hint, Detail::HashPrefixes);
+        }
+    }
+
+    /// Seeks at once the missing events of a forker below `id`. Each would otherwise reveal only its self-parent, and the
+    /// first ones would be abandoned before the last arrives.
+    fn request_self_ancestors(&mut self, now: Instant, id: EventId) {
+        let Some(complete) = self.table.get_chain(id.voter).map(|chain| chain.complete) else { return };
+        if id.sequence.saturating_sub(complete) <= MAX_REORDERING {
+            return;
+        }
+        for sequence in (complete + 1..id.sequence).take(self.get_max_gap() as usize) {
+            let ancestor = EventId { sequence, ..id };
+            let is_held = self.orphans.get(ancestor).iter().any(|orphan| orphan.is_credible);
+            if !is_held && self.table.get_records(ancestor).is_empty() {
+                self.missing.insert(now, now, ancestor.into(), Detail::HashPrefixes);
+            }
         }
     }
 

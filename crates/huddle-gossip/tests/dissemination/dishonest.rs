@@ -177,3 +177,23 @@ fn a_member_that_restores_with_false_anchors_follows_the_group() {
     assert!(frontier.iter().all(|(voter, sequence)| *sequence >= expected[voter]), "{frontier:?} {expected:?}");
     assert!(network.members[0].gossip.get_statistics().rejected_events > 0, "the anchors must have been false");
 }
+
+#[test]
+fn a_long_cited_chain_of_an_exposed_forker_is_fetched_at_once() {
+    let mut network = start_network_with_withholder(4);
+    let last_event = network.members[0].last_event.clone().unwrap();
+    let body = EventBody { coin: !last_event.body().coin, ..last_event.body().clone() };
+    let headers =
+        [&*last_event, &Event::sign(&GROUP, body, &network.members[0].key)].map(|event| *event.signed_header());
+    let proof = Frame { sections: vec![Section::Fork(Box::new(headers))], ..Frame::default() };
+    let gossip = &mut network.members[3].gossip;
+    gossip.handle_frame(network.now, PeerId(1), &proof.encode(gossip.get_epochs()));
+    assert!(gossip.poll_fork_proof().is_some());
+    // The other two members do not know of the fork yet, and cite the end of the chain.
+    for _ in 0..60 {
+        let frame = build_next_frame(&mut network);
+        network.members[1..3].iter_mut().for_each(|member| member.gossip.handle_frame(network.now, PeerId(0), &frame));
+    }
+    network.run_for(SECOND);
+    assert_convergence(&mut network, 8 * SECOND);
+}
