@@ -53,12 +53,64 @@ up to 134% of the channel:
 | Coding paused under recovery debt, which caused more requests. | It pauses only after an outage. |
 | All nodes sent a request frame at the same moment. | Under congestion, requests wait for the next turn. |
 
+## The mix of `dishonest.toml`
+
+After the remedies above the scenario still gave p99 38 s with 16 transfers pending. A per-second breakdown of airtime by
+sender and section, with each node's gaps, showed separate causes. Pacing and catch-up changed between the rows too.
+
+| Cause | How it showed | Remedy | Result |
+| --- | --- | --- | --- |
+| A flooder's queue drops its own events. Everyone requested and coded the broken chain, and reported it as a lag, which started the fading mode. | Repair bytes tripled, and the period went from 0.26 to 1.1 s. | Back off from a chain whose gap nobody cites. Fading no longer follows lags. | With the next row, p99 of the first 20 s 2.7 s |
+| Flooders drew 12 KB/s of replies, and gossip yielded a third of its share to their messages. | Share 0.44 instead of 0.63 | Refused solicitations count against their sender. | Replies stop after about 5 s. |
+| One voter answered all queries: 9 KB/s against a fair share of 5. | Its events waited 2 s, and an election needs it four times. | A cap on replies, and none while an own event is overdue. | `valid_flood`, 13 of 40: no convergence, then p99 12 s with the cap, 10 s with both |
+| Withholders cite nobody, so anchors went 16 deep. | 118 KB of anchors; a join took 12 s. | Anchors follow the held events. | 8 KB |
+| A joiner ignored accusations, because it had bound no peer. | Replays left 196 gaps. | Trust a peer's claim until an event verifies. | Not measured alone |
+| The fetch outlasted the 8 s frame buffer. | Joins took 38 and 56 s; p99 21 s. | 24 s while the frontier stands still. | With the next row, p99 2.5 s |
+| False anchor clocks made events wait in a cycle. | No gap, and a growing backlog | Find cycles, and request their events. | 40 voters, 12 corruptions: none followed within 10 s, then all in 2.4 to 5.6 s |
+
+## One withholder of five
+
+The process tests failed under load. In `sim`, 3 of 40 seeds stalled for 15 to 27 s, so load was only the trigger. A new
+voter alone held a withheld event and cited it. Requests went to random voters, and never to that one, because a voter
+counted as reachable only after one of its events had verified. Meanwhile the withholder ran 64 events ahead, which made the
+others postpone their requests in favor of a catch-up. After both fixes the worst of 100 seeds has a p99 of 8 s. Ten runs
+pinned to one shared core still failed 2 times in 30 before the fixes, with 0.005 cores per node.
+
+## A third that forks at once
+
+p99 in seconds at 13 of 40, two seeds each, with one change removed at a time:
+
+| Variant | `equivocate` | `double_spend` | `collude` | `corrupt_repair` |
+| --- | --- | --- | --- | --- |
+| All three changes | 3.8, 3.8 | 5.0, 6.4 | 4.4, 5.0 | 1.1, 1.2 |
+| Without waiting a period for cited sides before an explicit request | 4.5, 4.8 | 5.6, 7.5 | 4.2, 5.6 | 1.1, 1.2 |
+| Without a coding window that follows the neighbors' lags | 3.5, 3.8 | 5.9, 6.2 | 4.4, 5.0 | 1.6, 1.3 |
+| Without unbudgeted requests in a turn's frame | 3.8, 3.4 | 5.0, 4.2 | 4.4, 3.4 | 1.1, 1.1 |
+
+Only the wait was kept. Wrong guess: that coding would repair the backlog at a fraction of the cost of requests. The median
+node recovers either way, and the last few, which the quorum needs, are too few to widen the window. With 26 of 80
+corrupting repair it gave 2.6 and 7.3 s, against 3.2 and 4.3 s without.
+
+An exposed forker's cited chain was fetched backwards, one event per round trip, and its first gaps were abandoned before
+the last event arrived. One of 200 random fork scenarios stalled for good. The whole range is now requested at once.
+
+## Two encodings of one event
+
+Padding bits, unused skip counts and absolute timestamps let a creator vary the bytes under one signature, so that honest
+symbols failed audits. Only the canonical encoding is accepted now. A first version also muted a peer that sent any two
+encodings of four events. That broke P5 in 6 of 40 runs: a forker whose first forks nobody had heard was muted before
+one of its forks could be verified. Only equal signatures count now.
+
+Campaign seed 230061 violated P5 while its unicast channel had collapsed and nothing was ordered for 102 s. It exposed no
+fault in the handling of evidence, but reading that code did: a conflicting parent below the frontier was never fetched.
+
 ## What remains
 
-- `dishonest.toml` misses its limits in `sim`: no violation and all 9 forkers exposed, but p50 1.3 s, p99 88 s, 119 transfers
-  pending and 9 suspensions of present voters. Its first 90 s, before the two joins, gave a p99 of 2.95 s. Both runs
-  preceded two additions to `flood`: six catch-up requests per burst, and no forged event until a full valid one is ordered.
-- `valid_flood` cannot be muted. At 3 of 80 it did not converge before the last remedies, and was not run again.
-- A third of the roster forking at once stalls ordering for 8 to 18 s.
-- On a saturated channel a snapshot gets one sender's share, so a join took over 10 s.
+- Joiners decide whether `dishonest.toml` meets its p99. They take 11 to 45 s, because the forgers answer first and a
+  stale checkpoint or false anchor convicts nobody. Seed 3 gave p99 19 s, from one joiner that fell behind again.
+- Alone at 26 of 80, every behaviour that was run converges, but forks and floods take 18 to 31 s at p99 in a 12 s run.
+- On a flooded channel one probe train delays its sender's events by 1.5 s.
+- One member of 40 that claims 55 to 62% loss and subscribes to relays raises p99 from 0.56 to 2.6 s.
+- Campaign seed 30122 at 2391594 left one honest voter's transfers pending beside two `valid_flood` members. The cause is
+  unknown, and later commits do not reproduce it.
 - `flood` offers 10% of the channel, which is eight equal shares at 80 members.
