@@ -43,7 +43,6 @@ const MULTI_HOP_OWN_WEIGHT: f64 = 0.25;
 const PHASE_GAIN: f64 = 0.15;
 /// A round trip is two link delays and the wait for the next turn.
 const DELAY_PER_ROUND_TRIP: f64 = 0.45;
-const MIN_SPREAD_PERIOD: f64 = 1.0;
 const TURNS_PER_FEEDBACK: u32 = 8;
 const MIN_LISTENER_FEEDBACK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SYMBOLS_PER_TURN: f64 = 12.0;
@@ -219,7 +218,7 @@ impl Pacer {
     /// Moves the next turn away from a crowd of others. Turns crowd whenever the period grows, and then queue.
     fn spread_phase(&mut self, now: Instant) {
         // With a shorter period the link delay is not known well enough.
-        if self.period > self.round_trip.mul_f64(MIN_SPREAD_PERIOD) && self.unicast.is_none() {
+        if self.period > self.round_trip / 2 && self.unicast.is_none() {
             let error = self.neighborhood.compute_phase_error(now, now + self.round_trip.mul_f64(DELAY_PER_ROUND_TRIP));
             let shift = self.period.mul_f64(PHASE_GAIN * error.abs());
             self.next_turn = if error > 0.0 {

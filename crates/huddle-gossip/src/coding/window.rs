@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{EventId, Instant, VoterId};
+use huddle_types::{EventId, Instant, Sequence, VoterId};
 use rustc_hash::FxHashMap;
 
 use crate::wire::{CoverageRun, Frame, Repair};
@@ -12,6 +12,7 @@ use crate::wire::{CoverageRun, Frame, Repair};
 /// Peers cover events up to [`Frame::MAX_LAG`] old, plus their delay.
 const RETENTION: Duration = Frame::MAX_LAG.saturating_mul(2);
 const MAX_EVENTS: usize = 2048;
+const MAX_BURST_LENGTH: u32 = 3;
 /// How long a voter's events stay out of repair symbols after it made two encodings circulate.
 const EXCLUSION: Duration = Duration::from_secs(60);
 
@@ -89,7 +90,7 @@ impl Window {
         self.encodings.retain(|_, encoding| encoding.confidence >= Confidence::FromCreator);
     }
 
-    /// Returns a run of up to `max_length` events for each of `voters` that had an event arrive since `start`, and
+    /// Returns a run of normally up to `max_length` events for each of `voters` that had an event arrive since `start`, and
     /// when the run's last event arrived.
     pub fn select_runs(
         &self,
@@ -98,15 +99,20 @@ impl Window {
         voters: &[VoterId],
         max_length: u32,
     ) -> Vec<(CoverageRun, Instant)> {
-        let mut latest = vec![None; voters.len()];
+        let mut latest = vec![(None, Sequence::MAX); voters.len()];
         for &(arrived_at, id) in self.arrivals.iter().rev().take_while(|&&(arrived_at, _)| arrived_at >= start) {
             if let Ok(index) = voters.binary_search(&id.voter)
                 && self.is_codable(id)
             {
-                latest[index] = latest[index].max(Some((id, arrived_at)));
+                latest[index] = (latest[index].0.max(Some((id, arrived_at))), latest[index].1.min(id.sequence));
             }
         }
-        let runs = latest.into_iter().flatten().filter_map(|(id, at)| Some((self.find_run(now, id, max_length)?, at)));
+        let runs = latest.into_iter().filter_map(|(last, first_sequence)| {
+            let (id, arrived_at): (EventId, _) = last?;
+            // After a collision a voter's events arrive together.
+            let length = max_length.max((id.sequence - first_sequence + 1).min(MAX_BURST_LENGTH));
+            Some((self.find_run(now, id, length)?, arrived_at))
+        });
         runs.collect()
     }
 

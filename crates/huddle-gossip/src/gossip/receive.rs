@@ -21,7 +21,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many of the members that find a fork send both sides unasked, on average.
 const FORK_ANNOUNCER_COUNT: f64 = 6.0;
 const MAX_PROMPT_REQUESTERS: usize = 8;
-const SYMBOLS_PER_LAG_REPORT: f64 = 1.0;
+const SYMBOLS_PER_LAG_REPORT: f64 = 2.0;
 
 struct HeardFrame {
     heard_at: Instant,
@@ -204,7 +204,7 @@ impl Gossip {
         self.rng.random::<f64>() * (self.pool.table.get_voters().len() as f64) < mean_count
     }
 
-    /// Has the group send one more symbol if the coding window covers `lag` and the recovery budget allows.
+    /// Has the group send more symbols if the coding window covers `lag` and the recovery budget allows.
     fn process_lag(&mut self, now: Instant, peer: PeerId, lag: Duration) {
         if lag.is_zero() || lag > self.pacer.get_window() || self.own_voter.is_none() {
             return;
@@ -411,7 +411,8 @@ impl Gossip {
     pub(super) fn add_coded_event(&mut self, now: Instant, id: EventId, compact: Arc<[u8]>, confidence: Confidence) {
         if let Some(chunk_count) = self.coder.insert_event(now, id, compact, confidence)
             && self.own_voter.is_some()
-            && (confidence != Confidence::Retransmitted || now < self.restart_repair_until)
+            // Symbols do not reach back to the backlog of an outage.
+            && (confidence != Confidence::Retransmitted || now < self.restart_repair_until || !self.pool.table.has_backlog())
         {
             self.pacer.add_repair_credit(now, chunk_count);
         }

@@ -21,6 +21,8 @@ const ASSUMED_JOINER_COUNT: u32 = 32;
 /// How many own events lie between two that are repeated unasked. Congestion makes every event overdue, and repeating
 /// them all would sustain it.
 const MIN_REPEAT_DISTANCE: Sequence = 5;
+/// A member subscribes to a relay if it has lacked many events for this long.
+const SUBSCRIPTION_LAG: Duration = Duration::from_secs(1);
 const BACKLOG_SKIPPED_TURNS: u32 = 2;
 
 impl Gossip {
@@ -241,8 +243,8 @@ impl Gossip {
         if frame.is_empty() || self.unicast.is_some() {
             return;
         }
-        let has_many_gaps = self.pool.missing.gaps.len() > self.pool.table.get_voters().len();
-        if (has_many_gaps || self.pool.table.has_backlog()) && self.pacer.hears_few_voters(now) {
+        let old_gaps = self.pool.missing.gaps.values().filter(|gap| now - gap.expected_at > SUBSCRIPTION_LAG);
+        if 2 * old_gaps.count() > self.pool.table.get_voters().len() && self.pacer.hears_few_voters(now) {
             self.subscriber.record_backlog(now);
         }
         frame.sections.extend(self.subscriber.take_renewal(now, || list_voters_ahead(&self.pool)));
