@@ -39,6 +39,8 @@ pub(crate) struct Neighborhood {
     neighbors: PeerTable<Neighbor>,
     period: Duration,
     voter_count: usize,
+    /// How many voters were creating events at the last feedback.
+    active_count: usize,
     /// The last turn of a current neighbor, and since when there has been no long pause between such turns.
     current_turn_at: Instant,
     busy_since: Instant,
@@ -75,6 +77,7 @@ impl Neighborhood {
 
     /// Records the `feedback` of `peer`, at a time when `active_count` voters create events.
     pub fn record_feedback(&mut self, now: Instant, peer: PeerId, feedback: Feedback, active_count: usize) {
+        self.active_count = active_count;
         self.neighbors.get_or_insert(now, peer).need = Some((now, Need::new(feedback, active_count)));
     }
 
@@ -106,6 +109,13 @@ impl Neighborhood {
     pub fn is_group_advancing(&self, now: Instant) -> bool {
         let current_count = self.iter_speakers(now, 3 * self.period).filter(|neighbor| neighbor.is_current).count();
         3 * current_count > self.count_speakers(now)
+    }
+
+    /// Returns whether a good part of the active voters is out of range. A group that advances has a quorum of them.
+    pub fn is_multi_hop(&self, now: Instant) -> bool {
+        let heard_count = self.count_speakers(now) + 1;
+        5 * heard_count < 4 * self.active_count
+            || 3 * heard_count <= 2 * self.voter_count && self.is_group_advancing(now)
     }
 
     /// Returns how many voters are in range, if the group has been advancing for long enough to have heard them all.

@@ -191,13 +191,10 @@ impl Pacer {
     /// Takes a turn. Returns the feedback to send in it, if that is due.
     pub fn start_turn(&mut self, now: Instant) -> Option<Feedback> {
         let is_stale = self.is_feedback_stale;
-        // Repair data and answers grow with the events of other voters, whose period may be shorter.
+        // Repair data and answers grow with the events of other voters, whose period may differ over several hops.
         let event_count = std::mem::take(&mut self.event_count);
-        if self.unicast.is_none()
-            && self.has_hidden_voters(self.neighborhood.count_speakers(now))
-            && event_count > self.voter_count
-        {
-            self.turn_bytes *= f64::from(self.voter_count) / f64::from(event_count);
+        if self.is_multi_hop(now) {
+            self.turn_bytes *= f64::from(self.voter_count) / f64::from((event_count + 1).max(self.voter_count / 2));
         }
         let weight = if is_stale { 0.5 } else { self.period.div_duration_f64(ADAPTATION_TIME).clamp(0.0625, 0.5) };
         if let Some(pace) = &mut self.unicast {
@@ -212,7 +209,8 @@ impl Pacer {
         self.spread_phase(now);
         self.turn_count = (self.turn_count + 1) % TURNS_PER_FEEDBACK;
         self.last_turn_at = now;
-        (is_stale || self.period > ADAPTATION_TIME / 8 || self.turn_count == 2).then(|| self.get_own_feedback(now))
+        (is_stale || self.period > ADAPTATION_TIME / 8 || self.turn_count == 2 || self.is_multi_hop(now))
+            .then(|| self.get_own_feedback(now))
     }
 
     /// Moves the next turn away from a crowd of others. Turns crowd whenever the period grows, and then queue.
@@ -286,10 +284,14 @@ impl Pacer {
         3 * (audible_count + 1) <= 2 * self.voter_count as usize
     }
 
+    fn is_multi_hop(&self, now: Instant) -> bool {
+        self.unicast.is_none() && self.neighborhood.is_multi_hop(now)
+    }
+
     fn get_own_feedback(&self, now: Instant) -> Feedback {
         let audible_count = self.neighborhood.count_audible_voters(now);
         let mut period = self.get_own_period();
-        if self.unicast.is_none() && self.has_hidden_voters(self.neighborhood.count_speakers(now)) {
+        if self.is_multi_hop(now) {
             period = period.mul_f64(MULTI_HOP_OWN_WEIGHT) + self.period.mul_f64(1.0 - MULTI_HOP_OWN_WEIGHT);
         }
         Feedback {
@@ -308,7 +310,9 @@ impl Pacer {
         let min_period = (self.round_trip.mul_f64(MIN_PERIOD_PER_ROUND_TRIP).min(5 * MIN_PERIOD))
             .max(Duration::from_secs_f64(f64::from(self.voter_count) / MAX_EVENTS_PER_S));
         let get_period = |turn_bytes| self.get_byte_cost(turn_bytes) * self.voter_count;
-        let (min_bytes, max_bytes) = self.neighborhood.compute_turn_bytes(now);
+        // The turns in range say little about the load of several hops.
+        let (min_bytes, max_bytes) =
+            if self.is_multi_hop(now) { (0.0, None) } else { self.neighborhood.compute_turn_bytes(now) };
         let max_period = max_bytes.map_or(MAX_PERIOD, |bytes| get_period(bytes / MIN_TURN_LOAD));
         let load_period = busy_period.min(max_period).max(get_period(min_bytes / MAX_TURN_LOAD));
         self.is_feedback_stale =

@@ -1,5 +1,6 @@
 //! Dissemination under loss, outages and dishonest senders.
 
+mod adaptation;
 mod dishonest;
 mod network;
 mod unicast;

@@ -36,6 +36,8 @@ pub struct Member {
     pub is_creating: bool,
     /// Alters each frame that this member sends.
     pub tamper: Option<fn(&mut Frame)>,
+    /// If set, the only members that this one hears.
+    pub audible_peers: Option<Vec<PeerId>>,
     pub last_event: Option<Arc<Event>>,
     pub ordered: Vec<(EventRef, Instant)>,
     pub fork_proofs: Vec<ForkProof>,
@@ -85,6 +87,7 @@ impl Network {
                 consensus: Consensus::new(GROUP, roster.clone(), VoterId(member_count), OrderingState::default()),
                 is_creating: true,
                 tamper: None,
+                audible_peers: None,
                 last_event: None,
                 ordered: Vec::new(),
                 fork_proofs: Vec::new(),
@@ -105,6 +108,10 @@ impl Network {
             for index in 0..self.members.len() {
                 self.poll_member(index, self.now);
                 for delivery in deliveries.iter().filter(|delivery| delivery.receiver == PeerId(index as u64)) {
+                    if self.members[index].audible_peers.as_ref().is_some_and(|peers| !peers.contains(&delivery.source))
+                    {
+                        continue;
+                    }
                     self.fire_timers(index, delivery.time);
                     let source = self.members[delivery.source.0 as usize].address;
                     self.members[index].gossip.handle_frame(delivery.time, source, &delivery.payload);

@@ -65,10 +65,12 @@ impl SampleWindow {
     /// Returns the most probable model. `hidden_factor` is the ratio of all senders to the senders in range.
     pub fn fit_model(&self, hidden_factor: f64) -> Option<AirtimeModel> {
         let observations: Vec<Observation> = (self.samples.iter())
-            .map(|(.., sample)| Observation {
-                traffic: sample.probe + sample.cross_traffic * hidden_factor,
-                airtime_s: sample.interval_s,
-                error_s: sample.interval_error_s,
+            .map(|(.., sample)| {
+                let traffic = sample.probe + sample.cross_traffic * hidden_factor;
+                // Otherwise the train during which the senders in range happened to be busiest would set the rate.
+                let hidden_fraction = sample.cross_traffic.bytes * (hidden_factor - 1.0) / traffic.bytes;
+                let error_s = sample.interval_error_s.hypot(hidden_fraction * sample.interval_s);
+                Observation { traffic, airtime_s: sample.interval_s, error_s }
             })
             .collect();
         let prior_root = AirtimeModel::INITIAL.overhead_bytes.sqrt();

@@ -1,0 +1,75 @@
+//! The period, the phases and the repair rate under unusual conditions.
+
+use huddle_radio::{Partition, RadioConfig, RadioFault};
+use huddle_types::{ChannelEstimate, PeerId};
+
+use crate::network::Network;
+use crate::{SECOND, assert_convergence, start_network};
+
+fn compute_repair_bytes_per_event(network: &mut Network, duration_s: u32) -> u64 {
+    let get_counts = |network: &Network| {
+        (
+            network.sum_statistic(|counters| counters.sent_repair_bytes),
+            network.sum_statistic(|counters| counters.sent_events),
+        )
+    };
+    let before = get_counts(network);
+    network.run_for(duration_s * SECOND);
+    let after = get_counts(network);
+    (after.0 - before.0) / (after.1 - before.1)
+}
+
+#[test]
+fn turns_spread_over_a_period_that_has_grown() {
+    let mut network = start_network(24, RadioConfig::default());
+    let channel = ChannelEstimate { bytes_per_s: 125_000.0, frame_overhead_bytes: 100.0, airtime_share: 0.2 };
+    network.members.iter_mut().for_each(|member| member.gossip.set_channel(channel));
+    network.run_for(20 * SECOND);
+    let period = network.members[0].gossip.get_period();
+    let mut counts = [0; 4];
+    for age in network.created_at.values().map(|&time| network.now - time).filter(|&age| age < period) {
+        counts[(4.0 * age.div_duration_f64(period)) as usize] += 1;
+    }
+    assert!(counts.iter().all(|count| (3..=9).contains(count)), "turns per quarter of the period: {counts:?}");
+}
+
+#[test]
+fn a_member_with_high_loss_gets_more_repair_data() {
+    let mut network = start_network(16, RadioConfig::default());
+    let usual_bytes = compute_repair_bytes_per_event(&mut network, 4);
+    network.radio.set_fault(network.now, PeerId(0), RadioFault::Degrade(Some(0.55)));
+    network.run_for(12 * SECOND);
+    assert!(compute_repair_bytes_per_event(&mut network, 4) > usual_bytes * 3 / 2);
+    assert_convergence(&mut network, 3 * SECOND);
+}
+
+#[test]
+fn the_backlog_of_a_partition_does_not_count_as_loss() {
+    let mut network = start_network(24, RadioConfig::default());
+    let usual_bytes = compute_repair_bytes_per_event(&mut network, 4);
+    for partition in [Some(Partition { id: 1, one_way: false }), None] {
+        (0..12).for_each(|index| network.radio.set_fault(network.now, PeerId(index), RadioFault::Partition(partition)));
+        assert!(partition.is_some() || network.members.iter().all(|member| !member.gossip.is_lagging(network.now)));
+        network.run_for(4 * SECOND);
+    }
+    assert!(compute_repair_bytes_per_event(&mut network, 2) < usual_bytes * 5 / 4);
+    assert_convergence(&mut network, 2 * SECOND);
+}
+
+#[test]
+fn periods_agree_over_three_hops() {
+    let mut network = start_network(24, RadioConfig { hop_count: 3, ..RadioConfig::default() });
+    network.run_for(20 * SECOND);
+    let periods = || network.members.iter().map(|member| member.gossip.get_period());
+    assert!(periods().max().unwrap() < periods().min().unwrap().mul_f64(1.4), "{:?}", Vec::from_iter(periods()));
+    assert_convergence(&mut network, 5 * SECOND);
+}
+
+#[test]
+fn a_member_that_hears_two_voters_follows_through_a_relay() {
+    let mut network = start_network(16, RadioConfig::default());
+    network.members[0].audible_peers = Some(vec![PeerId(1), PeerId(2)]);
+    network.run_for(20 * SECOND);
+    let lag_count = network.members[1].ordered.len() - network.members[0].ordered.len();
+    assert!(20 * lag_count < network.members[1].ordered.len(), "{lag_count} events behind");
+}
