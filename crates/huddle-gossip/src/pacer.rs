@@ -38,7 +38,7 @@ const MAX_TURN_LOAD: f64 = 1.25;
 const ADAPTATION_TIME: Duration = Duration::from_secs(5);
 /// Over several hops a voter's feedback mostly repeats the period that it uses. That averages the period over the whole
 /// group; otherwise one end would create events faster than the other can relay them.
-const MULTI_HOP_OWN_WEIGHT: f64 = 0.25;
+const MULTI_HOP_OWN_WEIGHT: f64 = 0.15;
 /// The part of its phase error that a voter corrects per turn.
 const PHASE_GAIN: f64 = 0.15;
 /// A round trip is two link delays and the wait for the next turn.

@@ -67,7 +67,8 @@ fn periods_agree_over_three_hops() {
 
 #[test]
 fn a_member_that_hears_two_voters_follows_through_a_relay() {
-    let mut network = start_network(16, RadioConfig::default());
+    // The relay's frames must fit in the recovery budget, so the events are few for their airtime.
+    let mut network = start_network(24, RadioConfig { frame_overhead_bytes: 500, ..RadioConfig::default() });
     network.members[0].audible_peers = Some(vec![PeerId(1), PeerId(2)]);
     network.run_for(20 * SECOND);
     let lag_count = network.members[1].ordered.len() - network.members[0].ordered.len();
