@@ -9,7 +9,7 @@ use std::time::Duration;
 use huddle_types::{Instant, Sequence};
 
 const INITIAL_LOSS: f64 = 0.2;
-const INITIAL_EVENT_COUNT: f64 = 96.0;
+const INITIAL_EVENT_COUNT: f64 = 192.0;
 const DECAY_PER_EVENT: f64 = 1.0 - 1.0 / 1024.0;
 /// A voter that is not heard for this many periods is out of range.
 const RANGE_TIMEOUT_PERIODS: u32 = 12;
@@ -88,6 +88,10 @@ impl LossMeter {
         if now - self.outage_ended_at > MIN_RANGE_TIMEOUT && !is_in_range(now, creator_heard_at, period) {
             self.count_events(1, 0);
         }
+    }
+
+    pub fn forget_losses(&mut self) {
+        *self = Self { last_frame_at: self.last_frame_at, outage_ended_at: self.outage_ended_at, ..Self::default() };
     }
 
     fn count_events(&mut self, lost_count: u32, heard_count: u32) {

@@ -23,6 +23,8 @@ pub(crate) struct Responder {
     suppressed_until: FxHashMap<(Hash, Detail), Instant>,
     /// Every voter overhears the requests to others too, so each can apply [`REQUESTER_LIMIT`] by itself.
     buckets: PeerTable<TokenBucket>,
+    /// Until this time the queued answers go out a few at a time, in this voter's turns.
+    pub paced_until: Instant,
 }
 
 impl Responder {
@@ -62,6 +64,10 @@ impl Responder {
         for (_, section) in self.list_sections(now, table, &id.into(), Detail::Compact) {
             self.queue.insert(self.count_answers(), (None, section));
         }
+    }
+
+    pub fn count_queued(&self) -> usize {
+        self.queue.len()
     }
 
     /// Queues the requested events that `own_voter` created, and others if it is the request's relay.

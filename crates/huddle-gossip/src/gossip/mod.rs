@@ -168,6 +168,8 @@ impl Gossip {
             unicast.handle_restore(now);
         }
         self.set_roster(now, roster, None);
+        // What this node could not read before is not loss.
+        self.pacer.loss.forget_losses();
         // No further repair data covers what is still missing, and reporting that lag would widen every member's coding
         // window beyond what the next returning member has overheard.
         for gap in self.pool.missing.gaps.values_mut().filter(|gap| now - gap.expected_at > 2 * self.pool.period) {

@@ -20,6 +20,8 @@ const STALLED_HISTORY_FACTOR: u32 = 3;
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many of the members that find a fork send both sides unasked, on average.
 const FORK_ANNOUNCER_COUNT: f64 = 6.0;
+const MAX_PROMPT_CREATORS: usize = 24;
+const PACED_TURN_COUNT: u32 = 4;
 const MAX_PROMPT_REQUESTERS: usize = 8;
 const SYMBOLS_PER_LAG_REPORT: f64 = 2.0;
 
@@ -153,7 +155,9 @@ impl Gossip {
             && let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?
             && self.may_be_cited(now, id.voter)
         {
-            if let Some((last_heard_at, lost_count)) = self.pool.table.record_direct_event(now, id) {
+            if let Some((last_heard_at, lost_count)) = self.pool.table.record_direct_event(now, id)
+                && !self.is_catching_up
+            {
                 let voter_count = self.pool.table.get_voters().len() as u32;
                 self.pacer.loss.record_direct_event(now, last_heard_at, lost_count, self.pool.period, voter_count);
             }
@@ -298,7 +302,17 @@ impl Gossip {
                     || !self.pool.table.has_cited(voter, range.first.id)
             });
         }
+        let queued_count = self.responder.count_queued();
         self.responder.handle_request(now, peer, &request, own_voter, &self.pool.table);
+        if self.responder.count_queued() > queued_count {
+            // Many creators that answer at once would hold up a group that does not wait for the requester.
+            let creator_count = request.ranges.iter().filter(|range| range.substitute.is_none()).count();
+            let is_paced = creator_count > MAX_PROMPT_CREATORS
+                && self.is_active
+                && self.pacer.neighborhood.is_group_advancing(now)
+                && !self.pool.table.has_backlog();
+            self.responder.paced_until = now + self.pacer.get_period() * if is_paced { PACED_TURN_COUNT } else { 0 };
+        }
     }
 
     fn process_summary(&mut self, now: Instant, peer: PeerId, summary: &Summary) {

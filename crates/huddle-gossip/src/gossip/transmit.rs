@@ -23,6 +23,7 @@ const ASSUMED_JOINER_COUNT: u32 = 32;
 const MIN_REPEAT_DISTANCE: Sequence = 5;
 /// A member subscribes to a relay if it has lacked many events for this long.
 const SUBSCRIPTION_LAG: Duration = Duration::from_secs(1);
+const PACED_ANSWER_BYTES: usize = 128;
 const BACKLOG_SKIPPED_TURNS: u32 = 2;
 
 impl Gossip {
@@ -115,14 +116,17 @@ impl Gossip {
         let mut frame = self.turn_frame.take().unwrap_or_default();
         let is_turn = !frame.is_empty() || self.is_turn_scheduled() && now >= self.pacer.get_next_turn();
         let mut feedback = None;
+        let mut answer_bytes = None;
         if is_turn {
             feedback = self.pacer.start_turn(now);
+            answer_bytes = (now < self.responder.paced_until).then_some(PACED_ANSWER_BYTES);
         } else if self.get_response_time().is_some_and(|due| due <= now) {
-            frame.sections = self.responder.take_sections(
-                self.config.max_frame_bytes.saturating_sub(Frame::HEADER_BYTES),
-                now + self.pacer.get_round_trip(),
-            );
-            self.statistics.retransmitted_events += frame.sections.len() as u64;
+            answer_bytes = Some(self.config.max_frame_bytes.saturating_sub(Frame::HEADER_BYTES));
+        }
+        if let Some(max_bytes) = answer_bytes {
+            let answers = self.responder.take_sections(max_bytes, now + self.pacer.get_round_trip());
+            self.statistics.retransmitted_events += answers.len() as u64;
+            frame.sections.extend(answers);
         }
         if is_turn || frame.is_empty() {
             self.add_request(now, &mut frame);
@@ -183,7 +187,7 @@ impl Gossip {
             } else if self.unicast.is_some() {
                 self.budget.get_available_time()
             } else {
-                self.budget.get_answer_time()
+                self.budget.get_answer_time().max(self.responder.paced_until)
             }
         })
     }
@@ -244,7 +248,9 @@ impl Gossip {
             return;
         }
         let old_gaps = self.pool.missing.gaps.values().filter(|gap| now - gap.expected_at > SUBSCRIPTION_LAG);
-        if 2 * old_gaps.count() > self.pool.table.get_voters().len() && self.pacer.hears_few_voters(now) {
+        let is_behind = 2 * old_gaps.count() > self.pool.table.get_voters().len()
+            || now - self.frontier_moved_at > SUBSCRIPTION_LAG && self.pool.table.has_backlog();
+        if is_behind && self.pacer.hears_few_voters(now) {
             self.subscriber.record_backlog(now);
         }
         frame.sections.extend(self.subscriber.take_renewal(now, || list_voters_ahead(&self.pool)));
