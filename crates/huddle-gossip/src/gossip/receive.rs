@@ -1,6 +1,6 @@
 //! Processing of received frames.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,8 +20,8 @@ const STALLED_HISTORY_FACTOR: u32 = 3;
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many of the members that find a fork send both sides unasked, on average.
 const FORK_ANNOUNCER_COUNT: f64 = 6.0;
-const MAX_PROMPT_CREATORS: usize = 24;
-const PACED_TURN_COUNT: u32 = 4;
+const MAX_PROMPT_RESPONDERS: usize = 16;
+const PACED_TURN_COUNT: u32 = 8;
 const MAX_PROMPT_REQUESTERS: usize = 8;
 const SYMBOLS_PER_LAG_REPORT: f64 = 2.0;
 
@@ -305,9 +305,9 @@ impl Gossip {
         let queued_count = self.responder.count_queued();
         self.responder.handle_request(now, peer, &request, own_voter, &self.pool.table);
         if self.responder.count_queued() > queued_count {
-            // Many creators that answer at once would hold up a group that does not wait for the requester.
-            let creator_count = request.ranges.iter().filter(|range| range.substitute.is_none()).count();
-            let is_paced = creator_count > MAX_PROMPT_CREATORS
+            // Many voters that answer at once would hold up a group that does not wait for the requester.
+            let responders = request.ranges.iter().map(|range| range.substitute.unwrap_or(range.first.id.voter));
+            let is_paced = BTreeSet::from_iter(responders).len() > MAX_PROMPT_RESPONDERS
                 && self.is_active
                 && self.pacer.neighborhood.is_group_advancing(now)
                 && !self.pool.table.has_backlog();
