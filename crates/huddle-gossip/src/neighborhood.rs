@@ -78,7 +78,8 @@ impl Neighborhood {
     /// Records the `feedback` of `peer`, at a time when `active_count` voters create events.
     pub fn record_feedback(&mut self, now: Instant, peer: PeerId, feedback: Feedback, active_count: usize) {
         self.active_count = active_count;
-        self.neighbors.get_or_insert(now, peer).need = Some((now, Need::new(feedback, active_count)));
+        let need = Need::new(feedback, active_count, self.count_speakers(now));
+        self.neighbors.get_or_insert(now, peer).need = Some((now, need));
     }
 
     fn get_timeout(&self) -> Duration {

@@ -37,17 +37,19 @@ const WINDOW_PER_ROUND_TRIP: f64 = 0.6;
 #[derive(Clone, Copy)]
 pub(crate) struct Need {
     loss: f64,
-    /// The fraction of the voters that it hears, and that would send more symbols for it.
+    /// The fraction of the voters that would send more symbols for it.
     sender_fraction: f64,
 }
 
 impl Need {
-    /// Interprets `feedback` while `active_count` voters create events.
-    pub fn new(feedback: Feedback, active_count: usize) -> Self {
+    /// Interprets `feedback` while `active_count` voters create events, of which this node hears `heard_count`.
+    pub fn new(feedback: Feedback, active_count: usize, heard_count: usize) -> Self {
         let sender_fraction = (f64::from(feedback.audible_count.max(1)) / active_count as f64).min(1.0);
         // Such a member cannot measure its loss until it follows the group.
         let hidden_loss =
             if sender_fraction < HIDDEN_FRACTION { 1.0 - sender_fraction * ASSUMED_DELIVERY } else { 0.0 };
+        // A liar claims to hear few voters, while all that this node hears would serve it.
+        let sender_fraction = sender_fraction.max(heard_count as f64 / active_count as f64).min(1.0);
         Self { loss: feedback.get_loss().max(hidden_loss), sender_fraction }
     }
 }

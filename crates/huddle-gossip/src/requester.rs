@@ -149,7 +149,10 @@ fn select_substitute(now: Instant, pool: &Pool, hint: &ParentHint, ahead: &[Vote
     if candidates.is_empty() {
         candidates = pool.list_citing_voters(hint.id);
         // A new voter is bound to no peer until one of its events verifies.
-        let was_heard = |voter| pool.table.get_chain(voter).is_some_and(|chain| chain.direct_at.is_some());
+        let was_heard = |voter| {
+            pool.peers.get_heard_at(voter).is_none()
+                && pool.table.get_chain(voter).is_some_and(|chain| chain.direct_at.is_some())
+        };
         candidates.retain(|&voter| (is_in_range(voter) || was_heard(voter)) && !pool.forks.is_exposed(voter));
     }
     // Later attempts turn to all voters, in case those that claim to be ahead are dishonest.

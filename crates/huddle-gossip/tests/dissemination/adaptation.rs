@@ -1,5 +1,6 @@
 //! The period, the phases and the repair rate under unusual conditions.
 
+use huddle_gossip::wire::{Feedback, Section};
 use huddle_radio::{Partition, RadioConfig, RadioFault};
 use huddle_types::{ChannelEstimate, PeerId};
 
@@ -70,7 +71,24 @@ fn a_member_that_hears_two_voters_follows_through_a_relay() {
     // The relay's frames must fit in the recovery budget, so the events are few for their airtime.
     let mut network = start_network(24, RadioConfig { frame_overhead_bytes: 500, ..RadioConfig::default() });
     network.members[0].audible_peers = Some(vec![PeerId(1), PeerId(2)]);
+    network.members[3..].iter_mut().for_each(|member| member.audible_peers = Some((1..24).map(PeerId).collect()));
     network.run_for(20 * SECOND);
     let lag_count = network.members[1].ordered.len() - network.members[0].ordered.len();
     assert!(20 * lag_count < network.members[1].ordered.len(), "{lag_count} events behind");
+}
+
+#[test]
+fn a_false_claim_to_hear_few_voters_has_a_bounded_cost() {
+    let mut network = start_network(24, RadioConfig::default());
+    let usual_bytes = compute_repair_bytes_per_event(&mut network, 4);
+    network.members[0].tamper = Some(|frame| {
+        frame.sections.push(Section::Feedback(Feedback {
+            period_ms: 0,
+            loss_percent: 85,
+            fade_ms: 0,
+            audible_count: 4,
+        }));
+    });
+    network.run_for(4 * SECOND);
+    assert!(compute_repair_bytes_per_event(&mut network, 4) < usual_bytes * 5 / 4);
 }
