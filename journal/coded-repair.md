@@ -53,6 +53,25 @@ Windows of 20, 32 and 48 events gave p99 971, 972 and 1037 at surplus 1.9.
   and dropping the extra symbol per lag report gave 9.7 s. Decoding is all or nothing, so a second fade delays the
   events of the first.
 
+## Unequal receivers, collisions and fades
+
+Gossip and ordering alone at 150 transfers/s, p50/p99 in ms.
+
+| Case | Change | Before | After |
+| --- | --- | --- | --- |
+| 10 of 80 members at 60% loss | Serve the highest affordable loss instead of 1.5 times the median | 3453 at p50 | 1462 at p50 |
+| 5% collisions, 50 ms links | Cover both events when a voter's arrive together | 1436/2425 | 1196/1801 |
+| 250 ms links, independent loss | A window of 0.6 round trips, with the period's new guard | 2086/3953 | 1748/2118 |
+| Fading radio | The period's new guard; the decoder also uses events that left its window | 5635/16385 | 3322/6177 |
+| Fading radio | A turn's symbols in a second frame, which also covers its event | 3567/6029 | 3226/6372; dropped |
+| Fading radio | Surplus factor 2.5, 3 or 5 instead of 4; a window of 5 fades | 6029 to 7199 at p99 | 7694 to 9280; dropped |
+
+Fading is bound by two things. Three to four symbols per event make the period 600 to 700 ms. And every block has about
+four collided events, each a period late, whose slots need the voted rule: without collisions p99 is 4631.
+
+The first bound on a needy neighbor's cost assumed that only the voters that it hears would serve it. A member that claims
+to hear 4 of 24, and is heard by all, raised every voter to 12 symbols. The bound now uses the sender's own range too.
+
 ## Wrong repair data
 
 Four of 80 voters start to corrupt one byte of each symbol and retransmission; the run covers the next 10 to 15 s.

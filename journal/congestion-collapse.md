@@ -33,3 +33,23 @@ were measured only together.
   closing it did not end the stall.
 - The crowd looked like it needed one pacer for all messages in the link. Removing the two triggers was enough at 1 Mbit/s.
   Messages are still not paced by the channel's rate, and a 125 kbit/s channel with five simultaneous joiners can collapse.
+
+## Feedback that sustained itself
+
+Two partitions in 90 s (40 of 80, then 27) still did not converge: 3,238 transfers stayed pending, with a stall of 17.7 s.
+
+| Cause | Change |
+| --- | --- |
+| The 27 waited for a checkpoint while the 53 kept creating events, and the 53 kept creating events because a quorum, the 27 included, was doing so. Only the limit of 40 such events ended it, with 3,200 events to replay. | Frames say whether their sender has a backlog. Only turns without one show that the group advances. |
+| The backlog counted as loss and its age as fading, so repair data grew fourfold on a saturated channel. | Loss and fades come from gaps in each neighbor's own turns. Retransmitted events earn no symbols during a backlog. |
+| Feedback moved the period only after about 5 s, and the guard allowed 114% of the channel. | The period keeps the overheard turns between 82% and 125% of the share. |
+| Each side created 8 events per voter before it stopped. | 5. |
+| Every catch-up check postponed requests for 4 s, and checks came every 2 s. | Requests wait only while a checkpoint is being fetched and the group advances. |
+
+Together these give no pending transfer, a longest stall of 0.7 to 1.9 s, and the full rate about 4 s after a heal. They
+were not measured one by one.
+
+Wrong guesses: the stall looked like misread parents after a restore; a dump of each node's gaps showed 27 nodes that
+requested nothing. A flag for "I finished a block recently" failed both ways: a healing group finishes tiny blocks, and a
+fading one finishes them 3 s apart. Coded answers to large requests would need about 1.35 rounds instead of 3.3, and were
+not built.

@@ -44,3 +44,46 @@ At 80 voters a turn takes about 290 bytes of airtime: 100 of radio overhead, 9 o
 of header, parents and entries, and the rest repair. That gives a period of about 275 ms. A payment waits up to one
 period for its payer's turn, and then takes two or three phases of a link delay and part of a period each. The fixed 173
 bytes alone would give a period of 165 ms, so repair data is the largest item that is left.
+
+## Crowded turns, and shorter transfers
+
+Figures are p50/p99 in ms from gossip and ordering alone: 73 voters, one silent, 150 transfers/s, 25 to 30 s, one seed
+unless two are given.
+
+A run with unchanged code had a round trip of 247 ms instead of 133. The turns per eighth of a period were 10, 7, 3, 1, 1,
+12, 22 and 18: when the period grows, every voter keeps its distance to the previous one, so the crowd queues and the rest
+of the period is empty. Random drift takes minutes to undo that.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| None | p50 902, p99 1127 and 1114 | |
+| Each voter cancels the first three harmonics of the turn density, with a gain of 0.15 | p50 728, p99 887 and 886 | Yes |
+| Five harmonics, gain 0.1 | 727/892 | No |
+| The same at 40 voters | p99 from 604 to 564 | Yes |
+| The same at 20 voters, whose period is half a round trip | p99 from 422 to 415 | Down to that period |
+| Two symbols per repair frame, which saves 9 bytes of coverage per turn | 755/966 against 731/894 | No |
+| Surplus 0.65 instead of 0.8, with a window of 46 events | 735/922 | No |
+| A window of 46 instead of 36 events | 731/894 | No |
+
+Moving to the midpoint of the two adjacent turns was not built: it converges in a time quadratic in the roster, and needs
+the link delay to within one turn's spacing.
+
+Entry tags had raised a transfer from 5 to 11 bytes and a run's header from 8 to 14. The short wire form of plain
+transfers brings the mean event from 90 to 87 bytes. Its effect on latency was not measured alone.
+
+## A short absence
+
+A voter that is out of range for 1.5 to 2.5 s replays 400 to 700 events. All 79 others answered at once, which saturated
+the channel for 2 s. On 24 s of peak load with two such absences, in the full simulator:
+
+| Change | Group's p99, ms | The member's catch-up, ms |
+| --- | --- | --- |
+| Start (answers paced only if creators give them; here substitutes did) | 2146 | 3950 and 5492 |
+| No early slot for a voter with old parents | 2109 | 4400 and 5913 |
+| And one answered event per turn, whoever answers | 1217 | 4250 and 5450 |
+
+The slot was the wrong guess. It is kept, since it also stops a lagging voter from deferring a third of the slots, but no
+run showed a gain. A checkpoint would serve such a member in about 2.4 s; catch-up still prefers replay below 640 events.
+
+Returning members also reported 30 to 44% loss for frames that they could not read, and each raised the period by a tenth
+for 10 s. The meter now starts again after a restore.
