@@ -119,7 +119,8 @@ impl Gossip {
         let mut answer_bytes = None;
         if is_turn {
             feedback = self.pacer.start_turn(now);
-            answer_bytes = (now < self.responder.paced_until).then_some(PACED_ANSWER_BYTES);
+            let is_due = now < self.responder.paced_until && self.budget.get_answer_time() <= now;
+            answer_bytes = is_due.then_some(PACED_ANSWER_BYTES);
         } else if self.get_response_time().is_some_and(|due| due <= now) {
             answer_bytes = Some(self.config.max_frame_bytes.saturating_sub(Frame::HEADER_BYTES));
         }
