@@ -82,8 +82,8 @@ the channel for 2 s. On 24 s of peak load with two such absences, in the full si
 | No early slot for a voter with old parents | 2109 | 4400 and 5913 |
 | And one answered event per turn, whoever answers | 1217 | 4250 and 5450 |
 
-The slot was the wrong guess. It is kept, since it also stops a lagging voter from deferring a third of the slots, but no
-run showed a gain. A checkpoint would serve such a member in about 2.4 s; catch-up still prefers replay below 640 events.
+The slot (`6b9c98b`) was the wrong guess, and was reverted: `dishonest.toml` had p99 3461 and 2360 ms with it, and 3154 and
+2268 without. A checkpoint would serve such a member in about 2.4 s; catch-up still prefers replay below 640 events.
 
 Returning members also reported 30 to 44% loss for frames that they could not read, and each raised the period by a tenth
 for 10 s. The meter now starts again after a restore.

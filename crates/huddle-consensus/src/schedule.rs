@@ -21,10 +21,6 @@ const MAX_SEQUENCE_DISTANCE: i64 = 8;
 /// Each block corrects an offset by its error divided by this.
 const SMOOTHING_DIVISOR: i64 = 4;
 
-/// A block's last events are within half a period of their median, unless their parents are old.
-const MAX_LEAD: i64 = PERIOD * 3 / 4;
-const MAX_EARLY_ERROR: i64 = PERIOD / 4;
-
 fn list_offsets(scope: &Scope, state: &OrderingState) -> Vec<Option<i64>> {
     scope.voter_ids.iter().map(|id| state.turn_offsets.get(id).map(|&offset| i64::from(offset))).collect()
 }
@@ -89,17 +85,11 @@ pub(crate) fn estimate_turn_offsets(
     let delay =
         compute_median(samples.iter().filter_map(|&(_, predicted, parent_time)| Some(predicted? - parent_time?)));
 
-    let block_time = delay + compute_median(samples.iter().filter_map(|&(.., parent_time)| parent_time));
-
     let mut offsets = predictor.offsets;
     for (voter, predicted, parent_time) in samples {
         let observed = parent_time.map(|time| time + delay).or(predicted).unwrap_or(PERIOD);
-        // Old parents show that a voter lags, not that it spoke early. An early slot for it would hold up all others.
-        offsets[voter] = match predicted {
-            _ if observed < block_time - MAX_LEAD => predicted,
-            Some(predicted) => Some(predicted + (observed - predicted).max(-MAX_EARLY_ERROR) / SMOOTHING_DIVISOR),
-            None => Some(observed),
-        };
+        let predicted = predicted.unwrap_or(observed);
+        offsets[voter] = Some(predicted + (observed - predicted) / SMOOTHING_DIVISOR);
     }
     for voter in empty_slots.iter() {
         offsets[voter] = None;
