@@ -95,3 +95,7 @@ recent checkpoint, so all members that lack one share its broadcast, and the mem
 - The debit signatures could leave the snapshot, since they authenticate themselves. The audit would then follow the restore.
 - The chain from an old stall code grows with the turnover unless a quorum of its roster stays. The code's author could sign a
   recent roster instead, which makes a newcomer trust that key for longer.
+- Other transfers extend a fetch's timeout even when its source is gone. In `queue.toml`, seed 3, a joiner whose server was killed
+  waited 5 s before it changed the source, and arrived after 7.4 s. Asking a second server after a short silence would cost little,
+  since their symbols add up.
+- A payee's stream waits for its whole missed history, which for the busiest payees is hundreds of kB after 15 minutes.
