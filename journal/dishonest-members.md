@@ -73,8 +73,10 @@ sender and section, with each node's gaps, showed separate causes. Pacing and ca
 The process tests failed under load. In `sim`, 3 of 40 seeds stalled for 15 to 27 s, so load was only the trigger. A new
 voter alone held a withheld event and cited it. Requests went to random voters, and never to that one, because a voter
 counted as reachable only after one of its events had verified. Meanwhile the withholder ran 64 events ahead, which made the
-others postpone their requests in favor of a catch-up. After both fixes the worst of 100 seeds has a p99 of 8 s. Ten runs
-pinned to one shared core still failed 2 times in 30 before the fixes, with 0.005 cores per node.
+others postpone their requests in favor of a catch-up. After both fixes the worst of 100 seeds has a p99 of 8 s.
+
+Before the fixes, 2 of 30 process runs did not converge when ten at a time shared one busy core, with under 0.01 cores per
+node. One was `rewrite_history`, for which `sim` showed no stall. That experiment was not repeated.
 
 ## A third that forks at once
 
@@ -106,8 +108,11 @@ fault in the handling of evidence, but reading that code did: a conflicting pare
 
 ## What remains
 
-- Joiners decide whether `dishonest.toml` meets its p99. They take 11 to 45 s, because the forgers answer first and a
-  stale checkpoint or false anchor convicts nobody. Seed 3 gave p99 19 s, from one joiner that fell behind again.
+- `dishonest.toml` meets its limits on some seeds only, and never breaks a promise. In `sim`, p99 was 2.5 s on seeds 1 and
+  2, and 22 s on seed 3. On processes it was 2.89 s on seed 1 and 3.04 s on seed 2, on a shared machine. The runs used
+  different commits, up to 8e34864.
+- Joiners take 10 to 45 s, because the forgers answer first. On seed 3 a joiner's replay stopped at one gap after it had
+  reported its log as current, and it needed two more checkpoints. Why requests did not close that gap is unknown.
 - Alone at 26 of 80, every behaviour that was run converges, but forks and floods take 18 to 31 s at p99 in a 12 s run.
 - On a flooded channel one probe train delays its sender's events by 1.5 s.
 - One member of 40 that claims 55 to 62% loss and subscribes to relays raises p99 from 0.56 to 2.6 s.
