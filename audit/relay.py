@@ -4,12 +4,30 @@ import mmap
 import multiprocessing
 import selectors
 import socket
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 LOOPBACK = "127.0.0.1"
 MAX_NODE_COUNT = 64
-DELIVER_PREFIX = b"R\x01\x03"
-"""Starts a frame from the emulator. The sender's station follows, in one byte if it is below 128."""
+VERSION_PREFIX = b"R\x02"
+DELIVER_PREFIX = VERSION_PREFIX + b"\x03"
+"""Starts a bundle from the emulator. A count follows, and each frame's station, delay, length and payload."""
+
+
+def read_varint(data: bytes, offset: int) -> tuple[int, int]:
+    """Returns the LEB128 integer at `offset`, and the offset after it."""
+    end = next(index for index in range(offset, len(data)) if data[index] < 0x80) + 1
+    return sum((byte & 0x7F) << 7 * index for index, byte in enumerate(data[offset:end])), end
+
+
+def split_bundle(datagram: bytes) -> Iterator[tuple[int, bytes]]:
+    """Yields the sending station and the encoding of each frame."""
+    _, start = read_varint(datagram, len(DELIVER_PREFIX))
+    while start < len(datagram):
+        station, offset = read_varint(datagram, start)
+        _, offset = read_varint(datagram, offset)
+        length, offset = read_varint(datagram, offset)
+        yield station, datagram[start : offset + length]
+        start = offset + length
 
 
 class Relay:
@@ -44,10 +62,16 @@ class Relay:
                 if source != self._radio_address:
                     node_addresses[key.data] = source
                     node_socket.sendto(datagram, self._radio_address)
-                elif not self._crosses_partition(datagram, key.data):
-                    node_socket.sendto(datagram, node_addresses[key.data])
+                else:
+                    for part in self._filter_datagram(datagram, key.data):
+                        node_socket.sendto(part, node_addresses[key.data])
 
-    def _crosses_partition(self, datagram: bytes, receiver: int) -> bool:
+    def _filter_datagram(self, datagram: bytes, receiver: int) -> list[bytes]:
+        """Returns datagrams with all of `datagram` that does not cross the partition."""
+        if not datagram.startswith(VERSION_PREFIX):
+            raise ValueError(f"the emulator's datagram starts with {datagram[:2]!r}, expected {VERSION_PREFIX!r}")
         if not datagram.startswith(DELIVER_PREFIX):
-            return False
-        return self._side_by_node[datagram[len(DELIVER_PREFIX)]] != self._side_by_node[receiver]
+            return [datagram]
+        side = self._side_by_node[receiver]
+        frames = (frame for station, frame in split_bundle(datagram) if self._side_by_node[station] == side)
+        return [DELIVER_PREFIX + b"\x01" + frame for frame in frames]
