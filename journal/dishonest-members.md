@@ -108,9 +108,8 @@ fault in the handling of evidence, but reading that code did: a conflicting pare
 
 ## What remains
 
-- `dishonest.toml` meets its limits on some seeds only, and never breaks a promise. In `sim`, p99 was 2.5 s on seeds 1 and
-  2, and 22 s on seed 3. On processes it was 2.89 s on seed 1 and 3.04 s on seed 2, on a shared machine. The runs used
-  different commits, up to 8e34864.
+- `dishonest.toml` meets its limits on some seeds only, and never breaks a promise. At 6d84e6d, p99 in `sim` is 3.15, 2.27
+  and 20.3 s on seeds 1 to 3. Earlier commits gave 2.5 s on seed 1, and on processes 2.89 s on seed 1 and 3.04 s on seed 2.
 - Joiners take 10 to 45 s, because the forgers answer first. On seed 3 a joiner's replay stopped at one gap after it had
   reported its log as current, and it needed two more checkpoints. Why requests did not close that gap is unknown.
 - Alone at 26 of 80, every behaviour that was run converges, but forks and floods take 18 to 31 s at p99 in a 12 s run.
