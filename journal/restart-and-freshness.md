@@ -38,7 +38,9 @@ yielding only added retransmissions.
 
 With this and the changes to catch-up up to 2391594, `crashes.toml` has a simulated p99 of 2,213 and 2,196 ms on seeds 1 and 2.
 Real processes had 3,865 ms on a machine with three times as many runnable threads as cores, which misses the limit of 2,500 ms.
-Of the slow transfers, 55% followed the power loss, 22% the pause and 17% the wiped disks.
+Of the slow transfers, 55% followed the power loss, 22% the pause and 17% the wiped disks. At 32c7edc, seed 3 had 2,087 ms
+simulated, and seed 1 had 3,356 ms with real processes on a less loaded machine. There the pause caused 57% of the slow transfers,
+with catch-ups of up to 14 s, and the return of the 24 killed members 25%.
 
 ## Being current
 

@@ -45,3 +45,7 @@ state in each account. It was not built.
 `python3 -m audit run --seed 21` with 15 disk faults and kills passed with the checker's allowance for a second payment removed:
 14,979 submit calls and 7,093 transfers. Eight ids that were lost with a disk and then sent with another amount executed once
 per amount.
+
+Seed 22 with all 22 kinds of fault, at 32c7edc, first reported 551 payments as final without a quorum. The audit's relay still
+matched the emulator's former datagram format and so partitioned nothing. With the relay corrected, the same seed passed: 21,102
+submit calls and 10,200 transfers. That correction had no second reviewer.
