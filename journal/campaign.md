@@ -6,8 +6,9 @@ Suspension shrinks the roster around cheats, so random absences break the one-th
 have excluded whole-group outages from every run with cheats. Instead each scenario sets `min_voters` to three times its
 faulty members, plus one, plus its departures. A member that loses its disk or vanishes counts as faulty.
 
-The first generator let random departures disconnect a multi-hop line, which no protocol survives. Turnover now occurs
-only on one hop.
+The first generator let random departures disconnect a multi-hop line, which no protocol survives, so for a while turnover
+occurred only on one hop. It is back on every topology: a newcomer takes the position of the member that is leaving, which
+leaves at most one gap in the line.
 
 ## Results
 
@@ -15,8 +16,11 @@ only on one hop.
 | --- | --- | --- | --- |
 | About 658dfe5 | 2,250 | 10 | 132 |
 | eb2881b | 3,422 | 1 | 118 |
+| 61826a6, seeds from 50000 | 626 | 0 | 3, and one run that never ended |
+| 61826a6, seeds from 60000 on unicast media only | 762 | 0 | 11, and one run that never ended |
 
-Other changes landed between the two, so the gain of each fix below is not measured alone. Any change reshuffles a seed's
+A run at 61826a6 costs 1.3 core-seconds on average, without the one that never ended.
+[The unicast journal](unicast.md) has the causes on those media. Other changes landed between the rows, so the gain of each fix below is not measured alone. Any change reshuffles a seed's
 run, so a seed that passes after a fix is weak evidence.
 
 | Finding | Cause | Fix |
@@ -33,17 +37,23 @@ run, so a seed that passes after a fix is weak evidence.
 | Orphans with no gap, or answered only by suspects | Parents misread after a fork or a restart. | They are requested with whole hashes. |
 | A catch-up got offers without checkpoints (seed 230023, after eb2881b) | Client and server judged the distance with rosters of different sizes. | A client that needs a checkpoint omits its progress. |
 | A panic in the channel estimate, found by the fuzzer | Peers reported no overhead, which gave 0/0. | A positive initial value. |
+| A run never ended, and grew to 8.6 GB (seed 50328 at 61826a6) | The engine requested a missing event again as soon as ordering had refused it, and gossip delivered it again at once. | Only an accepted event triggers the next request. |
 
-## Open failures at eb2881b
+## Open failures at 61826a6
 
-| Class | Count |
-| --- | --- |
-| `shared_unicast`, including the one violation (P5: a forker was not exposed in time; seed 230061) | 60 |
-| `unicast` | 20 |
-| Several hops. Non-voters relay no events, so the far end joins one hop at a time and is often suspended again. | 11 |
-| One hop, with cheats, 40% loss or 250 kbit/s | 19 |
-| One hop, none of those | 9 |
+None of these scenarios provably exceeds its medium's capacity, so all of them stay in the generator.
 
-Two of the last class were traced without finding the cause. In 220392 a restored voter receives the events that it
-requests and verifies none. In 210195 a restarted member neither finishes catch-up nor requests events. Seed 0 at 80
-members and seed 1 at 40 also stall.
+| Class | Count | Seeds |
+| --- | --- | --- |
+| Several hops: joiners do not become voters in time | 3 of 508 broadcast runs | 50076, 50162, 50473 |
+| `shared_unicast`, mostly with joiners, cheats or 250 kbit/s; not traced | 8 of 365 | 60549, 60690, 61228, 61345, 61619, 61781, 62255, 63535 |
+| `unicast` with turnover and long outages; not traced | 3 of 396 | 60637, 61878, 63383 |
+
+Three more classes occurred in about 1,500 runs at the commits just before, and were not shown to be fixed:
+
+- A member that the quorum needs restores the checkpoint that ends an epoch, and its requests for the later events stay
+  unanswered (two runs).
+- No honest member holds a proof against a forker (four runs). In one the forker was muted first. In the others the second
+  side may never have verified anywhere, which the checker does not establish.
+- A member with a rolled-back disk forked (one run). Probably no replier to its challenge held the lost event, which
+  the design accepts and the checker does not.
