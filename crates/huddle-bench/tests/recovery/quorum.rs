@@ -126,3 +126,16 @@ fn state_does_not_grow_with_the_number_of_epochs() {
     assert!(disk_bytes <= 2 * early_disk_bytes, "{early_disk_bytes} bytes grew to {disk_bytes}");
     group.assert_convergence();
 }
+
+#[test]
+fn a_voter_catches_up_into_an_epoch_that_has_no_quorum_without_it() {
+    let mut group = TestGroup::form(4, 10.0, 1);
+    group.run_for(2.0);
+    group.start_fault(FaultKind::Disconnect, 25.0, 0..1);
+    group.run_for(7.0);
+    group.start_fault(FaultKind::Leave, 0.0, 3..4);
+    group.run_for(10.0);
+    assert_eq!((group.get_status(1).voter_count, group.get_status(1).needed_voter_count), (3, 1));
+    group.run_for(15.0);
+    group.assert_convergence();
+}

@@ -289,7 +289,7 @@ impl CheckpointClient {
         let elapsed_s = (context.now - self.start_time).as_secs() as usize;
         Requirements {
             own_height: context.ledger.map(get_obsolete_height),
-            min_epoch: self.trust.get_epoch(),
+            min_epoch: self.trust.get_min_checkpoint_epoch(),
             buffer_start: self.buffer_start,
             max_state_bytes: INITIAL_MAX_STATE_BYTES.saturating_mul(1 + elapsed_s),
             needs_support: self.failure_count > 0,

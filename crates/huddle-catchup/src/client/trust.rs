@@ -44,6 +44,12 @@ impl Trust {
         self.roster.as_ref().map_or(self.pin.epoch, |roster| roster.epoch)
     }
 
+    /// Returns the earliest epoch of a usable checkpoint. A chain can end with the last one that the group has certified,
+    /// and the next epoch may need this node for its quorum.
+    pub fn get_min_checkpoint_epoch(&self) -> Epoch {
+        self.get_epoch().saturating_sub(self.previous_roster.is_some().into())
+    }
+
     /// Returns whether the signers that `certificate` names include a quorum of the trusted roster.
     pub fn check_endorsement(&mut self, certificate: &Certificate) -> bool {
         if self.roster.is_none() {
