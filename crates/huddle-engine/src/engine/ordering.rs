@@ -75,7 +75,8 @@ impl Engine {
             }
             self.check_for_unknown_own_event(event.id());
             self.record_latest_header(&event);
-            match self.consensus.insert_event(event.clone()) {
+            let insertion = self.consensus.insert_event(event.clone());
+            match insertion {
                 Insertion::Accepted => self.store.append_event(&event),
                 Insertion::Refused => self.increment_counter("refused_events"),
                 Insertion::Duplicate | Insertion::Obsolete => continue,
@@ -85,8 +86,11 @@ impl Engine {
             self.record_carried_proofs(&event);
             self.creator.record_payload(&event.body().payload);
             self.execute_ordered_events()?;
-            // A chain of refused events is admitted from its end, each event revealing the next.
-            if self.order.missing_events.binary_search(&event.to_ref()).is_ok() {
+            // A chain of refused events is admitted from its end, each event revealing the next. An event that is
+            // refused again stays missing, and requesting it at once would never end.
+            if matches!(insertion, Insertion::Accepted)
+                && self.order.missing_events.binary_search(&event.to_ref()).is_ok()
+            {
                 self.request_missing_events();
             }
         }
