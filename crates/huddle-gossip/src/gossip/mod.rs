@@ -1,7 +1,9 @@
 //! The interface between dissemination and the engine.
 
+mod history;
 mod overheard;
 mod receive;
+mod requests;
 mod restart;
 mod transmit;
 
@@ -25,7 +27,7 @@ use crate::responder::Responder;
 use crate::subscription::{Relay, Subscriber};
 use crate::unicast::{Unicast, UnicastPace};
 use crate::wire::{EpochTable, Frame, ParentHint};
-use receive::FrameHistory;
+use history::FrameHistory;
 
 /// How long the frontier must stand still, while peers are far ahead, before a node counts as behind.
 const BEHIND_TIMEOUT: Duration = Duration::from_millis(1500);

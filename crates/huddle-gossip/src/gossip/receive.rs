@@ -1,6 +1,5 @@
 //! Processing of received frames.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,73 +7,15 @@ use huddle_types::{Event, EventId, ForkProof, Instant, PeerId, VoterId};
 use rand::RngExt;
 
 use super::Gossip;
+use super::history::HeardFrame;
 use crate::coding::Confidence;
 use crate::pool::{Origin, PoolOutput};
-use crate::wire::{CompactEvent, Frame, FrameStatus, Repair, Request, Section, Summary, WireError};
+use crate::wire::{CompactEvent, Frame, FrameStatus, Repair, Section, WireError};
 
-const HISTORY_DURATION: Duration = Duration::from_secs(8);
-const MAX_HISTORY_BYTES: usize = 512 * 1024;
-/// Multiplies both limits once the frontier has stood still for [`STALL_TIMEOUT`]. On a flooded channel a checkpoint takes
-/// longer to fetch than the normal history lasts, and is useless without the frames since.
-const STALLED_HISTORY_FACTOR: u32 = 3;
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many of the members that find a fork send both sides unasked, on average.
 const FORK_ANNOUNCER_COUNT: f64 = 6.0;
-const MAX_PROMPT_RESPONDERS: usize = 16;
-const PACED_TURN_COUNT: u32 = 8;
-const MAX_PROMPT_REQUESTERS: usize = 8;
 const SYMBOLS_PER_LAG_REPORT: f64 = 2.0;
-
-struct HeardFrame {
-    heard_at: Instant,
-    peer: PeerId,
-    bytes: Box<[u8]>,
-    is_read: bool,
-}
-
-impl HeardFrame {
-    fn get_size(&self) -> usize {
-        size_of::<Self>() + self.bytes.len()
-    }
-}
-
-/// The latest frames, kept to be read again once a checkpoint or a roster makes them meaningful.
-#[derive(Default)]
-pub(super) struct FrameHistory {
-    frames: VecDeque<HeardFrame>,
-    byte_count: usize,
-}
-
-impl FrameHistory {
-    fn push(&mut self, frame: HeardFrame, is_stalled: bool) {
-        let (now, factor) = (frame.heard_at, if is_stalled { STALLED_HISTORY_FACTOR } else { 1 });
-        let (max_age, max_bytes) = (HISTORY_DURATION * factor, MAX_HISTORY_BYTES * factor as usize);
-        self.byte_count += frame.get_size();
-        self.frames.push_back(frame);
-        while let Some(oldest) =
-            (self.frames).pop_front_if(|oldest| now - oldest.heard_at > max_age || self.byte_count > max_bytes)
-        {
-            self.byte_count -= oldest.get_size();
-        }
-    }
-
-    pub fn iter_frames(&self) -> impl Iterator<Item = &[u8]> {
-        self.frames.iter().map(|frame| &*frame.bytes)
-    }
-
-    pub fn get_last_heard(&self) -> Instant {
-        self.frames.back().map_or(Instant::default(), |frame| frame.heard_at)
-    }
-
-    fn is_mostly_unread(&self) -> bool {
-        let recent = self.frames.iter().rev().take(16);
-        2 * recent.clone().filter(|frame| !frame.is_read).count() > recent.len()
-    }
-
-    pub fn mark_all_unread(&mut self) {
-        self.frames.iter_mut().for_each(|frame| frame.is_read = false);
-    }
-}
 
 impl Gossip {
     /// Processes the plaintext of a gossip frame from `peer`.
@@ -266,78 +207,6 @@ impl Gossip {
             Section::ExplicitEvent(event) => self.pool.insert_explicit(now, origin, *event),
         }
         Ok(())
-    }
-
-    fn process_request(&mut self, now: Instant, peer: PeerId, mut request: Request) {
-        if let Some(unicast) = &mut self.unicast {
-            return unicast.handle_request(now, peer, &request, &self.pool);
-        }
-        // When many members miss events at once, the cause is congestion. Requests then wait for the next turn's frame.
-        if self.is_active && self.budget.count_requester(now, peer, self.pacer.get_period()) > MAX_PROMPT_REQUESTERS {
-            self.request_allowed_at = now + 2 * self.pacer.get_period();
-        }
-        if self.pool.peers.is_trusted(peer) {
-            self.pool.missing.defer_requested(now, &request.ranges);
-        }
-        let Some(serving_voter) = self.serving_voter else { return };
-        let request_voters = self.get_epochs().get_voters(request.epoch.into()).unwrap_or_default();
-        let own_voter =
-            *self.former_voters.iter().find(|voter| request_voters.contains(voter)).unwrap_or(&serving_voter);
-        let round_trip = self.pacer.get_round_trip();
-        if request.ranges.is_empty() && request.relay == own_voter {
-            self.summary_epoch = Some(request.epoch).filter(|&epoch| epoch < self.pool.table.epoch);
-            self.next_summary_at = self.next_summary_at.min(self.summary_sent_at + 2 * round_trip);
-        }
-        // A voter that is creating events holds what they descend from.
-        let is_creating = |&voter: &VoterId| {
-            self.pool
-                .table
-                .get_chain(voter)
-                .and_then(|chain| chain.verified_at)
-                .is_some_and(|at| now - at < 4 * round_trip)
-        };
-        if let Some(voter) = self.pool.peers.get_voter(peer).filter(is_creating) {
-            request.ranges.retain(|range| {
-                range.length == 1 && !range.first.hash_prefix.is_empty()
-                    || !self.pool.table.has_cited(voter, range.first.id)
-            });
-        }
-        let queued_count = self.responder.count_queued();
-        self.responder.handle_request(now, peer, &request, own_voter, &self.pool.table);
-        if self.responder.count_queued() > queued_count {
-            // Many voters that answer at once would hold up a group that does not wait for the requester.
-            let responders = request.ranges.iter().map(|range| range.substitute.unwrap_or(range.first.id.voter));
-            let is_paced = BTreeSet::from_iter(responders).len() > MAX_PROMPT_RESPONDERS
-                && self.is_active
-                && self.pacer.neighborhood.is_group_advancing(now)
-                && !self.pool.table.has_backlog();
-            self.responder.paced_until = now + self.pacer.get_period() * if is_paced { PACED_TURN_COUNT } else { 0 };
-        }
-    }
-
-    fn process_summary(&mut self, now: Instant, peer: PeerId, summary: &Summary) {
-        if self.unicast.is_none() {
-            self.summary_heard_at = now;
-        }
-        let is_stalled =
-            self.is_waiting && self.pool.missing.gaps.is_empty() && now - self.frontier_moved_at > Frame::MAX_LAG;
-        let known = self.get_epochs().iter().find(|&(epoch, _)| epoch == summary.epoch);
-        match known.map(|(_, voters)| voters.to_vec()) {
-            Some(voters) => {
-                for (voter, &sequence) in voters.into_iter().zip(&summary.sequences) {
-                    if self.pool.table.get_chain(voter).is_some_and(|chain| sequence > chain.complete) {
-                        self.pool.peers.record_lead(now, peer);
-                    }
-                    self.pool.record_held_by_peer(now, EventId { voter, sequence }, Duration::ZERO);
-                    // A peer may have finished the election with a forker's event that nobody cites.
-                    if self.pool.forks.is_exposed(voter) && is_stalled {
-                        self.pool.add_gaps(now, EventId { voter, sequence }, Duration::ZERO);
-                    }
-                }
-            }
-            None if summary.epoch > self.pool.table.epoch => self.pool.far_ahead_at = Some(now),
-            None => {}
-        }
     }
 
     /// Passes events between the pool and the decoder until neither makes progress.
