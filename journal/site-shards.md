@@ -76,7 +76,7 @@ Where a quiet group's time goes:
 ## 3,232 nodes, and the comparison with groups run alone
 
 `festival.toml` with `group_count=107` (one peak group, twice the festival's share) and the same durations, on 8 × 8
-cores at 7ab55d2: 48 to 53 nodes per core, about 55% busy, with up to 2 cores per machine lost to the hosts. Just after
+cores, a few commits before 7f34389 with its timer slack: 48 to 53 nodes per core, about 55% busy, with up to 2 cores per machine lost to the hosts. Just after
 the load one machine was destroyed and another lost power. All 19,256 transfers that the remaining shards had accepted
 became final, with no violation. The quiet groups' p99 had a median of 0.88 s, a 90th percentile of 1.5 s and a maximum
 of 4.9 s.
@@ -117,10 +117,17 @@ by the replaced machine. Its members voted 8 s after they started, but a history
 | Partition of two machines, 15 s, so no quorum | 14 s | 22 s |
 | Destroyed, and replaced 40 s later | 1.3 s | |
 
+The third run (9f84805) had the same faults in 330 s, closer together. All 35,029 transfers that the surviving journals
+list as accepted became final, all 80 balances reconciled, and there was no violation. The p50 was 1.0 s, the p99 25 s and
+the maximum 39 s. The median of every 10 s was at most 2.1 s, except 13 s and 3.8 s around the partition without a quorum.
+
+With `transport=unicast` over the cluster's own 20% loss and 50 to 70 ms of delay (the build of the 3,232-node run, 60 s), all 9,107 transfers
+became final, with a p50 of 0.78 s and a p99 of 1.1 s. Frames between nodes of one machine had neither loss nor delay.
+
 ## Two large groups on one channel
 
 A simulation of two groups of 72 at 0.2 transfers/s, each losing 9 members for good and 9 to a power loss, did not converge
-at 7ab55d2: catch-ups took up to 49 s and 1.1 MB. At 8a8714f, after the changes to catch-up's pacing, it converged with a
+with that build: catch-ups took up to 49 s and 1.1 MB. At 8a8714f, after the changes to catch-up's pacing, it converged with a
 p99 of 8.4 s. The same with real processes on 4 contended cores closed both groups at 8a8714f, but one ordered only 6
 blocks in 50 s, and 26 members had not seen the closing when the overtime ended. The guess that the saturation guard had
 lowered the channel estimate was wrong: the estimate stayed right while the period doubled to 1.1 s. The many-machine run
