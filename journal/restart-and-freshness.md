@@ -16,6 +16,10 @@ current. A whole group of 80 must still recover from power loss in 5 s.
 A voter used to start catch-up together with its challenge. After a whole-group restart every member then asked all others,
 and offers reached 485 per second. It now starts catch-up only if it hears the group far ahead, or nobody answers.
 
+In campaign seed 602488, a quorum of 3 of 4 confirmed a rolled-back voter's claim. It signed, met its own lost event 90 ms later,
+and was expelled. A roster of up to 9 therefore waits two round trips for the remaining voters. That narrows the gap and does not
+close it. A larger roster would nearly always wait the whole time, since some reply is lost.
+
 ## The events that a power loss takes
 
 All 80 voters passed their challenge within 1.2 s, yet transfers then took up to 7 s. Each member lacked the 5 to 90 events that

@@ -19,6 +19,8 @@ const BATCHED_CLAIM_COST: f64 = 0.05;
 /// The sustained number of replies per second from a whole group, however many challenges its members send.
 const GROUP_REPLIES_PER_S: f64 = 20.0;
 const REPLY_BURST_COUNT: f64 = 5.0;
+/// Up to this roster size it is likely enough that only voters outside the first quorum hold a lost event.
+const MAX_AWAITED_VOTER_COUNT: usize = 9;
 
 /// A voter's statement of the last event that it signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -84,6 +86,8 @@ pub(crate) struct Challenger {
     pub confirmations: BTreeMap<PublicKey, u64>,
     pub send_at: Instant,
     pub sent_count: u64,
+    /// Once a quorum has confirmed `claim`, until when the remaining voters can still refute it.
+    pub grace_deadline: Option<Instant>,
 }
 
 impl Challenger {
@@ -93,6 +97,14 @@ impl Challenger {
         // Just after a restart the link knows no neighbors, and would have each message relayed several times.
         let is_relayed = self.sent_count > if 2 * self.confirmations.len() < roster.get_quorum() { 1 } else { 2 };
         Challenge { claim: self.claim, epoch: roster.epoch, replied, is_relayed }
+    }
+
+    /// After a quorum has confirmed the claim, returns until when to wait for the other voters of a small `roster`, which
+    /// is `grace_time` after the first call.
+    pub fn await_remaining_voters(&mut self, now: Instant, roster: &Roster, grace_time: Duration) -> Option<Instant> {
+        let is_incomplete = roster.voters.iter().any(|voter| !self.confirmations.contains_key(&voter.key));
+        let deadline = *self.grace_deadline.get_or_insert(now + grace_time);
+        (is_incomplete && roster.voters.len() <= MAX_AWAITED_VOTER_COUNT && now < deadline).then_some(deadline)
     }
 
     /// Once a quorum of `roster` has confirmed the claim, returns the median of their log lengths. Honest voters are
@@ -139,5 +151,34 @@ impl ReplyQueue {
         let mut claims: Vec<Claim> = std::mem::take(&mut self.claims).into_values().collect();
         claims.dedup();
         Some(claims)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_types::{AccountId, Voter};
+
+    use super::*;
+
+    #[test]
+    fn small_roster_waits_for_its_last_voter_until_the_grace_time_ends() {
+        let grace_time = Duration::from_millis(300);
+        for (voter_count, confirmed_count, is_awaited) in [(4, 3, true), (4, 4, false), (10, 7, false)] {
+            let create_voter =
+                |id: u8| Voter { id: VoterId(id.into()), account: AccountId(id.into()), key: PublicKey([id; 32]) };
+            let roster = Roster { epoch: 0, voters: (0..voter_count).map(create_voter).collect() };
+            let mut challenger = Challenger {
+                claim: Claim { last_event: EventId { voter: VoterId(0), sequence: 1 }, salt: [0; 8] },
+                confirmations: (0..confirmed_count).map(|id| (PublicKey([id; 32]), 0)).collect(),
+                send_at: Instant(0),
+                sent_count: 1,
+                grace_deadline: None,
+            };
+            let deadline = Instant(0) + grace_time;
+            for now in [Instant(0), Instant(299_999)] {
+                assert_eq!(challenger.await_remaining_voters(now, &roster, grace_time), is_awaited.then_some(deadline));
+            }
+            assert_eq!(challenger.await_remaining_voters(deadline, &roster, grace_time), None);
+        }
     }
 }

@@ -160,9 +160,13 @@ impl Engine {
             confirmations: [(self.key, self.ledger.log().length())].into(),
             send_at: self.now,
             sent_count: 0,
+            grace_deadline: None,
         });
         let roster = self.ledger.roster();
-        if let Some(log_length) = challenger.get_confirmed_log_length(roster) {
+        let log_length = challenger.get_confirmed_log_length(roster);
+        let grace_time = 2 * self.gossip.get_round_trip();
+        let grace_deadline = log_length.and_then(|_| challenger.await_remaining_voters(self.now, roster, grace_time));
+        if let (Some(log_length), None) = (log_length, grace_deadline) {
             tracing::debug!(?voter, log_length, "a quorum confirmed the last own event");
             (self.recovery.confirmed_voter, self.recovery.target_length) = (Some(voter), Some(log_length));
             (self.recovery.is_fresh, self.creator.is_rule_stale) = (true, true);
@@ -184,6 +188,7 @@ impl Engine {
             self.increment_counter("sent_challenges");
         }
         self.set_deadline(is_useful.then_some(challenger.send_at));
+        self.set_deadline(grace_deadline);
         self.recovery.challenger = Some(challenger);
     }
 
