@@ -4,13 +4,14 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from statistics import median_low
 
-from .history import Json
-from .model import FINAL_STATES, Model, get_keys
+from .history import Json, Record
+from .model import FINAL_STATES, Model, Submission, get_keys
 
 Check = Callable[[Model], Iterator[str]]
 
 EXIT_STATUS_BY_STATE = {"applied": 0, "rejected": 3, "failed": 3, "pending": 4, None: 1}
-REFUSAL_CODES = {"submission_id_conflict", "not_member", "dissolved", "halted", "overloaded", "unknown_account"}
+PERMANENT_REFUSAL_CODES = {"not_member", "dissolved", "unknown_account"}
+REFUSAL_CODES = PERMANENT_REFUSAL_CODES | {"submission_id_conflict", "halted", "overloaded"}
 """Errors that tell the client that the request has no effect."""
 
 
@@ -35,12 +36,23 @@ def check_results(model: Model) -> Iterator[str]:
                 yield f"{submission.id} and {id_by_position[position]} were both reported at position {position}"
 
 
+def is_result_lost(submission: Submission, call: Record, disk_losses: list[Record]) -> bool:
+    """Returns whether the node last restored a backup that may lack the result, and has not reported it since."""
+    times = [earlier.end for earlier in submission.get_calls(*FINAL_STATES) if earlier.end < call.start]
+    return bool(times) and any(
+        loss.node == call.node and loss.start < times[0] and times[-1] < loss.end < call.end for loss in disk_losses
+    )
+
+
 def check_durability(model: Model) -> Iterator[str]:
     """P1, P6: on an intact disk an acknowledged submission gets a result, and keeps it."""
+    disk_losses = model.get_records("disk_loss")
     for submission in (submission for submission in model.submissions if not submission.loss_count):
         previous = None
         for call in submission.calls:
             outcome = (call.response.get("state"), call.response.get("position"))
+            if outcome[0] == "pending" and call.operation == "submit" and is_result_lost(submission, call, disk_losses):
+                continue
             if previous and call.operation == "outcome" and outcome[0] in (None, "pending"):
                 yield f"{submission.id} was acknowledged, and ended as {call.response}"
             elif previous and previous[0] != "pending" and outcome[0] and outcome != previous:
@@ -67,6 +79,22 @@ def check_idempotency(model: Model) -> Iterator[str]:
     cloned_keys = {model.keys[node] for node in model.clone_times}
     for fields in (fields for fields in executed - permitted if fields[0] not in cloned_keys):
         yield f"the transfer {fields} executed {executed[fields]} times; at most {permitted[fields]} are permitted"
+
+
+def check_repetitions(model: Model) -> Iterator[str]:
+    """Also after a disk loss, a request with a position never gets another, never fails and is never refused."""
+    for submission in model.submissions:
+        first_results: dict[tuple[str, int], Record] = {}
+        for call in submission.calls:
+            if not (body := call.request.get("body") or call.response.get("request")):
+                continue
+            request, state = (body["transfer"]["payee"], body["transfer"]["amount"]), call.response.get("state")
+            if state in FINAL_STATES:
+                first_results.setdefault(request, call)
+            is_definite = state in (*FINAL_STATES, "failed") or call.error_code in PERMANENT_REFUSAL_CODES
+            first = first_results.get(request)
+            if first and is_definite and call.response.get("position") != first.response["position"]:
+                yield f"{submission.id} was reported as {first.response}, and at {call.end:.2f} s as {call.response}"
 
 
 def check_agreement(model: Model) -> Iterator[str]:
@@ -206,6 +234,7 @@ CHECKS: list[Check] = [
     check_results,
     check_durability,
     check_idempotency,
+    check_repetitions,
     check_agreement,
     check_streams,
     check_rosters,

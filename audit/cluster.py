@@ -76,6 +76,14 @@ class Cluster:
                 raise TimeoutError(f"nodes are not {description} after {RECOVERY_TIMEOUT_SECONDS} s: {failing}")
             time.sleep(0.25)
 
+    def dissolve_group(self) -> None:
+        self.nodes[0].run_command("dissolve", ["dissolve"])
+        self.wait_until_dissolved()
+
+    def wait_until_dissolved(self) -> None:
+        self.wait_until("dissolved", lambda status: status["phase"] == "dissolved")
+        self.wait_until("complete", lambda status: status["missing_entry_count"] == status["pending_count"] == 0)
+
     def wait_until_voting(self) -> None:
         keys = {node.key for node in self.members}
         self.wait_until("voting", lambda status: status["phase"] == "voting" and keys <= set(status["voters"]))

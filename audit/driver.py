@@ -16,15 +16,14 @@ def run_audit(cluster: Cluster, member_count: int, rate: float, seed: int, fault
     for node in cluster.members:
         workload.start_clients(node)
     try:
-        inject_faults(cluster, Faults(cluster, workload, seed), fault_names, random.Random(seed))
-        cluster.nodes[0].run_command("dissolve", ["dissolve"])
-        cluster.wait_until("dissolved", lambda status: status["phase"] == "dissolved")
-        cluster.wait_until("complete", lambda status: status["missing_entry_count"] == status["pending_count"] == 0)
+        faults = Faults(cluster, workload, seed)
+        inject_faults(cluster, faults, fault_names, random.Random(seed))
+        faults.dissolve_and_roll_back()
     except TimeoutError as error:
         cluster.recorder.append_record("timeout", None, 0, {}, {"message": str(error)})
     workload.stop_payments()
-    for node, submission_id in workload.submission_ids:
-        node.call_api("outcome", f"/submissions/{submission_id}", {"id": submission_id})
+    for node, request in workload.requests:
+        node.call_api("outcome", f"/submissions/{request['id']}", {"id": request["id"]})
     for node in cluster.members:
         read_final_state(node)
         verify_files(node)

@@ -12,6 +12,9 @@ from .cluster import Cluster
 from .node import Node
 from .workload import Workload
 
+WRITE_AHEAD_LOG_OFFSET = 36_864
+WRITE_AHEAD_LOG_BYTES = 262_144
+
 
 class Faults:
     def __init__(self, cluster: Cluster, workload: Workload, seed: int) -> None:
@@ -99,6 +102,32 @@ class Faults:
     def wipe_and_interrupt_recovery(self) -> None:
         self._interrupt_recovery(self._damage_store(lambda node: node.get_store_path().unlink()))
 
+    def wipe_and_repeat_ids(self) -> None:
+        self._repeat_ids(self._damage_store(lambda node: node.get_store_path().unlink()))
+
+    def wipe_minority(self) -> None:
+        """Wipes several disks at once, so that members without a history catch up next to each other."""
+        nodes = [node for node in self._sample_minority() if node is not self._cluster.members[0]]
+        for node in nodes:
+            node.stop_process(signal.SIGKILL)
+            node.get_store_path().unlink()
+            self._recorder.append_record("disk_loss", node.index, 0, {}, {})
+        for node in nodes:
+            node.start_process()
+            self._cluster.join_group(node)
+
+    def roll_back_write_ahead_log(self) -> None:
+        """Reverts the pages of the write-ahead log that changed in the last 50 ms before a kill."""
+        node = self._choose_joiner()
+        backup_time = self._recorder.get_time()
+        with node.get_store_path().open("r+b", buffering=0) as store:
+            backup = os.pread(store.fileno(), WRITE_AHEAD_LOG_BYTES, WRITE_AHEAD_LOG_OFFSET)
+            time.sleep(0.05)
+            node.stop_process(signal.SIGKILL)
+            os.pwrite(store.fileno(), backup, WRITE_AHEAD_LOG_OFFSET)
+        self._recorder.append_record("disk_loss", node.index, backup_time, {}, {})
+        node.start_process()
+
     def truncate_store(self) -> None:
         self._damage_store(lambda node: os.truncate(node.get_store_path(), self._generator.choice([0, 5000, 50000])))
 
@@ -118,6 +147,11 @@ class Faults:
         node = self._generator.choice(self._cluster.members)
         self._restore_backup(node, [])
         self._interrupt_recovery(node)
+
+    def roll_back_and_repeat_ids(self) -> None:
+        node = self._generator.choice(self._cluster.members)
+        self._restore_backup(node, [])
+        self._repeat_ids(node)
 
     def roll_back_and_kill_all(self) -> None:
         node = self._generator.choice(self._cluster.members)
@@ -145,13 +179,24 @@ class Faults:
         for instance in (node, clone):
             instance.stop_process(signal.SIGKILL)
 
-    def _restore_backup(self, node: Node, restarted_peers: Sequence[Node]) -> None:
+    def dissolve_and_roll_back(self) -> None:
+        """Dissolves the group, restores a backup from before that, and repeats ids. No fault can follow."""
+        node = self._choose_joiner()
+        self._restore_backup(node, [], self._cluster.dissolve_group)
+        self._workload.repeat_requests(node, self._generator)
+        self._cluster.wait_until_dissolved()
+        self._workload.repeat_requests(node, self._generator)
+
+    def _restore_backup(
+        self, node: Node, restarted_peers: Sequence[Node], before_restore: Callable[[], None] = lambda: None
+    ) -> None:
         backup_time = self._recorder.get_time()
         node.stop_process(signal.SIGKILL)
         backup = node.get_store_path().read_bytes()
         node.start_process()
         self._cluster.wait_until_voting()
         time.sleep(1 + self._draw_duration())
+        before_restore()
         for stopped in (node, *restarted_peers):
             stopped.stop_process(signal.SIGKILL)
         node.get_store_path().write_bytes(backup)
@@ -168,6 +213,15 @@ class Faults:
         if "error" in node.call_api("status", ""):
             self._cluster.join_group(node)
         return node
+
+    def _repeat_ids(self, node: Node) -> None:
+        """Repeats ids while `node` recovers, kills it during the recovery, and repeats ids once it has recovered."""
+        self._workload.repeat_requests(node, self._generator)
+        time.sleep(self._generator.uniform(0, 2))
+        node.stop_process(signal.SIGKILL)
+        node.start_process()
+        self._cluster.wait_until_voting()
+        self._workload.repeat_requests(node, self._generator)
 
     def _interrupt_recovery(self, node: Node) -> None:
         """Restarts `node` out of range, so that it stores requests while it lacks its own history."""
@@ -226,4 +280,4 @@ class Faults:
         return [node for node in self._cluster.members if node not in nodes]
 
 
-FAULT_NAMES = [name for name in vars(Faults) if not name.startswith("_")]
+FAULT_NAMES = [name for name in vars(Faults) if not name.startswith("_") and name != "dissolve_and_roll_back"]

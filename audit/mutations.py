@@ -30,6 +30,10 @@ def execute_twice(model: Model) -> None:
     model.get_answers("page")[0].response["entries"].append(find_entry(model))
 
 
+def move_repeated_result(model: Model) -> None:
+    find_payment(model).calls[-1].response["position"] += 1
+
+
 def change_root(model: Model) -> None:
     model.get_answers("final_status")[-1].response["log_head"]["root"] = "00"
 
@@ -86,6 +90,7 @@ MUTATIONS: list[tuple[Callable[[Model], None], checker.Check]] = [
     (reverse_result, checker.check_results),
     (forget_submission, checker.check_durability),
     (execute_twice, checker.check_idempotency),
+    (move_repeated_result, checker.check_repetitions),
     (change_root, checker.check_agreement),
     (change_streamed_amount, checker.check_agreement),
     (skip_streamed_entry, checker.check_streams),

@@ -10,6 +10,7 @@ from .node import Node
 
 PAYER_THREADS_PER_NODE = 2
 RETRY_INTERVAL_SECONDS = 0.1
+REPEAT_COUNT = 150
 
 
 class Workload:
@@ -19,7 +20,7 @@ class Workload:
         self._thread_rate = payments_per_node_second / PAYER_THREADS_PER_NODE
         self._stopped = threading.Event()
         self._payer_threads: list[threading.Thread] = []
-        self.submission_ids: list[tuple[Node, str]] = []
+        self.requests: list[tuple[Node, Json]] = []
 
     def start_clients(self, node: Node) -> None:
         payers = [
@@ -36,6 +37,13 @@ class Workload:
         for thread in self._payer_threads:
             thread.join()
 
+    def repeat_requests(self, node: Node, generator: random.Random) -> None:
+        """Repeats the node's newest requests and as many random ones, in a random order."""
+        requests = [request for payer, request in self.requests if payer is node]
+        repeated = requests[-REPEAT_COUNT:] + generator.sample(requests, min(REPEAT_COUNT, len(requests)))
+        for request in generator.sample(repeated, len(repeated)):
+            node.call_api("submit", f"/submissions/{request['id']}", request)
+
     def _send_payments(self, node: Node, id_prefix: str) -> None:
         generator = random.Random(f"{self._seed}{id_prefix}")
         acknowledged: list[Json] = []
@@ -43,7 +51,7 @@ class Workload:
             if self._stopped.wait(generator.expovariate(self._thread_rate)) or node not in self._cluster.members:
                 return
             request = self._create_payment(node, f"{id_prefix}-{number}", generator)
-            self.submission_ids.append((node, request["id"]))
+            self.requests.append((node, request))
             while (response := submit_payment(node, request, generator)).get("error", {}).get("retryable"):
                 if self._stopped.wait(RETRY_INTERVAL_SECONDS):
                     return
