@@ -105,6 +105,17 @@ class Faults:
     def wipe_and_repeat_ids(self) -> None:
         self._repeat_ids(self._damage_store(lambda node: node.get_store_path().unlink()))
 
+    def wipe_and_leave(self) -> None:
+        """Repeats ids at a node that asks to leave before it has fetched its history, and replaces that node."""
+        cluster, node = self._cluster, self._damage_store(lambda node: node.get_store_path().unlink())
+        cluster.relay.set_partition([[node.index]])
+        node.run_command("leave", ["leave", "--no-wait"])
+        self._workload.repeat_requests(node, self._generator)
+        cluster.relay.set_partition([])
+        node.run_command("leave", ["leave"])
+        cluster.members.remove(node)
+        self._workload.start_clients(cluster.add_member())
+
     def wipe_minority(self) -> None:
         """Wipes several disks at once, so that members without a history catch up next to each other."""
         nodes = [node for node in self._sample_minority() if node is not self._cluster.members[0]]
