@@ -21,9 +21,7 @@ fn crowd_forms_on_direct_links() {
 
 #[test]
 fn crowd_forms_on_a_shared_channel() {
-    run_converging(
-        "formation_timeout_s = 300\ndrain_s = 120\ngroup.members = 24\nload.transfers_per_s = 20\nradio.medium = 'shared_unicast'",
-    );
+    run_converging("group.members = 24\nload.transfers_per_s = 20\nradio.medium = 'shared_unicast'");
 }
 
 #[test]

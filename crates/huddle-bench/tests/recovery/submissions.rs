@@ -193,3 +193,16 @@ fn leaving_completes_pending_submissions_first_and_refuses_later_ones() {
     group.wait_for_phase(0, Phase::Left);
     assert_eq!((group.get_submission_state(0, "last"), group.get_status(1).voter_count), (SubmissionState::Applied, 4));
 }
+
+#[test]
+fn a_leaving_node_that_lost_its_disk_does_not_refuse_an_applied_id_for_good() {
+    let mut group = TestGroup::form(5, 0.0, 1);
+    group.submit_transfer(1, "paid", 2, 10).unwrap();
+    group.wait_until(5.0, |group| group.get_submission_state(1, "paid") == SubmissionState::Applied);
+    group.start_fault(FaultKind::WipeDisk, 0.01, [1]);
+    group.0.backend.call_engine(NodeId(1), |engine, now| engine.leave(now)).unwrap().unwrap();
+    assert!(matches!(group.submit_transfer(1, "paid", 2, 10), Err(Error::NotCaughtUp)));
+    group.wait_for_phase(1, Phase::Left);
+    group.submit_transfer(1, "paid", 2, 10).unwrap();
+    group.wait_until(5.0, |group| group.get_submission_state(1, "paid") == SubmissionState::Applied);
+}
