@@ -57,3 +57,10 @@ Three more classes occurred in about 1,500 runs at the commits just before, and 
   side may never have verified anywhere, which the checker does not establish.
 - A member with a rolled-back disk forked (one run). Probably no replier to its challenge held the lost event, which
   the design accepts and the checker does not.
+
+## Seeds that changed meaning
+
+Drawing slow disks from the generator's shared random stream turned every fixed seed of the test sweep into another
+scenario. The earlier seed 25 still fails: members restored from a checkpoint cannot replay a colluder's forked events, and the
+group needs them for a quorum, so it makes no newer checkpoint. It is kept as
+`scenarios/stalls/collusion_after_restore.toml`.
