@@ -18,19 +18,26 @@ checked them from outside with its own client and checker: `audit/`, in Python w
 | P6, recovery | The group recovers unaided, also when all nodes die during an epoch change. | `check_liveness` |
 | cli, http-api | An acknowledged submission survives a kill, gets one result, and keeps it. | `check_durability` |
 | cli, http-api | A repeated id never pays twice, and the same id with other content is refused. | `check_idempotency` |
+| http-api, recovery | After a wipe or rollback, repeating a request under its id gives its earlier result. | `check_repetitions` |
 | http-api, recovery | A `failed` submission never executes, nor one that a node with a full disk refused. | `check_idempotency` |
 | http-api | A resumed stream delivers every entry once and in order. | `check_streams` |
 | cli | `huddle pay` exits with 0 for applied, 3 for rejected and 4 for pending. | `check_exit_statuses` |
 | storage | An intact disk reproduces every entry that it reported. | `check_restarts` |
+| storage | A store whose last commits are missing from the write-ahead log opens, and counts as an old disk. | `check_liveness`, `check_accusations` |
 | storage, embedding | A full disk recovers by itself. A key and an invite recover a corrupt or lost store. | `check_liveness` |
-| catch-up | Backfill restores the own history and the whole log. | `check_agreement` |
+| catch-up | The own history omits nothing after a gap, and backfill restores the whole log. | `check_agreement`, `check_streams` |
 | ledger | Balances follow from the log, and a transfer is rejected for funds exactly when they are lacking. | `check_money` |
 | operator-guide | Dissolving under load ends every submission, and gives all members the same closing balances. | `check_durability`, `check_money` |
 | operator-guide | Statements and receipts verify offline against the group id. | `check_liveness` |
 | README, cli, http-api, operator-guide | The commands work as printed. A missing token, a foreign `Host` or `Origin`, an ambiguous amount, a repeated top-up, and a draw or refund above its limit are refused. | Run once, command by command |
 
-Not checked here: loss of unsynced writes (SIGKILL keeps the page cache), dishonest behavior other than a cloned key, a
-ticket spent at two stalls, the UDP transports, the wallet page, the mobile bindings, and every figure for speed or size.
+Not checked here:
+
+- That an answer waits for its sync (SIGKILL keeps the page cache), slow disks, `not_synced`, and the quota's compaction.
+- Dishonest behavior other than a cloned key, so also a forged `History` answer and its fallback to `Slice`.
+- Repeated ids of requests other than transfers, archived accounts, and a ticket spent at two stalls.
+- The UDP transports, meshes and several hops, the wallet page, the mobile bindings, and every figure for speed or size.
+
 That a quorum signed each entry is not visible through the API; the check sees only that none is final without one in range.
 
 ## Method
@@ -43,18 +50,19 @@ partition. Each node has two paying clients, a stream of each scope, and a clien
   repeats an older id, in a tenth of those cases with another amount.
 - A run injects faults from `audit/faults.py`, by default all in a seeded order. After each, all members must vote within 90 s.
 - A full disk is `RLIMIT_FSIZE` 0, which the store handles like `ENOSPC`. A corrupt store has flipped bits or is truncated.
-- The founder dissolves the group under load. The checker then replays the founder's log and compares every answer with it.
+- Some disk faults repeat 300 of the node's ids during its recovery, and again after it.
+- The founder dissolves the group under load, and one member restores a backup from before that. The checker then replays the founder's log and compares every answer with it.
 
 ### The checker can fail
 
-`python3 -m audit mutate` falsifies a real record in 13 ways, at least one per check. Each was detected.
+`python3 -m audit mutate` falsifies a real record in 14 ways, at least one per check. Each was detected.
 
 Two bugs were also seeded into the real binary. With a quorum one too small, 89 payments became final without a quorum.
 With a node that is current as soon as it restarts, 45 statuses were stale.
 
 ## Record
 
-All runs used the dev profile on 32 shared cores, at load averages of up to 240, so the recovery times are not benchmarks.
+The runs up to seed 12 used the dev profile on 32 shared cores, at load averages of up to 240, so the recovery times are not benchmarks.
 "Unicast" is `--medium unicast --max-payload-bytes 400`. The numbers in the last column refer to the findings.
 
 ### Before the fixes
@@ -87,16 +95,54 @@ Together these runs inject all 22 kinds of fault. Seeds 3, 5, 6 and 8 were not r
 
 The demo, the HTTP examples and the operator's guide, except its steps for a ticket spent twice, also ran at this commit.
 
+### After entry tags, batched commits and the new pacing
+
+`python3 -m audit run DIRECTORY --binary target/release/huddle --seed SEED --members COUNT`, at load averages of 4 to 60.
+"Repeated" counts the ids that had a final result both before and after the disk loss that erased them. "Disk" is a list of
+wipes and rollbacks, with a few partitions. Seeds 101 to 107 ended without the last rollback. No request executed twice, and no
+confirmation was false.
+
+| Seed | Commit | Members | Radio | Faults | Submit calls | Final transfers | Repeated | Slowest recovery | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 101 | 49d41ff | 7 | Default | 26 kinds | 21,343 | 12,331 | 129 | 3.8 s | Failed: 4, 7 |
+| 102 | 49d41ff | 16 | Default | 26 kinds | 41,222 | 18,631 | 178 | 10.8 s | Passed |
+| 103 | 49d41ff | 9 | Unicast | 26 kinds | 28,652 | 13,231 | 167 | 6.7 s | Passed |
+| 104 | 49d41ff | 7 | Default | 15, disk | 14,442 | 8,545 | 156 | 2.9 s | Passed after the correction for 8 |
+| 105 | 49d41ff | 8 | Unicast | 15, disk | 15,797 | 7,838 | 233 | 6.1 s | Passed |
+| 106 | 49d41ff | 8 | 35% loss in bursts | 26 kinds | 31,399 | 14,954 | 108 | 12.3 s | Passed |
+| 107 | 49d41ff | 10 | `shared_unicast` | 10 kinds | 9,014 | 4,755 | 10 | 46.4 s | Passed |
+| 108 | 49d41ff | 5 | Default | 1 pause | 3,451 | 1,495 | 29 | 1.3 s | Passed |
+| 109 | 49d41ff | 6 | Unicast | 1 pause | 1,868 | 299 | 12 | 0.0 s | Passed |
+| 110 | 49d41ff | 10 | Default | 26 kinds | 34,873 | 15,834 | 259 | 7.1 s | Passed |
+| 112 | 49d41ff | 5 | Default | 18, disk, `--rate 300` | 39,224 | 16,049 | 486 | 4.2 s | Failed: 7 |
+| 111 | d6bf7fb | 13 | Unicast, 1,400 bytes | 11 kinds | 10,030 | 4,533 | 17 | 6.1 s | Passed |
+| 113 | d6bf7fb | 5 | Default | `pause_minority wipe_and_leave` | 4,533 | 1,967 | 36 | 1.6 s | Failed: 7 |
+| 114 | d6bf7fb | 7 | Default | 8 kinds | 6,864 | 3,083 | 30 | 3.0 s | Passed |
+| 115 | d6bf7fb | 8 | Unicast | 8 kinds | 9,052 | 3,275 | 84 | 4.1 s | Failed: 7 |
+| 116 | d6bf7fb | 12 | Default | 8 kinds | 10,885 | 4,288 | 58 | 3.4 s | Failed: 7 |
+| 112 | b7f4195 | 5 | Default | 18, disk, `--rate 300` | 62,637 | 18,666 | 815 | 3.9 s | Passed |
+| 113 | b7f4195 | 5 | Default | `pause_minority wipe_and_leave` | 4,015 | 1,904 | 29 | 1.6 s | Passed |
+| 115 | b7f4195 | 8 | Unicast | 8 kinds | 7,277 | 2,825 | 37 | 4.0 s | Passed |
+| 116 | b7f4195 | 12 | Default | 8 kinds | 11,694 | 4,584 | 57 | 3.5 s | Passed |
+| 117 | b7f4195 | 10 | Default | 8 kinds | 9,464 | 3,790 | 55 | 3.6 s | Passed |
+| 118 | b7f4195 | 8 | Unicast | 8 kinds | 13,543 | 4,830 | 117 | 5.3 s | Passed |
+| 121 to 124 | b7f4195 | 7 | Default | 1 pause each, `--rate 200` | 16,679 | 6,077 | 94 | 2.2 s | Passed |
+
+b7f4195 has the fix of finding 7. Its runs inject no full or corrupt disk and no cloned key, and do not repeat seed 101.
+
 ## Findings
 
 | | Finding | Outcome |
 | --- | --- | --- |
 | 1 | False confirmation. After a disk loss and a second restart, a new payment was reported as applied at the position of an equal older transfer, and was never paid. The engine matched requests without a nonce against missed entries by content. | Fixed in 3b7746c by deleting that rule. A restored backup that holds such a request now pays it again. |
 | 2 | False confirmation without a second restart. A rolled-back node that had reached only an old checkpoint gave a new payment a nonce that an equal transfer had consumed. | Fixed: a request gets no nonce until its process has been current. The new simulator test loses 2 of 5 payments without the fix. The delay that this adds after a restart was not measured. That left out a node that is leaving or has no account, so [entry tags](submission-identity.md) replaced the rule. |
-| 3 | On the unicast radio, a restart of all nodes with one rollback nearly stops ordering: at most 4 blocks in 90 s, with round-trip estimates of up to 134 s. With capped estimates it was 25 blocks in 78 s. | Open. The README lists slow or stalled unicast groups as a limit. |
-| 4 | A restarted node reported itself current while 9 entries behind the median of all members. The protocol promises only the median of the quorum that answered its challenge, so this check is stricter than the docs. | Open, and the check is unchanged. The node's prefix was correct. |
+| 3 | On the unicast radio, a restart of all nodes with one rollback nearly stops ordering: at most 4 blocks in 90 s, with round-trip estimates of up to 134 s. With capped estimates it was 25 blocks in 78 s. | Not seen since the unicast rewrite: seeds 103, 105 and 111 recovered within 6.1 s. `shared_unicast` took 46 s. |
+| 4 | A restarted node reported itself current while 9 entries behind the median of all members. The protocol promises only the median of the quorum that answered its challenge, so this check is stricter than the docs. | Open, and the check is unchanged. The node's prefix was correct. At seed 101 it lagged by up to 16 entries for 0.5 s. |
 | 5 | Three pages said without condition that a repeated id never pays twice. After a wiped, corrupt or rolled-back store it does: 95 and 107 ids at seeds 1 and 2. | Fixed by entry tags. The runs above still permitted one more execution per disk loss that could have erased the id. |
 | 6 | The operator's guide saved a statement into a directory that did not exist, so that command and `settle` failed. | Guide fixed. |
+| 7 | A node that still lacks its history after a disk loss refuses a repeated id with the non-retryable `not_member` if it is leaving, or `dissolved`. The payment had been applied, so the client concludes wrongly that it was not. 96 answers at seeds 101, 112, 113, 115 and 116. | Fixed in f82198a: the answer is the retryable `not_caught_up`. |
+| 8 | After a disk loss, an id that was `applied` is `pending` again until the node has fetched its history. A lost id with another request is accepted as new: 161 ids at seeds 101 to 113, each with an amount that the ledger rejected. | Intended. The HTTP API page now says both. |
+| 9 | With the campaign generator of 5f53954, seed 25 at 11 members stalls, still after 600 s. Two members cheat and one disk is wiped. The quorum needs a voter that installed an old checkpoint, and then requests about 30 events without end. | Open. `scenarios/stalls/collusion_after_restore.toml` keeps the scenario, and no test runs it. |
 
 Findings 1, 2 and 5 have one cause: nothing in the log identified a submission. Only the equal transfers without a memo exposed findings 1 and 2.
 
@@ -107,6 +153,8 @@ Findings 1, 2 and 5 have one cause: nothing in the log identified a submission. 
 - It reported a cloned key's transfers as unrequested, at seeds 3, 4 and 5, because it ignores a dishonest node's calls.
 - In a trial run the paused nodes, and only those, died without a log line at the moment when the launching shell exited.
   That run was discarded. The cause was not confirmed.
+- At seed 104 it held a rolled-back disk to the promise for an intact one, because the backup had the submission, though not its
+  result. It now permits `pending` from such a rollback until the node reports the result again, and no other change.
 
 These corrections to the checker had no second reviewer.
 
@@ -124,5 +172,17 @@ The later commits that changed an existing fault test were reviewed. These made 
 | 3b7746c | The old-disk test no longer covers a request without a nonce. | Accepted: that behavior was finding 1. |
 | 8e0734d | In the key misuse tests, the muted attacker itself may be suspended. | Accepted: no promise covers its vote. |
 | 42975cb | The P4 check counts the listeners of a one-way partition. | Accepted: voters who hear a payer can order its payment. |
+| 225af89 | The generator draws `sync_ms` before the load, faults and attacks, so each fixed seed of `tests/campaign.rs` is another scenario. | The former scenarios of 24 to 80 members pass. One of the 49 smaller ones fails: finding 9. |
+| 10a2435 | The crowd on a shared unicast channel gets 300 s instead of 180 s to form, and 120 s instead of 60 s to drain. | Restored in f82198a |
 
 9f4ed5c pools eight seeds in the test of the vote-splitting scheduler, with the same threshold, and is as strict.
+
+These later changes are as strict:
+
+| Commit | Change | Reason |
+| --- | --- | --- |
+| 231dc04, 124d95a | `a_returning_member_continues_from_anchors_and_overheard_frames` sets `set_catching_up(true)`. | No assertion, limit or seed changed. Gossip used to infer that state, and now the engine sets it. Without the call the test fails at its precondition `is_behind`. It no longer shows that anything sets the state. |
+| b8394f0 | The slow-disk payer may take 8 s instead of 4 s. | A sync takes twice as long, in twice as large a group. The former test also passes. |
+| 77ff223 | The old-disk test adds six runs with a leaving node, and the audit no longer permits a second payment after a disk loss. | Both are stricter. |
+| 225af89, 10a2435 | The campaign has turnover on all radios again, and runs its large scenarios in CI. | This restores the coverage that db42780 removed. |
+| 1e985ae | The audit's relay splits the emulator's bundles. | It matches the emulator's format, and raises an error on another version. Frames are filtered before they are due, which can cause a false alarm but hide no violation. |
