@@ -87,3 +87,15 @@ The slot (`6b9c98b`) was the wrong guess, and was reverted: `dishonest.toml` had
 
 Returning members also reported 30 to 44% loss for frames that they could not read, and each raised the period by a tenth
 for 10 s. The meter now starts again after a restore.
+
+## An open regression on real processes
+
+`peak.toml` shortened to 45 s, alternately on an idle 32-core machine, seeds 301 to 303:
+
+| Commit | p50, ms | p99, ms | Median host CPU time, s |
+| --- | --- | --- | --- |
+| `5f53954` | 771, 781, 735 | 1,018, 1,077, 945 | 265 |
+| `b7f4195` | 796, 816, 796 | 1,289, 1,348, 1,355 | 214 |
+
+The range is not bisected; asynchronous commits are the first suspect. No run had a violation or a pending transfer. Both
+commits reported `converged=false` at seeds 302 and 303, for a cause that was not checked.
