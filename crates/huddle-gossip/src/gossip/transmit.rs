@@ -114,7 +114,9 @@ impl Gossip {
     fn build_frame(&mut self, now: Instant) -> Option<Frame> {
         self.relay.take_batch(now).into_iter().for_each(|section| self.responder.push_section(section));
         let mut frame = self.turn_frame.take().unwrap_or_default();
-        let is_turn = !frame.is_empty() || self.is_turn_scheduled() && now >= self.pacer.get_next_turn();
+        // An active voter's turn stays due until its event, which may have to wait for a running commit.
+        let is_repair_turn = !self.is_active && self.pacer.has_repair_credit() && now >= self.pacer.get_next_turn();
+        let is_turn = !frame.is_empty() || is_repair_turn;
         let mut feedback = None;
         let mut answer_bytes = None;
         if is_turn {

@@ -92,3 +92,13 @@ fn a_false_claim_to_hear_few_voters_has_a_bounded_cost() {
     network.run_for(4 * SECOND);
     assert!(compute_repair_bytes_per_event(&mut network, 4) < usual_bytes * 5 / 4);
 }
+
+#[test]
+fn a_turn_stays_due_until_its_event_is_published() {
+    let mut network = start_network(5, RadioConfig::default());
+    let gossip = &mut network.members[0].gossip;
+    let now = network.now + 2 * gossip.get_period();
+    assert!(gossip.is_turn_due(now));
+    while gossip.poll_frame(now).is_some() {}
+    assert!(gossip.is_turn_due(now));
+}
