@@ -97,6 +97,9 @@ pub struct Group {
     /// How long each commit takes in `sim`. `run` uses the real disk.
     #[serde(default)]
     pub sync_ms: u64,
+    /// How long a simulated node collects datagrams before it processes them, unless a timer or a command comes first.
+    #[serde(default)]
+    pub poll_interval_ms: u64,
 }
 
 /// The `[load]` section: Poisson arrivals between honest members that are present and awake.

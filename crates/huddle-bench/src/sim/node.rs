@@ -25,6 +25,7 @@ pub(super) struct Environment {
     pub seed: u64,
     pub medium: Medium,
     pub max_payload_bytes: usize,
+    pub poll_interval: Duration,
     pub sync_duration: Duration,
     pub verifier: Arc<dyn Verifier>,
 }
@@ -135,7 +136,13 @@ impl Node {
         let now = self.now;
         match self.inputs.pop_front_if(|&mut (time, _)| time <= now) {
             Some((_, Input::Command(command))) => self.run_command(*command),
-            Some((_, Input::Datagram(source, datagram))) => self.receive_datagram(source, datagram),
+            Some((_, Input::Datagram(source, datagram))) => {
+                self.receive_datagram(source, datagram);
+                if !self.environment.poll_interval.is_zero() && self.timeout.is_some() {
+                    self.timeout = self.timeout.min(Some(now + self.environment.poll_interval));
+                    return;
+                }
+            }
             None => {
                 self.earliest_timeout = now + TIMER_RESOLUTION;
                 if let Some(process) = &mut self.process {
