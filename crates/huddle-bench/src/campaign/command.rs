@@ -15,9 +15,10 @@ use clap::builder::RangedU64ValueParser;
 use huddle_types::{MAX_VOTERS, Medium};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
+use serde::de::DeserializeOwned;
 
 use super::{Summary, generate_scenario, run_trial};
-use crate::scenario::Scenario;
+use crate::scenario::{FaultKind, Scenario};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -34,8 +35,14 @@ pub struct CampaignOptions {
     #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAX_VOTERS as u64))]
     members: Option<usize>,
     /// Runs only the seeds whose scenario has this medium
-    #[arg(long, value_parser = parse_medium, value_delimiter = ',')]
+    #[arg(long, value_parser = parse_variant::<Medium>, value_delimiter = ',')]
     medium: Vec<Medium>,
+    /// Runs only the seeds whose scenario has at most this many hops
+    #[arg(long)]
+    max_hop_count: Option<u32>,
+    /// Runs only the seeds whose scenario has a fault of this kind
+    #[arg(long, value_parser = parse_variant::<FaultKind>)]
+    fault: Option<FaultKind>,
     /// Number of concurrent simulations [default: one per core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -66,7 +73,7 @@ fn parse_seed_range(text: &str) -> Result<Range<u64>> {
     Ok(range)
 }
 
-fn parse_medium(text: &str) -> Result<Medium> {
+fn parse_variant<T: DeserializeOwned>(text: &str) -> Result<T> {
     Ok(serde_json::from_value(text.into())?)
 }
 
@@ -78,8 +85,7 @@ impl CampaignOptions {
         let start_time = Instant::now();
         let has_time = |_: &u64| self.time_limit.is_none_or(|limit_s| start_time.elapsed().as_secs() < limit_s);
         let scenarios = self.seeds.clone().take_while(has_time).map(|seed| generate_scenario(seed, self.members));
-        let is_selected = |scenario: &Scenario| self.medium.is_empty() || self.medium.contains(&scenario.radio.medium);
-        let scenarios = Mutex::new(scenarios.filter(is_selected));
+        let scenarios = Mutex::new(scenarios.filter(|scenario| self.is_selected(scenario)));
         let take_scenario = &|| scenarios.lock().next();
         let thread_count = self.threads.map_or_else(thread::available_parallelism, Ok)?;
         thread::scope(|scope| {
@@ -93,6 +99,12 @@ impl CampaignOptions {
             }
             self.collect_trials(receiver)
         })
+    }
+
+    fn is_selected(&self, scenario: &Scenario) -> bool {
+        (self.medium.is_empty() || self.medium.contains(&scenario.radio.medium))
+            && self.max_hop_count.is_none_or(|max_count| scenario.radio.hop_count <= max_count)
+            && self.fault.is_none_or(|kind| scenario.faults.iter().any(|fault| fault.kind == kind))
     }
 
     /// Rewrites `campaign.json` periodically, so that an interrupted campaign leaves a valid result.
