@@ -27,17 +27,22 @@ fn a_pending_submission_survives_restarts_without_a_quorum_and_is_paid_once() {
     assert_eq!(group.get_balance(1), balance - 700);
 }
 
-#[test]
-fn a_submission_on_an_old_disk_is_not_paid_again() {
-    let mut group = TestGroup::form(5, 0.0, 1);
-    let balance = group.get_balance(1);
-    group.start_fault(FaultKind::Partition, 1.0, [1]);
+/// Node 1 pays the transfer `rent`, and restarts on a disk on which it is still pending.
+fn roll_back_to_pending_transfer(group: &mut TestGroup) {
     group.submit_transfer(1, "rent", 4, 700).unwrap();
     group.start_rollback(1, 10.0);
     group.run_for(9.9);
     assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Applied);
     group.run_for(0.25);
     assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Pending);
+}
+
+#[test]
+fn a_submission_on_an_old_disk_is_not_paid_again() {
+    let mut group = TestGroup::form(5, 0.0, 1);
+    let balance = group.get_balance(1);
+    group.start_fault(FaultKind::Partition, 1.0, [1]);
+    roll_back_to_pending_transfer(&mut group);
     group.submit_transfer(1, "food", 4, 30).unwrap();
     group.wait_until(20.0, |group| group.get_status(1).pending_count == 0 && group.get_status(1).is_current);
     group.run_for(3.0);
@@ -134,12 +139,7 @@ fn a_request_that_has_no_nonce_in_a_backup_is_not_paid_again() {
     let balance = group.get_balance(4);
     group.start_fault(FaultKind::Partition, 1.0, [1]);
     group.start_fault(FaultKind::Kill, 0.0, [1]);
-    group.submit_transfer(1, "rent", 4, 700).unwrap();
-    group.start_rollback(1, 10.0);
-    group.run_for(9.9);
-    assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Applied);
-    group.run_for(0.25);
-    assert_eq!(group.get_submission_state(1, "rent"), SubmissionState::Pending);
+    roll_back_to_pending_transfer(&mut group);
     group.wait_until(20.0, |group| group.get_submission_state(1, "rent") == SubmissionState::Applied);
     group.run_for(3.0);
     assert_eq!(group.get_balance(4), balance + 700);
