@@ -5,7 +5,10 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::Result;
-use huddle_engine::{EntryPage, EntryView, GroupSettings, LogHead, Metrics, Request, Status, SubmissionId};
+use huddle_engine::{
+    EntryPage, EntryView, GroupSettings, LogHead, Metrics, Request, Status, SubmissionId, SubmissionState,
+    SubmissionView,
+};
 use huddle_radio::{Placement, RadioFault, RadioStatistics};
 use huddle_types::{ForkProof, Instant, Invite, PeerId, SecretKey};
 use serde::{Deserialize, Serialize};
@@ -165,6 +168,19 @@ pub enum Outcome {
     },
     /// The node panicked, exited or failed to start, for this reason.
     Crashed(String),
+}
+
+impl Outcome {
+    /// Converts the answer to a [`Command::Submit`]. A submission that has failed counts as refused for its reason.
+    pub fn from_submission(view: SubmissionView) -> Self {
+        if view.state != SubmissionState::Failed {
+            return Self::Accepted(view.id);
+        }
+        Self::Failed {
+            command: Box::new(Command::Submit(view.id, view.request)),
+            code: view.reason.unwrap_or_default(),
+        }
+    }
 }
 
 /// An [`Outcome`] with its origin.

@@ -13,7 +13,7 @@ use self::members::Members;
 use self::timeline::Timeline;
 pub use self::transfers::TransferCounts;
 use self::transfers::Transfers;
-use crate::backend::NodeId;
+use crate::backend::{NodeId, TransferId};
 use crate::history::Record;
 
 /// The state of the analysis of one group.
@@ -42,6 +42,11 @@ impl GroupAnalysis {
     /// Returns whether no transfer is pending, no latency sample is incomplete and every forker is out of the roster.
     pub fn is_settled(&self) -> bool {
         self.transfers.is_settled() && self.members.list_forkers().all(|(node, _)| !self.members.is_voter(node))
+    }
+
+    /// Returns whether transfer `id` is submitted and has no outcome yet.
+    pub fn is_pending(&self, id: TransferId) -> bool {
+        self.transfers.by_id.get(&id).is_some_and(|transfer| transfer.state == transfers::State::Pending)
     }
 
     /// Returns the length of the longest log that any honest node reported.

@@ -72,6 +72,7 @@ impl Transfers {
             Content::Refusal { id, is_permanent, .. } => {
                 self.refusal_count += 1;
                 if is_permanent {
+                    self.open_samples.remove(&id);
                     self.resolve_transfer(id, State::Refused);
                 }
             }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use huddle_engine::Phase;
 use huddle_radio::{Partition, RadioFault};
 use huddle_types::Instant;
 use rand::seq::IndexedRandom;
@@ -76,6 +77,7 @@ impl Group {
         }
         let Some(node) = planned.node.or_else(|| self.draw_node(kind)) else { return };
         match self.members[&node].presence {
+            _ if kind == FaultKind::Leave && self.members[&node].get_phase() == Some(Phase::Dissolved) => return,
             Presence::Present => {}
             Presence::Gone | Presence::Crashed => return,
             Presence::Stopping { .. } | Presence::Away => {

@@ -45,6 +45,11 @@ impl Matcher {
         self.unmatched.remove(&(payment, id));
     }
 
+    /// Lists the submissions of `payer` that have no known position.
+    pub fn list_unmatched(&self, payer: NodeId) -> Vec<(Payment, TransferId)> {
+        self.unmatched.iter().copied().filter(|(payment, _)| payment.payer == payer).collect()
+    }
+
     /// Returns the reports whose id is now settled, oldest first. An id of `None` means that no submission fits.
     pub fn match_report(&mut self, report: FinalReport) -> Vec<FinalReport> {
         let FinalTransfer { position, payment, .. } = report.transfer;

@@ -86,17 +86,23 @@ impl Group {
         if let Some(fault) = status.fault.as_ref().filter(|fault| fault.code != "storage_failed") {
             self.handle_crash(time, node, format!("halted with {}: {}", fault.code, fault.message));
         }
-        let phase = status.phase;
+        let (phase, pending_count) = (status.phase, status.pending_count);
         let member = self.get_member_mut(node);
         member.has_account |= matches!(phase, Phase::Resuming | Phase::Voting);
         member.status = Some(status);
-        if let Presence::Stopping { kind, is_permanent } = member.presence
-            && matches!(
-                (kind, phase),
-                (FaultKind::Sleep, Phase::Asleep) | (FaultKind::Leave, Phase::Left | Phase::Dissolved)
-            )
-        {
-            self.remove_member(node, kind, is_permanent);
+        match (member.presence, phase) {
+            (Presence::Stopping { kind: kind @ FaultKind::Sleep, is_permanent }, Phase::Asleep)
+            | (Presence::Stopping { kind: kind @ FaultKind::Leave, is_permanent }, Phase::Left) => {
+                self.remove_member(node, kind, is_permanent)
+            }
+            // The group ended first. As on a real device, the node keeps serving the closing checkpoint.
+            (Presence::Stopping { kind: FaultKind::Leave, .. }, Phase::Dissolved) => {
+                member.presence = Presence::Present
+            }
+            _ => {}
+        }
+        if phase == Phase::Dissolved && pending_count == 0 {
+            self.query_unresolved_transfers(node);
         }
     }
 

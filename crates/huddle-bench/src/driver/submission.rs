@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use huddle_engine::{Request, SubmissionId};
+use huddle_engine::{Phase, Request, SubmissionId};
 use huddle_types::{Instant, TopUp};
 
 use super::group::Group;
@@ -31,8 +31,7 @@ impl Group {
         let id = TransferId(self.id_counters.transfer.fetch_add(1, Ordering::Relaxed));
         self.matcher.insert_submission(id, payment);
         self.add_record(self.now, payment.payer, Content::Submit { id, payment, is_first });
-        let request =
-            Request::Transfer { payee: self.get_key(payment.payee), amount: payment.amount, reference: String::new() };
+        let request = self.build_request(payment);
         let payer = self.get_member_mut(payment.payer);
         payer.unacknowledged.insert(id);
         if payer.funding == Funding::Submitted {
@@ -41,6 +40,19 @@ impl Group {
             self.send_command(payment.payer, Command::Submit(create_submission_id(id), request));
         }
         id
+    }
+
+    fn build_request(&self, payment: Payment) -> Request {
+        Request::Transfer { payee: self.get_key(payment.payee), amount: payment.amount, reference: String::new() }
+    }
+
+    /// Repeats the acknowledged transfers of `payer` that are not final, to learn whether they have failed.
+    pub(super) fn query_unresolved_transfers(&mut self, payer: NodeId) {
+        for (payment, id) in self.matcher.list_unmatched(payer) {
+            if self.analysis.is_pending(id) && !self.members[&payer].unacknowledged.contains(&id) {
+                self.send_command(payer, Command::Submit(create_submission_id(id), self.build_request(payment)));
+            }
+        }
     }
 
     /// Submits the initial balance of `node`, unless it is final. Its transfers wait for the acknowledgement.
@@ -73,14 +85,17 @@ impl Group {
         submission: (SubmissionId, Request),
         code: String,
     ) {
-        if submission.0.as_str() == TOP_UP_ID {
+        let is_dissolved = code == "dissolved" && self.members[&node].get_phase() == Some(Phase::Dissolved);
+        if submission.0.as_str() == TOP_UP_ID && is_dissolved {
+            return self.handle_acknowledgement(node, &submission.0);
+        } else if submission.0.as_str() == TOP_UP_ID {
             return self.get_member_mut(node).retry_queue.push_front(submission);
         }
         let (Ok(id), &Request::Transfer { payee, amount, .. }) = (submission.0.as_str().parse(), &submission.1) else {
             return;
         };
         let payee = self.nodes_by_key[&payee];
-        let is_permanent = code == "unknown_account" && self.members[&payee].presence == Presence::Gone;
+        let is_permanent = is_dissolved || code == "unknown_account" && self.members[&payee].presence == Presence::Gone;
         self.add_record(time, node, Content::Refusal { id, code, is_permanent });
         let payer = self.get_member_mut(node);
         if is_permanent {

@@ -183,7 +183,7 @@ impl Node {
         for (id, request) in std::mem::take(&mut process.open_submissions) {
             match process.engine.get_acknowledgement(&id, &request) {
                 Ok(None) => process.open_submissions.push((id, request)),
-                Ok(Some(_)) => self.report_outcome(Outcome::Accepted(id)),
+                Ok(Some(view)) => self.report_outcome(Outcome::from_submission(view)),
                 Err(error) => self.report_failure(Command::Submit(id, request), error.get_code()),
             }
         }

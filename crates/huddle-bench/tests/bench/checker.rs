@@ -202,3 +202,18 @@ fn an_acknowledged_submission_is_not_forgotten() {
     forget_submission().assert_violation(P6, "neither as pending nor as final");
     forget_submission().add_record(0, Content::Unacknowledged { id: TransferId(0) }).assert_no_violation();
 }
+
+#[test]
+fn a_transfer_that_failed_in_a_dissolved_group_never_executes() {
+    let refusal = Content::Refusal { id: TransferId(0), code: "dissolved".into(), is_permanent: true };
+    let fail_transfer = || {
+        let mut history = History::new();
+        history.add_submit(0).add_record(0, Content::Phase { phase: Phase::Dissolved }).add_record(0, refusal.clone());
+        history
+    };
+    fail_transfer().add_log(0, &[Join, Deposit, EntryKind::Dissolved]).assert_no_violation();
+    fail_transfer().add_log(0, &[Join, Deposit]).assert_violation(P3, "dissolved on n0 without an entry");
+    fail_transfer().add_log(0, &[Join, Deposit, Transfer, EntryKind::Dissolved]).assert_violation(P1, "no submission");
+    fail_transfer().add_final(1, 0, 2).assert_violation(P1, "was refused");
+    History::new().add_submit(0).add_final(1, 0, 2).add_record(0, refusal).assert_violation(P1, "now refused");
+}

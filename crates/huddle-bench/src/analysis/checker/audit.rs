@@ -25,6 +25,9 @@ pub(super) struct Audit {
     voting_lengths: BTreeMap<NodeId, u64>,
     /// For each node, the length of its log when it first reported that it has left.
     left_lengths: BTreeMap<NodeId, u64>,
+    /// The nodes that reported the group as dissolved.
+    dissolved_nodes: BTreeSet<NodeId>,
+    is_dissolved: bool,
 }
 
 impl Audit {
@@ -47,6 +50,9 @@ impl Audit {
             Content::Phase { phase: phase @ (Phase::Voting | Phase::Left) } => {
                 let lengths = if *phase == Phase::Left { &mut self.left_lengths } else { &mut self.voting_lengths };
                 lengths.entry(node).or_insert(self.lengths.get(&node).copied().unwrap_or(0));
+            }
+            Content::Phase { phase: Phase::Dissolved } => {
+                self.dissolved_nodes.insert(node);
             }
             Content::Log { entries } => {
                 // Every entry is replayed, also after a violation, so that later balances stay right.
@@ -85,6 +91,7 @@ impl Audit {
     }
 
     fn replay_entry(&mut self, entry: &LogEntry) -> Verdict {
+        self.is_dissolved |= entry.kind == EntryKind::Dissolved;
         let (Some(account), EntryResult::Applied) = (entry.account, entry.result) else { return Ok(()) };
         let amount = i128::from(entry.amount);
         match (entry.kind, entry.counterparty) {
@@ -116,6 +123,10 @@ impl Audit {
             for (node, _) in lengths.iter().filter(|&(_, &length)| length <= self.entry_count) {
                 require!(P3, logged.contains(node), "the {kind} of {node} took effect without an entry in the log");
             }
+        }
+        for node in self.dissolved_nodes.iter().filter(|_| self.entry_count > 0) {
+            let is_audited = self.lengths.get(node).is_none_or(|&length| length <= self.entry_count);
+            require!(P3, self.is_dissolved || !is_audited, "the group dissolved on {node} without an entry in the log");
         }
         Ok(())
     }

@@ -32,6 +32,10 @@ impl Finality {
                 self.check_position(None, transfer)?;
                 require!(P1, !members.is_honest(transfer.payment.payer), "{transfer:?} matches no submission");
             }
+            Content::Refusal { id, ref code, is_permanent: true } => {
+                let is_final = transfers.by_id.get(&id).is_some_and(|known| matches!(known.state, State::Final { .. }));
+                require!(P1, !is_final, "{id} was final, and is now refused with {code}");
+            }
             Content::Unacknowledged { id } => {
                 self.unacknowledged.insert(id);
             }
