@@ -19,8 +19,8 @@ const BATCHED_CLAIM_COST: f64 = 0.05;
 /// The sustained number of replies per second from a whole group, however many challenges its members send.
 const GROUP_REPLIES_PER_S: f64 = 20.0;
 const REPLY_BURST_COUNT: f64 = 5.0;
-/// Up to this roster size it is likely enough that only voters outside the first quorum hold a lost event.
-const MAX_AWAITED_VOTER_COUNT: usize = 9;
+/// How long an unverified event keeps a voter from confirming a claim that it would refute.
+const ABSTENTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A voter's statement of the last event that it signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -86,8 +86,6 @@ pub(crate) struct Challenger {
     pub confirmations: BTreeMap<PublicKey, u64>,
     pub send_at: Instant,
     pub sent_count: u64,
-    /// Once a quorum has confirmed `claim`, until when the remaining voters can still refute it.
-    pub grace_deadline: Option<Instant>,
 }
 
 impl Challenger {
@@ -97,14 +95,6 @@ impl Challenger {
         // Just after a restart the link knows no neighbors, and would have each message relayed several times.
         let is_relayed = self.sent_count > if 2 * self.confirmations.len() < roster.get_quorum() { 1 } else { 2 };
         Challenge { claim: self.claim, epoch: roster.epoch, replied, is_relayed }
-    }
-
-    /// After a quorum has confirmed the claim, returns until when to wait for the other voters of a small `roster`, which
-    /// is `grace_time` after the first call.
-    pub fn await_remaining_voters(&mut self, now: Instant, roster: &Roster, grace_time: Duration) -> Option<Instant> {
-        let is_incomplete = roster.voters.iter().any(|voter| !self.confirmations.contains_key(&voter.key));
-        let deadline = *self.grace_deadline.get_or_insert(now + grace_time);
-        (is_incomplete && roster.voters.len() <= MAX_AWAITED_VOTER_COUNT && now < deadline).then_some(deadline)
     }
 
     /// Once a quorum of `roster` has confirmed the claim, returns the median of their log lengths. Honest voters are
@@ -123,6 +113,8 @@ pub(crate) struct ReplyQueue {
     claims: BTreeMap<(VoterId, PeerId), Claim>,
     claim_buckets: PeerTable<TokenBucket>,
     reply_bucket: TokenBucket,
+    /// For each challenger's last verified event, when this node first abstained because a successor may exist.
+    abstentions: BTreeMap<EventId, Instant>,
     pub send_at: Option<Instant>,
     pub is_relayed: bool,
 }
@@ -140,6 +132,15 @@ impl ReplyQueue {
         is_admitted
     }
 
+    /// Returns whether the unverified successor of `last_verified` still has time to verify.
+    pub fn should_abstain(&mut self, now: Instant, last_verified: EventId, roster: &Roster) -> bool {
+        let is_relevant = |id: &EventId| {
+            *id == last_verified || id.voter != last_verified.voter && roster.find_index(id.voter).is_some()
+        };
+        self.abstentions.retain(|id, _| is_relevant(id));
+        now - *self.abstentions.entry(last_verified).or_insert(now) < ABSTENTION_TIMEOUT
+    }
+
     /// Returns the distinct claims to answer now.
     pub fn take_due_claims(&mut self, now: Instant, voter_count: usize) -> Option<Vec<Claim>> {
         self.send_at.take_if(|send_at| *send_at <= now)?;
@@ -151,34 +152,5 @@ impl ReplyQueue {
         let mut claims: Vec<Claim> = std::mem::take(&mut self.claims).into_values().collect();
         claims.dedup();
         Some(claims)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use huddle_types::{AccountId, Voter};
-
-    use super::*;
-
-    #[test]
-    fn small_roster_waits_for_its_last_voter_until_the_grace_time_ends() {
-        let grace_time = Duration::from_millis(300);
-        for (voter_count, confirmed_count, is_awaited) in [(4, 3, true), (4, 4, false), (10, 7, false)] {
-            let create_voter =
-                |id: u8| Voter { id: VoterId(id.into()), account: AccountId(id.into()), key: PublicKey([id; 32]) };
-            let roster = Roster { epoch: 0, voters: (0..voter_count).map(create_voter).collect() };
-            let mut challenger = Challenger {
-                claim: Claim { last_event: EventId { voter: VoterId(0), sequence: 1 }, salt: [0; 8] },
-                confirmations: (0..confirmed_count).map(|id| (PublicKey([id; 32]), 0)).collect(),
-                send_at: Instant(0),
-                sent_count: 1,
-                grace_deadline: None,
-            };
-            let deadline = Instant(0) + grace_time;
-            for now in [Instant(0), Instant(299_999)] {
-                assert_eq!(challenger.await_remaining_voters(now, &roster, grace_time), is_awaited.then_some(deadline));
-            }
-            assert_eq!(challenger.await_remaining_voters(deadline, &roster, grace_time), None);
-        }
     }
 }

@@ -116,3 +116,33 @@ fn a_restarted_voter_repeats_its_unordered_events_unasked_and_only_once() {
     group.wait_for_phase(1, Phase::Voting);
     group.assert_convergence();
 }
+
+#[test]
+fn a_lost_event_that_only_an_absent_voter_holds_causes_no_fork() {
+    let mut group = TestGroup::form(7, 30.0, 1);
+    group.start_fault(FaultKind::Partition, 1.0, [1, 2]);
+    group.run_for(0.1);
+    group.start_rollback(1, 0.7);
+    group.run_for(0.7);
+    group.start_fault(FaultKind::Disconnect, 2.0, [2]);
+    group.run_for(10.0);
+    group.assert_convergence();
+}
+
+#[test]
+fn a_restarted_node_is_current_only_with_every_entry_that_any_member_had_reported() {
+    for seed in 0..16 {
+        let mut group = TestGroup::form(7, 100.0, seed);
+        // Nodes 2 to 6 lose the last events, so the lengths of the first quorum to reply can all be stale.
+        group.run_for(1.0);
+        group.start_fault(FaultKind::PowerLoss, 0.2, 2..7);
+        let expected_length = group.get_status(0).log_head.length.max(group.get_status(1).log_head.length);
+        group.start_fault(FaultKind::Disconnect, 3.0, [0, 1]);
+        group.run_for(0.2);
+        group.wait_until(20.0, |group| {
+            let statuses = Vec::from_iter((2..7).map(|node| group.get_status(node)).filter(|status| status.is_current));
+            assert!(statuses.iter().all(|status| status.log_head.length >= expected_length), "seed {seed}");
+            statuses.len() == 5
+        });
+    }
+}

@@ -3,23 +3,20 @@
 use std::time::Duration;
 
 use huddle_types::{
-    AccountId, AccountStatus, Admission, ArchivedAccount, Credential, EventId, Instant, Invite, InviteSecret, Item,
-    Join, KeySeed, Operation, Rejection, RemovalReason, RosterChange, RosterPin,
+    AccountId, AccountStatus, Admission, ArchivedAccount, Credential, EventId, Instant, Invite, InviteSecret, Join,
+    KeySeed, Operation, Rejection, RosterPin,
 };
 use rand::RngExt;
 
 use super::Engine;
+use super::handover::Handover;
 use crate::outbox::SubmissionIndex;
 use crate::{Error, Notification, Phase, Result};
 
 /// How long a node that gave notice of sleep waits for its suspension.
 const SLEEP_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a node that is no longer needed still answers requests, so that slower members can finish the last block.
-const HANDOVER_TIME: Duration = Duration::from_secs(2);
 /// How long a joiner waits for its inviter to become a host. An idle group orders nothing that would make it current.
 const HOST_TIMEOUT: Duration = Duration::from_secs(60);
-const MAX_CONFIRMING_VOTER_COUNT: usize = 3;
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Lifecycle {
     pub phase: Phase,
@@ -33,8 +30,7 @@ pub(super) struct Lifecycle {
     pub barrier: Option<(SubmissionIndex, EventId)>,
     host_deadline: Option<Instant>,
     sleep_deadline: Option<Instant>,
-    confirmation_deadline: Option<Instant>,
-    handover_deadline: Option<Instant>,
+    pub handover: Handover,
     /// The number of missing voters, while ordering is stalled.
     missing_count: Option<usize>,
 }
@@ -49,16 +45,9 @@ impl Default for Lifecycle {
             barrier: None,
             host_deadline: None,
             sleep_deadline: None,
-            confirmation_deadline: None,
-            handover_deadline: None,
+            handover: Handover::default(),
             missing_count: None,
         }
-    }
-}
-
-impl Lifecycle {
-    pub fn is_gossip_stopped(&self, now: Instant) -> bool {
-        self.handover_deadline.is_some_and(|deadline| deadline <= now)
     }
 }
 
@@ -205,7 +194,8 @@ impl Engine {
             Some(pending) => matches!(pending, Operation::Join(_) | Operation::Suspend),
             None => self.get_own_account().filter(|account| account.is_open()).is_some_and(|account| {
                 let membership = self.ledger.get_membership(account.id);
-                !membership.is_resuming && (self.creator.voter.is_none() || membership.is_retiring)
+                !membership.is_resuming
+                    && (self.creator.voter.is_none() || membership.is_retiring || self.is_replacement_due())
             }),
         };
         if is_needed && !self.gossip.is_following(self.now) {
@@ -213,8 +203,7 @@ impl Engine {
             self.lifecycle.outbox_retry_at = Some(self.now + self.gossip.get_period());
             self.set_deadline(self.lifecycle.outbox_retry_at);
         } else if is_needed {
-            let resume = self.ledger.prepare_resume(self.rng.random());
-            self.recovery.own_resume = Some(resume.clone());
+            let resume = self.create_resume();
             self.queue_operation(resume);
         }
     }
@@ -267,13 +256,7 @@ impl Engine {
             return Phase::Halted;
         }
         if let Some(phase) = self.find_terminal_phase() {
-            if phase == Phase::Left && self.is_handover_unconfirmed() {
-                return Phase::Leaving;
-            }
-            // A node that is not current has restarted, and so has handed over already.
-            let handover_time = if self.recovery.is_ready { HANDOVER_TIME } else { Duration::ZERO };
-            let deadline = *self.lifecycle.handover_deadline.get_or_insert(self.now + handover_time);
-            let is_finished = self.check_timer(deadline) && self.local.missed_ranges.is_empty();
+            let is_finished = self.check_handover(phase) && self.local.missed_ranges.is_empty();
             return if is_finished || phase != Phase::Left { phase } else { Phase::Leaving };
         }
         if let Some(deadline) = self.lifecycle.sleep_deadline {
@@ -292,34 +275,16 @@ impl Engine {
         }
     }
 
-    /// Returns whether this node may be the only holder of the events that end its epoch. The few remaining voters
-    /// confirm that they hold them by certifying a checkpoint.
-    fn is_handover_unconfirmed(&mut self) -> bool {
-        let (roster, certified) = (self.ledger.roster(), self.store.get_certified_state());
-        let is_confirmed = certified.is_some_and(|state| state.certificate.checkpoint.roster.epoch == roster.epoch);
-        if is_confirmed || roster.voters.len() > MAX_CONFIRMING_VOTER_COUNT || !self.recovery.is_ready {
-            return false;
-        }
-        let deadline = *self.lifecycle.confirmation_deadline.get_or_insert(self.now + CONFIRMATION_TIMEOUT);
-        self.lifecycle.handover_deadline.is_none() && !self.check_timer(deadline)
-    }
-
-    /// Asks for the checkpoint that a voter removed by `change` waits for.
-    pub(super) fn confirm_handover(&mut self, change: &RosterChange) {
-        if change.removed.values().any(|&reason| reason == RemovalReason::Left)
-            && self.ledger.roster().voters.len() <= MAX_CONFIRMING_VOTER_COUNT
-        {
-            self.submit_item(Item::RequestCheckpoint);
-        }
-    }
-
     fn find_terminal_phase(&self) -> Option<Phase> {
         if self.ledger.is_closed() {
             return Some(Phase::Dissolved);
         }
-        match self.get_own_account()?.status {
+        let account = self.get_own_account()?;
+        // A checkpoint that started before the `Leave` still adds the account, and the next quorum may need it.
+        let is_voter = self.creator.voter.is_some() || self.ledger.get_membership(account.id).is_resuming;
+        match account.status {
             AccountStatus::Expelled(_) if self.recovery.is_ready => Some(Phase::Expelled),
-            AccountStatus::Left if self.local.join.is_none() && self.creator.voter.is_none() => Some(Phase::Left),
+            AccountStatus::Left if self.local.join.is_none() && !is_voter => Some(Phase::Left),
             _ => None,
         }
     }

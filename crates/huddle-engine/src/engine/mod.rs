@@ -1,11 +1,13 @@
 //! The engine's state and its main loop. Each submodule adds one concern to [`Engine`].
 
+mod barrier;
 mod carrying;
 mod catch_up;
 mod commits;
 mod creation;
 mod entry_view;
 mod evidence;
+mod handover;
 mod hook;
 mod kitty;
 mod lost_submissions;
@@ -14,6 +16,7 @@ mod monitor;
 mod ordering;
 mod queries;
 mod recovery;
+mod replacement;
 mod report;
 mod requests;
 mod start;
@@ -86,6 +89,7 @@ pub struct Engine {
     monitor: monitor::Monitor,
     order: ordering::OrderState,
     recovery: recovery::Recovery,
+    replacement: replacement::Replacement,
     report: report::Report,
 
     fault: Option<Fault>,
@@ -196,6 +200,7 @@ impl Engine {
         self.verify_own_sequence();
         self.run_catch_up()?;
         self.update_readiness();
+        self.update_replacement();
         if !self.commits.is_running() {
             self.run_signing_steps()?;
             self.sync_if_due()?;
@@ -215,7 +220,11 @@ impl Engine {
             self.certify_overdue_payments();
             self.monitor_successor();
         }
-        self.take_turn()
+        self.update_freshness();
+        self.take_turn()?;
+        // An own event can decide the order too.
+        self.update_freshness();
+        Ok(())
     }
 
     fn send_due_frames(&mut self) {
@@ -245,6 +254,7 @@ impl Engine {
                 self.increment_counter("refused_solicitations")
             }
             Ok(Message::CatchUp(message)) => {
+                self.lifecycle.handover.record_message(self.now, &message);
                 self.call_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message))?
             }
             Ok(Message::Carry(request)) => self.handle_carry_request(sender.peer, request, payload.len()),
@@ -278,7 +288,7 @@ impl Engine {
     }
 
     fn send_gossip_frames(&mut self) {
-        if self.lifecycle.is_gossip_stopped(self.now) {
+        if self.lifecycle.handover.is_gossip_stopped(self.now) {
             return;
         }
         while let Some((destination, frame)) = self.gossip.poll_frame(self.now) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use huddle_link::{MemberId, Recipient, Sender};
-use huddle_types::{EventId, Operation, PeerId, SignedHeader, VoterId};
+use huddle_types::{EventId, Operation, PeerId, SignedHeader, Voter, VoterId};
 use rand::RngExt;
 
 use super::Engine;
@@ -22,9 +22,12 @@ const MAX_REFUTATION_COUNT: usize = 8;
 pub(super) struct Recovery {
     /// Whether this node has reached `target_length`, and so may submit entries.
     pub is_ready: bool,
-    /// Whether more than a dishonest minority vouches that this node has every entry that was final when recovery
-    /// started.
+    /// Whether the ledger holds every entry that was final anywhere when recovery started.
     is_fresh: bool,
+    /// The first own event since then.
+    barrier: Option<EventId>,
+    /// Whether this process was fresh before, so that it has only been absent and cannot have forgotten anything.
+    was_fresh: bool,
     /// The length of the group's log, as peers state it.
     target_length: Option<u64>,
     challenger: Option<Challenger>,
@@ -43,10 +46,11 @@ fn select_recipient(is_relayed: bool) -> Recipient {
 
 impl Engine {
     pub(super) fn start_recovery(&mut self) {
-        self.recovery = Recovery::default();
+        self.recovery =
+            Recovery { was_fresh: self.recovery.is_fresh || self.recovery.was_fresh, ..Recovery::default() };
+        self.gossip.start_freshness_check(self.now);
         self.report.mark_outdated();
         self.creator.is_rule_stale = true;
-        self.gossip.start_freshness_check(self.now);
         self.reset_contact();
         // A voter's challenge shows whether it needs to catch up. After a whole group restarts, none does.
         if self.creator.voter.is_none() {
@@ -79,18 +83,34 @@ impl Engine {
 
     /// Returns the voter id under which this node may sign now.
     pub(super) fn get_signing_voter(&self) -> Option<VoterId> {
-        self.creator.voter.filter(|&voter| self.recovery.is_ready && self.is_sequence_known(voter))
+        self.creator.voter.filter(|&voter| self.recovery.is_ready && self.is_voter_id_usable(voter))
     }
 
-    fn is_sequence_known(&self, voter: VoterId) -> bool {
-        self.recovery.confirmed_voter == Some(voter) || self.recovery.first_unused_voter.is_some_and(|id| voter >= id)
+    fn is_voter_id_usable(&self, voter: VoterId) -> bool {
+        self.recovery.confirmed_voter == Some(voter) && self.replacement.has_ended()
+            || self.recovery.first_unused_voter.is_some_and(|id| voter >= id)
+    }
+
+    /// Lists the voters that have not confirmed the open challenge, once a quorum has and this node is ready.
+    pub(super) fn list_unconfirming_voters(&self) -> Option<Vec<Voter>> {
+        let has_passed = self.recovery.is_ready && self.recovery.confirmed_voter == self.creator.voter;
+        let confirmations = &self.recovery.challenger.as_ref().filter(|_| has_passed)?.confirmations;
+        Some(
+            self.ledger
+                .roster()
+                .voters
+                .iter()
+                .copied()
+                .filter(|voter| !confirmations.contains_key(&voter.key))
+                .collect(),
+        )
     }
 
     pub(super) fn verify_own_sequence(&mut self) {
         if let Some(voter) = self.creator.voter {
             self.check_for_unknown_own_event(EventId { voter, sequence: self.get_ordered_sequence(voter) });
         }
-        match self.creator.voter.filter(|&voter| !self.is_sequence_known(voter) && !self.ledger.is_closed()) {
+        match self.creator.voter.filter(|&voter| !self.is_voter_id_usable(voter) && !self.ledger.is_closed()) {
             Some(voter) => self.run_challenge(voter),
             None => self.recovery.challenger = None,
         }
@@ -99,25 +119,40 @@ impl Engine {
     pub(super) fn update_readiness(&mut self) {
         let has_reached_target = self.recovery.target_length.is_some_and(|target| self.ledger.log().length() >= target);
         if !self.recovery.is_ready
-            && self.recovery.challenger.is_none()
+            && (self.recovery.challenger.is_none() || self.recovery.confirmed_voter == self.creator.voter)
             && (has_reached_target || self.ledger.is_closed())
         {
             self.become_ready();
         }
-        if !self.recovery.is_fresh && self.has_ordered_fresh_input() {
+    }
+
+    pub(super) fn update_freshness(&mut self) {
+        if !self.recovery.is_fresh && self.check_freshness() {
             tracing::debug!(log_length = self.ledger.log().length(), "the log is current");
             self.recovery.is_fresh = true;
             self.report.request_sync(self.now);
         }
     }
 
-    /// Returns whether the order holds something newer than the start of recovery, or holds nothing more for this
-    /// account. Anyone can replay events, but only from its own address, and a third of the senders include an honest one.
-    fn has_ordered_fresh_input(&self) -> bool {
-        self.recovery.first_unused_voter.is_some()
-            || self.recovery.is_ready && 3 * self.gossip.count_fresh_senders() >= self.ledger.roster().voters.len()
-            || self.ledger.is_closed()
-            || self.is_account_closed()
+    /// Returns whether the order holds something that this node signed after recovery started, or can hold nothing more
+    /// for this account.
+    fn check_freshness(&mut self) -> bool {
+        if self.recovery.first_unused_voter.is_some() || self.ledger.is_closed() || self.is_account_closed() {
+            return true;
+        }
+        // After a sleep this is quicker. Anyone can replay events, but only from its own address, and a third of the
+        // senders include an honest one.
+        if self.recovery.was_fresh
+            && self.recovery.is_ready
+            && 3 * self.gossip.count_fresh_senders() >= self.ledger.roster().voters.len()
+        {
+            return true;
+        }
+        let Some(next_event) = self.create_barrier() else { return false };
+        self.recovery.barrier.take_if(|barrier| barrier.voter != next_event.voter);
+        let barrier = *self.recovery.barrier.get_or_insert(next_event);
+        // Nothing becomes final without the only voter.
+        self.ledger.roster().voters.len() == 1 || self.check_barrier(barrier)
     }
 
     fn become_ready(&mut self) {
@@ -160,21 +195,19 @@ impl Engine {
             confirmations: [(self.key, self.ledger.log().length())].into(),
             send_at: self.now,
             sent_count: 0,
-            grace_deadline: None,
         });
         let roster = self.ledger.roster();
-        let log_length = challenger.get_confirmed_log_length(roster);
-        let grace_time = 2 * self.gossip.get_round_trip();
-        let grace_deadline = log_length.and_then(|_| challenger.await_remaining_voters(self.now, roster, grace_time));
-        if let (Some(log_length), None) = (log_length, grace_deadline) {
+        if self.recovery.confirmed_voter != Some(voter)
+            && let Some(log_length) = challenger.get_confirmed_log_length(roster)
+        {
             tracing::debug!(?voter, log_length, "a quorum confirmed the last own event");
             (self.recovery.confirmed_voter, self.recovery.target_length) = (Some(voter), Some(log_length));
-            (self.recovery.is_fresh, self.creator.is_rule_stale) = (true, true);
-            self.recovery.is_ready = false;
-            return;
+            (self.recovery.is_ready, self.creator.is_rule_stale) = (false, true);
         }
-        // A node that is far behind was probably suspended, and learns that from its checkpoint.
-        let is_useful = !self.catch_up.needs_checkpoint();
+        // A node that is far behind was probably suspended, and learns that from its checkpoint. After the quorum, the
+        // remaining voters are asked until the order shows that the stored id is being replaced.
+        let is_replaced = self.recovery.confirmed_voter == Some(voter) && self.recovery.is_fresh;
+        let is_useful = !self.catch_up.needs_checkpoint() && !is_replaced;
         if is_useful && challenger.send_at <= self.now {
             let interval = 2 * self.gossip.get_round_trip() + CHALLENGE_INTERVAL_PER_VOTER * roster.voters.len() as u32;
             challenger.send_at = self.now + interval.min(MAX_CHALLENGE_INTERVAL);
@@ -188,7 +221,6 @@ impl Engine {
             self.increment_counter("sent_challenges");
         }
         self.set_deadline(is_useful.then_some(challenger.send_at));
-        self.set_deadline(grace_deadline);
         self.recovery.challenger = Some(challenger);
     }
 
@@ -215,6 +247,9 @@ impl Engine {
     pub(super) fn handle_challenge(&mut self, peer: PeerId, challenge: &Challenge) {
         let roster = self.ledger.roster();
         let own_index = roster.voters.iter().position(|voter| voter.key == self.key);
+        if roster.find_index(challenge.claim.last_event.voter).is_some_and(|index| Some(index) != own_index) {
+            self.replacement.record_challenger(challenge.claim.last_event.voter, peer);
+        }
         let is_needed =
             challenge.epoch != roster.epoch || own_index.is_some_and(|index| challenge.replied >> index & 1 == 0);
         // Neither an empty disk nor a node that is far behind knows the challenger's last event.
@@ -244,10 +279,12 @@ impl Engine {
         let voter_count = self.ledger.roster().voters.len() as u32;
         let is_refuter = claims.is_some() && self.rng.random_range(0..voter_count) < MEAN_REFUTER_COUNT;
         let (mut confirmed, mut refutations) = (Vec::new(), Vec::new());
-        for claim in claims.into_iter().flatten().filter(|claim| !self.is_retired(claim.last_event.voter)) {
+        let mut claims = claims.unwrap_or_default();
+        claims.retain(|claim| !self.is_retired(claim.last_event.voter));
+        for claim in claims {
             let EventId { voter, sequence } = claim.last_event;
-            match self.order.latest_headers.get(&voter).filter(|latest| latest.header.id.sequence > sequence) {
-                Some(&latest) if refutations.len() < MAX_REFUTATION_COUNT => {
+            match self.order.latest_headers.get(&voter).copied().filter(|latest| latest.header.id.sequence > sequence) {
+                Some(latest) if refutations.len() < MAX_REFUTATION_COUNT => {
                     // One refutation is enough, and every voter holds one that is ordered or was just sent.
                     let is_common = sequence < self.get_ordered_sequence(voter)
                         || self
@@ -258,7 +295,9 @@ impl Engine {
                         refutations.push(latest);
                     }
                 }
-                None if sequence >= self.get_ordered_sequence(voter) => confirmed.push(claim),
+                None if sequence >= self.get_ordered_sequence(voter) && !self.should_abstain(claim) => {
+                    confirmed.push(claim)
+                }
                 _ => {}
             }
         }
@@ -275,6 +314,14 @@ impl Engine {
         let recipient =
             if std::mem::take(&mut self.replies.is_relayed) { Recipient::All } else { Recipient::Requesters };
         self.send_reply(recipient, confirmed, refutations);
+    }
+
+    /// Returns whether to wait for an event that would refute `claim`, and that lacks its parents or was only named.
+    fn should_abstain(&mut self, claim: Claim) -> bool {
+        let latest = self.order.latest_headers.get(&claim.last_event.voter);
+        let last_verified = latest.map_or(EventId { sequence: 0, ..claim.last_event }, |signed| signed.header.id);
+        self.gossip.has_heard_of_successor(claim.last_event)
+            && self.replies.should_abstain(self.now, last_verified, self.ledger.roster())
     }
 
     fn send_reply(&mut self, recipient: Recipient, confirmed: Vec<Claim>, refutations: Vec<SignedHeader>) {

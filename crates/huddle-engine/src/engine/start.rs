@@ -146,6 +146,7 @@ impl Engine {
             monitor: Default::default(),
             order: Default::default(),
             recovery: Default::default(),
+            replacement: Default::default(),
             fault: None,
             has_input: false,
             deadline: None,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use huddle_store::{Result as StoreResult, StoreError};
-use huddle_types::{AccountId, EntryRecord, EventId, Instant, Item, LogRecord, MAX_VOTERS, Nonce, Position, Rejection};
+use huddle_types::{AccountId, EntryRecord, Instant, Item, LogRecord, MAX_VOTERS, Nonce, Position, Rejection};
 
 use super::Engine;
 use super::requests::Unprepared;
@@ -247,7 +247,7 @@ impl Engine {
                     return Ok(());
                 }
                 Err(Unprepared::Invalid(error)) if self.can_judge_requests() => {
-                    if matches!(error, Error::UnknownAccount(_)) && !self.check_barrier(index) {
+                    if matches!(error, Error::UnknownAccount(_)) && !self.check_submission_barrier(index) {
                         return Ok(());
                     }
                     self.fail_submission(index, &error);
@@ -262,20 +262,15 @@ impl Engine {
         }
     }
 
-    /// Returns whether the ledger holds everything that was final anywhere before submission `index`, which an own
-    /// later event proves once it is ordered. Requests that event if necessary.
-    fn check_barrier(&mut self, index: SubmissionIndex) -> bool {
-        let Some(voter) = self.creator.voter else {
+    /// Returns whether the ledger holds everything that was final anywhere before submission `index`.
+    fn check_submission_barrier(&mut self, index: SubmissionIndex) -> bool {
+        let Some(next_event) = self.create_barrier() else {
             return self.ledger.roster().voters.len() == MAX_VOTERS || self.local.is_leaving;
         };
-        if let Some((_, event)) = self.lifecycle.barrier.filter(|&(last, event)| index <= last && event.voter == voter)
-        {
-            return self.get_ordered_sequence(voter) >= event.sequence;
+        if self.lifecycle.barrier.is_none_or(|(last, event)| index > last || event.voter != next_event.voter) {
+            self.lifecycle.barrier = self.outbox.list_indices().last().map(|&last| (last, next_event));
         }
-        let event = EventId { voter, sequence: self.get_last_event_id(voter).sequence + 1 };
-        self.lifecycle.barrier = self.outbox.list_indices().last().map(|&last| (last, event));
-        self.submit_item(Item::RequestCheckpoint);
-        false
+        self.lifecycle.barrier.is_some_and(|(_, event)| self.check_barrier(event))
     }
 
     fn request_revival(&mut self, account: AccountId) -> StoreResult<()> {

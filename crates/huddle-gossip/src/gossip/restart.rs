@@ -16,6 +16,14 @@ const MAX_REPEATED_EVENTS: Sequence = 3;
 const RESTART_REPAIR_TIME: Duration = Duration::from_secs(4);
 
 impl Gossip {
+    /// Returns whether some frame has held or named an event that follows `last`. Peers can fake the evidence.
+    pub fn has_heard_of_successor(&self, last: EventId) -> bool {
+        let next = EventId { sequence: last.sequence.saturating_add(1), ..last };
+        self.pool.table.get_chain(last.voter).is_some_and(|chain| chain.latest > last.sequence)
+            || !self.pool.orphans.get(next).is_empty()
+            || self.pool.missing.gaps.keys().any(|hint| hint.id == next)
+    }
+
     /// Sends this voter's last events up to `last` again, as far as they are not ordered and fit in one frame.
     pub fn repeat_own_events(&mut self, now: Instant, last: EventId) {
         let Some(chain) = self.pool.table.get_chain(last.voter) else { return };

@@ -69,7 +69,7 @@ pub(crate) struct Pool {
     pub peers: Peers,
     pub missing: Missing,
     pub forks: Forks,
-    orphans: Orphans,
+    pub orphans: Orphans,
     /// Credible events that did not verify. They are tried again when the second side of a fork arrives.
     mismatched: VecDeque<Orphan>,
     /// The interval between one voter's events, from which the age of a gap is estimated.

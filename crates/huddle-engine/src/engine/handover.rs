@@ -1,0 +1,82 @@
+//! Keeps a node that has left in service while the remaining members may need what only it holds.
+
+use std::time::Duration;
+
+use huddle_catchup::Message;
+use huddle_types::{Instant, Item, RemovalReason, RosterChange};
+
+use super::Engine;
+use crate::Phase;
+
+/// How long a node that is no longer needed still answers requests, so that slower members can finish the last block.
+const HANDOVER_TIME: Duration = Duration::from_secs(2);
+/// Up to this roster size, a node that leaves may be the last holder of events or records.
+const MAX_SMALL_VOTER_COUNT: usize = 9;
+/// A member selects this many responders once two attempts have found none.
+const UNANSWERED_RESPONDER_COUNT: u8 = 12;
+/// Longer than the interval between a member's attempts at one query.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(6);
+const MAX_EXTENSION: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Handover {
+    /// When a neighbor last asked in vain for a checkpoint or for records.
+    fetch_heard_at: Option<Instant>,
+    extension_deadline: Option<Instant>,
+    deadline: Option<Instant>,
+}
+
+impl Handover {
+    pub fn is_gossip_stopped(&self, now: Instant) -> bool {
+        self.deadline.is_some_and(|deadline| deadline <= now)
+    }
+
+    pub fn record_message(&mut self, now: Instant, message: &Message) {
+        let responder_count = match message {
+            Message::Request(request) => request.responder_count,
+            Message::Query(responders, _) => responders.count,
+            _ => 0,
+        };
+        if responder_count >= UNANSWERED_RESPONDER_COUNT {
+            self.fetch_heard_at = Some(now);
+        }
+    }
+}
+
+impl Engine {
+    /// Returns whether this node, which has reached the terminal `phase`, has served the others for long enough.
+    pub(super) fn check_handover(&mut self, phase: Phase) -> bool {
+        // A node that is not current has restarted, and so has handed over already.
+        let is_serving = self.recovery.is_ready;
+        if self.lifecycle.handover.deadline.is_none() && is_serving && phase == Phase::Left && self.check_extension() {
+            return false;
+        }
+        let handover_time = if is_serving { HANDOVER_TIME } else { Duration::ZERO };
+        let deadline = *self.lifecycle.handover.deadline.get_or_insert(self.now + handover_time);
+        self.check_timer(deadline)
+    }
+
+    /// Returns whether a small roster may lack the events that end this node's epoch, or records. It confirms that it
+    /// holds the events by certifying a checkpoint without this node, and the records by no longer asking.
+    fn check_extension(&mut self) -> bool {
+        let (roster, certified) = (self.ledger.roster(), self.store.get_certified_state());
+        if roster.voters.len() > MAX_SMALL_VOTER_COUNT {
+            return false;
+        }
+        let is_confirmed =
+            certified.is_some_and(|state| state.certificate.checkpoint.roster.find_voter_by_key(&self.key).is_none());
+        let handover = &mut self.lifecycle.handover;
+        let deadline = *handover.extension_deadline.get_or_insert(self.now + MAX_EXTENSION);
+        let fetch_deadline = handover.fetch_heard_at.map_or(self.now, |time| time + FETCH_TIMEOUT);
+        !self.check_timer(if is_confirmed { deadline.min(fetch_deadline) } else { deadline })
+    }
+
+    /// Asks for the checkpoint that a voter removed by `change` waits for.
+    pub(super) fn confirm_handover(&mut self, change: &RosterChange) {
+        if change.removed.values().any(|&reason| reason == RemovalReason::Left)
+            && self.ledger.roster().voters.len() <= MAX_SMALL_VOTER_COUNT
+        {
+            self.submit_item(Item::RequestCheckpoint);
+        }
+    }
+}
