@@ -27,7 +27,7 @@ type BlobTag = [u8; 8];
 pub(crate) struct SymbolRequest {
     pub source: MemberId,
     tag: BlobTag,
-    /// How many symbols to send, the receiver's margin for loss included.
+    /// How many symbols to send, the receiver's margin for loss included. It replaces the receiver's previous request.
     symbol_count: u16,
     priority: Priority,
 }
@@ -37,8 +37,8 @@ pub(crate) struct SymbolHeader {
     tag: BlobTag,
     index: u16,
     pub priority: Priority,
-    /// Whether the sender stops after this symbol unless it is asked again.
-    is_last: bool,
+    /// How many more symbols the sender sends unless it is asked again. It saturates.
+    remaining_count: u8,
 }
 
 impl BlobId {

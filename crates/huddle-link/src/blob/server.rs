@@ -34,7 +34,18 @@ struct PublishedBlob {
 struct Stream {
     tag: BlobTag,
     destination: Destination,
-    remaining_count: usize,
+    /// How many more symbols each receiver has requested. Each symbol counts for all of them.
+    remaining_counts: PeerTable<usize>,
+}
+
+impl Stream {
+    fn get_remaining_count(&self) -> usize {
+        self.remaining_counts.values().copied().max().unwrap_or(0)
+    }
+
+    fn count_symbol(&mut self) {
+        self.remaining_counts.iter_mut().for_each(|(_, count)| *count = count.saturating_sub(1));
+    }
 }
 
 /// The streams of one priority, which take turns.
@@ -86,7 +97,7 @@ impl BlobServer {
         id
     }
 
-    /// Extends the stream to `destination`. Requests that share a destination share its symbols.
+    /// Extends or shortens the stream to `destination`. Requests that share a destination share its symbols.
     pub fn handle_request(
         &mut self,
         now: Instant,
@@ -102,15 +113,19 @@ impl BlobServer {
             return Err(Rejection::RateLimited);
         }
         let streams = &mut self.queues[request.priority.min(blob.max_priority) as usize].streams;
-        let stream = streams.iter_mut().find(|stream| stream.tag == tag && stream.destination == destination);
-        let queued_count = stream.as_ref().map_or(0, |stream| stream.remaining_count);
-        let added_count =
-            usize::from(request.symbol_count).saturating_sub(queued_count).min(max_granted_count - *granted_count);
-        *granted_count += added_count;
-        match stream {
-            Some(stream) => stream.remaining_count += added_count,
-            None if added_count > 0 => streams.push_back(Stream { tag, destination, remaining_count: added_count }),
-            None => {}
+        let index = streams.iter().position(|stream| stream.tag == tag && stream.destination == destination);
+        let index = index.unwrap_or_else(|| {
+            streams.push_back(Stream { tag, destination, remaining_counts: PeerTable::default() });
+            streams.len() - 1
+        });
+        let stream = &mut streams[index];
+        // A request is charged in full even if it overlaps another, whose sender could withdraw it.
+        let own_count = stream.remaining_counts.get_or_insert(now, peer);
+        *granted_count = granted_count.saturating_sub(*own_count);
+        *own_count = usize::from(request.symbol_count).min(max_granted_count - *granted_count);
+        *granted_count += *own_count;
+        if stream.get_remaining_count() == 0 {
+            streams.remove(index);
         }
         Ok(())
     }
@@ -125,14 +140,13 @@ impl BlobServer {
     ) {
         let queue = &mut self.queues[header.priority as usize];
         let interval = channel.get_symbol_interval(header.priority, symbol_bytes).div_f64(channel.get_delivery_ratio());
-        queue.free_time = now + interval * if header.is_last { 1 } else { STREAM_TIMEOUT_INTERVALS };
+        queue.free_time = now + interval * (u32::from(header.remaining_count) + 1).min(STREAM_TIMEOUT_INTERVALS);
         let delay =
             channel.get_guaranteed_interval(header.priority, symbol_bytes).div_f64(channel.get_delivery_ratio());
         queue.next_send_time = (queue.next_send_time + delay).min(queue.max_send_time);
         // The receivers of an own stream of the same blob hear this symbol too. They ask again if it does not help.
-        if let Some(stream) = queue.streams.iter_mut().find(|stream| stream.tag == header.tag) {
-            stream.remaining_count = (stream.remaining_count - 1).max(1);
-        }
+        let stream = queue.streams.iter_mut().find(|stream| stream.tag == header.tag);
+        stream.filter(|stream| stream.get_remaining_count() > 1).into_iter().for_each(Stream::count_symbol);
     }
 
     pub fn get_free_time(&self, priority: Priority) -> Instant {
@@ -150,14 +164,16 @@ impl BlobServer {
             return None;
         }
         let queue = &mut self.queues[priority as usize];
-        let Stream { tag, destination, remaining_count } = queue.streams.pop_front()?;
+        let mut stream @ Stream { tag, destination, .. } = queue.streams.pop_front()?;
+        stream.count_symbol();
+        let remaining_count = stream.get_remaining_count().try_into().unwrap_or(u8::MAX);
         let blob = self.blobs.get_mut(&tag)?;
-        let header = SymbolHeader { tag, index: blob.next_index, priority, is_last: remaining_count == 1 };
+        let header = SymbolHeader { tag, index: blob.next_index, priority, remaining_count };
         let symbol = blob.encoder.encode_symbol(header.index);
         blob.next_index = blob.next_index.wrapping_add(1);
         blob.use_time = now;
-        if !header.is_last {
-            queue.streams.push_back(Stream { tag, destination, remaining_count: remaining_count - 1 });
+        if remaining_count > 0 {
+            queue.streams.push_back(stream);
         }
         let interval = channel.get_guaranteed_interval(priority, symbol.len());
         // A timer that fires late must not lower the rate.
