@@ -106,6 +106,15 @@ impl CatchUp {
         }
     }
 
+    /// Notes that the node may have missed events before `buffer_start`. Returns whether a checkpoint is in transfer and
+    /// still on offer, so that the catch-up is worth continuing.
+    pub fn continue_transfer(&mut self, buffer_start: Instant) -> bool {
+        self.checkpoint_client.as_mut().is_some_and(|client| {
+            client.buffer_start = buffer_start;
+            !client.list_sources().is_empty()
+        })
+    }
+
     /// Returns whether a [`Self::start`] is in progress.
     pub fn is_catching_up(&self) -> bool {
         self.checkpoint_client.is_some()
@@ -141,7 +150,7 @@ impl CatchUp {
 
     /// Notes an accepted event, the own and the replayed ones included.
     pub fn handle_event(&mut self, now: Instant, event: &Event) {
-        self.checkpoint_server.handle_event(now, event);
+        self.checkpoint_server.handle_event(now, &mut self.shared, event);
     }
 
     /// Notes that the store saved a block.
@@ -171,7 +180,15 @@ impl CatchUp {
                     Some(client) => client.handle_overheard_query(context.now, responders, &query),
                     None => self.record_client.handle_overheard_query(context, responders, &query),
                 }
-                return self.query_server.handle_query(context, &mut self.shared, sender, responders, &query);
+                let checkpoints = &mut self.checkpoint_server;
+                return self.query_server.handle_query(
+                    context,
+                    &mut self.shared,
+                    checkpoints,
+                    sender,
+                    responders,
+                    &query,
+                );
             }
             Message::Reply(digest, body) => {
                 if let Some(client) = &mut self.checkpoint_client {

@@ -48,6 +48,8 @@ pub enum Output {
     Message(Recipient, Box<Message>),
     /// A neighbor needs a fresh checkpoint. A voter puts `Item::RequestCheckpoint` into its next event.
     CheckpointNeeded,
+    /// An event holds such a request. A second one, if ordered in a later block, would start a second checkpoint.
+    CheckpointRequested,
     /// Catch-up ended with a verified checkpoint above the own ledger. Pass both to [`Store::install_checkpoint`]
     /// before executing anything else, and continue with this ledger.
     Restored(Box<Ledger>, Box<CertifiedState>),

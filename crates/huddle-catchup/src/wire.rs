@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use huddle_ledger::Ledger;
-use huddle_link::{BlobId, Priority};
+use huddle_link::{BlobId, Link, Priority};
 use huddle_store::{EpochRun, HistoryPage, LogPage, LogPageQuery, LogSlice, SliceQuery};
 use huddle_types::{
-    AccountId, ArchivedAccount, Certificate, Epoch, Hash, Height, Instant, Position, Roster, Signature,
+    AccountId, ArchivedAccount, Certificate, Epoch, Hash, Height, Instant, Position, Roster, RosterChange, Signature,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,11 @@ pub use crate::state_blob::{Dictionary, DictionaryId, encode_anchors};
 
 /// A list of certificates or runs ends with the element that takes it past this size.
 pub(crate) const CHAIN_PAGE_BYTES: usize = 32 * 1024;
+
+/// The first records of a group are fetched at once, because only its founder holds them until then.
+const MAX_URGENT_LOG_LENGTH: u64 = 32;
+/// A catch-up that starts this soon after the client's buffer follows an absence.
+pub const RETURN_DURATION: Duration = Duration::from_secs(1);
 
 /// A control message between neighbors.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +42,8 @@ pub enum Message {
 pub struct Digest([u8; 8]);
 
 impl Digest {
+    pub(crate) const ZERO: Self = Self([0; 8]);
+
     /// Returns the digest of a query or a checkpoint.
     pub fn compute(value: &impl Serialize) -> Self {
         let hash = Hash::compute("huddle/catch-up", value);
@@ -80,8 +87,8 @@ pub struct Progress {
 impl Progress {
     /// Requesting this many events costs about as much time and airtime as a checkpoint.
     const MAX_REPLAYED_EVENT_COUNT: u64 = 640;
-    /// The same for a non-voter on a broadcast medium, whose checkpoint delays no election.
-    const MAX_NON_VOTER_EVENT_COUNT: u64 = 240;
+    /// The same for a member on which no election relies: see [`prefers_checkpoint`].
+    const MAX_ABSENT_EVENT_COUNT: u64 = 160;
     /// A small group has a small checkpoint, so each of its blocks counts as at least this many events.
     const MIN_BLOCK_COST: usize = 24;
 
@@ -97,12 +104,17 @@ impl Progress {
 
     /// Returns whether gossip cannot cheaply close the distance to `peer`. A block has about one event per voter.
     pub(crate) fn is_far_behind(self, peer: Self, voter_count: usize, prefers_checkpoint: bool) -> bool {
-        let max_count =
-            if prefers_checkpoint { Self::MAX_NON_VOTER_EVENT_COUNT } else { Self::MAX_REPLAYED_EVENT_COUNT };
+        let max_count = if prefers_checkpoint { Self::MAX_ABSENT_EVENT_COUNT } else { Self::MAX_REPLAYED_EVENT_COUNT };
         peer.height.saturating_sub(self.height).saturating_mul(voter_count.max(Self::MIN_BLOCK_COST) as u64) > max_count
             || peer.epoch > self.epoch.saturating_add(1)
             || (peer.is_closed && !self.is_closed)
     }
+}
+
+/// Returns whether a member that has heard the group for `buffered` is better served by a checkpoint than by a long
+/// replay. A voter that was present all along may be needed for the next election, and unicast transfers are slow.
+pub(crate) fn prefers_checkpoint(link: &Link, is_voter: bool, buffered: Duration) -> bool {
+    link.is_broadcast() && (!is_voter || buffered < RETURN_DURATION)
 }
 
 /// The content of [`Message::Request`].
@@ -183,14 +195,29 @@ pub enum Query {
     RevivalProof(AccountId),
     /// The consecutive runs that cover these epochs, or the first of them.
     EpochRuns(Range<Epoch>),
+    /// Some signatures of the pending or the latest certified checkpoint.
+    Signatures {
+        /// The checkpoint's height.
+        height: Height,
+        /// The roster indices of the signers that the client can use.
+        indices: Vec<u8>,
+        /// How many of them it needs.
+        count: u8,
+    },
+    /// The keys and deposits, which a newcomer lacks.
+    Dictionary,
+    /// The change that ends each of these epochs.
+    RosterChanges(Range<Epoch>),
 }
 
 impl Query {
     pub(crate) fn get_priority(&self) -> Priority {
         match self {
-            Self::Slice(SliceQuery { filter: None | Some((_, 0)), .. }) | Self::Page(_) | Self::EpochRuns(_) => {
-                Priority::Spare
-            }
+            Self::Page(query) if query.range.end <= MAX_URGENT_LOG_LENGTH => Priority::Urgent,
+            Self::Slice(SliceQuery { filter: None | Some((_, 0)), .. })
+            | Self::Page(_)
+            | Self::EpochRuns(_)
+            | Self::RosterChanges(_) => Priority::Spare,
             _ => Priority::Urgent,
         }
     }
@@ -220,6 +247,12 @@ pub enum Answer {
     RevivalProof(Box<ArchivedAccount>),
     /// At least one run.
     EpochRuns(Vec<EpochRun>),
+    /// Signatures by roster index.
+    Signatures(SignatureBlob),
+    /// It is empty in a small group.
+    Dictionary(Dictionary),
+    /// One change per epoch.
+    RosterChanges(Vec<RosterChange>),
 }
 
 impl Answer {

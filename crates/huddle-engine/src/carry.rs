@@ -50,6 +50,10 @@ impl ItemQueue {
         }
     }
 
+    pub fn remove_item(&mut self, item: &Item) {
+        self.items.retain(|(_, queued)| queued != item);
+    }
+
     /// Records the runs of entries that `event` carries.
     pub fn record_event(&mut self, event: &Event) {
         let hashes = event.body().payload.items.iter().filter_map(compute_run_hash);

@@ -18,9 +18,6 @@ const CERTIFICATES: Table<Epoch, Certificate> = Table::new("store.certificates")
 const CHANGES: Table<Epoch, RosterChange> = Table::new("store.roster_changes");
 const MISSING_EPOCHS: Table<(), Range<Epoch>> = Table::new("store.missing_epochs");
 
-/// The most epochs between two retained certificates, which bounds the work to rebuild a roster.
-const MAX_RUN_LENGTH: usize = 32;
-
 /// Consecutive epochs, and one certificate that the roster of each endorses.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochRun {
@@ -31,6 +28,9 @@ pub struct EpochRun {
 }
 
 impl EpochRun {
+    /// The most epochs between two retained certificates, which bounds the work to rebuild a roster.
+    pub const MAX_LENGTH: usize = 32;
+
     /// Returns whether the changes lead from `first` to the certificate's roster, and each roster on the way endorses
     /// the certificate. It checks no signature.
     pub fn follows_roster(&self, first: &Roster) -> bool {
@@ -40,7 +40,7 @@ impl EpochRun {
             roster = change.apply_to(&roster);
             is_endorsed && !change.is_empty()
         };
-        self.changes.len() < MAX_RUN_LENGTH
+        self.changes.len() < Self::MAX_LENGTH
             && self.changes.iter().all(apply_change)
             && roster == self.certificate.checkpoint.roster
             && self.certificate.checkpoint.ends_epoch()
@@ -112,7 +112,18 @@ impl Store {
         Ok(changes.map(|changes| EpochRun { changes, certificate }))
     }
 
-    fn read_changes(&self, epochs: Range<Epoch>) -> Result<Option<Vec<RosterChange>>> {
+    /// Returns a held certificate that can end the run of the first missing epochs, which then lacks only its changes.
+    pub fn find_linking_certificate(&self) -> Result<Option<Certificate>> {
+        let start = self.epochs.missing.start;
+        let epochs = start..start.saturating_add(EpochRun::MAX_LENGTH as Epoch);
+        let Some((_, certificate)) = self.database.find_row(&CERTIFICATES, epochs, Direction::Ascending)? else {
+            return Ok(None);
+        };
+        Ok(self.read_roster(start)?.is_some_and(|roster| certificate.is_endorsed_by(&roster)).then_some(certificate))
+    }
+
+    /// Returns the change that ends each of `epochs`, unless one is missing.
+    pub fn read_changes(&self, epochs: Range<Epoch>) -> Result<Option<Vec<RosterChange>>> {
         epochs.map(|epoch| self.database.get_row(&CHANGES, &epoch)).collect()
     }
 

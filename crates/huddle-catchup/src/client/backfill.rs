@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use huddle_link::Priority;
 use huddle_store::{EpochRun, LogPageQuery, Result, SliceQuery, Store};
-use huddle_types::{Instant, Position};
+use huddle_types::{Epoch, Instant, Position};
 use rand::RngExt;
 
 use super::requester::Requester;
@@ -27,9 +27,12 @@ const RECORDS_PER_EPOCH: u64 = 24;
 const PAGE_LENGTH: u64 = 1024;
 /// When a whole group restarts, its members must not all begin to backfill while they recover.
 const INITIAL_DELAY: Duration = Duration::from_secs(5);
+/// About the time from a restore until the certificate that adds the member to the roster.
+const RESUME_DURATION: Duration = Duration::from_secs(5);
 /// The pause after a query that no member could answer. It doubles with each further one.
 const PAUSE: Duration = Duration::from_secs(2);
 const MAX_PAUSE_DOUBLING_COUNT: u32 = 8;
+const MAX_PAUSE_PER_VOTER: Duration = Duration::from_secs(6);
 
 pub(super) struct BackfillClient {
     pub requester: Requester,
@@ -46,6 +49,12 @@ pub(super) struct BackfillClient {
     free_time: Instant,
     /// Whether `query` has had its delay since the channel was last busy.
     is_delayed: bool,
+    /// How many members caught up together with this one. They need not be voters yet.
+    other_client_count: u32,
+    /// Until this time a short range of epochs waits for a certificate that makes its runs unnecessary.
+    certificate_deadline: Instant,
+    /// The first missing epoch, if its changes alone did not link it.
+    unlinked_epoch: Option<Epoch>,
 }
 
 impl BackfillClient {
@@ -59,18 +68,26 @@ impl BackfillClient {
             failure_count: 0,
             free_time: now + INITIAL_DELAY,
             is_delayed: false,
+            certificate_deadline: now + RESUME_DURATION,
+            unlinked_epoch: None,
+            other_client_count: 0,
         }
     }
 
     /// Catch-up has just succeeded, so the group is not restarting, and its members may hold what others lacked.
-    pub fn handle_restore(&mut self, now: Instant) {
-        *self = Self { requester: std::mem::take(&mut self.requester), ..Self::new(now) };
-        self.free_time = now + TRANSFER_SETUP_DURATION;
+    pub fn handle_restore(&mut self, now: Instant, other_client_count: u32) {
+        *self = Self {
+            requester: std::mem::take(&mut self.requester),
+            free_time: now,
+            other_client_count,
+            ..Self::new(now)
+        };
     }
 
     pub fn handle_overheard_query(&mut self, context: &mut Context, responders: Responders, query: &Query) {
         self.free_time = self.free_time.max(context.now + TRANSFER_SETUP_DURATION);
-        if context.link.is_broadcast() && !self.requester.has_reply() && is_useful(context.store, query) {
+        // Two members that kept adopting each other's first attempts would never select more responders.
+        if context.link.is_broadcast() && !self.requester.is_in_progress() && is_useful(context.store, query) {
             if self.requester.set_query(context.now, context.link, Some(query.clone())) {
                 (self.query, self.is_overheard) = (Some(query.clone()), true);
             }
@@ -84,7 +101,15 @@ impl BackfillClient {
         if self.requester.is_send_due(now) && self.is_overheard {
             self.query = None;
         } else if self.requester.is_exhausted(now) {
-            self.handle_failure(context, shared);
+            self.handle_failure(context, shared, voter_count);
+        }
+        let is_short_run = matches!(&self.query, Some(Query::EpochRuns(epochs)) if epochs.len() < EpochRun::MAX_LENGTH && epochs.start > 0);
+        if is_short_run && self.requester.is_send_due(now) {
+            if now < self.certificate_deadline {
+                self.free_time = self.free_time.max(self.certificate_deadline);
+            } else if matches!(self.select_epoch_query(context.store)?, Some(Query::RosterChanges(_)) | None) {
+                self.query = None;
+            }
         }
         if self.query.is_none() {
             (self.query, self.is_overheard, self.is_delayed) = (self.select_query(context.store)?, false, false);
@@ -93,12 +118,14 @@ impl BackfillClient {
         }
         let free_time = self.free_time.max(context.link.get_airtime_free_time(Priority::Spare));
         if self.requester.is_send_due(now) && (now < free_time || !self.is_delayed) {
-            let jitter = (JITTER_PER_VOTER * voter_count as u32).mul_f64(shared.rng.random());
+            let jitter =
+                (JITTER_PER_VOTER * (voter_count as u32).max(self.other_client_count)).mul_f64(shared.rng.random());
             self.requester.postpone_send(free_time.max(now) + compute_delay(context.store) + jitter);
             self.is_delayed = true;
         }
         let Some((_, answer)) = self.requester.poll_answer(context, shared) else { return Ok(false) };
         let is_accepted = self.insert_answer(context.store, shared, answer)?;
+        tracing::debug!(query = ?self.query, is_accepted, missing_count = count_missing_records(context.store), "received backfill");
         self.requester.finish_answer(now, shared, is_accepted);
         if is_accepted {
             (self.query, self.failure_count) = (None, 0);
@@ -114,16 +141,34 @@ impl BackfillClient {
             }
             (Some(Query::Slice(query)), Answer::Slice(slice)) => store.insert_slice(query, slice),
             (Some(Query::EpochRuns(_)), Answer::EpochRuns(runs)) => insert_epoch_runs(store, shared, &runs),
+            (Some(Query::RosterChanges(epochs)), Answer::RosterChanges(changes)) => {
+                // Honest changes fail too if a roster on the way does not endorse the certificate.
+                self.unlinked_epoch = Some(epochs.start);
+                let run = store.find_linking_certificate()?.map(|certificate| EpochRun { changes, certificate });
+                insert_epoch_runs(store, shared, run.as_slice()).map(|_| true)
+            }
             _ => Ok(false),
         }
     }
 
+    fn select_epoch_query(&self, store: &Store) -> Result<Option<Query>> {
+        let epochs = store.get_missing_epochs();
+        if epochs.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some(match store.find_linking_certificate()?.filter(|_| self.unlinked_epoch != Some(epochs.start)) {
+            Some(certificate) => Query::RosterChanges(epochs.start..certificate.checkpoint.roster.epoch),
+            None => Query::EpochRuns(epochs),
+        }))
+    }
+
     /// Moves on to another kind of query and to a random part of the log, so that a lost part delays no other.
-    fn handle_failure(&mut self, context: &Context, shared: &mut Shared) {
+    fn handle_failure(&mut self, context: &Context, shared: &mut Shared, voter_count: usize) {
         self.requester.readmit_peers();
         self.query = None;
         self.skipped_count += 1;
-        self.free_time = context.now + PAUSE * (1 << self.failure_count);
+        self.free_time =
+            context.now + (PAUSE * (1 << self.failure_count)).min(MAX_PAUSE_PER_VOTER * voter_count as u32);
         self.failure_count = (self.failure_count + 1).min(MAX_PAUSE_DOUBLING_COUNT);
         let gaps = context.store.get_log_gaps();
         if !gaps.is_empty() {
@@ -143,8 +188,11 @@ impl BackfillClient {
             store.find_unlinked_gap()?.filter(|gap| gaps.is_empty() || gap.end - gap.start > PAGE_LENGTH);
         let link =
             unlinked_gap.zip(store.get_own_account()).map(|(range, id)| SliceQuery { range, filter: Some((id, 0)) });
-        let runs = Some(store.get_missing_epochs()).filter(|epochs| !epochs.is_empty());
-        let queries = [link.map(Query::Slice), runs.map(Query::EpochRuns), page.map(Query::Page)];
+        let mut queries = [link.map(Query::Slice), self.select_epoch_query(store)?, page.map(Query::Page)];
+        // Under load many pages may never all arrive, so only a single one goes before the certificates.
+        if count_missing_records(store) <= PAGE_LENGTH {
+            queries.rotate_right(1);
+        }
         self.skipped_count %= queries.len();
         let mut candidates = queries.iter().cycle().skip(self.skipped_count).take(queries.len());
         let Some(offset) = candidates.position(Option::is_some) else { return Ok(None) };
@@ -169,9 +217,12 @@ fn is_useful(store: &Store, query: &Query) -> bool {
     }
 }
 
+fn count_missing_records(store: &Store) -> u64 {
+    store.get_log_gaps().iter().map(|gap| gap.end - gap.start).sum()
+}
+
 fn compute_delay(store: &Store) -> Duration {
-    let record_count: u64 = store.get_log_gaps().iter().map(|gap| gap.end - gap.start).sum();
-    let missing_size = record_count + RECORDS_PER_EPOCH * store.get_missing_epochs().len() as u64;
+    let missing_size = count_missing_records(store) + RECORDS_PER_EPOCH * store.get_missing_epochs().len() as u64;
     DELAY_PER_DOUBLING.mul_f64((1.0 + 4.0 * missing_size as f64 / PAGE_LENGTH as f64).log2())
 }
 

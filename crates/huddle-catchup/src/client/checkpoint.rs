@@ -9,12 +9,16 @@ use huddle_store::{CertifiedState, Result, Store};
 use huddle_types::{CertificateConflict, Height, Instant, PeerId, RosterPin};
 use rand::RngExt;
 
+use super::dictionary::DictionaryClient;
 use super::offers::{Offers, Requirements};
+use super::requester::Requester;
 use super::transfer::{Failure, Transfer};
 use super::trust::Trust;
 use super::{SURVEY_DURATION, SURVEY_RESPONDER_COUNT};
 use crate::context::Shared;
-use crate::wire::{Dictionary, Digest, Offer, Progress, Query, ReplyBody, Request, Responders, to_milliseconds};
+use crate::wire::{
+    Digest, Offer, Progress, Query, ReplyBody, Request, Responders, prefers_checkpoint, to_milliseconds,
+};
 use crate::{Context, Message, Output};
 
 /// The interval between requests while none was answered, and after an offer. Servers announce progress unasked.
@@ -31,6 +35,8 @@ const MAX_SHARED_SURVEY_COUNT: u32 = 3;
 /// At most this many overheard requests in a row replace an own one, so that a flood cannot suppress it.
 const MAX_SKIPPED_REQUEST_COUNT: u32 = 12;
 const MAX_COUNTED_CLIENTS: usize = 24;
+/// With more other clients, one shared transfer of all signatures is cheaper than a query by each.
+const MAX_UNCROWDED_COUNT: usize = 3;
 /// An offer that arrives sooner after the start waited in the socket while the process was suspended.
 const MIN_OFFER_DELAY: Duration = Duration::from_millis(15);
 /// How long the client collects offers before it concludes that it is close.
@@ -40,7 +46,7 @@ const INITIAL_MAX_STATE_BYTES: usize = 128 * 1024;
 
 pub(crate) struct CheckpointClient {
     start_time: Instant,
-    buffer_start: Instant,
+    pub buffer_start: Instant,
     pub needs_checkpoint: bool,
     prefers_checkpoint: bool,
     /// Up to [`MAX_COUNTED_CLIENTS`] neighbors that are catching up too.
@@ -65,6 +71,7 @@ pub(crate) struct CheckpointClient {
     /// When the client surveys other servers, unless a fetch is in progress.
     transfer_deadline: Instant,
     trust: Trust,
+    dictionary: DictionaryClient,
     /// Where this node was when an earlier client left the remaining blocks to gossip.
     pub replay_start: Option<Progress>,
 }
@@ -91,6 +98,7 @@ impl CheckpointClient {
             transfer: None,
             transfer_deadline: now + SERVICE_TIMEOUT,
             trust: Trust::new(pin),
+            dictionary: DictionaryClient::default(),
             replay_start: None,
         }
     }
@@ -109,7 +117,7 @@ impl CheckpointClient {
     fn create_request(&self, context: &Context, responder_count: u8) -> Request {
         Request {
             responder_count,
-            dictionary: Dictionary::from_ledger(context.ledger, u32::MAX).compute_id(),
+            dictionary: self.dictionary.compute_id(context),
             // A server with a smaller roster could judge this node to be close, and offer nothing.
             progress: context
                 .ledger
@@ -156,19 +164,23 @@ impl CheckpointClient {
     }
 
     pub fn handle_overheard_query(&mut self, now: Instant, responders: Responders, query: &Query) {
-        self.trust.requester.handle_overheard_query(now, responders, query);
+        self.iter_requesters().for_each(|requester| requester.handle_overheard_query(now, responders, query));
     }
 
     pub fn handle_reply(&mut self, now: Instant, sender: Sender, digest: Digest, body: &ReplyBody) {
-        self.trust.requester.handle_reply(now, sender, digest, body);
+        self.iter_requesters().for_each(|requester| requester.handle_reply(now, sender, digest, body));
+    }
+
+    fn iter_requesters(&mut self) -> impl Iterator<Item = &mut Requester> {
+        let collector = self.transfer.as_mut().map(|transfer| &mut transfer.collector.requester);
+        [&mut self.trust.requester, &mut self.dictionary.requester].into_iter().chain(collector)
     }
 
     /// `bytes` is `None` if the fetch failed.
     pub fn handle_blob(&mut self, context: &mut Context, shared: &mut Shared, id: BlobId, bytes: Option<&[u8]>) {
-        self.trust.requester.handle_blob(context.now, id, bytes);
+        self.iter_requesters().for_each(|requester| requester.handle_blob(context.now, id, bytes));
         if let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.is_fetching()) {
-            let result = transfer.handle_blob(shared, id, bytes);
-            transfer.adopt_overheard_signatures(context, shared, |each| self.trust.check_endorsement(each));
+            let result = transfer.handle_blob(context, shared, id, bytes);
             self.extend_deadline(context);
             result.unwrap_or_else(|failure| self.handle_failure(context, shared, failure));
         }
@@ -213,15 +225,17 @@ impl CheckpointClient {
 
     pub fn cancel_fetches(&mut self, link: &mut Link) {
         self.abandon_transfer(link);
-        self.trust.requester.cancel_query(link);
+        self.iter_requesters().for_each(|requester| requester.cancel_query(link));
     }
 
     /// Does what is due, and returns the output with which catch-up ends.
     pub fn advance(&mut self, context: &mut Context, shared: &mut Shared) -> Result<Option<Output>> {
         self.offers.remove_expired(context.now);
         self.transfer_deadline = self.transfer_deadline.max(self.start_time + context.scale_duration(SERVICE_TIMEOUT));
-        self.prefers_checkpoint = context.link.is_broadcast()
-            && context.ledger.is_some_and(|ledger| ledger.roster().find_voter_by_key(&shared.key).is_none());
+        let is_voter = context.ledger.is_some_and(|ledger| ledger.roster().find_voter_by_key(&shared.key).is_some());
+        self.prefers_checkpoint = prefers_checkpoint(context.link, is_voter, self.start_time - self.buffer_start);
+        self.collect_signatures(context, shared);
+        self.advance_dictionary(context, shared);
         // Gossip may have overtaken the checkpoint meanwhile.
         let own_height = context.ledger.map(get_obsolete_height);
         if self.transfer.as_ref().is_some_and(|transfer| Some(transfer.height) <= own_height) {
@@ -322,11 +336,42 @@ impl CheckpointClient {
             self.transfer = Some(Transfer::new(digest, height));
             self.extend_deadline(context);
         }
-        if let Some(transfer) = &mut self.transfer
-            && let Err(failure) =
-                transfer.start_fetches(context, &self.offers, requirements.max_state_bytes, is_endorsed)
-        {
+        if let Err(failure) = self.start_fetches(context, shared, requirements.max_state_bytes) {
             self.handle_failure(context, shared, failure);
+        }
+    }
+
+    fn start_fetches(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        max_state_bytes: usize,
+    ) -> std::result::Result<(), Failure> {
+        let Some(transfer) = &mut self.transfer else { return Ok(()) };
+        transfer.start_fetches(context, &self.offers, &self.dictionary, max_state_bytes)?;
+        self.collect_signatures(context, shared);
+        let is_endorsed = self.is_transfer_endorsed();
+        self.transfer.iter_mut().filter(|_| !is_endorsed).try_for_each(|transfer| transfer.fetch_signatures(context))
+    }
+
+    fn advance_dictionary(&mut self, context: &mut Context, shared: &mut Shared) {
+        let was_querying = self.dictionary.requester.has_query();
+        self.dictionary.advance(context, shared);
+        let is_waiting = self.transfer.as_ref().is_some_and(Transfer::lacks_state_source);
+        if was_querying && !self.dictionary.requester.has_query() && is_waiting {
+            // The request is sent only if the dictionary matches no offer, since nothing is being fetched then.
+            self.request_time = context.now;
+        }
+    }
+
+    fn collect_signatures(&mut self, context: &mut Context, shared: &mut Shared) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.collect_signatures(
+                context,
+                shared,
+                &mut self.trust,
+                self.other_clients.len() > MAX_UNCROWDED_COUNT,
+            );
         }
     }
 
@@ -390,12 +435,20 @@ impl CheckpointClient {
             && self.last_survey_time.is_none_or(|time| context.now - time >= SERVICE_TIMEOUT / 2);
         if is_survey {
             self.last_survey_time = Some(context.now);
-        } else if self.transfer.as_ref().is_some_and(Transfer::is_fetching) {
+        } else if self.transfer.as_ref().is_some_and(|each| each.is_fetching() || each.collector.requester.has_query())
+        {
             self.request_time = context.now + REQUEST_INTERVALS.0;
             return;
         } else if !self.is_unanswered {
+            // Over several hops, the few voters in range may all have high ranks.
+            let divisor =
+                if context.link.is_broadcast() && self.offers.count_senders() < shared.initial_responder_count.into() {
+                    1
+                } else {
+                    2
+                };
             self.responder_count =
-                (self.responder_count / 2).max(shared.initial_responder_count << self.failure_count.min(2));
+                (self.responder_count / divisor).max(shared.initial_responder_count << self.failure_count.min(2));
         } else if self.responder_count < Responders::MAX_COUNT {
             self.responder_count = self.responder_count.saturating_mul(2).min(Responders::MAX_COUNT);
         } else {
@@ -411,10 +464,18 @@ impl CheckpointClient {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        [Some(self.request_time), self.survey_end, self.get_survey_deadline(), self.trust.requester.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        let signature_time = self.transfer.as_ref().and_then(|transfer| transfer.collector.requester.poll_timeout());
+        [
+            Some(self.request_time),
+            signature_time,
+            self.dictionary.requester.poll_timeout(),
+            self.survey_end,
+            self.get_survey_deadline(),
+            self.trust.requester.poll_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 }
 

@@ -26,6 +26,8 @@ const QUERY_DURATION: Duration = Duration::from_millis(120);
 const JITTER_PER_CLIENT: Duration = Duration::from_millis(40);
 /// How long, per such member, a query yields to other transfers at most.
 const DEFERRAL_PER_CLIENT: Duration = Duration::from_secs(2);
+/// A history of up to this many records fits in a reply, and does not wait for other members' transfers.
+const MAX_SHORT_RECORD_COUNT: u64 = 64;
 /// How long a neighbor's request for a checkpoint delays the next page of a long history.
 const CHECKPOINT_DURATION: Duration = Duration::from_millis(2500);
 
@@ -121,7 +123,9 @@ impl HistoryClient {
         if self.requester.set_query(now, context.link, query.clone()) && is_long {
             self.requester.postpone_send(self.checkpoint_end);
         }
-        let free_time = self.free_time.max(context.link.get_airtime_free_time(Priority::Urgent));
+        let is_short = context.store.get_missing_history_count().is_some_and(|count| count <= MAX_SHORT_RECORD_COUNT);
+        let transfer_end = if is_short { now } else { context.link.get_airtime_free_time(Priority::Urgent) };
+        let free_time = self.free_time.max(transfer_end);
         if now < self.deferral_deadline.min(free_time) && self.requester.is_send_due(now) {
             self.requester.postpone_send(free_time + self.max_jitter.mul_f64(shared.rng.random()));
         }

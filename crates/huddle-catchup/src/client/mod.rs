@@ -2,11 +2,13 @@
 
 mod backfill;
 mod checkpoint;
+mod dictionary;
 mod history;
 mod offers;
 mod proofs;
 mod records;
 mod requester;
+mod signatures;
 mod transfer;
 mod trust;
 

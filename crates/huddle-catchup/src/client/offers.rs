@@ -69,6 +69,10 @@ impl Offers {
         self.excluded.insert(peer);
     }
 
+    pub fn count_senders(&self) -> usize {
+        self.latest.len()
+    }
+
     pub fn readmit_peers(&mut self) {
         self.excluded.clear();
     }

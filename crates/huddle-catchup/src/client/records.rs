@@ -31,7 +31,7 @@ impl RecordClient {
     /// Notes a checkpoint that skips `missed`, and that `other_client_count` neighbors fetched too.
     pub fn handle_restore(&mut self, now: Instant, missed: Option<MissedHistory>, other_client_count: u32) {
         self.history.handle_restore(now, missed, other_client_count);
-        self.backfill.handle_restore(now);
+        self.backfill.handle_restore(now, other_client_count);
     }
 
     pub fn handle_overheard_request(&mut self, now: Instant) {
@@ -39,7 +39,7 @@ impl RecordClient {
     }
 
     pub fn handle_overheard_query(&mut self, context: &mut Context, responders: Responders, query: &Query) {
-        if query.get_priority() == Priority::Spare {
+        if query.get_priority() == Priority::Spare || matches!(query, Query::Page(_)) {
             self.backfill.handle_overheard_query(context, responders, query);
         } else if matches!(query, Query::Slice(_) | Query::History(..)) {
             self.history.handle_overheard_query(context.now);

@@ -43,6 +43,8 @@ struct Task {
     survey_duration: Duration,
     choice_time: Instant,
     choice: Option<Choice>,
+    /// When an optional query is abandoned.
+    deadline: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -71,8 +73,25 @@ impl Requester {
             survey_duration: INLINE_REPLY_TIMEOUT,
             choice_time: now,
             choice: None,
+            deadline: None,
         });
         true
+    }
+
+    /// Starts a query that only saves time. It ends with its first answer, right or wrong, or after `timeout`.
+    pub fn set_optional_query(&mut self, context: &mut Context, query: Query, timeout: Duration) {
+        self.set_query(context.now, context.link, Some(query));
+        self.task.iter_mut().for_each(|task| task.deadline = Some(context.now + context.scale_duration(timeout)));
+    }
+
+    /// Replaces [`Self::poll_answer`] and [`Self::finish_answer`] for an optional query.
+    pub fn poll_optional_answer(&mut self, context: &mut Context, shared: &mut Shared) -> Option<Answer> {
+        let is_expired = self.task.as_ref()?.deadline <= Some(context.now);
+        let answer = if is_expired { None } else { self.poll_answer(context, shared) };
+        if is_expired || answer.is_some() {
+            self.cancel_query(context.link);
+        }
+        answer.map(|(_, answer)| answer)
     }
 
     pub fn cancel_query(&mut self, link: &mut Link) {
@@ -86,8 +105,15 @@ impl Requester {
         self.task.as_ref().is_some_and(|task| task.choice.is_none() && task.replies.is_empty() && task.send_time <= now)
     }
 
-    pub fn has_reply(&self) -> bool {
-        self.task.as_ref().is_some_and(|task| task.choice.is_some() || !task.replies.is_empty())
+    pub fn has_query(&self) -> bool {
+        self.task.is_some()
+    }
+
+    /// Returns whether the query has a reply, or this node is widening its search for one.
+    pub fn is_in_progress(&self) -> bool {
+        self.task
+            .as_ref()
+            .is_some_and(|task| task.attempt_count > 1 || task.choice.is_some() || !task.replies.is_empty())
     }
 
     pub fn is_fetching(&self) -> bool {
@@ -210,7 +236,11 @@ impl Requester {
                 .mul_f64(shared.rng.random_range(1.0..1.5) * BACKOFF_FACTOR.powi(task.attempt_count));
         task.attempt_count = (task.attempt_count + 1).min(MAX_BACKOFF_COUNT);
         let responders = Responders { offset: task.digest.to_offset(), count: task.responder_count };
-        shared.send_message(Recipient::Neighbors, Message::Query(responders, task.query.clone()));
+        // Only this query's round trip is on the path to a checkpoint, so a second copy is cheaper than a timeout.
+        let copy_count = if matches!(task.query, Query::Signatures { .. }) { 2 } else { 1 };
+        for _ in 0..copy_count {
+            shared.send_message(Recipient::Neighbors, Message::Query(responders, task.query.clone()));
+        }
     }
 
     /// Returns whether every member was selected, and none answered.
@@ -219,8 +249,9 @@ impl Requester {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let task = self.task.as_ref().filter(|task| task.choice.is_none())?;
-        Some(if task.replies.is_empty() { task.send_time } else { task.choice_time })
+        let task = self.task.as_ref()?;
+        let time = if task.replies.is_empty() { task.send_time } else { task.choice_time };
+        task.choice.is_none().then_some(time).into_iter().chain(task.deadline).min()
     }
 }
 

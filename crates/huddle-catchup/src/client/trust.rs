@@ -40,6 +40,10 @@ impl Trust {
         }
     }
 
+    pub fn get_roster(&self) -> Option<&Roster> {
+        self.roster.as_ref()
+    }
+
     pub fn get_epoch(&self) -> Epoch {
         self.roster.as_ref().map_or(self.pin.epoch, |roster| roster.epoch)
     }

@@ -9,7 +9,7 @@ use huddle_types::{Certificate, Event, EventId, Height, Instant, Item, PeerId, R
 use super::find_rank;
 use super::served::{Freshness, ServedCheckpoint};
 use crate::context::Shared;
-use crate::wire::{Dictionary, Offer, Progress, Request, Responders};
+use crate::wire::{Dictionary, DictionaryId, Offer, Progress, Request, Responders, SignatureBlob, prefers_checkpoint};
 use crate::{Context, Message, Output};
 
 const REQUEST_LIMIT: RateLimit = RateLimit { tokens_per_s: 1.0, burst_tokens: 40.0 };
@@ -39,6 +39,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REQUIRED_BUFFER: Duration = Duration::from_secs(4);
 /// Servers see events arrive at different times, and each must offer the checkpoint that a client got from another.
 const FRESHNESS_TOLERANCE: Duration = Duration::from_millis(500);
+/// For this long a server relies on a checkpoint request in another event.
+const REQUEST_ORDERING_TIME: Duration = Duration::from_millis(1800);
 /// Exceeds the number of unordered events of a group of 128.
 const MAX_ARRIVAL_COUNT: usize = 2048;
 
@@ -76,6 +78,8 @@ pub(crate) struct CheckpointServer {
     announcement_duration: Duration,
     last_block_time: Instant,
     last_checkpoint_request_time: Option<Instant>,
+    /// When the first request since the start of the last checkpoint arrived in an event.
+    overheard_request_time: Option<Instant>,
     earliest_offer_time: Instant,
     offer_time: Option<Instant>,
     signature_time: Option<Instant>,
@@ -88,13 +92,20 @@ fn compute_request_offset(roster: &Roster) -> u16 {
 }
 
 impl CheckpointServer {
-    pub fn handle_event(&mut self, now: Instant, event: &Event) {
+    pub fn handle_event(&mut self, now: Instant, shared: &mut Shared, event: &Event) {
         if self.arrivals.len() == MAX_ARRIVAL_COUNT {
             self.arrivals.pop_front();
         }
         self.arrivals.push_back((now, event.id()));
         for served in self.certified.iter_mut().chain(&mut self.pending) {
             served.freshness.count_event(now, event.id());
+        }
+        // Only the first request for each checkpoint counts, since a dishonest voter's event may never be ordered.
+        if event.body().payload.items.contains(&Item::RequestCheckpoint) && self.overheard_request_time.is_none() {
+            self.overheard_request_time = Some(now);
+            if self.last_checkpoint_request_time.take_if(|time| now - *time < REQUEST_ORDERING_TIME).is_some() {
+                shared.outputs.push_back(Output::CheckpointRequested);
+            }
         }
         for item in &event.body().payload.items {
             if let Item::CheckpointSignature { height, signature } = item {
@@ -110,11 +121,18 @@ impl CheckpointServer {
         self.last_block_time = context.now;
         let previous_height = self.pending.as_ref().map(ServedCheckpoint::get_height);
         self.follow_store(context);
-        // A checkpoint that started too early for the latest client may have consumed the request for it.
-        if self.pending.as_ref().is_some_and(|served| Some(served.get_height()) != previous_height)
-            && self.is_announcing(context.now)
-            && !self.is_demand_met(context.now)
-        {
+        if self.pending.as_ref().is_some_and(|served| Some(served.get_height()) != previous_height) {
+            self.overheard_request_time = None;
+            // A checkpoint that started too early for the latest client may have consumed the request for it.
+            if self.is_announcing(context.now) && !self.is_demand_met(context.now) {
+                self.request_checkpoint(context.now, shared);
+            }
+        }
+    }
+
+    fn request_checkpoint(&mut self, now: Instant, shared: &mut Shared) {
+        if self.overheard_request_time.is_none_or(|time| now - time >= REQUEST_ORDERING_TIME) {
+            self.last_checkpoint_request_time = Some(now);
             shared.outputs.push_back(Output::CheckpointNeeded);
         }
     }
@@ -145,7 +163,8 @@ impl CheckpointServer {
             let is_stored = |served: &mut ServedCheckpoint| served.get_height() == stored.certificate.checkpoint.height;
             let served = self.certified.take_if(is_stored).or_else(|| self.pending.take_if(is_stored));
             let create = || ServedCheckpoint::new(stored.certificate.clone(), stored.state.clone(), Freshness::Unknown);
-            self.certified = Some(served.unwrap_or_else(create));
+            let served = self.certified.insert(served.unwrap_or_else(create));
+            served.certificate.signatures.extend(&stored.certificate.signatures);
         }
         let stored = context.store.get_pending_state();
         if self.pending.as_ref().map(ServedCheckpoint::get_height) != stored.map(|(checkpoint, ..)| checkpoint.height) {
@@ -155,6 +174,10 @@ impl CheckpointServer {
                 self.arrivals.iter().for_each(|&(time, id)| freshness.count_event(time, id));
                 ServedCheckpoint::new(Certificate::new_unsigned(checkpoint.clone()), state.clone(), freshness)
             });
+            tracing::trace!(
+                height = self.pending.as_ref().map(ServedCheckpoint::get_height),
+                "the pending checkpoint changed"
+            );
             if self.pending.is_some() && self.is_announcing(context.now) {
                 self.schedule_offer(context.now);
             }
@@ -181,17 +204,22 @@ impl CheckpointServer {
         self.announcement_duration = context.scale_duration(ANNOUNCEMENT_DURATION);
         self.schedule_offer(now);
         let own_progress = Progress::from_ledger(ledger);
-        let prefers_checkpoint = context.link.is_broadcast()
-            && roster.voters.iter().all(|voter| MemberId::from(&voter.key) != sender.member);
+        let buffered = Duration::from_millis(request.buffered_ms.into()).min(MAX_REQUIRED_BUFFER);
+        let is_voter = roster.voters.iter().any(|voter| MemberId::from(&voter.key) == sender.member);
+        let prefers_checkpoint = prefers_checkpoint(context.link, is_voter, buffered);
         if request
             .progress
             .is_some_and(|progress| !progress.is_far_behind(own_progress, roster.voters.len(), prefers_checkpoint))
         {
             return;
         }
-        let dictionary = Dictionary::find_in_ledger(Some(ledger), request.dictionary);
-        let known_account_count = dictionary.map_or(0, |_| request.dictionary.account_count);
-        let buffered = Duration::from_millis(request.buffered_ms.into()).min(MAX_REQUIRED_BUFFER);
+        let own_dictionary = Dictionary::from_ledger(Some(ledger));
+        let dictionary = match request.dictionary {
+            // The server that answers the query may be a block behind this one.
+            DictionaryId::QUERIED => own_dictionary.into_stable_prefix().into_stable_prefix(),
+            id => own_dictionary.find_prefix(id).unwrap_or_default(),
+        };
+        let known_account_count = dictionary.compute_id().account_count;
         let earlier = self.demand.filter(|demand| now - demand.last_request_time < self.announcement_duration);
         self.demand = Some(Demand {
             first_request_time: self.get_demand(now).map_or(now, |demand| demand.first_request_time),
@@ -211,8 +239,7 @@ impl CheckpointServer {
         };
         let is_requested = self.last_checkpoint_request_time.is_some_and(|time| now - time <= buffered);
         if !is_requested && !self.certified.iter().chain(&self.pending).any(is_fresh) {
-            self.last_checkpoint_request_time = Some(now);
-            shared.outputs.push_back(Output::CheckpointNeeded);
+            self.request_checkpoint(now, shared);
         }
     }
 
@@ -237,6 +264,13 @@ impl CheckpointServer {
         }
     }
 
+    /// Returns the valid signatures that this node holds for the checkpoint at `height`.
+    pub fn find_signatures(&mut self, now: Instant, shared: &Shared, height: Height) -> Option<SignatureBlob> {
+        let served = self.certified.iter_mut().chain(&mut self.pending).find(|served| served.get_height() == height)?;
+        served.take_signatures(now, &mut self.unverified_signatures, shared);
+        Some(served.certificate.signatures.clone())
+    }
+
     pub fn send_due_offer(&mut self, context: &mut Context, shared: &mut Shared, is_catching_up: bool) {
         let now = context.now;
         if self.signature_time.take_if(|time| *time <= now).is_some() {
@@ -251,9 +285,6 @@ impl CheckpointServer {
         self.earliest_offer_time =
             now + context.scale_duration(if is_within_burst { MIN_OFFER_INTERVAL } else { sustained_interval });
         self.follow_store(context);
-        if let Some((served, stored)) = self.certified.as_mut().zip(context.store.get_certified_state()) {
-            served.certificate.signatures.extend(&stored.certificate.signatures);
-        }
         let demand = self.get_demand(now);
         // A group whose certified checkpoint is still current is only idle.
         let is_idle = self.certified.as_ref().is_some_and(|served| served.get_required_buffer(now).is_zero());

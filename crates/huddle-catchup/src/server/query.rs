@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use huddle_ledger::Ledger;
 use huddle_link::{PeerTable, Priority, RateLimit, Recipient, Sender, TokenBucket};
-use huddle_store::{Result, SliceQuery, Store};
-use huddle_types::{Certificate, Epoch, Instant, Medium, Roster, codec};
+use huddle_store::{EpochRun, Result, SliceQuery, Store};
+use huddle_types::{Certificate, Epoch, Height, Instant, Medium, Roster, codec};
 
-use super::find_rank;
+use super::{CheckpointServer, find_rank};
 use crate::context::Shared;
-use crate::wire::{Answer, CHAIN_PAGE_BYTES, Digest, Query, ReplyBody, Responders};
+use crate::wire::{Answer, CHAIN_PAGE_BYTES, Dictionary, Digest, Query, ReplyBody, Responders, SignatureBlob};
 use crate::{Context, Message};
 
 /// The replies that one peer can always draw from the whole group. Every node counts them, selected or not.
@@ -26,7 +26,7 @@ const WORK_LIMIT: RateLimit = RateLimit { tokens_per_s: 2.0, burst_tokens: 100.0
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(180);
 const RECORDS_PER_TOKEN: f64 = 8192.0;
 /// Only the first responder sends a longer answer without being asked for its blob.
-const MAX_REDUNDANT_INLINE_BYTES: usize = 64;
+const MAX_REDUNDANT_INLINE_BYTES: usize = 256;
 /// An upper bound on what the layers below add to an inline answer.
 const REPLY_OVERHEAD_BYTES: usize = 48;
 /// A trusted roster needs one remaining voter beyond its quorum per this many, since some will not sign in time.
@@ -52,6 +52,7 @@ impl QueryServer {
         &mut self,
         context: &mut Context,
         shared: &mut Shared,
+        checkpoints: &mut CheckpointServer,
         sender: Sender,
         responders: Responders,
         query: &Query,
@@ -82,12 +83,15 @@ impl QueryServer {
         } else {
             Recipient::Member(sender.member)
         };
-        let answer = answer_query(context.store, ledger, query)?;
+        let answer =
+            answer_query(context.store, ledger, query, |height| checkpoints.find_signatures(now, shared, height))?;
         limits.work.try_consume(now, WORK_LIMIT, estimate_scan_length(query) as f64 / RECORDS_PER_TOKEN);
         let Some(bytes) = answer.as_ref().map(Answer::to_bytes) else { return Ok(()) };
+        let inline_rank_count =
+            if matches!(query, Query::Signatures { .. }) { 3 } else { (priority == Priority::Urgent).into() };
         let is_short = bytes.len() + REPLY_OVERHEAD_BYTES <= context.link.get_max_frame_bytes()
-            && (rank == Some(0) || bytes.len() <= MAX_REDUNDANT_INLINE_BYTES);
-        let body = if is_short && is_within_peer_limit && priority == Priority::Urgent {
+            && (rank < Some(inline_rank_count) || bytes.len() <= MAX_REDUNDANT_INLINE_BYTES);
+        let body = if is_short && is_within_peer_limit {
             Ok(ReplyBody::Inline(bytes))
         } else {
             context.link.publish_blob(now, &bytes, priority).map(ReplyBody::Blob)
@@ -108,7 +112,12 @@ fn estimate_scan_length(query: &Query) -> u64 {
     }
 }
 
-fn answer_query(store: &Store, ledger: &Ledger, query: &Query) -> Result<Option<Answer>> {
+fn answer_query(
+    store: &Store,
+    ledger: &Ledger,
+    query: &Query,
+    find_signatures: impl FnOnce(Height) -> Option<SignatureBlob>,
+) -> Result<Option<Answer>> {
     match query {
         Query::Chain { epoch, needs_roster, target_epoch } => read_chain(store, *epoch, *needs_roster, *target_epoch),
         Query::History(id, range) => Ok(store.read_history_page(*id, range.clone())?.map(Answer::History)),
@@ -117,6 +126,14 @@ fn answer_query(store: &Store, ledger: &Ledger, query: &Query) -> Result<Option<
         Query::Slice(query) => Ok(store.read_slice(query)?.map(Answer::Slice)),
         Query::RevivalProof(id) => Ok(store.find_revival_proof(ledger, *id)?.map(Box::new).map(Answer::RevivalProof)),
         Query::EpochRuns(epochs) => read_epoch_runs(store, epochs.clone()),
+        Query::RosterChanges(epochs) if epochs.len() >= EpochRun::MAX_LENGTH => Ok(None),
+        Query::RosterChanges(epochs) => Ok(store.read_changes(epochs.clone())?.map(Answer::RosterChanges)),
+        Query::Dictionary => Ok(Some(Answer::Dictionary(Dictionary::from_ledger(Some(ledger)).into_stable_prefix()))),
+        Query::Signatures { height, indices, count } => {
+            let useful = find_signatures(*height).into_iter().flatten().filter(|(index, _)| indices.contains(index));
+            let signatures = SignatureBlob::from_iter(useful.take(usize::from(*count)));
+            Ok((signatures.len() == usize::from(*count)).then_some(Answer::Signatures(signatures)))
+        }
     }
 }
 

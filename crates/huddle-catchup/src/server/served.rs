@@ -141,7 +141,7 @@ impl ServedCheckpoint {
     pub fn create_offer(&mut self, context: &mut Context, known_account_count: u32) -> Option<CheckpointOffer> {
         let Certificate { checkpoint, signatures } = &self.certificate;
         let account_count = self.dictionary.map_or(u32::MAX, |id| id.account_count).min(known_account_count);
-        let dictionary = Dictionary::from_ledger(context.ledger, account_count);
+        let dictionary = Dictionary::from_ledger(context.ledger).into_prefix(account_count);
         let dictionary_id = dictionary.compute_id();
         if self.dictionary.replace(dictionary_id) != Some(dictionary_id) {
             self.state_blob = Publication::default();

@@ -90,6 +90,7 @@ impl Node {
                     self.link.send_message(now, recipient, &codec::encode(&message)).unwrap();
                 }
                 Output::CheckpointNeeded if is_stalled => {}
+                Output::CheckpointRequested => {}
                 Output::CheckpointNeeded => drop(group.carry_item(Item::RequestCheckpoint)),
                 Output::Restored(_, ref certified) => {
                     let checkpoint = &certified.certificate.checkpoint;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use huddle_catchup::wire::RETURN_DURATION;
 use huddle_catchup::{CatchUp, Context, Output};
 use huddle_ledger::Ledger;
 use huddle_store::{CertifiedState, Direction, Result as StoreResult};
@@ -12,7 +13,7 @@ use super::Engine;
 use crate::message::Message;
 
 /// After this long without a frame, the node may have been out of range.
-const CONTACT_TIMEOUT: Duration = Duration::from_millis(1500);
+const CONTACT_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Peers can fake the signs of being behind, so they start a catch-up at most this often.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// While ordering is stalled, each member adds this much to the interval between a node's checks.
@@ -33,6 +34,8 @@ pub(super) struct Contact {
     /// Since when frames have been arriving without a long interruption.
     since: Instant,
     last_frame_at: Instant,
+    /// When the last long interval without frames ended.
+    returned_at: Option<Instant>,
     /// Datagrams before this time waited in the socket while the process was stopped.
     pub stale_until: Instant,
     /// Until this time, a catch-up that follows a stop suspends this node's turns.
@@ -67,6 +70,7 @@ impl Engine {
             turns_suspended_until: self.contact.turns_suspended_until,
             since: self.now,
             last_frame_at: self.now,
+            returned_at: None,
             restore_deadline: None,
             checked_at: None,
             jitter: self.rng.random(),
@@ -105,6 +109,11 @@ impl Engine {
         self.catch_up.is_catching_up() && self.now < self.contact.turns_suspended_until
     }
 
+    /// Returns whether a catch-up that follows an absence is in progress.
+    pub(super) fn is_returning(&self) -> bool {
+        self.contact.is_probably_behind && self.catch_up.is_catching_up()
+    }
+
     pub(super) fn handle_gossip_frame(&mut self, peer: PeerId, frame: &[u8]) {
         let was_far_ahead = self.gossip.is_group_far_ahead(self.now);
         self.gossip.handle_frame(self.now, peer, frame);
@@ -113,10 +122,17 @@ impl Engine {
         let is_known_ahead = was_far_ahead || self.contact.is_probably_behind && self.catch_up.needs_checkpoint();
         let is_first_from_ahead = !is_known_ahead && self.gossip.is_group_far_ahead(self.now);
         let last_contact = if is_first_from_ahead { self.contact.since } else { self.contact.last_frame_at };
-        self.contact.last_frame_at = self.now;
-        if self.now - last_contact > CONTACT_TIMEOUT.max(4 * self.gossip.get_period()) {
+        let timeout = CONTACT_TIMEOUT.max(4 * self.gossip.get_period());
+        if self.now - std::mem::replace(&mut self.contact.last_frame_at, self.now) > timeout {
+            self.contact.returned_at = Some(self.now);
+        }
+        if self.now - last_contact > timeout {
             self.contact.since = self.now;
-            if self.catch_up.is_catching_up() && (self.recovery.is_ready || is_first_from_ahead) {
+            // An idle group is silent too, and each new start would wake it for another checkpoint.
+            if self.catch_up.is_catching_up()
+                && (self.recovery.is_ready || is_first_from_ahead)
+                && !self.catch_up.continue_transfer(self.now)
+            {
                 self.reset_contact();
                 self.start_catch_up();
             }
@@ -127,6 +143,9 @@ impl Engine {
     pub(super) fn run_catch_up(&mut self) -> StoreResult<()> {
         if self.catch_up.is_catching_up() {
             self.contact.checked_at = Some(self.now);
+        } else if self.lags_after_absence() {
+            self.start_catch_up();
+            (self.contact.is_probably_behind, self.contact.turns_suspended_until) = (true, self.now + PAUSE_TIMEOUT);
         } else if self.is_catch_up_due() {
             self.start_catch_up();
         }
@@ -140,9 +159,18 @@ impl Engine {
             self.handle_catch_up_outputs()?;
         }
         // A crowd would request thousands of events before the first offer shows that a checkpoint is cheaper.
-        let is_undecided = self.contact.is_probably_behind && self.catch_up.is_catching_up();
-        self.gossip.set_catching_up(is_undecided || self.catch_up.needs_checkpoint());
+        self.gossip.set_catching_up(self.is_returning() || self.catch_up.needs_checkpoint());
         self.process_missed_records()
+    }
+
+    /// Returns whether this node has just regained contact, cannot follow the group, and has not checked why. A replay
+    /// of more than a second's events is slower than a checkpoint, and delays the group's elections.
+    fn lags_after_absence(&self) -> bool {
+        self.contact.returned_at.is_some_and(|time| self.now - time < RETURN_DURATION)
+            && self.contact.checked_at < self.contact.returned_at
+            && self.recovery.is_ready
+            && self.link.is_broadcast()
+            && self.gossip.is_lagging(self.now)
     }
 
     fn is_catch_up_due(&mut self) -> bool {
@@ -170,6 +198,7 @@ impl Engine {
                 Output::Message(recipient, message) => self.send_message(recipient, &Message::CatchUp(message)),
                 Output::CheckpointNeeded if self.creator.voter.is_some() => self.submit_item(Item::RequestCheckpoint),
                 Output::CheckpointNeeded | Output::HistoryExtended => {}
+                Output::CheckpointRequested => self.items.remove_item(&Item::RequestCheckpoint),
                 Output::Restored(ledger, certified) => self.install_checkpoint(*ledger, &certified)?,
                 Output::Close { log_length } => {
                     self.set_claimed_length(log_length);
@@ -196,6 +225,10 @@ impl Engine {
         self.replay_journal()?;
         self.order_received_events()?;
         self.verify_own_sequence();
+        if self.creator.voter.is_none() {
+            // A timer that expired during the absence may have queued it, and it would start a checkpoint after the resume.
+            self.items.remove_item(&Item::RequestCheckpoint);
+        }
         let is_alone = self.link.is_broadcast() && self.count_other_non_voters() <= MAX_UNCROWDED_COUNT;
         let deadline = self.now + RESTORE_TIMEOUT + RESTORE_TIMEOUT_PERIODS * self.gossip.get_period();
         let height = certified.certificate.checkpoint.height;
