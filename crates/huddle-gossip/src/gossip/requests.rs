@@ -53,6 +53,8 @@ impl Gossip {
             // Many voters that answer at once would hold up a group that does not wait for the requester.
             let responders = request.ranges.iter().map(|range| range.substitute.unwrap_or(range.first.id.voter));
             let is_paced = BTreeSet::from_iter(responders).len() > MAX_PROMPT_RESPONDERS
+                // A requester in an earlier epoch may be unable to read the frames of turns.
+                && request.epoch >= self.pool.table.epoch
                 && self.is_active
                 && self.pacer.neighborhood.is_group_advancing(now)
                 && !self.pool.table.has_backlog();

@@ -63,8 +63,14 @@ impl Table {
             let records = (sequence..complete).flat_map(|last| self.get_records(EventId { voter, sequence: last + 1 }));
             let parents = records.filter_map(|record| record.event.as_ref()).flat_map(|event| &event.body().parents);
             anchors.extend(parents.map(|parent| parent.id).filter(is_ordered));
-            latest_records.extend(self.get_records(EventId { voter, sequence: complete }).first());
+            let latest = self.get_records(EventId { voter, sequence: complete }).first();
+            latest_records.extend(latest.map(|record| (record, complete > sequence)));
         }
+        // While most voters have unordered events, one that has none is probably gone, and would triple the anchors.
+        if 2 * latest_records.iter().filter(|(_, is_live)| *is_live).count() > latest_records.len() {
+            latest_records.retain(|(_, is_live)| *is_live);
+        }
+        let latest_records = Vec::from_iter(latest_records.into_iter().map(|(record, _)| record));
         anchors.extend(tips.iter().flat_map(|&tip| self.list_citable_events(tip, &latest_records)));
         anchors
     }
