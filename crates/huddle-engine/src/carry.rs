@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_link::{PeerTable, RateLimit, TokenBucket};
-use huddle_types::{Event, EventId, Hash, Instant, Item, Nonce, Payload, PeerId, codec};
+use huddle_types::{Event, EventId, Instant, Item, Nonce, Payload, PeerId, codec};
 
 const MAX_QUEUED_ITEMS: usize = 256;
 const MAX_QUEUED_ITEMS_PER_PEER: usize = 8;
@@ -22,12 +22,16 @@ pub(crate) struct ItemQueue {
     /// Each with the peer that sent it, or `None` for this node's own.
     items: VecDeque<(Option<PeerId>, Item)>,
     buckets: PeerTable<TokenBucket>,
-    /// The hashes of the runs of entries that the latest events carry, each with its event.
-    carried_runs: VecDeque<(Hash, EventId)>,
+    /// The runs of entries that the latest events carry, each with its event.
+    carried_runs: VecDeque<(Item, EventId)>,
 }
 
-fn compute_run_hash(item: &Item) -> Option<Hash> {
-    matches!(item, Item::Carried(_)).then(|| Hash::compute("huddle/carried-run", item))
+/// Returns whether both items are runs of one key, and `earlier` uses every nonce of `item`.
+fn uses_nonces_of(earlier: &Item, item: &Item) -> bool {
+    let (Item::Carried(earlier), Item::Carried(run)) = (earlier, item) else { return false };
+    earlier.key == run.key
+        && earlier.entries.first_nonce == run.entries.first_nonce
+        && earlier.entries.operations.len() >= run.entries.operations.len()
 }
 
 impl ItemQueue {
@@ -56,22 +60,24 @@ impl ItemQueue {
 
     /// Records the runs of entries that `event` carries.
     pub fn record_event(&mut self, event: &Event) {
-        let hashes = event.body().payload.items.iter().filter_map(compute_run_hash);
-        self.carried_runs.extend(hashes.map(|hash| (hash, event.id())));
+        let runs = event.body().payload.items.iter().filter(|item| matches!(item, Item::Carried(_)));
+        self.carried_runs.extend(runs.map(|run| (run.clone(), event.id())));
         self.carried_runs.drain(..self.carried_runs.len().saturating_sub(MAX_QUEUED_ITEMS));
     }
 
-    /// Moves the oldest items into `payload`. Drops those for which `has_effect` is false, and runs that are in an event
-    /// that `is_live`: a sender that lags repeats its request until it receives that event.
+    /// Moves the oldest items into `payload`. Drops those for which `has_effect` is false, and runs whose nonces are in
+    /// an event that `is_live`: a sender that lags repeats its request, and a dishonest one varies it for each voter.
     pub fn fill_payload(
         &mut self,
         payload: &mut Payload,
         has_effect: impl Fn(&Item) -> bool,
         is_live: impl Fn(EventId) -> bool,
     ) {
+        self.carried_runs.retain(|&(_, id)| is_live(id));
         while let Some((source, item)) = self.items.pop_front() {
-            let hash = compute_run_hash(&item);
-            if !has_effect(&item) || self.carried_runs.iter().any(|&(other, id)| Some(other) == hash && is_live(id)) {
+            if self.carried_runs.iter().any(|(run, _)| uses_nonces_of(run, &item) && has_effect(run))
+                || !has_effect(&item)
+            {
                 continue;
             }
             if let Err(item) = payload.try_push(item) {
