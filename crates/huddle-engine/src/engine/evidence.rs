@@ -4,24 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_store::{Direction, Result as StoreResult};
-use huddle_types::{CertificateConflict, Event, ForkProof, Instant, Item, PublicKey};
-use rand::RngExt;
+use huddle_types::{CertificateConflict, Event, ForkProof, Hash, Instant, Item, PublicKey};
 
 use super::Engine;
 use crate::tables::{CERTIFICATE_CONFLICT, FORK_PROOFS};
 use crate::{ForkProofView, Result};
 
-/// Voters that hold a proof submit it at random times over this long per voter, so that few send it before the first
-/// copy is ordered.
-const SUBMISSION_SPREAD_PER_VOTER: Duration = Duration::from_millis(200);
+/// Each proof ranks the voters. A holder submits it after this delay times the square root of its rank, so that most
+/// proofs are sent once, and a sole holder's does not wait long.
+const SUBMISSION_DELAY: Duration = Duration::from_millis(1500);
 const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(20);
+const POSTPONEMENT: Duration = Duration::from_secs(40);
 
 #[derive(Default)]
 pub(super) struct Evidence {
     proofs: BTreeMap<PublicKey, ForkProof>,
     /// When to submit the proof of each key that may not be expelled yet.
     submit_at: BTreeMap<PublicKey, Instant>,
-    /// The keys of `proofs` whose submission was postponed, which happens once only.
+    /// The keys whose submission was postponed, which happens once only.
     postponed: BTreeSet<PublicKey>,
 }
 
@@ -56,8 +56,13 @@ impl Engine {
     }
 
     fn schedule_fork_proof(&mut self, proof: ForkProof) {
-        let spread = SUBMISSION_SPREAD_PER_VOTER * self.ledger.roster().voters.len() as u32;
-        self.evidence.submit_at.insert(proof.key, self.now + spread.mul_f64(self.rng.random()));
+        let compute_priority = |key: PublicKey| Hash::compute("huddle/proof-submitter", &(proof.key, key));
+        let own_priority = compute_priority(self.key);
+        let rank =
+            self.ledger.roster().voters.iter().filter(|voter| compute_priority(voter.key) < own_priority).count();
+        let is_postponed = self.evidence.postponed.contains(&proof.key);
+        let delay = SUBMISSION_DELAY.mul_f64((rank as f64).sqrt()) + POSTPONEMENT * u32::from(is_postponed);
+        self.evidence.submit_at.insert(proof.key, self.now + delay);
         self.evidence.proofs.insert(proof.key, proof);
     }
 
@@ -65,11 +70,11 @@ impl Engine {
     pub(super) fn record_carried_proofs(&mut self, event: &Event) {
         for item in &event.body().payload.items {
             if let Item::Expel(proof) = item
-                && let Some(submit_at) = self.evidence.submit_at.get_mut(&proof.key)
+                && !self.evidence.postponed.contains(&proof.key)
                 && self.ledger.has_effect(item)
-                && self.evidence.postponed.insert(proof.key)
             {
-                *submit_at += 2 * RESUBMISSION_INTERVAL;
+                self.evidence.postponed.insert(proof.key);
+                self.evidence.submit_at.entry(proof.key).and_modify(|submit_at| *submit_at += POSTPONEMENT);
             }
         }
     }
