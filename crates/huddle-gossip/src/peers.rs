@@ -16,7 +16,6 @@ const BINDING_TIMEOUT: Duration = Duration::from_secs(3);
 const AUDITS_PER_STRIKE: u32 = 64;
 const MAX_STRIKES: u32 = 10;
 const MUTING_DURATION: Duration = Duration::from_secs(300);
-/// Near a roster change this node may derive another encoding than the creator of an event did.
 const MAX_CONFLICT_COUNT: usize = 4;
 const CONFLICT_DURATION: Duration = Duration::from_secs(30);
 const ACCUSATION_DURATION: Duration = Duration::from_secs(10);
@@ -85,12 +84,15 @@ impl Peers {
         Some(self.peers.get(&self.bindings.get(&voter)?.0)?.ahead_at)
     }
 
-    /// Records that `peer` sent a valid event of `voter` as its own.
-    pub fn bind_voter(&mut self, now: Instant, peer: PeerId, voter: VoterId) {
+    /// Records that `peer` sent a valid event of `voter` as its own. Its previous id stays bound if it `has_same_key`,
+    /// because a node that has not finished the epoch of that id still addresses it.
+    pub fn bind_voter(&mut self, now: Instant, peer: PeerId, voter: VoterId, has_same_key: impl Fn(VoterId) -> bool) {
         if self.may_be_voter(now, peer, voter)
             && let Some(state) = self.peers.get_mut(&peer)
         {
-            if let Some(previous) = state.voter.replace(voter) {
+            if let Some(previous) =
+                state.voter.replace(voter).filter(|&previous| previous != voter && !has_same_key(previous))
+            {
                 self.bindings.remove(&previous);
             }
             self.bindings.insert(voter, (peer, now));

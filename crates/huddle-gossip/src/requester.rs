@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_types::{EventId, Hash, Instant, Sequence, VoterId};
+use huddle_types::{EventId, Hash, Instant, VoterId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rustc_hash::FxHashSet;
@@ -14,13 +14,14 @@ use crate::wire::{Detail, Frame, ParentHint, Request, RequestedRange};
 
 /// A gap is abandoned after this many requests, until a peer names the event again.
 const MAX_REQUESTS_PER_GAP: u32 = 6;
+/// After this many requests, an answer that does not parse makes the next one ask for the explicit form.
+const MAX_UNREADABLE_ATTEMPTS: u32 = 2;
 /// With more gaps than this, waiting for repair data that covers them is much cheaper than a request.
 const MAX_PROMPT_GAPS: usize = 16;
 /// How many events of creators that are out of range a relay is asked for at once.
 const MAX_RELAYED_EVENTS: usize = 32;
 const MAX_LEAD_ATTEMPTS: u32 = 3;
 const IN_RANGE_WINDOW: Duration = Duration::from_secs(2);
-const MAX_REQUESTED_EVENTS: usize = 384;
 /// An upper bound on the encoded size of a range without a hash prefix.
 const RANGE_BYTES: usize = 14;
 
@@ -78,28 +79,32 @@ pub(crate) fn build_request(
     let mut max_request_count = 0;
     let gap_count = pool.missing.gaps.len();
     let mut response_bytes = 0;
-    let voters: FxHashSet<VoterId> = pool.missing.gaps.keys().map(|hint| hint.id.voter).collect();
-    // Events verify in order, so each voter's earliest gaps matter first.
-    let is_early = |id: EventId| {
-        let depth = (MAX_REQUESTED_EVENTS / voters.len().max(1)) as Sequence;
-        gap_count <= MAX_REQUESTED_EVENTS
-            || pool.table.get_chain(id.voter).is_none_or(|chain| id.sequence <= chain.complete.saturating_add(depth))
-    };
-    for (hint, gap) in pool.missing.gaps.iter_mut().filter(|(_, gap)| get_due_time(gap, gap_count, pacer) <= now) {
+    // Events verify in order, so each voter's earliest gaps go first. Those of one voter then cannot crowd out the rest.
+    let due_gaps = pool.missing.gaps.iter_mut().filter(|(_, gap)| get_due_time(gap, gap_count, pacer) <= now);
+    let mut ranked_gaps = Vec::from_iter(due_gaps.scan((None, 0), |(voter, rank), (hint, gap)| {
+        *rank = if voter.replace(hint.id.voter) == Some(hint.id.voter) { *rank + 1 } else { 0 };
+        Some((*rank, hint, gap))
+    }));
+    ranked_gaps.sort_by_key(|&(rank, ..)| rank);
+    for (_, hint, gap) in ranked_gaps {
         if gap.request_count >= MAX_REQUESTS_PER_GAP {
             abandoned.push(hint.clone());
             continue;
         }
+        // The explicit form needs no roster.
+        if gap.request_count >= MAX_UNREADABLE_ATTEMPTS && pool.missing.unreadable_answer_at > gap.updated_at {
+            gap.detail = gap.detail.max(Detail::HashPrefixes);
+        }
         // An event with an equation is solved by the arrival of the others, so the first request leaves it out.
         if gap.request_count > 0 || !pivots.contains(&hint.id) {
-            if !is_early(hint.id) {
-                continue;
-            }
-            response_bytes += gap.detail.estimate_bytes(pool.table.get_voters().len());
-            if ranges.len() * RANGE_BYTES >= max_bytes || response_bytes > Request::MAX_RESPONSE_BYTES {
+            let event_bytes = gap.detail.estimate_bytes(pool.table.get_voters().len());
+            if response_bytes + event_bytes > Request::MAX_RESPONSE_BYTES {
                 break;
             }
-            append_event(&mut ranges, hint, gap.detail);
+            if !append_event(&mut ranges, max_bytes.div_ceil(RANGE_BYTES), hint, gap.detail) {
+                continue;
+            }
+            response_bytes += event_bytes;
         }
         gap.request_count += 1;
         gap.updated_at = now;
@@ -166,15 +171,20 @@ fn select_substitute(now: Instant, pool: &Pool, hint: &ParentHint, ahead: &[Vote
     candidates.get((attempt_index as usize).checked_rem(candidates.len())?).copied()
 }
 
-fn append_event(ranges: &mut Vec<RequestedRange>, hint: &ParentHint, detail: Detail) {
+/// Adds `hint` to `ranges`. Returns false if that would take more than `max_range_count` ranges.
+fn append_event(ranges: &mut Vec<RequestedRange>, max_range_count: usize, hint: &ParentHint, detail: Detail) -> bool {
     let is_continued = |range: &&mut RequestedRange| {
         let next = EventId { sequence: range.first.id.sequence.saturating_add(range.length.into()), ..range.first.id };
         range.first.hash_prefix.is_empty() && *hint == next.into() && range.detail == detail && range.length < u8::MAX
     };
-    match ranges.last_mut().filter(is_continued) {
-        Some(range) => range.length += 1,
-        None => ranges.push(RequestedRange { first: hint.clone(), length: 1, detail, substitute: None }),
+    if let Some(range) = ranges.iter_mut().find(is_continued) {
+        range.length += 1;
+    } else if ranges.len() < max_range_count {
+        ranges.push(RequestedRange { first: hint.clone(), length: 1, detail, substitute: None });
+    } else {
+        return false;
     }
+    true
 }
 
 /// Addresses a request to a random voter, preferably one that is in range and ahead of this node.

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use huddle_bench::backend::NodeId;
 use huddle_bench::byzantine::{AttackContext, build_explicit_frame};
+use huddle_bench::campaign::run_trial;
 use huddle_bench::driver::Driver;
 use huddle_bench::report::Report;
-use huddle_bench::scenario::{Behavior, Fault, FaultKind};
+use huddle_bench::scenario::{Behavior, Fault, FaultKind, Scenario};
 use huddle_bench::sim::{Simulation, create_driver};
 use huddle_engine::{EntryKind, EntryResult, Hook, HookContext, PageQuery, Phase};
-use huddle_gossip::wire::Detail;
-use huddle_types::{Destination, EventBody, Instant};
+use huddle_gossip::wire::{Detail, Frame};
+use huddle_types::{Destination, EventBody, EventId, EventRef, Hash, Instant, Payload};
 
 use crate::command::run_processes;
 use crate::{assert_clean, parse_scenario, simulate_scenario};
@@ -160,6 +161,62 @@ fn a_forker_whose_first_forks_nobody_heard_is_exposed() {
             simulate_scenario(&["group.members=4", "duration_s=45", "load.transfers_per_s=1", outage, &attack]);
         assert_eq!(report.findings.exposed_count, 1, "{report}");
     }
+}
+
+#[test]
+fn members_that_restore_a_checkpoint_rejoin_a_group_that_needs_them_against_a_colluder() {
+    let scenario = Scenario::parse(include_str!("collusion_after_restore.toml"), &[]).unwrap();
+    let summary = run_trial(&scenario);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+}
+
+/// `min_voters` keeps the voter in the roster, so its payments need its whole chain, which exceeds every limit.
+#[test]
+fn the_chain_of_a_voter_that_nobody_heard_for_a_minute_is_ordered() {
+    let partition = "fault=[{kind='partition',one_way=true,count=1,at_s=1,duration_s=58}]";
+    simulate_scenario(&["group.min_voters=5", "duration_s=60", "drain_s=90", partition]);
+}
+
+/// Sends, once, two branches that follow no event. Each is longer than its voter's quota, and goes last event first.
+struct UnrootedBranches {
+    has_sent: bool,
+}
+
+impl Hook for UnrootedBranches {
+    fn run_timers(&mut self, context: &mut HookContext) -> Option<Instant> {
+        const BRANCH_LENGTH: usize = 35;
+        if std::mem::replace(&mut self.has_sent, true) {
+            return None;
+        }
+        let voter = context.get_own_voter().unwrap().id;
+        let first_id = EventId { voter, sequence: context.ledger.ordering().frontier[&voter] + 80 };
+        let mut frame = Frame::default();
+        for coin in [false, true] {
+            let mut parent = EventRef { id: first_id, hash: Hash::ZERO };
+            for _ in 0..BRANCH_LENGTH {
+                let id = EventId { voter, sequence: parent.id.sequence + 1 };
+                let body = EventBody { id, timestamp_ms: 0, coin, parents: vec![parent], payload: Payload::default() };
+                let event = context.sign_event(body);
+                frame.sections.extend(build_explicit_frame(&event, Detail::Hashes).sections);
+                parent = event.to_ref();
+            }
+        }
+        frame.sections.reverse();
+        context.send_frame(Destination::Broadcast, &frame);
+        None
+    }
+}
+
+/// If the engine requests such an event again as soon as ordering refuses it, this test never ends.
+#[test]
+fn a_missing_event_that_ordering_refuses_is_retried_at_intervals() {
+    let mut driver = create_driver(&parse_scenario(&["radio.loss=0"]).unwrap()).unwrap();
+    driver.form_groups().unwrap();
+    let hook = Box::new(UnrootedBranches { has_sent: false });
+    driver.backend.call_engine(NodeId(1), |engine, now| engine.set_hook(now, hook));
+    driver.run_for(Duration::from_secs(2)).unwrap();
+    let refused_count = driver.backend.get_engine(NodeId(0)).unwrap().get_metrics().counters["engine_refused_events"];
+    assert!((4..20).contains(&refused_count), "{refused_count}");
 }
 
 /// Sends, once, an event that conflicts with an own event that was ordered long before.

@@ -17,6 +17,7 @@ use super::start::create_consensus;
 
 const MISSING_EVENT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_EARLY_SEQUENCE: Sequence = 64;
+const MAX_RETRIED_EVENT_COUNT: Sequence = 128;
 const RECENT_EVENT_COUNT: usize = 512;
 
 /// What the engine derives from the events and blocks so far.
@@ -33,6 +34,8 @@ pub(super) struct OrderState {
     /// The sorted events that consensus lacked at `missing_requested_at`.
     missing_events: Vec<EventRef>,
     missing_requested_at: Instant,
+    /// Each voter's lowest and highest sequence that consensus has refused. No held event may cite them.
+    refused_ranges: BTreeMap<VoterId, (Sequence, Sequence)>,
 }
 
 impl Engine {
@@ -78,7 +81,7 @@ impl Engine {
             let insertion = self.consensus.insert_event(event.clone());
             match insertion {
                 Insertion::Accepted => self.store.append_event(&event),
-                Insertion::Refused => self.increment_counter("refused_events"),
+                Insertion::Refused => self.record_refused_event(event.id()),
                 Insertion::Duplicate | Insertion::Obsolete => continue,
             }
             self.catch_up.handle_event(self.now, &event);
@@ -102,6 +105,24 @@ impl Engine {
         for &event in &self.order.missing_events {
             self.gossip.request_event(self.now, event);
         }
+    }
+
+    fn record_refused_event(&mut self, EventId { voter, sequence }: EventId) {
+        self.increment_counter("refused_events");
+        let (first, last) = self.order.refused_ranges.entry(voter).or_insert((sequence, sequence));
+        (*first, *last) = (sequence.min(*first), sequence.max(*last));
+    }
+
+    /// Has gossip deliver each voter's first refused events again, because a block has moved the limits.
+    fn retry_refused_events(&mut self) {
+        self.order.refused_ranges.retain(|&voter, (first, last)| {
+            let Some(ordered) = self.ledger.ordering().frontier.get(&voter) else { return false };
+            let start = ordered.saturating_add(1).max(*first);
+            let end = start.saturating_add(MAX_RETRIED_EVENT_COUNT - 1).min(*last);
+            (start..=end).for_each(|sequence| self.gossip.redeliver_event(EventId { voter, sequence }));
+            *first = end.saturating_add(1);
+            end < *last
+        });
     }
 
     /// Takes the next early event whose voter id has been assigned since it arrived.
@@ -150,6 +171,7 @@ impl Engine {
         }
         self.store.save_block(&self.ledger, &outcome, || self.gossip.export_anchors(frontier))?;
         self.consensus.start_block(self.ledger.roster().clone(), self.ledger.next_voter_id());
+        self.retry_refused_events();
         self.call_catch_up(CatchUp::handle_block);
         if let Some(certificate) = &outcome.certificate {
             self.confirm_handover(&certificate.checkpoint.change);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{Event, EventId, ForkProof, Instant, PeerId, VoterId};
+use huddle_types::{Event, EventId, ForkProof, Instant, Item, PeerId, VoterId};
 use rand::RngExt;
 
 use super::Gossip;
@@ -15,6 +15,7 @@ use crate::wire::{CompactEvent, Frame, FrameStatus, Repair, Section, WireError};
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many of the members that find a fork send both sides unasked, on average.
 const FORK_ANNOUNCER_COUNT: f64 = 6.0;
+const EXPOSURE_PAUSE_ROUND_TRIPS: u32 = 2;
 const SYMBOLS_PER_LAG_REPORT: f64 = 2.0;
 
 impl Gossip {
@@ -116,7 +117,8 @@ impl Gossip {
             let is_readable = self.coder.handle_repair(now, peer, repair, self.own_voter, &mut self.pool);
             self.statistics.unreadable_repairs += u64::from(!is_readable);
         }
-        let result = frame.sections.into_iter().try_for_each(|section| self.process_section(now, peer, section));
+        let results = frame.sections.into_iter().map(|section| self.process_section(now, peer, section));
+        let result = results.reduce(Result::and).unwrap_or(Ok(()));
         self.drain_outputs(now);
         result
     }
@@ -173,7 +175,13 @@ impl Gossip {
             }
             Section::Request(request) => self.process_request(now, peer, request),
             Section::Summary(summary) => self.process_summary(now, peer, &summary),
-            Section::CompactEvent(bytes) => self.pool.insert_compact(now, origin, self.pool.parse_compact(&bytes)?),
+            Section::CompactEvent(bytes) => {
+                let parsed = self.pool.parse_compact(&bytes);
+                if parsed.is_err() && self.pool.peers.is_trusted(peer) {
+                    self.pool.missing.unreadable_answer_at = now;
+                }
+                self.pool.insert_compact(now, origin, parsed?)
+            }
             Section::CitedSides(sides) => self.pool.handle_cited_sides(now, peer, sides),
             Section::Fork(headers) => self.pool.handle_fork(*headers),
             Section::Suspects(voters) => self.pool.peers.handle_accusation(peer, voters, self.pool.table.get_voters()),
@@ -254,6 +262,11 @@ impl Gossip {
             self.relay.push_event(now, &compact);
             self.add_coded_event(now, event.id(), compact, Confidence::Verified);
         }
+        for item in &event.body().payload.items {
+            if let Item::Expel(proof) = item {
+                self.pool.handle_fork(proof.headers);
+            }
+        }
         self.coder.release_symbols(now, event.id(), &mut self.pool);
         self.pacer.loss.record_verified_event(now, self.pool.peers.get_heard_at(event.id().voter), self.pool.period);
         let mut parents = event.body().parents.iter().map(|parent| parent.id);
@@ -274,6 +287,11 @@ impl Gossip {
             self.pool.forks.plan_announcements(&self.pool.table, own_voter, id.voter);
         }
         self.fork_proofs.push_back(proof);
+        // Colluders fork together. Voters that wait for all their exposures cite none of them, so no event is ambiguous.
+        let paused_until = now + EXPOSURE_PAUSE_ROUND_TRIPS * self.pacer.get_round_trip();
+        while self.unicast.is_none() && self.pacer.get_next_turn() < paused_until {
+            self.pacer.skip_turns(1);
+        }
         // A member without a vote cannot order the proof.
         if self.is_drawn(FORK_ANNOUNCER_COUNT) || self.own_voter.is_none() {
             self.responder.push_unrequested(now, &self.pool.table, id);

@@ -13,6 +13,11 @@ const PACED_TURN_COUNT: u32 = 8;
 const MAX_PROMPT_REQUESTERS: usize = 8;
 
 impl Gossip {
+    /// Makes [`Self::poll_event`] return the event `id` again, if it is held; of a fork, the side that came first.
+    pub fn redeliver_event(&mut self, id: EventId) {
+        self.events.extend(self.pool.table.get_records(id).iter().find_map(|record| record.event.clone()));
+    }
+
     pub(super) fn process_request(&mut self, now: Instant, peer: PeerId, mut request: Request) {
         if let Some(unicast) = &mut self.unicast {
             return unicast.handle_request(now, peer, &request, &self.pool);
@@ -62,6 +67,13 @@ impl Gossip {
         }
     }
 
+    /// Returns whether the next frames of `voter` show its later events, so that a false summary need not open gaps.
+    fn is_taking_turns(&self, now: Instant, voter: VoterId) -> bool {
+        let direct_at = self.pool.table.get_chain(voter).and_then(|chain| chain.direct_at);
+        self.is_active && Some(voter) == self.own_voter
+            || self.unicast.is_none() && direct_at.is_some_and(|at| now - at < 2 * self.pool.period)
+    }
+
     pub(super) fn process_summary(&mut self, now: Instant, peer: PeerId, summary: &Summary) {
         if self.unicast.is_none() {
             self.summary_heard_at = now;
@@ -74,8 +86,11 @@ impl Gossip {
                 for (voter, &sequence) in voters.into_iter().zip(&summary.sequences) {
                     if self.pool.table.get_chain(voter).is_some_and(|chain| sequence > chain.complete) {
                         self.pool.peers.record_lead(now, peer);
+                        self.pool.retry_first_incomplete(now, voter);
                     }
-                    self.pool.record_held_by_peer(now, EventId { voter, sequence }, Duration::ZERO);
+                    let chain = self.pool.table.get_chain(voter).filter(|_| self.is_taking_turns(now, voter));
+                    let last = EventId { voter, sequence: chain.map_or(sequence, |chain| sequence.min(chain.latest)) };
+                    self.pool.record_held_by_peer(now, last, Duration::ZERO);
                     // A peer may have finished the election with a forker's event that nobody cites.
                     if self.pool.forks.is_exposed(voter) && is_stalled {
                         self.pool.add_gaps(now, EventId { voter, sequence }, Duration::ZERO);

@@ -26,6 +26,11 @@ impl Backoff {
         now < self.ends_at
     }
 
+    /// Returns whether the chain was found broken, and has not been complete since.
+    pub fn has_started(&self) -> bool {
+        !self.duration.is_zero()
+    }
+
     fn start(&mut self, now: Instant) {
         if !self.is_active(now) {
             self.duration = (2 * self.duration).clamp(INITIAL_BACKOFF, MAX_BACKOFF);
@@ -65,15 +70,21 @@ impl Pool {
     /// Backs off from each voter whose first gap is unanswered and uncited. Call it only when ordering has advanced
     /// without that event.
     pub(super) fn back_off_broken_chains(&mut self, now: Instant) {
-        if self.is_lagging() {
-            return;
-        }
         let next_ids = self.table.iter_first_incomplete();
         let is_broken = |&id: &EventId| {
             self.missing.gaps.get(&id.into()).is_some_and(|gap| gap.request_count >= MIN_REQUEST_COUNT)
                 && self.list_citing_voters(id).is_empty()
         };
-        for EventId { voter, .. } in Vec::from_iter(next_ids.filter(is_broken)) {
+        let broken_voters = Vec::from_iter(next_ids.filter(is_broken).map(|id| id.voter));
+        // A dishonest third may break all its chains while a few honest ones wait for repair data.
+        let chains = self.table.get_voters().iter().filter_map(|voter| Some((voter, self.table.get_chain(*voter)?)));
+        let (broken, waiting): (Vec<_>, Vec<_>) = chains
+            .filter(|(_, chain)| chain.latest > chain.complete)
+            .partition(|(voter, chain)| chain.backoff.has_started() || broken_voters.contains(voter));
+        if 3 * broken.len().max(waiting.len()) >= self.table.get_voters().len() {
+            return;
+        }
+        for voter in broken_voters {
             self.table.get_chain_mut(voter).into_iter().for_each(|chain| chain.backoff.start(now));
             self.missing.gaps.retain(|hint, _| hint.id.voter != voter || !hint.hash_prefix.is_empty());
         }

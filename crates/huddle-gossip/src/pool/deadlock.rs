@@ -4,11 +4,14 @@
 //! anchor, the event can wait for its own descendant or for an event that nobody serves, and no gap remains to request.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use huddle_types::{EventId, Instant, VoterId};
 
 use super::Pool;
 use crate::wire::Detail;
+
+const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 impl Pool {
     /// Requests in explicit form each voter's first unverified event that is part of a cycle, or waits for an ordered one.
@@ -32,6 +35,31 @@ impl Pool {
             } else if !is_explicit && path.any(|awaited| awaited.voter == id.voter) {
                 self.missing.insert(now, now, id.into(), Detail::HashPrefixes);
             }
+        }
+    }
+
+    /// Requests with whole hashes the event `id`, which cites the ordered `parent`, and its successors that probably cite
+    /// ordered events too. A voter that nobody heard for a minute has hundreds, each of which would take a round trip.
+    pub(super) fn request_late_events(&mut self, now: Instant, id: EventId, parent: EventId) {
+        let get_chain = |voter| self.table.get_chain(voter);
+        let age = get_chain(parent.voter).map_or(0, |chain| chain.complete.saturating_sub(parent.sequence));
+        let successor_count = age.saturating_sub(self.get_max_gap()).min(self.get_max_gap());
+        let latest = get_chain(id.voter).map_or(0, |chain| chain.latest).max(id.sequence);
+        for sequence in id.sequence..=id.sequence.saturating_add(successor_count).min(latest) {
+            if self.table.get_records(EventId { sequence, ..id }).is_empty() {
+                self.missing.insert(now, now, EventId { sequence, ..id }.into(), Detail::Hashes);
+            }
+        }
+    }
+
+    /// Seeks again the parents of the first unverified event of `voter`, which a peer claims to hold. The search for them
+    /// may have been abandoned, or skipped during a backoff.
+    pub fn retry_first_incomplete(&mut self, now: Instant, voter: VoterId) {
+        let Some(chain) = self.table.get_chain(voter) else { return };
+        let id = EventId { voter, sequence: chain.complete.saturating_add(1) };
+        if self.orphans.get(id).iter().any(|orphan| now - orphan.received_at > RETRY_DELAY) {
+            let orphans = self.orphans.take(id);
+            self.resolve_orphans(now, orphans);
         }
     }
 

@@ -83,14 +83,13 @@ impl Forks {
 
     /// Lists the voters that claim to hold the event that `hint` names.
     pub fn list_holders(&self, hint: &ParentHint) -> Vec<VoterId> {
-        let is_match = |side: &ParentHint| {
-            side.id == hint.id && side.hash_prefix.iter().zip(&hint.hash_prefix).all(|(left, right)| left == right)
-        };
+        let prefix = &hint.hash_prefix[..hint.hash_prefix.len().min(ParentHint::PREFIX_BYTES)];
+        let is_match = |side: &ParentHint| side.id == hint.id && side.matches_hash(prefix);
         let holders = self.cited_sides.iter().filter(|(_, sides)| sides.iter().any(is_match));
         holders.map(|(&voter, _)| voter).filter(|&voter| !self.is_exposed(voter)).collect()
     }
 
-    /// Plans to list the events of the exposed `forker`, from just before its fork on, that `own_voter` has cited.
+    /// Plans to list the events of the exposed `forker`, from its fork on, that `own_voter` has cited.
     pub fn plan_announcements(&mut self, table: &Table, own_voter: VoterId, forker: VoterId) {
         let (Some(chain), Some((_, [fork, _]))) = (table.get_chain(own_voter), self.exposures.get(&forker)) else {
             return;
@@ -101,7 +100,7 @@ impl Forks {
             .map(|sequence| EventId { voter: own_voter, sequence });
         let events = ids.flat_map(|id| table.get_records(id)).filter_map(|record| record.event.as_ref());
         let is_ambiguous = |parent: &&EventRef| {
-            parent.id.voter == forker && parent.id.sequence.saturating_add(1) >= fork.header.id.sequence
+            parent.id.voter == forker && (parent.id >= fork.header.id || table.get_records(parent.id).len() > 1)
         };
         for parent in events.flat_map(|event| &event.body().parents).filter(is_ambiguous) {
             let side = ParentHint { id: parent.id, hash_prefix: parent.hash.0[..ParentHint::PREFIX_BYTES].to_vec() };

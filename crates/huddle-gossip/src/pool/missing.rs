@@ -25,6 +25,8 @@ pub(crate) struct Gap {
 #[derive(Default)]
 pub(crate) struct Missing {
     pub gaps: BTreeMap<ParentHint, Gap>,
+    /// When a retransmitted compact event last failed to parse, as one of an unknown epoch does.
+    pub unreadable_answer_at: Instant,
 }
 
 impl Missing {

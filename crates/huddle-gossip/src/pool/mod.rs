@@ -205,7 +205,7 @@ impl Pool {
     pub fn insert_trusted(&mut self, now: Instant, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
         let children = self.orphans.take_children(event.id());
         self.missing.remove_verified(event.id(), &event.hash().0);
-        self.table.insert_event(event, compact);
+        self.table.insert_event(event, compact, None);
         self.resolve_orphans(now, children);
     }
 
@@ -279,12 +279,13 @@ impl Pool {
         })
     }
 
-    /// Returns whether `orphan` has the signature, but not the bytes, of a verified event or of one that its sender sent
-    /// before. Another signature may be a fork, whose signer must stay audible until it is proven.
+    /// Returns whether `orphan` has the signature, but not the bytes, of an event that its sender sent before.
+    /// Another signature may be a fork, whose signer must stay audible until it is proven.
     fn has_other_encoding(&self, orphan: &Orphan) -> bool {
         let unverified = self.orphans.get(orphan.id).iter().chain(&self.mismatched);
         let earlier = unverified.filter(|held| (held.id, held.origin) == (orphan.id, orphan.origin));
-        let verified = self.table.get_records(orphan.id).iter().map(|record| &record.compact);
+        let records = self.table.get_records(orphan.id).iter();
+        let verified = records.filter(|record| record.origin == Some(orphan.origin)).map(|record| &record.compact);
         let mut encodings = verified.chain(earlier.map(|held| &held.compact)).flatten();
         encodings
             .any(|bytes| bytes.ends_with(&orphan.event.get_signature().0) && Some(bytes) != orphan.compact.as_ref())
@@ -319,7 +320,8 @@ impl Pool {
             }
         }
         if let Origin::Creator(peer) = origin {
-            self.peers.bind_voter(now, peer, id.voter);
+            let get_key = |voter| self.table.get_chain(voter).and_then(|chain| chain.key);
+            self.peers.bind_voter(now, peer, id.voter, |previous| get_key(previous) == get_key(id.voter));
         }
         if let Some(chain) = self.table.get_chain_mut(id.voter) {
             if let Origin::Creator(peer) = origin {
@@ -338,8 +340,22 @@ impl Pool {
         let derived = (!matches!(origin, Origin::Creator(_))).then(|| self.table.derive_encoding(&event));
         let compact = derived.flatten().or(compact);
         let event = Arc::new(event);
-        self.table.insert_event(event.clone(), compact.clone());
+        self.table.insert_event(event.clone(), compact.clone(), Some(origin));
         self.outputs.push_back(PoolOutput::Verified { event, compact });
+        if matches!(origin, Origin::Retransmission(_)) {
+            self.continue_long_replay(now, id);
+        }
+    }
+
+    /// Seeks the next events of a long chain if `id` was the last one sought. An idle group seldom names them again.
+    fn continue_long_replay(&mut self, now: Instant, id: EventId) {
+        let next_limit = id.sequence.saturating_add(self.get_max_gap());
+        let Some(chain) = self.table.get_chain_mut(id.voter) else { return };
+        if chain.unsought.start == id.sequence && chain.complete >= id.sequence {
+            let sequence = next_limit.min(chain.unsought.end);
+            chain.unsought.start = sequence;
+            self.add_gaps(now, EventId { sequence, ..id }, Duration::ZERO);
+        }
     }
 
     fn wait_for_parents(&mut self, now: Instant, mut orphan: Orphan, parents: Vec<ParentHint>) {
@@ -357,7 +373,7 @@ impl Pool {
                 }
                 // Peers may have pruned an ordered parent, and it is not needed except for its hash.
                 if self.is_ordered(parent.id) && !self.is_ordered(id) && self.table.get_records(id).is_empty() {
-                    self.missing.insert(now, now, id.into(), Detail::Hashes);
+                    self.request_late_events(now, id, parent.id);
                 }
                 self.request_event(now, parent);
             }
@@ -476,6 +492,7 @@ impl Pool {
         let first_sequence = chain.complete.saturating_add(1);
         if last.sequence > limit && !self.forks.is_exposed(last.voter) {
             self.record_far_ahead_voter(now, last.voter);
+            self.table.get_chain_mut(last.voter).into_iter().for_each(|chain| chain.unsought = limit..last.sequence);
         }
         for sequence in first_sequence..=last.sequence.min(limit) {
             let id = EventId { sequence, ..last };

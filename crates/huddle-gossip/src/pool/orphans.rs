@@ -86,11 +86,16 @@ impl Orphans {
     /// Removes and returns the orphans that wait for `parent`, with any others of the same ids.
     pub fn take_children(&mut self, parent: EventId) -> Vec<Orphan> {
         let ids = self.children.remove(&parent).unwrap_or_default();
-        let children: Vec<Orphan> = ids.iter().filter_map(|id| self.orphans.remove(id)).flatten().collect();
-        for child in &children {
-            self.byte_counts.entry(child.origin.get_peer()).and_modify(|byte_count| *byte_count -= child.byte_count);
+        ids.into_iter().flat_map(|id| self.take(id)).collect()
+    }
+
+    /// Removes and returns the orphans with this `id`.
+    pub fn take(&mut self, id: EventId) -> Vec<Orphan> {
+        let orphans = self.orphans.remove(&id).unwrap_or_default();
+        for orphan in &orphans {
+            self.byte_counts.entry(orphan.origin.get_peer()).and_modify(|byte_count| *byte_count -= orphan.byte_count);
         }
-        children
+        orphans
     }
 
     pub fn remove_expired(&mut self, now: Instant) {

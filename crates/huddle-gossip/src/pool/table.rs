@@ -1,5 +1,6 @@
 //! The verified events that this node can cite, expand compact events against, and serve.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use huddle_types::{
 };
 use rustc_hash::FxHashMap;
 
+use super::Origin;
 use super::backoff::Backoff;
 use crate::wire::{CompactEvent, CompactTimestamp, EpochTable, ParentHint, Summary};
 
@@ -43,6 +45,8 @@ pub(crate) struct Record {
     pub event: Option<Arc<Event>>,
     /// The creator's compact encoding, if the event arrived in it.
     pub compact: Option<Arc<[u8]>>,
+    /// How the event arrived. Unless its creator sent it, `compact` may name another epoch than the creator did.
+    pub origin: Option<Origin>,
 }
 
 /// One voter's progress.
@@ -66,6 +70,8 @@ pub(crate) struct Chain {
     pub first_fresh: Option<FreshEvent>,
     /// When a peer last named an event of this voter that is too far ahead to replay.
     pub far_ahead_at: Option<Instant>,
+    /// From the last sequence that was sought then, to the one that the peer named.
+    pub unsought: Range<Sequence>,
     pub backoff: Backoff,
 }
 
@@ -162,7 +168,7 @@ impl Table {
     pub fn has_backlog(&self) -> bool {
         let chains = self.get_voters().iter().filter_map(|&voter| self.get_chain(voter));
         let weights = chains.map(|chain| match chain.latest.saturating_sub(chain.complete) {
-            2.. => 2,
+            2.. if !chain.backoff.has_started() => 2,
             _ => -i32::from(chain.direct_at.is_some()),
         });
         weights.sum::<i32>() > 0
@@ -252,7 +258,7 @@ impl Table {
         true
     }
 
-    pub fn insert_event(&mut self, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
+    pub fn insert_event(&mut self, event: Arc<Event>, compact: Option<Arc<[u8]>>, origin: Option<Origin>) {
         let body = event.body();
         let mut clock = VectorClock::default();
         for parent in &body.parents {
@@ -263,7 +269,7 @@ impl Table {
             }
         }
         let (id, hash, timestamp_ms) = (body.id, event.hash(), body.timestamp_ms);
-        self.insert_record(id, Record { hash, timestamp_ms, clock, event: Some(event), compact });
+        self.insert_record(id, Record { hash, timestamp_ms, clock, event: Some(event), compact, origin });
     }
 
     pub fn insert_record(&mut self, id: EventId, mut record: Record) {

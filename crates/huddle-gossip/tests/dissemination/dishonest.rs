@@ -5,7 +5,7 @@ use std::sync::Arc;
 use huddle_consensus::Consensus;
 use huddle_gossip::wire::{CompactEvent, CompactTimestamp, Detail, ExplicitEvent, Frame, Section};
 use huddle_radio::{RadioConfig, RadioFault};
-use huddle_types::{Event, EventBody, EventId, PeerId, VoterId};
+use huddle_types::{Event, EventBody, EventId, OrderingState, PeerId, Roster, VoterId};
 
 use crate::network::{GROUP, Network};
 use crate::{SECOND, assert_convergence, start_network};
@@ -111,6 +111,62 @@ fn a_voter_that_keeps_sending_a_second_encoding_is_muted() {
 }
 
 #[test]
+fn a_relay_that_alters_the_epoch_of_events_does_not_get_their_creator_muted() {
+    let mut network = start_network_with_withholder(4);
+    let next_roster = Roster { epoch: 1, ..network.roster.clone() };
+    network.members[1].gossip.add_next_roster(&next_roster);
+    for _ in 0..8 {
+        let original = build_next_frame(&mut network);
+        let gossip = &mut network.members[1].gossip;
+        let event = CompactEvent::parse(&mut &original[1..], gossip.get_epochs()).unwrap();
+        let altered = CompactEvent { epoch: next_roster.epoch.into(), ..event }.encode(gossip.get_epochs()).unwrap();
+        let relayed = Frame { sections: vec![Section::CompactEvent(altered)], ..Frame::default() };
+        gossip.handle_frame(network.now, PeerId(2), &relayed.encode(gossip.get_epochs()));
+        assert!(gossip.poll_event().is_some());
+        gossip.handle_frame(network.now, PeerId(0), &original);
+        assert!(!gossip.is_peer_muted(network.now, PeerId(0)));
+    }
+}
+
+#[test]
+fn a_voter_stays_a_neighbor_under_its_id_of_the_previous_epoch() {
+    let mut network = start_network_with_withholder(4);
+    let mut next_roster = Roster { epoch: 1, ..network.roster.clone() };
+    next_roster.voters[0].id = VoterId(4);
+    next_roster.voters.rotate_left(1);
+    let [replaced, observer, ..] = &mut network.members[..] else { unreachable!() };
+    replaced.gossip.set_roster(network.now, &next_roster, Some(VoterId(4)));
+    observer.gossip.add_next_roster(&next_roster);
+    let id = EventId { voter: VoterId(4), sequence: 1 };
+    let body = EventBody { id, parents: Vec::new(), ..replaced.last_event.as_ref().unwrap().body().clone() };
+    let event = replaced.gossip.encode_event(&Event::sign(&GROUP, body, &replaced.key));
+    let frame = Frame { event, ..Frame::default() }.encode(replaced.gossip.get_epochs());
+    observer.gossip.handle_frame(network.now, PeerId(0), &frame);
+    for voter in [0, 4].map(VoterId) {
+        assert_eq!(observer.gossip.find_neighbor(voter), Some((PeerId(0), network.now)));
+    }
+}
+
+#[test]
+fn false_summaries_cause_few_requests() {
+    let count_requests = |tamper| {
+        let mut network = start_network(16, RadioConfig { loss: 0.0, bitrate_bps: 150_000, ..RadioConfig::default() });
+        network.members[..5].iter_mut().for_each(|member| member.tamper = tamper);
+        network.run_for(30 * SECOND);
+        network.sum_statistic(|counters| counters.sent_requests)
+    };
+    let inflate_summaries: fn(&mut Frame) = |frame| {
+        for section in &mut frame.sections {
+            if let Section::Summary(summary) = section {
+                summary.sequences.iter_mut().for_each(|sequence| *sequence += 20);
+            }
+        }
+    };
+    let [honest_count, attacked_count] = [None, Some(inflate_summaries)].map(count_requests);
+    assert!(attacked_count <= honest_count, "{attacked_count} > {honest_count}");
+}
+
+#[test]
 fn a_citation_of_another_side_of_an_ordered_event_exposes_the_forker() {
     let mut network = start_network_with_withholder(7);
     network.members[1].is_creating = false;
@@ -157,6 +213,51 @@ fn a_member_that_has_verified_no_event_adopts_the_suspects_of_the_group() {
     assert_eq!(after.decoder_resets, before.decoder_resets);
 }
 
+/// Restores member 0 from `state`, and asserts that it reaches the present frontier.
+fn assert_following_after_restore(network: &mut Network, state: OrderingState, anchors: &[u8]) {
+    let next_voter_id = VoterId(network.members.len() as u32);
+    let member = &mut network.members[0];
+    member.gossip.restore(network.now, &network.roster, None, &state.frontier, anchors);
+    member.consensus = Consensus::new(GROUP, network.roster.clone(), next_voter_id, state);
+    let expected = network.members[1].consensus.state().frontier.clone();
+    network.run_for(10 * SECOND);
+    let frontier = &network.members[0].consensus.state().frontier;
+    assert!(frontier.iter().all(|(voter, sequence)| *sequence >= expected[voter]), "{frontier:?} {expected:?}");
+}
+
+#[test]
+fn a_member_that_restores_gets_the_live_events_of_an_epoch_that_it_does_not_know() {
+    let mut network = start_network(7, RadioConfig::default());
+    network.members[0].is_creating = false;
+    network.run_for(SECOND);
+    let state = network.members[1].consensus.state().clone();
+    network.run_for(SECOND / 2);
+    network.roster.epoch += 1;
+    for member in &mut network.members {
+        member.gossip.set_roster(network.now, &network.roster, Some(member.voter));
+    }
+    assert_following_after_restore(&mut network, state, &[]);
+}
+
+#[test]
+fn a_long_chain_whose_parents_are_pruned_reaches_an_idle_group() {
+    let mut network = start_network_with_withholder(7);
+    for _ in 0..400 {
+        network.run_for(SECOND / 10);
+        network.members[0].create_event(network.now);
+    }
+    network.members.iter_mut().for_each(|member| member.is_creating = false);
+    network.run_for(SECOND);
+    for member in &mut network.members {
+        member.gossip.prune(&member.consensus.state().frontier);
+        member.tamper = None;
+    }
+    network.run_for(40 * SECOND);
+    let last_event = network.members[0].last_event.clone().unwrap();
+    network.members[1].gossip.request_event(network.now, last_event.to_ref());
+    assert_eq!(network.members[1].gossip.poll_event(), Some(last_event));
+}
+
 #[test]
 fn a_member_that_restores_with_false_anchors_follows_the_group() {
     const MEMBER_COUNT: u32 = 40;
@@ -168,13 +269,7 @@ fn a_member_that_restores_with_false_anchors_follows_the_group() {
     // The last bytes describe the ancestry of the anchors.
     anchors.iter_mut().rev().step_by(41).take(8).for_each(|byte| *byte ^= 1);
     network.run_for(SECOND);
-    let member = &mut network.members[0];
-    member.gossip.restore(network.now, &network.roster, None, &state.frontier, &anchors);
-    member.consensus = Consensus::new(GROUP, network.roster.clone(), VoterId(MEMBER_COUNT), state);
-    let expected = network.members[1].consensus.state().frontier.clone();
-    network.run_for(10 * SECOND);
-    let frontier = &network.members[0].consensus.state().frontier;
-    assert!(frontier.iter().all(|(voter, sequence)| *sequence >= expected[voter]), "{frontier:?} {expected:?}");
+    assert_following_after_restore(&mut network, state, &anchors);
     assert!(network.members[0].gossip.get_statistics().rejected_events > 0, "the anchors must have been false");
 }
 
