@@ -26,7 +26,9 @@ impl Engine {
     /// Asks a voter to carry what this node cannot order by itself, if that is due.
     pub(super) fn request_carrier(&mut self) {
         // After a pause or an outage a node cannot create events until it has caught up, but its nonces still hold.
-        if !self.recovery.is_ready || self.get_signing_voter().is_some() && !self.catch_up.needs_checkpoint() {
+        let can_order =
+            self.get_signing_voter().is_some() && !self.catch_up.needs_checkpoint() && !self.watchdog.is_overdue;
+        if !self.recovery.is_ready || can_order {
             return;
         }
         let revival = self.lifecycle.revival.clone();

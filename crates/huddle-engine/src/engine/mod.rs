@@ -23,6 +23,7 @@ mod start;
 mod statements;
 mod submissions;
 mod tickets;
+mod watchdog;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -91,6 +92,7 @@ pub struct Engine {
     recovery: recovery::Recovery,
     replacement: replacement::Replacement,
     report: report::Report,
+    watchdog: watchdog::Watchdog,
 
     fault: Option<Fault>,
     /// Whether an input has arrived since the last [`Self::advance`].
@@ -201,6 +203,7 @@ impl Engine {
         self.run_catch_up()?;
         self.update_readiness();
         self.update_replacement();
+        self.watch_own_events();
         if !self.commits.is_running() {
             self.run_signing_steps()?;
             self.sync_if_due()?;

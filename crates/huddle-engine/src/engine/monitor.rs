@@ -105,6 +105,12 @@ impl Engine {
         }
     }
 
+    /// Returns how many of the missing voters a quorum needs.
+    pub(super) fn count_needed_voters(&self, now: Instant) -> usize {
+        let roster = &self.report.roster;
+        (roster.get_quorum() + self.list_missing_voters(now).len()).saturating_sub(roster.voters.len())
+    }
+
     /// Returns the voters that this node has not heard recently.
     pub(super) fn list_missing_voters(&self, now: Instant) -> Vec<&Voter> {
         let voters = &self.report.roster.voters;

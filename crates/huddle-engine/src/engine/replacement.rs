@@ -55,7 +55,7 @@ impl Replacement {
 impl Engine {
     /// Returns whether this node should queue a `Resume` although it has a voter id.
     pub(super) fn is_replacement_due(&self) -> bool {
-        self.replacement.stage == Stage::Due && !self.is_stored_id_needed()
+        self.replacement.stage == Stage::Due && !self.is_stored_id_needed() || self.watchdog.is_chain_broken
     }
 
     /// Returns whether the voters that have not restarted are fewer than a quorum. One address speaks for one voter.

@@ -147,6 +147,7 @@ impl Engine {
             order: Default::default(),
             recovery: Default::default(),
             replacement: Default::default(),
+            watchdog: Default::default(),
             fault: None,
             has_input: false,
             deadline: None,
