@@ -30,6 +30,8 @@ pub(super) struct Lifecycle {
     pub barrier: Option<(SubmissionIndex, EventId)>,
     host_deadline: Option<Instant>,
     sleep_deadline: Option<Instant>,
+    /// Whether this node was allowed to submit entries when it fell asleep.
+    was_ready: bool,
     pub handover: Handover,
     /// The number of missing voters, while ordering is stalled.
     missing_count: Option<usize>,
@@ -45,6 +47,7 @@ impl Default for Lifecycle {
             barrier: None,
             host_deadline: None,
             sleep_deadline: None,
+            was_ready: false,
             handover: Handover::default(),
             missing_count: None,
         }
@@ -98,6 +101,8 @@ impl Engine {
         if self.lifecycle.phase == Phase::Asleep {
             self.skip_buffered_datagrams();
             self.start_recovery();
+            // Its nonces still hold, as after a pause, so a voter can carry its entries while it catches up.
+            self.recovery.is_ready = self.lifecycle.was_ready && self.creator.voter.is_none();
         }
         self.update_phase();
         self.check_not_halted()
@@ -198,7 +203,7 @@ impl Engine {
                     && (self.creator.voter.is_none() || membership.is_retiring || self.is_replacement_due())
             }),
         };
-        if is_needed && !self.gossip.is_following(self.now) {
+        if is_needed && (self.is_returning() || !self.gossip.is_following(self.now)) {
             // It would not notice its admission in time, and the group would have to suspend it again.
             self.lifecycle.outbox_retry_at = Some(self.now + self.gossip.get_period());
             self.set_deadline(self.lifecycle.outbox_retry_at);
@@ -243,10 +248,12 @@ impl Engine {
         let phase = self.compute_phase();
         let is_stalled = !self.ledger.is_closed() && self.check_timer(self.progress.get_stall_time());
         let missing_count = is_stalled.then(|| self.list_missing_voters(self.now).len());
+        if phase == Phase::Asleep && self.lifecycle.phase != Phase::Asleep {
+            self.lifecycle.was_ready = std::mem::take(&mut self.recovery.is_ready);
+        }
         if (phase, missing_count) != (self.lifecycle.phase, self.lifecycle.missing_count) {
             tracing::debug!(?phase, missing_count, "status changed");
             (self.lifecycle.phase, self.lifecycle.missing_count) = (phase, missing_count);
-            self.recovery.is_ready &= phase != Phase::Asleep;
             self.notifications.push_back(Notification::StatusChanged);
         }
     }
