@@ -45,6 +45,11 @@ impl BlockBuilder {
         self.remaining_slots.front().map(|&voter| (self.stage, voter))
     }
 
+    /// Returns the slot after that of [`Self::get_next_slot`], if both are in the primary election.
+    pub fn get_following_slot(&self) -> Option<VoterIndex> {
+        self.remaining_slots.get(1).copied().filter(|_| self.stage == Stage::Primary)
+    }
+
     /// Releases the next slot, whose candidates in `famous` were elected, and returns its events in order.
     pub fn release_slot(&mut self, dag: &Dag, famous: &[VertexId]) -> Vec<Arc<Event>> {
         let Some(voter) = self.remaining_slots.pop_front() else { return Vec::new() };

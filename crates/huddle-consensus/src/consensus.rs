@@ -8,7 +8,7 @@ use crate::admission::Admission;
 use crate::block::BlockBuilder;
 use crate::creation::{self, Tips};
 use crate::dag::{Dag, FORKED};
-use crate::election::Election;
+use crate::election::{Decision, Election, PASSING_VOTER_COUNT};
 use crate::forks::ForkDetector;
 use crate::incomplete::IncompleteEvents;
 use crate::rounds::Rounds;
@@ -48,6 +48,8 @@ pub struct Statistics {
     pub unanimous_slot_count: u64,
     /// Slots decided by a quorum of certified commitments, in three message phases.
     pub certified_slot_count: u64,
+    /// Slots that either kind of commitments decided to be empty.
+    pub passed_slot_count: u64,
     /// Slots decided by the witnesses' votes.
     pub voted_slot_count: u64,
     /// Voted slots that took at least one coin round.
@@ -57,8 +59,9 @@ pub struct Statistics {
 }
 
 impl Statistics {
-    fn count_slot(&mut self, stage: Stage, rule: Rule) {
-        match rule {
+    fn count_slot(&mut self, stage: Stage, decision: &Decision) {
+        self.passed_slot_count += u64::from(decision.famous.is_empty() && !matches!(decision.rule, Rule::Votes(_)));
+        match decision.rule {
             Rule::UnanimousCommitments => self.unanimous_slot_count += 1,
             Rule::CertifiedCommitments => self.certified_slot_count += 1,
             Rule::Votes(round) => {
@@ -88,6 +91,7 @@ pub struct Consensus {
     admission: Admission,
     forks: ForkDetector,
     statistics: Statistics,
+    passing_voter_count: usize,
 }
 
 impl Consensus {
@@ -106,9 +110,16 @@ impl Consensus {
             incomplete: IncompleteEvents::default(),
             forks: ForkDetector::new(group),
             statistics: Statistics::default(),
+            passing_voter_count: PASSING_VOTER_COUNT,
         };
         consensus.start_block(roster, next_voter_id);
         consensus
+    }
+
+    /// Lets tests pass slots in small rosters. Nodes with different values can order differently.
+    #[doc(hidden)]
+    pub fn set_passing_voter_count(&mut self, passing_voter_count: usize) {
+        self.passing_voter_count = passing_voter_count;
     }
 
     /// Starts the next block, with `roster` and `next_voter_id` as in [`Self::new`].
@@ -231,12 +242,19 @@ impl Consensus {
     pub fn poll_output(&mut self) -> Option<Output> {
         let block = self.block.as_mut().filter(|_| !self.is_slot_undecided)?;
         while let Some((stage, voter)) = block.get_next_slot() {
-            let election = Election { dag: &self.dag, rounds: &self.rounds, stage, voter };
+            let election = Election {
+                dag: &self.dag,
+                rounds: &self.rounds,
+                stage,
+                voter,
+                next_voter: block.get_following_slot(),
+                passing_voter_count: self.passing_voter_count,
+            };
             let Some(decision) = election.decide_slot() else {
                 self.is_slot_undecided = true;
                 return None;
             };
-            self.statistics.count_slot(stage, decision.rule);
+            self.statistics.count_slot(stage, &decision);
             let events = block.release_slot(&self.dag, &decision.famous);
             events.iter().for_each(|event| self.forks.record_ordered(event.signed_header()));
             if !events.is_empty() {

@@ -2,10 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use crate::dag::{ABSENT, Dag, Position, VertexId};
+use crate::dag::{Dag, Position, VertexId};
 use crate::rounds::{CertifiedWitnesses, Round, Rounds};
 use crate::voter_set::{VoterIndex, VoterSet};
 use crate::voting::{Rule, Stage, Tally, VotingRules};
+
+/// On a shared channel this many turns outlast the repair of a lost event. A smaller roster passes no slot: it votes
+/// about as quickly without. The value affects only latency (`journal/early-release.md`).
+pub(crate) const PASSING_VOTER_COUNT: usize = 36;
+
+/// The only famous candidate of a slot, or `None` for an empty slot.
+type Outcome = Option<VertexId>;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Decision {
@@ -19,6 +26,9 @@ pub(crate) struct Election<'a> {
     pub rounds: &'a Rounds,
     pub stage: Stage,
     pub voter: VoterIndex,
+    /// The voter of the next slot. `None` for the last slot, and in the fallback election, which passes no slot.
+    pub next_voter: Option<VoterIndex>,
+    pub passing_voter_count: usize,
 }
 
 impl Election<'_> {
@@ -33,22 +43,24 @@ impl Election<'_> {
 
     fn decide_by_commitments(&self) -> Option<Decision> {
         let Self { dag, voter, .. } = *self;
-        let (committed_count, certified_count) = self.rounds.get_commitment_counts(voter);
-        let mut rule = self.get_rules().check_commitments(committed_count, certified_count)?;
         // A certified event's self-parent is certified, so the first one is a candidate.
-        let candidate = dag.iter_voter(voter).find(|&id| dag.is_certified(id))?;
-        if !dag.forkers().is_empty() {
-            rule = self.recount_commitments(candidate)?;
-        }
-        Some(Decision { famous: vec![candidate], rule })
+        let candidate = dag.iter_voter(voter).find(|&id| dag.is_certified(id));
+        let outcomes = [candidate.map(|id| (Some(id), voter)), self.next_voter.map(|next_voter| (None, next_voter))];
+        // Counting is worthwhile only once enough voters have seen the candidate, or the one that passes it.
+        outcomes.into_iter().flatten().find_map(|(outcome, seen_voter)| {
+            let (observer_count, certified_count) = self.rounds.get_commitment_bounds(seen_voter);
+            self.get_rules().check_commitments(observer_count, certified_count)?;
+            Some(Decision { famous: Vec::from_iter(outcome), rule: self.count_commitments(outcome)? })
+        })
     }
 
-    /// Checks the commitments to `candidate`, counting each voter once.
-    fn recount_commitments(&self, candidate: VertexId) -> Option<Rule> {
+    /// Checks the commitments to `outcome`, counting each voter once.
+    fn count_commitments(&self, outcome: Outcome) -> Option<Rule> {
         let dag = self.dag;
         let (mut committed, mut certified) = (VoterSet::default(), VoterSet::default());
-        for observer in dag.get_vertex(candidate).observers.iter() {
-            for commitment in dag.iter_voter(observer).filter(|&id| self.is_commitment(id, candidate)) {
+        let is_commitment = |&id: &VertexId| self.rounds.can_commit(dag, id) && self.find_vote(id) == Some(outcome);
+        for observer in 0..dag.scope().voter_count() {
+            for commitment in dag.iter_voter(observer).filter(is_commitment) {
                 committed.insert(observer);
                 if dag.is_certified(commitment) {
                     certified.insert(observer);
@@ -61,20 +73,23 @@ impl Election<'_> {
         self.get_rules().check_commitments(committed.len(), certified.len())
     }
 
-    /// Returns whether `id` makes the round-1 witness on its self-chain vote yes on `candidate`.
-    fn is_commitment(&self, id: VertexId, candidate: VertexId) -> bool {
-        self.find_seen_candidate(id) == Some(candidate) && self.rounds.can_commit(self.dag, id)
+    /// Finds the outcome that the first self-ancestor of `id` to see a candidate or to pass the slot has fixed.
+    fn find_vote(&self, id: VertexId) -> Option<Outcome> {
+        std::iter::successors(Some(id), |&id| self.dag.get_self_parent(id))
+            .filter_map(|id| Some(self.find_seen_candidate(id)).filter(|seen| seen.is_some() || self.has_passed(id)))
+            .last()
     }
 
     fn find_seen_candidate(&self, observer: VertexId) -> Option<VertexId> {
         self.rounds.find_witness(self.dag, self.dag.get_latest_seen(observer, self.voter)?, 0)
     }
 
-    /// Finds the only candidate that any self-ancestor of `witness` sees.
-    fn find_supported_candidate(&self, witness: VertexId) -> Option<VertexId> {
-        std::iter::successors(Some(witness), |&id| self.dag.get_self_parent(id))
-            .take_while(|&id| self.dag.get_clock(id)[self.voter] != ABSENT)
-            .find_map(|id| self.find_seen_candidate(id))
+    /// Returns whether `id` shows that the next slot's voter has reached so many voters that this slot is overdue.
+    fn has_passed(&self, id: VertexId) -> bool {
+        let Self { dag, next_voter: Some(next_voter), .. } = *self else { return false };
+        let sees_next_voter = |&id: &VertexId| dag.get_latest_seen(id, next_voter).is_some();
+        let latest_seen = (0..dag.scope().voter_count()).filter_map(|voter| dag.get_latest_seen(id, voter));
+        sees_next_voter(&id) && latest_seen.filter(sees_next_voter).count() >= self.passing_voter_count
     }
 
     fn decide_by_votes(&self) -> Option<Decision> {
@@ -82,7 +97,7 @@ impl Election<'_> {
         let (_, mut last_round) = self.decide_candidate(VoterSet::default())?;
         let mut supporters: BTreeMap<Position, VoterSet> = BTreeMap::new();
         for witness in self.rounds.get_certified_quorum(self.dag, 1)?.iter() {
-            if let Some(candidate) = self.find_supported_candidate(witness) {
+            if let Some(candidate) = self.find_vote(witness).flatten() {
                 supporters.entry(candidate.position).or_default().insert(witness.voter);
             }
         }

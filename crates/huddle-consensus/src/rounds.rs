@@ -106,9 +106,8 @@ impl Rounds {
         dag.get_self_parent(id).is_none_or(|self_parent| self.get_round(self_parent) == 0)
     }
 
-    /// Returns how many voters have a commitment to the candidate of `voter`, and how many have a certified one.
-    /// If the DAG has a fork, both are only upper bounds.
-    pub fn get_commitment_counts(&self, voter: VoterIndex) -> (usize, usize) {
+    /// Returns upper bounds on how many voters have a commitment to the candidate of `voter`, and a certified one.
+    pub fn get_commitment_bounds(&self, voter: VoterIndex) -> (usize, usize) {
         (self.commitment_counts[voter].into(), self.certified_commitment_counts[voter].into())
     }
 

@@ -21,6 +21,13 @@ const MAX_SEQUENCE_DISTANCE: i64 = 8;
 /// Each block corrects an offset by its error divided by this.
 const SMOOTHING_DIVISOR: i64 = 4;
 
+/// An event that is later by more than this follows a skipped turn. Old parents can only make an event look early.
+const MAX_SMOOTHED_ERROR: i64 = PERIOD * 5 / 8;
+
+/// Offsets are relative to their median. A lower one belongs to a voter that lags and so cites old parents. The time of
+/// its next event is unknown, so it ranks as late.
+const MIN_PLAUSIBLE_OFFSET: i64 = -PERIOD * 7 / 8;
+
 fn list_offsets(scope: &Scope, state: &OrderingState) -> Vec<Option<i64>> {
     scope.voter_ids.iter().map(|id| state.turn_offsets.get(id).map(|&offset| i64::from(offset))).collect()
 }
@@ -30,7 +37,10 @@ fn list_offsets(scope: &Scope, state: &OrderingState) -> Vec<Option<i64>> {
 /// A voter has no slot if it has no offset, or if its candidate is expected after another voter's second event. Its
 /// events are then ordered as ancestors of other candidates, or in the next block.
 pub(crate) fn compute_slot_order(scope: &Scope, state: &OrderingState) -> Vec<VoterIndex> {
-    let offsets = list_offsets(scope, state);
+    let mut offsets = list_offsets(scope, state);
+    for offset in offsets.iter_mut().flatten().filter(|offset| **offset < MIN_PLAUSIBLE_OFFSET) {
+        *offset = PERIOD - *offset;
+    }
     let mut slots: Vec<VoterIndex> = (0..scope.voter_count()).collect();
     slots.sort_by_key(|&voter| offsets[voter].unwrap_or(i64::MAX));
     let sorted_offsets: Vec<i64> = slots.iter().filter_map(|&voter| offsets[voter]).collect();
@@ -89,7 +99,9 @@ pub(crate) fn estimate_turn_offsets(
     for (voter, predicted, parent_time) in samples {
         let observed = parent_time.map(|time| time + delay).or(predicted).unwrap_or(PERIOD);
         let predicted = predicted.unwrap_or(observed);
-        offsets[voter] = Some(predicted + (observed - predicted) / SMOOTHING_DIVISOR);
+        let error = observed - predicted;
+        offsets[voter] =
+            Some(if error > MAX_SMOOTHED_ERROR { observed } else { predicted + error / SMOOTHING_DIVISOR });
     }
     for voter in empty_slots.iter() {
         offsets[voter] = None;

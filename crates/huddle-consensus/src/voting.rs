@@ -21,9 +21,9 @@ pub(crate) enum Stage {
 /// The rule that decided a slot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Rule {
-    /// Every voter has committed to the candidate.
+    /// Every voter has committed to the outcome.
     UnanimousCommitments,
-    /// A quorum's commitments to the candidate are certified.
+    /// A quorum's commitments to the outcome are certified.
     CertifiedCommitments,
     /// Every candidate has a quorum of equal certified votes, in this round or an earlier one.
     Votes(Round),
@@ -73,8 +73,8 @@ impl VotingRules {
         self.find_quorum_vote(tally).filter(|_| !is_next_round_special)
     }
 
-    /// Returns the rule by which a candidate is its voter's only famous one, given the number of voters that have a
-    /// commitment to it and the number that have a certified one.
+    /// Returns the rule that decides a slot, given the number of voters that have a commitment to one outcome
+    /// and the number that have a certified one.
     ///
     /// Under either rule, fewer than half a quorum can vote otherwise in round 1 (lemma 4).
     pub fn check_commitments(self, committed_count: usize, certified_count: usize) -> Option<Rule> {

@@ -157,11 +157,12 @@ fn assert_resumes_from_each_block(network: &Network, mut membership: Membership,
     }
 }
 
-fn check_seed(seed: u64, coverage: &mut Coverage) {
+fn check_seed(seed: u64, passes_slots: bool, coverage: &mut Coverage) {
     let rng = &mut Rng::seed_from_u64(seed);
     let splits_votes = seed.is_multiple_of(4);
     let voter_count = if splits_votes || rng.random_bool(0.3) { 4 } else { rng.random_range(1..=10) };
-    let membership = build_membership(voter_count, rng);
+    let mut membership = build_membership(voter_count, rng);
+    membership.passing_voter_count = passes_slots.then(|| rng.random_range(1..=voter_count));
     let mut network = Network::new(&membership);
     if splits_votes {
         run_vote_splitting_schedule(&mut network, rng);
@@ -178,6 +179,10 @@ fn check_seed(seed: u64, coverage: &mut Coverage) {
     }
     assert_resumes_from_each_block(&network, membership, &expected, rng);
     network.members.iter_mut().for_each(|member| check_node(&mut member.node, coverage));
+    if passes_slots {
+        let mut statistics = network.members.iter().map(|member| member.node.consensus.statistics());
+        coverage.record_case("run with a passed slot", statistics.any(|statistics| statistics.passed_slot_count > 0));
+    }
 }
 
 fn check_node(node: &mut Node, coverage: &mut Coverage) {
@@ -194,20 +199,29 @@ fn check_node(node: &mut Node, coverage: &mut Coverage) {
 }
 
 /// `HUDDLE_SEEDS=FIRST..END` selects other seeds.
-#[test]
-fn outputs_match_the_literal_implementation() {
+fn check_seeds(passes_slots: bool) {
     let seeds = std::env::var("HUDDLE_SEEDS").unwrap_or("0..400".to_owned());
     let (first, end) = seeds.split_once("..").expect("HUDDLE_SEEDS must have the form FIRST..END");
     let mut coverage = Coverage::default();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
-        check_seed(seed, &mut coverage);
+        check_seed(seed, passes_slots, &mut coverage);
     }
     coverage.assert_all_occurred();
+}
+
+#[test]
+fn outputs_match_the_literal_implementation() {
+    check_seeds(false);
+}
+
+#[test]
+fn outputs_match_the_literal_implementation_when_slots_are_passed() {
+    check_seeds(true);
 }
 
 /// One member is a block behind, and the deciding event of that block is beyond a forker's quota.
 #[test]
 fn limits_rise_at_a_node_that_is_one_roster_behind() {
-    check_seed(5434, &mut Coverage::default());
+    check_seed(5434, false, &mut Coverage::default());
 }

@@ -32,6 +32,14 @@ struct LiveDag {
     vertices: Vec<Vertex>,
     voters: Vec<VoterId>,
     quorum: usize,
+    passing_voter_count: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    voter: VoterId,
+    next_voter: Option<VoterId>,
+    is_fallback: bool,
 }
 
 impl LiveDag {
@@ -40,7 +48,12 @@ impl LiveDag {
         let voters: Vec<VoterId> = membership.voters.iter().copied().map(VoterId).collect();
         let is_live =
             |id: EventId| voters.contains(&id.voter) && id.sequence > *state.frontier.get(&id.voter).unwrap_or(&0);
-        let mut dag = Self { vertices: Vec::new(), quorum: 2 * voters.len() / 3 + 1, voters: voters.clone() };
+        let mut dag = Self {
+            vertices: Vec::new(),
+            quorum: 2 * voters.len() / 3 + 1,
+            voters: voters.clone(),
+            passing_voter_count: membership.passing_voter_count.unwrap_or(36),
+        };
         let mut indices: BTreeMap<EventRef, Index> = BTreeMap::new();
         for event in events.iter().filter(|event| is_live(event.id())) {
             let parents: Option<Vec<Index>> = (event.body().parents.iter())
@@ -74,10 +87,9 @@ impl LiveDag {
         self.vertices[index].seen = self.compute_seen(index);
         if self_parent.is_some() {
             let witnesses = self.list_witnesses(self.vertices[index].round).into_iter();
-            let latest_seen: BTreeMap<VoterId, Index> =
-                self.vertices[index].seen.iter().map(|&seen| (self.vertices[seen].voter, seen)).collect();
+            let latest_seen = self.list_latest_seen(index);
             let strongly_seen: Vec<Index> =
-                witnesses.filter(|&witness| self.is_seen_by_quorum(witness, latest_seen.values().copied())).collect();
+                witnesses.filter(|&witness| self.is_seen_by_quorum(witness, latest_seen.iter().copied())).collect();
             if self.count_voters(strongly_seen.iter().copied()) >= self.quorum {
                 self.vertices[index].round += 1;
                 self.vertices[index].strongly_seen = Some(strongly_seen);
@@ -91,6 +103,11 @@ impl LiveDag {
         let ancestor_ids = ancestors.iter().map(|&index| self.vertices[index].event.id());
         let forkers: BTreeSet<VoterId> = ancestor_ids.filter(|&id| !ids.insert(id)).map(|id| id.voter).collect();
         ancestors.iter().copied().filter(|&index| !forkers.contains(&self.vertices[index].voter)).collect()
+    }
+
+    fn list_latest_seen(&self, observer: Index) -> Vec<Index> {
+        let seen = self.vertices[observer].seen.iter().map(|&seen| (self.vertices[seen].voter, seen));
+        BTreeMap::from_iter(seen).into_values().collect()
     }
 
     fn get_max_dishonest_count(&self) -> usize {
@@ -117,8 +134,25 @@ impl LiveDag {
         self.list_vertices(|vertex| vertex.round == round && vertex.strongly_seen.is_some())
     }
 
+    fn sees_voter(&self, observer: Index, voter: VoterId) -> bool {
+        self.vertices[observer].seen.iter().any(|&seen| self.vertices[seen].voter == voter)
+    }
+
+    fn passes_slot(&self, index: Index, slot: Slot) -> bool {
+        let Some(next_voter) = slot.next_voter.filter(|_| !slot.is_fallback) else { return false };
+        let observers = self.list_latest_seen(index).into_iter().filter(|&seen| self.sees_voter(seen, next_voter));
+        self.sees_voter(index, next_voter) && observers.count() >= self.passing_voter_count
+    }
+
+    /// Returns the first self-ancestor of `index` that sees a candidate of `slot` or passes it.
+    fn find_commitment(&self, index: Index, slot: Slot) -> Option<&Vertex> {
+        let mut self_ancestors = self.vertices[index].self_ancestors.iter().copied();
+        let first = self_ancestors.find(|&each| self.sees_voter(each, slot.voter) || self.passes_slot(each, slot))?;
+        Some(&self.vertices[first])
+    }
+
     /// Decides by votes whether `candidate`, which need not be in the DAG, is famous.
-    fn decide_candidate(&self, candidate: Index, is_fallback: bool) -> Option<bool> {
+    fn decide_candidate(&self, candidate: Index, slot @ Slot { is_fallback, .. }: Slot) -> Option<bool> {
         let mut votes: BTreeMap<Index, bool> = BTreeMap::new();
         let mut decisions = BTreeSet::new();
         for round in 1..=self.vertices.iter().map(|vertex| vertex.round).max()? {
@@ -128,7 +162,7 @@ impl LiveDag {
                 let count_votes =
                     |vote: bool| witness.strongly_seen.iter().flatten().filter(|&seen| votes[seen] == vote).count();
                 let vote = if round == 1 {
-                    witness.self_ancestors.iter().any(|&ancestor| self.vertices[ancestor].seen.contains(&candidate))
+                    self.find_commitment(index, slot).is_some_and(|commitment| commitment.seen.contains(&candidate))
                 } else if round == 2 && is_fallback {
                     count_votes(true) > 0
                 } else if round % COIN_PERIOD == 0
@@ -152,30 +186,38 @@ impl LiveDag {
         decisions.pop_first()
     }
 
-    fn is_decided_by_commitments(&self, candidate: Index) -> bool {
-        let commitments = self.list_vertices(|vertex| {
-            vertex.seen.contains(&candidate) && vertex.self_parent.is_none_or(|parent| self.vertices[parent].round == 0)
+    /// `outcome` is the famous candidate, or `None` for an empty slot.
+    fn is_decided_by_commitments(&self, outcome: Option<Index>, slot: Slot) -> bool {
+        let mut commitments =
+            self.list_vertices(|vertex| vertex.self_parent.is_none_or(|parent| self.vertices[parent].round == 0));
+        commitments.retain(|&index| {
+            self.find_commitment(index, slot).is_some_and(|first| {
+                first.seen.iter().copied().find(|&seen| self.vertices[seen].voter == slot.voter) == outcome
+            })
         });
         self.is_certified_quorum(commitments.iter().copied())
             || self.count_voters(commitments.into_iter()) == self.voters.len()
     }
 
-    fn decide_slot(&self, voter: VoterId, is_fallback: bool, coverage: &mut Coverage) -> Option<Vec<Index>> {
-        let candidates = self.list_vertices(|vertex| vertex.voter == voter && vertex.self_parent.is_none());
+    fn decide_slot(&self, slot: Slot, coverage: &mut Coverage) -> Option<Vec<Index>> {
+        let candidates = self.list_vertices(|vertex| vertex.voter == slot.voter && vertex.self_parent.is_none());
         let unknown_candidate = self.vertices.len();
         let decisions: Option<Vec<Option<Index>>> = (candidates.iter().chain([&unknown_candidate]))
-            .map(|&candidate| Some(self.decide_candidate(candidate, is_fallback)?.then_some(candidate)))
+            .map(|&candidate| Some(self.decide_candidate(candidate, slot)?.then_some(candidate)))
             .collect();
         let voted: Option<Vec<Index>> = decisions.map(|famous| famous.into_iter().flatten().collect());
-        let early: Vec<Index> =
-            candidates.iter().copied().filter(|&index| !is_fallback && self.is_decided_by_commitments(index)).collect();
-        if early.is_empty() {
-            return voted;
-        }
+        let outcomes = candidates.iter().copied().map(Some).chain([None]);
+        let mut decided =
+            outcomes.filter(|&outcome| !slot.is_fallback && self.is_decided_by_commitments(outcome, slot));
+        let Some(early) = decided.next().map(Vec::from_iter) else { return voted };
+        assert_eq!(decided.next(), None, "commitments decide two outcomes");
         if let Some(voted) = voted {
             assert_eq!(early, voted, "commitments and votes decide differently");
             coverage.record_case("early decision confirmed by votes", true);
             coverage.record_case("early decision between forked candidates confirmed by votes", candidates.len() > 1);
+            if early.is_empty() {
+                coverage.record_case("passed slot confirmed by votes", true);
+            }
         }
         Some(early)
     }
@@ -183,13 +225,15 @@ impl LiveDag {
     fn compute_slot_order(&self, state: &OrderingState) -> Vec<VoterId> {
         let (mut slots, inactive): (Vec<VoterId>, Vec<VoterId>) =
             self.voters.iter().partition(|voter| state.turn_offsets.contains_key(voter));
-        slots.sort_by_key(|voter| (state.turn_offsets[voter], *voter));
+        let get_offset = |voter: &VoterId| match state.turn_offsets[voter] {
+            offset @ ..-896 => 1024 - offset,
+            offset => offset,
+        };
+        slots.sort_by_key(|voter| (get_offset(voter), *voter));
         if slots.len() < self.quorum {
             return [slots, inactive].concat();
         }
-        while slots.len() > self.quorum
-            && state.turn_offsets[&slots[slots.len() - 1]] > state.turn_offsets[&slots[0]] + 1024
-        {
+        while slots.len() > self.quorum && get_offset(&slots[slots.len() - 1]) > get_offset(&slots[0]) + 1024 {
             slots.pop();
         }
         slots
@@ -204,8 +248,9 @@ impl LiveDag {
     ) -> Option<OrderingState> {
         let (mut famous, mut released) = (BTreeSet::new(), BTreeSet::new());
         for (is_fallback, slots) in [(false, self.compute_slot_order(state)), (true, self.voters.clone())] {
-            for &slot in &slots {
-                famous.extend(self.decide_slot(slot, is_fallback, coverage)?);
+            for (rank, &slot) in slots.iter().enumerate() {
+                let next_voter = slots.get(rank + 1).copied();
+                famous.extend(self.decide_slot(Slot { voter: slot, next_voter, is_fallback }, coverage)?);
                 let ancestors = famous.iter().flat_map(|&index| &self.vertices[index].ancestors);
                 let mut part: Vec<&Vertex> =
                     ancestors.filter(|&&index| released.insert(index)).map(|&index| &self.vertices[index]).collect();
@@ -272,6 +317,9 @@ pub fn compute_outputs(
     coverage: &mut Coverage,
 ) -> Vec<Output> {
     coverage.record_case("early decision confirmed by votes", false);
+    if membership.passing_voter_count.is_some() {
+        coverage.record_case("passed slot confirmed by votes", false);
+    }
     let (mut state, mut outputs) = (OrderingState::default(), Vec::new());
     while let Some(next_state) = LiveDag::new(events, &membership, &state).order_block(&state, &mut outputs, coverage) {
         state = next_state;

@@ -36,6 +36,8 @@ pub struct Membership {
     pub block_count: usize,
     /// Runs after each block, with the state after that block.
     pub change_roster: fn(&mut Self, &OrderingState),
+    /// Overrides the number of voters that it takes to pass a slot.
+    pub passing_voter_count: Option<usize>,
 }
 
 impl Membership {
@@ -46,6 +48,7 @@ impl Membership {
             next_voter_id: voter_count,
             block_count: 0,
             change_roster: |_, _| {},
+            passing_voter_count: None,
         }
     }
 
@@ -76,7 +79,10 @@ impl Node {
     }
 
     pub fn from_state(membership: Membership, state: OrderingState) -> Self {
-        let consensus = Consensus::new(GROUP, membership.build_roster(), VoterId(membership.next_voter_id), state);
+        let mut consensus = Consensus::new(GROUP, membership.build_roster(), VoterId(membership.next_voter_id), state);
+        if let Some(count) = membership.passing_voter_count {
+            consensus.set_passing_voter_count(count);
+        }
         Self { consensus, membership, outputs: Vec::new(), last_own_event: None }
     }
 

@@ -155,6 +155,7 @@ impl Engine {
         let slots = json!({
             "unanimous": slots.unanimous_slot_count,
             "certified": slots.certified_slot_count,
+            "passed": slots.passed_slot_count,
             "voted": slots.voted_slot_count,
         });
         flatten_counters("consensus_slots", &slots, &mut counters);
