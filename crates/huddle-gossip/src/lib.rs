@@ -15,6 +15,7 @@ mod pool;
 mod repair_rate;
 mod requester;
 mod responder;
+mod rotation;
 mod statistics;
 mod subscription;
 mod unicast;

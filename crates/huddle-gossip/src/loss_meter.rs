@@ -74,7 +74,9 @@ impl LossMeter {
         period: Duration,
         voter_count: u32,
     ) {
-        if last_heard_at >= self.outage_ended_at && is_in_range(now, Some(last_heard_at), period) {
+        // After a pause of this process, the socket's old frames directly precede new ones.
+        let is_plausible = f64::from(lost_count) <= 2.0 * (now - last_heard_at).div_duration_f64(period);
+        if is_plausible && last_heard_at >= self.outage_ended_at && is_in_range(now, Some(last_heard_at), period) {
             let lost_count = lost_count.min(RANGE_TIMEOUT_PERIODS);
             self.excess_count += f64::from(lost_count) - self.lost_count / (self.event_count - self.lost_count);
             let lost_time = (period / voter_count).mul_f64(self.excess_count.max(0.0) / MIN_LOST_FRACTION);

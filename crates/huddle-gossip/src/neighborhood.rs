@@ -2,7 +2,6 @@
 //!
 //! Reports are unsigned. Each result here is either a quantile that a dishonest third cannot set, or has a bounded cost.
 
-use std::f64::consts::{PI, TAU};
 use std::time::Duration;
 
 use huddle_link::PeerTable;
@@ -14,8 +13,6 @@ use crate::wire::{Feedback, FrameStatus};
 const MIN_NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(4);
 /// Feedback comes every few turns, and some of it is lost.
 const FEEDBACK_TIMEOUT_FACTOR: u32 = 2;
-/// Higher harmonics need a more precise estimate of the link delay.
-const HARMONIC_COUNT: u32 = 3;
 const LISTENING_PERIODS: u32 = 8;
 /// The mean size of a turn is taken over about this many turns.
 const TURN_SAMPLE_COUNT: f64 = 100.0;
@@ -135,16 +132,6 @@ impl Neighborhood {
         let lower_bound = sizes.iter().map(|size| size.min(limit)).sum::<f64>() / sizes.len().max(min_count) as f64;
         let mean = sizes.iter().sum::<f64>() / sizes.len() as f64;
         (lower_bound, (sizes.len() >= min_count && mean > 0.0).then_some(mean))
-    }
-
-    /// Returns the fraction of a period by which a voter whose frames arrive at `arrival` should delay its turns, to spread
-    /// the voters evenly. It cancels the lowest harmonics of their density, which keeps their order.
-    pub fn compute_phase_error(&self, now: Instant, arrival: Instant) -> f64 {
-        let turn_times = self.iter_speakers(now, 3 * self.period).filter_map(|neighbor| neighbor.turn_at);
-        let angles = turn_times.map(|time| TAU * (arrival - time).div_duration_f64(self.period));
-        let harmonics =
-            |angle: f64| (1..=HARMONIC_COUNT).map(f64::from).map(move |order| (order * angle).sin() / order);
-        angles.flat_map(harmonics).sum::<f64>() / (PI * self.voter_count as f64)
     }
 
     pub fn iter_needs(&self, now: Instant) -> impl Iterator<Item = Need> {

@@ -3,7 +3,9 @@
 //! Every voter speaks once per period at a phase of its own, so the order of speakers is stable, which early release
 //! relies on. Voters derive the same period and repair rate from each other's [`Feedback`].
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use huddle_types::{ChannelEstimate, EventId, Instant, VoterId};
@@ -11,7 +13,9 @@ use huddle_types::{ChannelEstimate, EventId, Instant, VoterId};
 use crate::coding::RepairPlan;
 use crate::loss_meter::LossMeter;
 use crate::neighborhood::Neighborhood;
+use crate::pool::Table;
 use crate::repair_rate::{RepairDemand, RepairRate};
+use crate::rotation::{Boost, compute_phase_error};
 use crate::unicast::UnicastPace;
 use crate::wire::{Feedback, Repair};
 
@@ -32,17 +36,22 @@ const MAX_UNICAST_PERIOD: Duration = Duration::from_secs(60);
 const SHARE_TOLERANCE: f64 = 1.05;
 /// The least and the most of its share that the group uses until feedback has adapted the period. The channel still has
 /// room at the most, and the signatures of a checkpoint do not change the period, which would reorder the speakers.
-const MIN_TURN_LOAD: f64 = 0.82;
+const MIN_TURN_LOAD: f64 = 0.86;
 const MAX_TURN_LOAD: f64 = 1.25;
 /// A long period follows a change in frame size within about this time.
 const ADAPTATION_TIME: Duration = Duration::from_secs(5);
+/// Unless the load has been outside this range for longer than a burst lasts, the period adapts slowly. That spreads the
+/// cost of a checkpoint or a replay over many turns.
+const USUAL_TURN_LOADS: Range<f64> = 0.92..1.04;
+const MAX_BURST_TIME: Duration = Duration::from_secs(4);
+const SLOW_ADAPTATION_FACTOR: f64 = 4.0;
 /// Over several hops a voter's feedback mostly repeats the period that it uses. That averages the period over the whole
 /// group; otherwise one end would create events faster than the other can relay them.
 const MULTI_HOP_OWN_WEIGHT: f64 = 0.15;
 /// The part of its phase error that a voter corrects per turn.
-const PHASE_GAIN: f64 = 0.15;
+const PHASE_GAIN: f64 = 0.3;
 /// A round trip is two link delays and the wait for the next turn.
-const DELAY_PER_ROUND_TRIP: f64 = 0.45;
+const DELAY_PER_ROUND_TRIP: f64 = 0.46;
 const TURNS_PER_FEEDBACK: u32 = 8;
 const MIN_LISTENER_FEEDBACK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SYMBOLS_PER_TURN: f64 = 12.0;
@@ -65,6 +74,8 @@ pub(crate) struct Pacer {
     mean_turn_bytes: f64,
     /// Whether the period follows the latest turns. Feedback takes many turns, and would miss a surge of entries.
     is_feedback_stale: bool,
+    /// On which side of [`USUAL_TURN_LOADS`] the period from feedback leaves the latest turns, and since when.
+    load_deviation: (Ordering, Instant),
     round_trip: Duration,
     round_trip_samples: VecDeque<Duration>,
     /// The own events that no other voter has cited yet.
@@ -75,6 +86,7 @@ pub(crate) struct Pacer {
     feedback_checked_at: Instant,
     repair_rate: RepairRate,
     repair_credit: f64,
+    boost: Boost,
 }
 
 impl Pacer {
@@ -93,6 +105,7 @@ impl Pacer {
             event_count: 0,
             mean_turn_bytes: INITIAL_FRAME_BYTES + channel.frame_overhead_bytes,
             is_feedback_stale: false,
+            load_deviation: (Ordering::Equal, now),
             round_trip: INITIAL_ROUND_TRIP,
             round_trip_samples: VecDeque::new(),
             uncited: VecDeque::new(),
@@ -102,6 +115,7 @@ impl Pacer {
             feedback_checked_at: now,
             repair_rate: RepairRate::default(),
             repair_credit: phase[1],
+            boost: Boost::default(),
         };
         pacer.update_rates(now);
         pacer
@@ -196,7 +210,7 @@ impl Pacer {
         if self.is_multi_hop(now) {
             self.turn_bytes *= f64::from(self.voter_count) / f64::from((event_count + 1).max(self.voter_count / 2));
         }
-        let weight = if is_stale { 0.5 } else { self.period.div_duration_f64(ADAPTATION_TIME).clamp(0.0625, 0.5) };
+        let weight = self.get_turn_weight(now);
         if let Some(pace) = &mut self.unicast {
             pace.start_turn(now, weight, self.voter_count);
         } else if self.turn_bytes > 0.0 {
@@ -206,18 +220,33 @@ impl Pacer {
         self.turn_bytes = 0.0;
         self.update_rates(now);
         self.skip_past_turns(now);
-        self.spread_phase(now);
         self.turn_count = (self.turn_count + 1) % TURNS_PER_FEEDBACK;
         self.last_turn_at = now;
         (is_stale || self.period > ADAPTATION_TIME / 8 || self.turn_count == 2 || self.is_multi_hop(now))
             .then(|| self.get_own_feedback(now))
     }
 
-    /// Moves the next turn away from a crowd of others. Turns crowd whenever the period grows, and then queue.
-    fn spread_phase(&mut self, now: Instant) {
+    /// Returns the weight of the latest turn in the mean size of this voter's turns.
+    fn get_turn_weight(&self, now: Instant) -> f64 {
+        let weight = self.period.div_duration_f64(ADAPTATION_TIME).clamp(0.0625, 0.5);
+        let (deviation, since) = self.load_deviation;
+        if self.is_feedback_stale && deviation == Ordering::Less {
+            0.5
+        } else if self.unicast.is_some() || self.is_multi_hop(now) {
+            weight
+        } else if deviation == Ordering::Equal || now - since < MAX_BURST_TIME {
+            weight / SLOW_ADAPTATION_FACTOR
+        } else {
+            weight.max(0.125)
+        }
+    }
+
+    /// Moves the next turn toward the position of `own_voter` in the rotation.
+    pub fn align_phase(&mut self, now: Instant, table: &Table, own_voter: VoterId) {
         // With a shorter period the link delay is not known well enough.
         if self.period > self.round_trip / 2 && self.unicast.is_none() {
-            let error = self.neighborhood.compute_phase_error(now, now + self.round_trip.mul_f64(DELAY_PER_ROUND_TRIP));
+            let arrival = now + self.round_trip.mul_f64(DELAY_PER_ROUND_TRIP);
+            let error = compute_phase_error(table, own_voter, arrival, self.period);
             let shift = self.period.mul_f64(PHASE_GAIN * error.abs());
             self.next_turn = if error > 0.0 {
                 self.next_turn + shift
@@ -253,6 +282,19 @@ impl Pacer {
                 samples.sort_unstable();
                 self.round_trip = samples[samples.len() / 2].min(samples[0].mul_f64(MAX_JITTER_FACTOR)).max(MIN_PERIOD);
             }
+        }
+    }
+
+    /// Records that `active_count` other voters have lately created events.
+    pub fn record_active_count(&mut self, now: Instant, active_count: usize) {
+        // On other channels the voters would disagree on who is silent, and so on the period.
+        let is_common_view = self.get_window() == self.get_base_window() && !self.is_multi_hop(now);
+        let has_silent_voter = self.unicast.is_none() && is_common_view && active_count + 1 < self.voter_count as usize;
+        if self.boost.update_speedup(now, has_silent_voter) && self.next_turn > now {
+            // All voters rescale their wait at about the same time, which keeps their order.
+            let remaining_fraction = (self.next_turn - now).div_duration_f64(self.period);
+            self.update_rates(now);
+            self.set_phase(now, remaining_fraction);
         }
     }
 
@@ -313,13 +355,20 @@ impl Pacer {
         // The turns in range say little about the load of several hops.
         let (min_bytes, max_bytes) =
             if self.is_multi_hop(now) { (0.0, None) } else { self.neighborhood.compute_turn_bytes(now) };
-        let max_period = max_bytes.map_or(MAX_PERIOD, |bytes| get_period(bytes / MIN_TURN_LOAD));
-        let load_period = busy_period.min(max_period).max(get_period(min_bytes / MAX_TURN_LOAD));
+        let limit_period = |loads: Range<f64>| {
+            let max_period = max_bytes.map_or(MAX_PERIOD, |bytes| get_period(bytes / loads.start));
+            busy_period.min(max_period).max(get_period(min_bytes / loads.end))
+        };
+        let load_period = limit_period(MIN_TURN_LOAD..MAX_TURN_LOAD);
+        let deviation = limit_period(USUAL_TURN_LOADS).cmp(&busy_period);
+        if deviation != self.load_deviation.0 {
+            self.load_deviation = (deviation, now);
+        }
         self.is_feedback_stale =
             self.unicast.is_none() && load_period != busy_period && load_period.max(busy_period) > min_period;
         self.period = match &self.unicast {
             Some(pace) => busy_period.max(min_period).max(pace.get_min_period()).clamp(MIN_PERIOD, MAX_UNICAST_PERIOD),
-            None => load_period.max(min_period).clamp(MIN_PERIOD, MAX_PERIOD),
+            None => load_period.mul_f64(self.boost.get_period_factor()).max(min_period).clamp(MIN_PERIOD, MAX_PERIOD),
         };
 
         let losses = sort_and_clamp(reports().map(Feedback::get_loss));

@@ -26,7 +26,9 @@ const HIDDEN_FRACTION: f64 = 0.55;
 const ASSUMED_DELIVERY: f64 = 0.8;
 /// A receiver that lacks more events takes longer to collect their equations.
 const WINDOW_EVENTS_PER_NEEDED_RATIO: f64 = 56.0;
-const MIN_WINDOW_EVENTS: f64 = 22.0;
+const BASE_WINDOW_EVENTS: f64 = 12.0;
+/// At low loss symbols are rare, and a shorter window would hold too few of them.
+const MIN_WINDOW_EVENTS: f64 = 28.0;
 const MAX_WINDOW_EVENTS: f64 = 480.0;
 /// Fades vary in length, so the window is a multiple of the common fade.
 const WINDOW_PER_FADE: f64 = 3.0;
@@ -85,8 +87,8 @@ impl RepairRate {
         let event_interval = demand.period / demand.voter_count;
         let max_window = Frame::MAX_LAG.min(event_interval.mul_f64(MAX_WINDOW_EVENTS));
         let get_window = |loss: f64| {
-            let window =
-                event_interval.mul_f64(MIN_WINDOW_EVENTS + WINDOW_EVENTS_PER_NEEDED_RATIO * compute_needed_ratio(loss));
+            let event_count = BASE_WINDOW_EVENTS + WINDOW_EVENTS_PER_NEEDED_RATIO * compute_needed_ratio(loss);
+            let window = event_interval.mul_f64(event_count.max(MIN_WINDOW_EVENTS));
             window.max(demand.round_trip.mul_f64(WINDOW_PER_ROUND_TRIP)).min(max_window)
         };
         // Repair data lengthens the period, and its lack costs a round trip.

@@ -26,11 +26,8 @@ impl Coder {
             max_lead = max_lead.max(known_lead + 1).max(expected_lead as u32);
             runs.push(run);
         }
-        Coverage::new(
-            table.epoch.into(),
-            (max_lead.ilog2() + if now < self.irregular_until { 4 } else { 2 }).min(u8::BITS),
-            runs,
-        )
+        let spare_bits = if now < self.irregular_until { 4 } else { max_lead.min(2) };
+        Coverage::new(table.epoch.into(), (max_lead.ilog2() + spare_bits).min(u8::BITS), runs)
     }
 
     /// Builds repair symbols that together take at most `max_bytes`, or one symbol if none fits.

@@ -170,6 +170,7 @@ impl Gossip {
         match section {
             Section::Feedback(feedback) => {
                 let active_count = self.pool.table.count_active_voters(now.saturating_sub(3 * self.pool.period));
+                self.pacer.record_active_count(now, active_count);
                 self.pacer.neighborhood.record_feedback(now, peer, feedback, active_count);
                 self.pacer.record_feedback(now, self.pool.peers.get_voter(peer), feedback);
             }

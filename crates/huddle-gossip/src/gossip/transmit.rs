@@ -121,6 +121,9 @@ impl Gossip {
         let mut answer_bytes = None;
         if is_turn {
             feedback = self.pacer.start_turn(now);
+            if let Some(voter) = self.own_voter {
+                self.pacer.align_phase(now, &self.pool.table, voter);
+            }
             let is_due = now < self.responder.paced_until && self.budget.get_answer_time() <= now;
             answer_bytes = is_due.then_some(PACED_ANSWER_BYTES);
         } else if self.get_response_time().is_some_and(|due| due <= now) {

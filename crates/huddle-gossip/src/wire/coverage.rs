@@ -2,6 +2,7 @@
 
 use huddle_types::{EventId, Sequence, VoterId, codec};
 
+use super::omission::Omission;
 use super::{EpochTable, EpochTag, Reader, WireError, Writer, expand_sequence};
 
 const WIDTH_BITS: u32 = 3;
@@ -67,8 +68,10 @@ impl Coverage {
         writer.write_bits(WIDTH_BITS, self.sequence_bits - 1);
         writer.write_bits(CHECKSUM_BITS, self.checksum);
         let mut runs = self.runs.iter().peekable();
-        for &voter in epochs.get_voters(self.epoch).unwrap_or_default() {
-            let run = runs.next_if(|run| run.voter == voter);
+        let voters = epochs.get_voters(self.epoch).unwrap_or_default();
+        let fields = Vec::from_iter(voters.iter().map(|&voter| runs.next_if(|run| run.voter == voter)));
+        let omission = Omission::write(writer, &Vec::from_iter(fields.iter().map(Option::is_some)));
+        for (_, run) in fields.into_iter().enumerate().filter(|&(index, _)| !omission.contains(index)) {
             let length = run.map_or(0, |run| run.length);
             writer.write_flag(length == max_length);
             if length < max_length {
@@ -90,7 +93,8 @@ impl Coverage {
         let checksum = reader.read_bits(CHECKSUM_BITS)?;
         let voters = epochs.get_voters(epoch)?;
         let mut runs = Vec::with_capacity(voters.len());
-        for &voter in voters {
+        let omission = Omission::read(reader, voters.len())?;
+        for (_, &voter) in voters.iter().enumerate().filter(|&(index, _)| !omission.contains(index)) {
             let length = if reader.read_flag()? {
                 max_length
             } else {

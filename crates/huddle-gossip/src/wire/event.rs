@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use huddle_types::{Event, EventBody, EventId, Payload, Signature, TimestampMs, VoterId, codec};
 use serde::{Deserialize, Serialize};
 
+use super::omission::Omission;
 use super::payload::{encode_payload, parse_payload};
 use super::{EpochTable, EpochTag, Reader, WireError, Writer};
 
@@ -121,8 +122,10 @@ impl CompactEvent {
         let has_skips = self.parents.iter().any(|&(_, skipped_count)| skipped_count > 0);
         writer.write_flag(has_skips);
         let mut parents = self.parents.iter().peekable();
-        for voter in voters.iter().filter(|&&voter| voter != self.voter) {
-            let parent = parents.next_if(|(parent_voter, _)| parent_voter == voter);
+        let others = voters.iter().filter(|&&voter| voter != self.voter);
+        let fields = Vec::from_iter(others.map(|voter| parents.next_if(|(parent_voter, _)| parent_voter == voter)));
+        let omission = Omission::write(writer, &Vec::from_iter(fields.iter().map(Option::is_some)));
+        for (_, parent) in fields.into_iter().enumerate().filter(|&(index, _)| !omission.contains(index)) {
             writer.write_flag(parent.is_some());
             if let Some(&(_, skipped_count)) = parent.filter(|_| has_skips) {
                 writer.write_gamma(skipped_count);
@@ -144,8 +147,9 @@ impl CompactEvent {
         let has_payload = reader.read_flag()?;
         let has_skips = reader.read_flag()?;
         let mut parents = Vec::with_capacity(voters.len());
-        for &other in voters.iter().filter(|&&other| other != voter) {
-            if reader.read_flag()? {
+        let omission = Omission::read(&mut reader, voters.len() - 1)?;
+        for (index, &other) in voters.iter().filter(|&&other| other != voter).enumerate() {
+            if !omission.contains(index) && reader.read_flag()? {
                 parents.push((other, if has_skips { reader.read_gamma()? } else { 0 }));
             }
         }

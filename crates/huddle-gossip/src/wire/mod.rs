@@ -4,6 +4,7 @@ mod bits;
 mod coverage;
 mod event;
 mod frame;
+mod omission;
 mod payload;
 
 use huddle_types::{Epoch, VoterId, codec};
