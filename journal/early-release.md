@@ -64,17 +64,34 @@ In the fading runs, the limit on uncertified own events made voters with stale v
 about 140, 70 and 55 slots in 105 s needed the voted rule; p99 was too noisy to rank them. A higher limit also means more
 events to fetch when a partition heals. The limit is now 8 at 80 voters, as a compromise that was not measured by itself.
 
+## Lagging voters
+
+A voter that returns from a short pause cites old parents, which gave it an offset of up to -8 periods. It then had the first
+slot, only a quorum of slots remained, and the smoothed offset took eight blocks to recover. Ranking such offsets last, and
+adopting a late jump at once, took p99 from 1,677 to 979 ms on 38 s of peak load with three absences of 2.5 to 4.8 s. The two
+parts were not measured separately. With 5% collisions they gave 1,813 against 1,898 ms, and on 40 s of the fading radio 8,054
+against 6,755. Each is one simulation.
+
+## Passing a slot
+
+Each silent departure put 5 to 50 transfers above 1 s, in all 0.8% of `peak.toml`. The votes that reject an absent candidate
+come four phases after the block's start, wherever its slot is. A round-1 vote may be any function of the voter's chain, so
+it can turn to no as soon as the slot is overdue. Simulated p99 in ms, by how many voters must have seen the next slot:
+
+| Case | Over a third | Over half | Never |
+| --- | --- | --- | --- |
+| 80 members, 12 killed in 30 s | 894 | 915 | 1,044 |
+| 80 members, 5% collisions | 2,359 | 2,145 | 1,880 |
+| 20 members | 449 | 488 | 452 |
+| 5 members | 1,401 | 885 | 373 |
+
+An event that is late by about the deadline splits the votes, which costs more than waiting would. In a small group an
+ordinary loss does that, hence a fixed threshold of 36 voters. A collided event that is repeated a period later does it too.
+
+Not built: passing after a count of later events. A node that lacks the candidate still sees all events of the next link
+delay, so the count would have to depend on the radio.
+
 ## What is left
-
-`huddle-bench sim` on the peak scenario, 120 s, seed 1, gave p50 707 ms and p99 980 ms from submission.
-
-| Submitted | Transfers | p50 | p99 | Above 980 ms |
-| --- | --- | --- | --- | --- |
-| In the second around a departure | 1,197 | 760 | 1175 | 119 |
-| In the next 5 s, until the suspension | 4,975 | 731 | 977 | 46 |
-| At other times | 11,936 | 692 | 923 | 16 |
-
-So churn costs about 60 ms at p99, mostly through the one empty slot of a voter that has just left without notice.
 
 Not built: a two-phase rule with a quorum of commitments. It would show that a candidate is famous under `d = 2`, but not that
 its unseen twin is not, so positions could still change. A two-phase rule that tolerates one missing voter holds only for some

@@ -88,7 +88,7 @@ The slot (`6b9c98b`) was the wrong guess, and was reverted: `dishonest.toml` had
 Returning members also reported 30 to 44% loss for frames that they could not read, and each raised the period by a tenth
 for 10 s. The meter now starts again after a restore.
 
-## An open regression on real processes
+## A regression on real processes
 
 `peak.toml` shortened to 45 s, alternately on an idle 32-core machine, seeds 301 to 303:
 
@@ -97,5 +97,42 @@ for 10 s. The meter now starts again after a restore.
 | `5f53954` | 771, 781, 735 | 1,018, 1,077, 945 | 265 |
 | `b7f4195` | 796, 816, 796 | 1,289, 1,348, 1,355 | 214 |
 
-The range is not bisected; asynchronous commits are the first suspect. No run had a violation or a pending transfer. Both
-commits reported `converged=false` at seeds 302 and 303, for a cause that was not checked.
+Wrong guesses: slow commits (p99.9 was 14 ms), and batched reception (the simulator with `group.poll_interval_ms=17` and
+`group.sync_ms=2` gave 1,009 against 948 ms). Tracing each event's creation showed that over 1% of the turns had no event. When a
+turn fell due during a commit, the frames that the commit released consumed it. The simulator's commits have a constant
+duration, which the engine predicts and avoids. The fix alone took real processes from 1,319 and 1,230 to 986 ms on seed 302.
+
+## Turns in roster order, and fewer bytes
+
+`sim scenarios/steady.toml`, 25 s, seed 1, with the two settings above. A turn had about 305 bytes: 110 of overhead, 92 of event,
+80 of symbols and 20 of coverage. Each 1% is worth 6 ms at p99.
+
+| Change | p50/p99, ms | Kept |
+| --- | --- | --- |
+| None | 713/898 | |
+| Turns in roster order, and no bits for the longest range of absent voters | 693/866 | Yes |
+| That with a phase gain of 0.6 instead of 0.3 | 697/876 | No |
+| And one bit per covered sequence instead of two; 2 bytes less per frame | 697/874 | Yes |
+| And a window of 32, then 27 events instead of 38 | 692/860, 682/851 | Yes |
+| Instead of the shorter window, a surplus of 0.55 or 0.4 | 713/927, 742/1,038 | No |
+| Instead of it, chunks of 98, 80, 52 or 40 bytes | 699/866, 702/867, 725/896, 703/865 | No |
+
+Small chunks waste less padding, but then every frame needs a coverage list. Not built: leaving a run's nonce, total and digest
+out of the wire form. It would save about 10 bytes per turn, but a false anchor would then break verification much later.
+
+## A steady period
+
+After a burst of 3 s the period stayed up to 50% longer for 10 s, at 50 to 60% airtime: an overload switched the mean turn size
+to its fast weight. The 2.5 s pause of one process also read as 40% loss there, which doubled everyone's repair data.
+
+| Change, on 38 s with three short absences | p50/p99, ms | Airtime |
+| --- | --- | --- |
+| None | 805/1,754 | 69.5% |
+| Slow adaptation, and no loss counted across a pause | 776/1,677 | 73.0% |
+| And [the slot order for lagging voters](early-release.md#lagging-voters) | 752/979 | 72.3% |
+
+Slow adaptation alone used 79% of the airtime in the first 20 s at 50% loss. A deviation that lasts 4 s now ends it, which gave 71%.
+
+With a silent voter the unanimous rule cannot apply, and latency is about 80 ms higher for the 6 s until the suspension. Turns
+that are 14% faster meanwhile, at the same mean airtime, took p99 on 220 s of `peak.toml`, seed 201, from 1,129 to 1,072 ms. The
+chosen 12% limits what a short run can borrow.
