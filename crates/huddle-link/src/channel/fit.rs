@@ -54,6 +54,10 @@ impl SampleWindow {
         self.samples.retain(|(time, ..)| now - *time < SAMPLE_TIMEOUT);
     }
 
+    pub fn retain_latest(&mut self, sample_count: usize) {
+        self.samples.drain(..self.samples.len().saturating_sub(sample_count));
+    }
+
     pub fn clear(&mut self) {
         self.samples.clear();
     }
@@ -62,14 +66,16 @@ impl SampleWindow {
         self.samples.len()
     }
 
-    /// Returns the most probable model. `hidden_factor` is the ratio of all senders to the senders in range.
-    pub fn fit_model(&self, hidden_factor: f64) -> Option<AirtimeModel> {
+    /// Returns the most probable model. `get_unheard_traffic` returns what senders out of range add to a sample, and
+    /// the relative error of that.
+    pub fn fit_model(&self, get_unheard_traffic: impl Fn(&TrainSample) -> (Traffic, f64)) -> Option<AirtimeModel> {
         let observations: Vec<Observation> = (self.samples.iter())
             .map(|(.., sample)| {
-                let traffic = sample.probe + sample.cross_traffic * hidden_factor;
+                let (unheard, relative_error) = get_unheard_traffic(sample);
+                let traffic = sample.probe + sample.cross_traffic + unheard;
                 // Otherwise the train during which the senders in range happened to be busiest would set the rate.
-                let hidden_fraction = sample.cross_traffic.bytes * (hidden_factor - 1.0) / traffic.bytes;
-                let error_s = sample.interval_error_s.hypot(hidden_fraction * sample.interval_s);
+                let uncertain_bytes = relative_error * unheard.bytes;
+                let error_s = sample.interval_error_s.hypot(uncertain_bytes / traffic.bytes * sample.interval_s);
                 Observation { traffic, airtime_s: sample.interval_s, error_s }
             })
             .collect();
@@ -116,10 +122,17 @@ mod tests {
         let mut window = SampleWindow::default();
         for peer in 0..30 {
             let interval_s = if peer < 3 { 0.002 } else { 0.004 };
-            let cross_traffic = Traffic::default();
-            let sample = TrainSample { interval_s, interval_error_s: 1e-4, probe, cross_traffic, delivery_ratio: 1.0 };
+            let (cross_traffic, hidden_traffic) = Default::default();
+            let sample = TrainSample {
+                interval_s,
+                interval_error_s: 1e-4,
+                probe,
+                cross_traffic,
+                hidden_traffic,
+                delivery_ratio: 1.0,
+            };
             window.insert_sample(Instant(0), PeerId(peer), sample);
         }
-        assert!((window.fit_model(1.0).unwrap().compute_airtime_s(probe) - 0.002).abs() < 1e-6);
+        assert!((window.fit_model(|_| Default::default()).unwrap().compute_airtime_s(probe) - 0.002).abs() < 1e-6);
     }
 }

@@ -26,7 +26,7 @@ use report::ReportHistory;
 pub(crate) use topology::Topology;
 use traffic::{AirtimeModel, Traffic};
 pub(crate) use train::ProbeHeader;
-use train::{MAX_PROBE_COUNT, MIN_PROBE_COUNT, TrainReceiver};
+use train::{MAX_PROBE_COUNT, MIN_PROBE_COUNT, TrainReceiver, TrainSample};
 
 use crate::api::Priority;
 
@@ -64,6 +64,11 @@ const MAX_UNICAST_BACKOFF: f64 = 4.0;
 /// The cost of reports and fragmentation is averaged over at least this many frames, and decays by this per update.
 const EXPANSION_WINDOW_FRAMES: f64 = 16.0;
 const EXPANSION_DECAY: f64 = 0.9;
+/// A larger hidden factor shows several hops rather than a few absent voters.
+const MIN_MULTI_HOP_FACTOR: f64 = 1.2;
+/// The relative error of the traffic that is inferred for senders out of range.
+const HIDDEN_TRAFFIC_ERROR: f64 = 0.5;
+const RETAINED_SAMPLE_COUNT: usize = 2;
 const INITIAL_GOSSIP_BYTES: f64 = 128.0;
 const GOSSIP_BYTES_GAIN: f64 = 1.0 / 16.0;
 
@@ -152,6 +157,10 @@ impl ChannelEstimator {
         if voter_count > self.max_voter_count {
             self.max_voter_count = voter_count;
             self.load.reset_control_utilization();
+            // Nothing revealed the traffic of the joiners out of range, so the samples so far are too slow.
+            if self.is_multi_hop() {
+                self.samples.retain_latest(RETAINED_SAMPLE_COUNT);
+            }
         }
     }
 
@@ -361,6 +370,9 @@ impl ChannelEstimator {
                 let airtime_s = hidden_factor * self.pooled_model.compute_airtime_s(cross_traffic);
                 let max_airtime_s = MAX_UNHEARD_CROSS_TRAFFIC * self.pooled_model.compute_airtime_s(sample.probe);
                 sample.cross_traffic = cross_traffic * (max_airtime_s / airtime_s.max(max_airtime_s));
+            } else {
+                // The hidden senders count as they are now. A sample outlasts the formation of the group.
+                sample.hidden_traffic = rate_in_range * (sample.interval_s.max(0.0) * (hidden_factor - 1.0));
             }
             // Probes that all arrive at one instant have waited for a paused process.
             let has_duration = sample.interval_s != 0.0 || sample.interval_error_s != 0.0;
@@ -372,8 +384,20 @@ impl ChannelEstimator {
         has_new_sample
     }
 
+    fn is_multi_hop(&self) -> bool {
+        self.medium == Medium::Broadcast && self.get_topology().get_hidden_factor() > MIN_MULTI_HOP_FACTOR
+    }
+
     fn fit_local_model(&mut self) {
-        let Some(model) = self.samples.fit_model(self.get_topology().get_hidden_factor()) else { return };
+        let hidden_factor = self.get_topology().get_hidden_factor();
+        let get_unheard_traffic = |sample: &TrainSample| {
+            if self.is_multi_hop() {
+                (sample.hidden_traffic, HIDDEN_TRAFFIC_ERROR)
+            } else {
+                (sample.cross_traffic * (hidden_factor - 1.0), 1.0)
+            }
+        };
+        let Some(model) = self.samples.fit_model(get_unheard_traffic) else { return };
         let frame = self.get_mean_frame();
         let saturation = self.saturation.filter(|(_, limit)| {
             model.compute_airtime_s(frame) < SATURATION_TOLERANCE * limit.compute_airtime_s(frame)

@@ -40,6 +40,8 @@ pub(super) struct TrainSample {
     pub probe: Traffic,
     /// The other traffic of senders in range, corrected for loss.
     pub cross_traffic: Traffic,
+    /// The estimated traffic of senders out of range.
+    pub hidden_traffic: Traffic,
     /// The fraction of the probes that arrived.
     pub delivery_ratio: f64,
 }
@@ -100,6 +102,7 @@ impl TrainReceiver {
             interval_error_s,
             probe,
             cross_traffic: heard * delivery_ratio.recip(),
+            hidden_traffic: Traffic::default(),
             delivery_ratio,
         })
     }
