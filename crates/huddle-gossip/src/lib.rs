@@ -6,6 +6,7 @@
 
 mod budget;
 mod coding;
+mod collisions;
 mod gossip;
 mod loss_meter;
 mod neighborhood;

@@ -102,6 +102,11 @@ impl LossMeter {
         self.lost_count = self.lost_count * decay + f64::from(lost_count);
     }
 
+    /// Returns the longest interval without a frame in the last two periods.
+    pub fn get_recent_silence(&self) -> Duration {
+        self.silence.0
+    }
+
     pub fn get_loss(&self) -> f64 {
         self.lost_count / self.event_count
     }

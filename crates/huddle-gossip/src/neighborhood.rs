@@ -13,7 +13,9 @@ use crate::wire::{Feedback, FrameStatus};
 const MIN_NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(4);
 /// Feedback comes every few turns, and some of it is lost.
 const FEEDBACK_TIMEOUT_FACTOR: u32 = 2;
-const LISTENING_PERIODS: u32 = 8;
+const LISTENING_PERIODS: u32 = 5;
+/// A member that hears one voter misses several of its turns in a row.
+const MAX_PAUSE: Duration = Duration::from_millis(300);
 /// The mean size of a turn is taken over about this many turns.
 const TURN_SAMPLE_COUNT: f64 = 100.0;
 /// The most that one voter's turns count, as a multiple of the median voter's.
@@ -66,7 +68,9 @@ impl Neighborhood {
                 }
                 None => airtime_bytes,
             };
-            if !status.has_backlog && now - std::mem::replace(&mut self.current_turn_at, now) > 2 * self.period {
+            if !status.has_backlog
+                && now - std::mem::replace(&mut self.current_turn_at, now) > MAX_PAUSE + 3 * self.period
+            {
                 self.busy_since = now;
             }
         }
@@ -110,8 +114,8 @@ impl Neighborhood {
     }
 
     /// Returns whether a good part of the active voters is out of range. A group that advances has a quorum of them.
-    pub fn is_multi_hop(&self, now: Instant) -> bool {
-        let heard_count = self.count_speakers(now) + 1;
+    pub fn is_multi_hop(&self, now: Instant, is_voter: bool) -> bool {
+        let heard_count = self.count_speakers(now) + usize::from(is_voter);
         5 * heard_count < 4 * self.active_count
             || 3 * heard_count <= 2 * self.voter_count && self.is_group_advancing(now)
     }
@@ -132,6 +136,17 @@ impl Neighborhood {
         let lower_bound = sizes.iter().map(|size| size.min(limit)).sum::<f64>() / sizes.len().max(min_count) as f64;
         let mean = sizes.iter().sum::<f64>() / sizes.len() as f64;
         (lower_bound, (sizes.len() >= min_count && mean > 0.0).then_some(mean))
+    }
+
+    /// Returns whether neighbors report on a busy group, none of whose turns this node hears.
+    pub fn hears_only_listeners(&self, now: Instant) -> bool {
+        self.iter_needs(now).next().is_some()
+            && self.iter_speakers(now, (FEEDBACK_TIMEOUT_FACTOR + 1) * self.get_timeout()).next().is_none()
+    }
+
+    /// Returns whether most neighbors report voters out of their range.
+    pub fn is_range_commonly_limited(&self, now: Instant) -> bool {
+        self.iter_needs(now).map(|need| if need.has_hidden_voters { 1 } else { -1 }).sum::<i32>() > 0
     }
 
     pub fn iter_needs(&self, now: Instant) -> impl Iterator<Item = Need> {

@@ -55,11 +55,21 @@ const DELAY_PER_ROUND_TRIP: f64 = 0.46;
 const TURNS_PER_FEEDBACK: u32 = 8;
 const MIN_LISTENER_FEEDBACK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SYMBOLS_PER_TURN: f64 = 12.0;
+/// A transfer takes about this many periods. A collision delays it by a period or a round trip, whichever is shorter.
+const LATENCY_PER_PERIOD: f64 = 2.5;
 const INITIAL_FRAME_BYTES: f64 = 140.0;
 
 pub(crate) struct Pacer {
     pub channel: ChannelEstimate,
     voter_count: u32,
+    pub is_voter: bool,
+    /// Whether the group was last seen to advance with voters that this node does not hear.
+    pub has_hidden_voters: bool,
+    /// Whether a voter relays all events to this node.
+    pub has_relay: bool,
+    pub has_collisions: bool,
+    /// Whether a turn's symbols follow in a second frame, where they also cover its event.
+    pub is_turn_split: bool,
     /// `None` on a broadcast medium. Otherwise `channel` describes this node's own share.
     pub unicast: Option<UnicastPace>,
     feedback: BTreeMap<VoterId, Feedback>,
@@ -69,6 +79,8 @@ pub(crate) struct Pacer {
     last_turn_at: Instant,
     /// The airtime of what this node sent since its last event, in bytes.
     turn_bytes: f64,
+    /// The airtime of the events that were relayed in range since then, which the voters in range share.
+    relayed_bytes: f64,
     /// The events of other voters that arrived since then.
     event_count: u32,
     mean_turn_bytes: f64,
@@ -87,6 +99,8 @@ pub(crate) struct Pacer {
     repair_rate: RepairRate,
     repair_credit: f64,
     boost: Boost,
+    /// Whether a neighbor hears only some of the voters.
+    has_distant_receivers: bool,
 }
 
 impl Pacer {
@@ -95,6 +109,11 @@ impl Pacer {
         let mut pacer = Self {
             channel,
             voter_count: 1,
+            is_voter: false,
+            has_hidden_voters: false,
+            has_relay: false,
+            has_collisions: false,
+            is_turn_split: false,
             unicast: None,
             feedback: BTreeMap::new(),
             period: MIN_PERIOD,
@@ -102,6 +121,7 @@ impl Pacer {
             turn_count: 0,
             last_turn_at: now,
             turn_bytes: 0.0,
+            relayed_bytes: 0.0,
             event_count: 0,
             mean_turn_bytes: INITIAL_FRAME_BYTES + channel.frame_overhead_bytes,
             is_feedback_stale: false,
@@ -116,6 +136,7 @@ impl Pacer {
             repair_rate: RepairRate::default(),
             repair_credit: phase[1],
             boost: Boost::default(),
+            has_distant_receivers: false,
         };
         pacer.update_rates(now);
         pacer
@@ -146,7 +167,7 @@ impl Pacer {
 
     /// Returns whether repair data may still supply a missing event.
     pub fn expects_repair(&self) -> bool {
-        self.unicast.as_ref().is_none_or(|pace| !pace.is_uncoded)
+        self.unicast.as_ref().map_or(!self.has_relay, |pace| !pace.is_uncoded)
     }
 
     /// Returns by how much `byte_count` more bytes in a frame lengthen [`ChannelEstimate::get_frame_interval`].
@@ -186,9 +207,17 @@ impl Pacer {
         self.turn_bytes += byte_count as f64 + self.channel.frame_overhead_bytes;
     }
 
+    pub fn record_relayed_bytes(&mut self, airtime_bytes: f64) {
+        self.relayed_bytes += airtime_bytes;
+    }
+
     pub fn record_own_event(&mut self, now: Instant, id: EventId) {
         self.uncited.retain(|&(_, sent_at)| now - sent_at < MAX_ROUND_TRIP);
         self.uncited.push_back((id, now));
+    }
+
+    pub fn get_last_own_event(&self) -> Option<EventId> {
+        self.uncited.back().map(|&(id, _)| id)
     }
 
     /// Returns the oldest own event that some voter should have cited by now, and which all of them probably missed.
@@ -207,6 +236,10 @@ impl Pacer {
         let is_stale = self.is_feedback_stale;
         // Repair data and answers grow with the events of other voters, whose period may differ over several hops.
         let event_count = std::mem::take(&mut self.event_count);
+        if self.relayed_bytes > 0.0 {
+            self.turn_bytes +=
+                std::mem::take(&mut self.relayed_bytes) / (self.neighborhood.count_speakers(now) + 1) as f64;
+        }
         if self.is_multi_hop(now) {
             self.turn_bytes *= f64::from(self.voter_count) / f64::from((event_count + 1).max(self.voter_count / 2));
         }
@@ -246,7 +279,13 @@ impl Pacer {
         // With a shorter period the link delay is not known well enough.
         if self.period > self.round_trip / 2 && self.unicast.is_none() {
             let arrival = now + self.round_trip.mul_f64(DELAY_PER_ROUND_TRIP);
-            let error = compute_phase_error(table, own_voter, arrival, self.period);
+            let error = compute_phase_error(
+                table,
+                own_voter,
+                arrival,
+                self.period,
+                self.neighborhood.is_range_commonly_limited(now),
+            );
             let shift = self.period.mul_f64(PHASE_GAIN * error.abs());
             self.next_turn = if error > 0.0 {
                 self.next_turn + shift
@@ -263,9 +302,9 @@ impl Pacer {
         }
         self.feedback_checked_at = now;
         let feedback = self.get_own_feedback(now);
-        let audible_count = self.neighborhood.count_audible_voters(now)?;
+        self.neighborhood.count_audible_voters(now)?;
         // A member that cannot follow the group knows only an old roster.
-        let has_hidden_voters = self.has_hidden_voters(audible_count) || !is_following;
+        let has_hidden_voters = self.is_multi_hop(now) || !is_following;
         (has_hidden_voters || self.repair_rate.is_needed_by(feedback.get_loss())).then_some(feedback)
     }
 
@@ -316,18 +355,8 @@ impl Pacer {
         }
     }
 
-    /// Returns whether the group has been advancing with voters that this node does not hear.
-    pub fn hears_few_voters(&self, now: Instant) -> bool {
-        self.neighborhood.count_audible_voters(now).is_some_and(|count| self.has_hidden_voters(count))
-    }
-
-    /// A group that advances has a quorum of active voters.
-    fn has_hidden_voters(&self, audible_count: usize) -> bool {
-        3 * (audible_count + 1) <= 2 * self.voter_count as usize
-    }
-
     fn is_multi_hop(&self, now: Instant) -> bool {
-        self.unicast.is_none() && self.neighborhood.is_multi_hop(now)
+        self.unicast.is_none() && self.neighborhood.is_multi_hop(now, self.is_voter)
     }
 
     fn get_own_feedback(&self, now: Instant) -> Feedback {
@@ -345,9 +374,17 @@ impl Pacer {
     }
 
     pub fn update_rates(&mut self, now: Instant) {
+        self.has_hidden_voters = self.is_multi_hop(now) && self.neighborhood.count_audible_voters(now).is_some();
+        let split_cost = self.channel.get_frame_interval(0.0) * self.voter_count;
+        self.is_turn_split = self.has_collisions
+            && !self.has_distant_receivers
+            && self.repair_rate.ratio >= 1.0
+            && self.period.min(self.round_trip) > split_cost.mul_f64(LATENCY_PER_PERIOD);
         let own = self.get_own_feedback(now);
         let reports = || self.feedback.values().chain([&own]);
-        let periods = sort_and_clamp(reports().map(|feedback| f64::from(feedback.period_ms) / 1e3));
+        let is_own_counted = self.is_voter || self.unicast.is_some() || self.feedback.is_empty();
+        let voter_reports = self.feedback.values().chain(is_own_counted.then_some(&own));
+        let periods = sort_and_clamp(voter_reports.map(|feedback| f64::from(feedback.period_ms) / 1e3));
         let busy_period = Duration::from_secs_f64(periods.iter().sum::<f64>() / periods.len() as f64);
         let min_period = (self.round_trip.mul_f64(MIN_PERIOD_PER_ROUND_TRIP).min(5 * MIN_PERIOD))
             .max(Duration::from_secs_f64(f64::from(self.voter_count) / MAX_EVENTS_PER_S));
@@ -355,6 +392,8 @@ impl Pacer {
         // The turns in range say little about the load of several hops.
         let (min_bytes, max_bytes) =
             if self.is_multi_hop(now) { (0.0, None) } else { self.neighborhood.compute_turn_bytes(now) };
+        // A split turn looks shorter than it is when one of its frames is lost.
+        let max_bytes = max_bytes.filter(|_| !self.is_turn_split);
         let limit_period = |loads: Range<f64>| {
             let max_period = max_bytes.map_or(MAX_PERIOD, |bytes| get_period(bytes / loads.start));
             busy_period.min(max_period).max(get_period(min_bytes / loads.end))
@@ -383,6 +422,8 @@ impl Pacer {
         };
         self.repair_rate =
             RepairRate::compute(&demand, self.neighborhood.iter_needs(now).filter(|_| self.unicast.is_none()));
+        self.has_distant_receivers =
+            self.unicast.is_none() && self.neighborhood.iter_needs(now).any(|need| need.has_hidden_voters);
         self.neighborhood.set_schedule(self.period, self.voter_count as usize);
         self.updated_at = now;
     }
@@ -436,7 +477,8 @@ impl Pacer {
             window: self.get_window(),
             period: self.period,
             round_trip: self.round_trip,
-            frame_event: self.uncited.back().filter(|_| has_event).map(|&(id, _)| id),
+            has_distant_receivers: self.has_distant_receivers,
+            frame_event: self.get_last_own_event().filter(|_| has_event),
             symbol_count,
             salt,
         })

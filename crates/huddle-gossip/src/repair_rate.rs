@@ -23,6 +23,7 @@ const UNUSUAL_NEED_FRACTION: f64 = 0.65;
 const UNUSUAL_WASTE: f64 = 0.2;
 /// A member that hears a smaller fraction of the voters is at least two hops from the others.
 const HIDDEN_FRACTION: f64 = 0.55;
+const MIN_ONE_HOP_FRACTION: f64 = 0.8;
 const ASSUMED_DELIVERY: f64 = 0.8;
 /// A receiver that lacks more events takes longer to collect their equations.
 const WINDOW_EVENTS_PER_NEEDED_RATIO: f64 = 56.0;
@@ -31,7 +32,7 @@ const BASE_WINDOW_EVENTS: f64 = 12.0;
 const MIN_WINDOW_EVENTS: f64 = 28.0;
 const MAX_WINDOW_EVENTS: f64 = 480.0;
 /// Fades vary in length, so the window is a multiple of the common fade.
-const WINDOW_PER_FADE: f64 = 3.0;
+const WINDOW_PER_FADE: f64 = 8.0;
 /// Jitter reorders frames, and a gap that outlives the window costs a round trip.
 const WINDOW_PER_ROUND_TRIP: f64 = 0.6;
 
@@ -41,6 +42,7 @@ pub(crate) struct Need {
     loss: f64,
     /// The fraction of the voters that would send more symbols for it.
     sender_fraction: f64,
+    pub has_hidden_voters: bool,
 }
 
 impl Need {
@@ -50,9 +52,10 @@ impl Need {
         // Such a member cannot measure its loss until it follows the group.
         let hidden_loss =
             if sender_fraction < HIDDEN_FRACTION { 1.0 - sender_fraction * ASSUMED_DELIVERY } else { 0.0 };
+        let has_hidden_voters = sender_fraction < MIN_ONE_HOP_FRACTION;
         // A liar claims to hear few voters, while all that this node hears would serve it.
         let sender_fraction = sender_fraction.max(heard_count as f64 / active_count as f64).min(1.0);
-        Self { loss: feedback.get_loss().max(hidden_loss), sender_fraction }
+        Self { loss: feedback.get_loss().max(hidden_loss), sender_fraction, has_hidden_voters }
     }
 }
 
@@ -100,7 +103,7 @@ impl RepairRate {
         let surplus = surplus_factor * needed_ratio.sqrt() * if is_fading { FADING_SURPLUS_FACTOR } else { 1.0 };
         let common_ratio = needed_ratio + REPAIR_WASTE * needed_ratio.powi(2) + surplus;
         let (mut ratio, mut loss) = (common_ratio, demand.common_loss);
-        for Need { loss: reported_loss, sender_fraction } in needs {
+        for Need { loss: reported_loss, sender_fraction, .. } in needs {
             let needed_ratio = compute_needed_ratio(reported_loss);
             let reported_ratio = needed_ratio * (1.0 + UNUSUAL_WASTE) + surplus_factor * needed_ratio.sqrt();
             if needed_ratio > UNUSUAL_NEED_FRACTION * common_ratio

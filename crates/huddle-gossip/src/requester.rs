@@ -22,6 +22,8 @@ const MAX_PROMPT_GAPS: usize = 16;
 const MAX_RELAYED_EVENTS: usize = 32;
 const MAX_LEAD_ATTEMPTS: u32 = 3;
 const IN_RANGE_WINDOW: Duration = Duration::from_secs(2);
+/// The limit for a subscriber, whose relay answers alone.
+pub(crate) const MAX_EVENTS_FROM_RELAY: u8 = 96;
 /// An upper bound on the encoded size of a range without a hash prefix.
 const RANGE_BYTES: usize = 14;
 
@@ -86,6 +88,7 @@ pub(crate) fn build_request(
         Some((*rank, hint, gap))
     }));
     ranked_gaps.sort_by_key(|&(rank, ..)| rank);
+    ranked_gaps.truncate(if pacer.has_relay { MAX_EVENTS_FROM_RELAY.into() } else { usize::MAX });
     for (_, hint, gap) in ranked_gaps {
         if gap.request_count >= MAX_REQUESTS_PER_GAP {
             abandoned.push(hint.clone());

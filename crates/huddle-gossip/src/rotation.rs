@@ -9,6 +9,7 @@ use crate::pool::Table;
 
 /// Older turns say little about the present phase, because the period changes.
 const MAX_TURN_AGE_PERIODS: f64 = 2.0;
+const INVERSE_GOLDEN_RATIO: f64 = 0.618_034;
 /// Makes three message phases take about as long as two otherwise do (`journal/peak-latency.md`).
 const SPEEDUP: f64 = 0.12;
 /// How long the group takes to repay the airtime of faster turns.
@@ -17,12 +18,22 @@ const REPAYMENT_TIME: Duration = Duration::from_secs(24);
 const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the fraction of `period` by which `own_voter`, whose frame arrives at `arrival`, should delay its turns.
-pub(crate) fn compute_phase_error(table: &Table, own_voter: VoterId, arrival: Instant, period: Duration) -> f64 {
+///
+/// Over several hops the roster order follows the distance from the founder, and a member would hear all its neighbors
+/// within a small part of the period. If `is_interleaved`, consecutive voters are far apart instead.
+pub(crate) fn compute_phase_error(
+    table: &Table,
+    own_voter: VoterId,
+    arrival: Instant,
+    period: Duration,
+    is_interleaved: bool,
+) -> f64 {
     let voters = table.get_voters();
     let own_index = voters.partition_point(|&voter| voter < own_voter);
+    let spacing = if is_interleaved { INVERSE_GOLDEN_RATIO } else { (voters.len() as f64).recip() };
     let errors = voters.iter().enumerate().filter(|&(index, _)| index != own_index).filter_map(|(index, &voter)| {
         let distance = (arrival - table.get_chain(voter)?.direct_at?).div_duration_f64(period);
-        (distance < MAX_TURN_AGE_PERIODS).then(|| (own_index as f64 - index as f64) / voters.len() as f64 - distance)
+        (distance < MAX_TURN_AGE_PERIODS).then_some((own_index as f64 - index as f64) * spacing - distance)
     });
     let (sine, cosine) =
         errors.map(|error| (TAU * error).sin_cos()).fold((0.0, 0.0), |sum, term| (sum.0 + term.0, sum.1 + term.1));

@@ -33,6 +33,8 @@ pub(crate) struct RepairPlan {
     pub window: Duration,
     pub period: Duration,
     pub round_trip: Duration,
+    /// Whether some receiver learns of a voter's sequence only from repair data.
+    pub has_distant_receivers: bool,
     /// The event in the same frame, which needs no repair at any receiver of that frame.
     pub frame_event: Option<EventId>,
     pub symbol_count: usize,
@@ -158,7 +160,7 @@ impl Coder {
     }
 
     /// Feeds `repair` to the decoder if `peer` is trusted, and tells `pool` which events it reveals as missing. Returns
-    /// whether its coverage was readable.
+    /// its coverage, if that was readable.
     pub fn handle_repair(
         &mut self,
         now: Instant,
@@ -166,7 +168,7 @@ impl Coder {
         repair: Repair,
         own_voter: Option<VoterId>,
         pool: &mut Pool,
-    ) -> bool {
+    ) -> Option<Coverage> {
         // An event that has only just arrived here had not reached the sender yet.
         let get_reference = |voter| {
             let chain = pool.table.get_chain(voter);
@@ -189,7 +191,7 @@ impl Coder {
             repair.coverage.expand(get_reference).or_else(|| repair.coverage.expand(predict_reference))
         else {
             self.irregular_until = now + IRREGULAR_DURATION;
-            return false;
+            return None;
         };
         // A sender's window can reach further back than this node's.
         for id in coverage.iter_ids() {
@@ -214,7 +216,7 @@ impl Coder {
         };
         self.admit_repair(now, repair, pool);
         self.audit_history(now, pool);
-        true
+        Some(coverage)
     }
 
     fn add_equations(&mut self, now: Instant, repair: &mut ReceivedRepair, pool: &mut Pool) {

@@ -1,8 +1,11 @@
 //! The interface between dissemination and the engine.
 
+mod bridging;
 mod history;
 mod overheard;
 mod receive;
+mod relaying;
+mod repeats;
 mod requests;
 mod restart;
 mod transmit;
@@ -21,16 +24,19 @@ use rand::{RngExt, SeedableRng};
 use crate::GossipStatistics;
 use crate::budget::RecoveryBudget;
 use crate::coding::{Coder, RepairPlan};
+use crate::collisions::Collisions;
 use crate::pacer::Pacer;
 use crate::pool::Pool;
 use crate::responder::Responder;
 use crate::subscription::{Relay, Subscriber};
 use crate::unicast::{Unicast, UnicastPace};
 use crate::wire::{EpochTable, Frame, ParentHint};
+use bridging::Bridge;
 use history::FrameHistory;
 
 /// How long the frontier must stand still, while peers are far ahead, before a node counts as behind.
 const BEHIND_TIMEOUT: Duration = Duration::from_millis(1500);
+const OUT_OF_RANGE_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// The fixed settings of a [`Gossip`].
 #[derive(Debug, Clone, Copy)]
@@ -67,6 +73,8 @@ pub struct Gossip {
     responder: Responder,
     subscriber: Subscriber,
     relay: Relay,
+    bridge: Bridge,
+    collisions: Collisions,
     budget: RecoveryBudget,
     /// `None` on a broadcast medium.
     unicast: Option<Unicast>,
@@ -119,6 +127,8 @@ impl Gossip {
             responder: Responder::default(),
             subscriber: Subscriber::default(),
             relay: Relay::default(),
+            bridge: Bridge::default(),
+            collisions: Collisions::default(),
             budget: RecoveryBudget::default(),
             unicast: (config.medium != Medium::Broadcast).then(|| Unicast::new(config.medium, config.max_frame_bytes)),
             history: FrameHistory::default(),
@@ -190,6 +200,8 @@ impl Gossip {
         self.pool.table.set_roster(roster);
         self.pool.peers.retain_voters(|voter| self.pool.table.get_chain(voter).is_some());
         self.pool.forks.retain_voters(|voter| self.pool.table.get_chain(voter).is_some());
+        self.subscriber.retain_voters(|voter| self.pool.table.get_chain(voter).is_some());
+        self.pacer.is_voter = own_voter.is_some();
         self.pacer.set_voters(now, self.pool.table.get_voters());
         if own_voter != self.own_voter {
             self.pacer.set_phase(now, self.rng.random());
@@ -308,7 +320,13 @@ impl Gossip {
 
     /// Returns whether this node verifies events about as fast as they arrive.
     pub fn is_following(&self, now: Instant) -> bool {
-        !self.pool.table.has_backlog() && !self.is_group_far_ahead(now)
+        // A member that hears few voters or none has no backlog to show for it. Peers can fake these signs, so they expire.
+        let is_out_of_range = self.unicast.is_none()
+            && now - self.frontier_moved_at < OUT_OF_RANGE_TIMEOUT
+            && (self.count_old_gaps(now, BEHIND_TIMEOUT) > self.pool.table.get_voters().len()
+                || self.history.is_mostly_unread()
+                || self.pacer.neighborhood.hears_only_listeners(now));
+        !self.pool.table.has_backlog() && !self.is_group_far_ahead(now) && !is_out_of_range
     }
 
     /// Returns whether the voters in range keep creating events that this node cannot verify yet.

@@ -43,7 +43,7 @@ impl Gossip {
             }
             self.process_lag(now, peer, frame.status.lag);
             if self.unicast.is_none() && !frame.sections.is_empty() {
-                self.budget.charge_peer(now, peer, self.get_recovery_cost(&frame), self.pool.table.get_voters().len());
+                self.charge_overheard_frame(now, peer, &frame);
             }
             self.process_frame(now, peer, frame)
         });
@@ -103,19 +103,25 @@ impl Gossip {
                 let voter_count = self.pool.table.get_voters().len() as u32;
                 self.pacer.loss.record_direct_event(now, last_heard_at, lost_count, self.pool.period, voter_count);
             }
+            self.check_for_collision(now, EventId { sequence: id.sequence.saturating_sub(1), ..id });
             self.last_event_at = Some(now);
             if let Some(unicast) = &mut self.unicast {
                 unicast.record_turn(now, peer, id);
             }
             self.pool.peers.record_claim(peer, id.voter);
+            self.subscriber.record_turn(now, peer, id.voter, frame.status.has_backlog);
             self.repeat_exposures(now, peer, &parsed.1);
             let origin = if Some(id.voter) == self.own_voter { Origin::Retransmission } else { Origin::Creator };
             self.pool.insert_compact(now, origin(peer), parsed);
             self.drain_outputs(now);
         }
         if let Some(repair) = frame.repair {
-            let is_readable = self.coder.handle_repair(now, peer, repair, self.own_voter, &mut self.pool);
-            self.statistics.unreadable_repairs += u64::from(!is_readable);
+            let coverage = self.coder.handle_repair(now, peer, repair, self.own_voter, &mut self.pool);
+            self.statistics.unreadable_repairs += u64::from(coverage.is_none());
+            if let Some(coverage) = coverage {
+                self.collisions.record_acknowledgement(now, |id| coverage.iter_ids().any(|covered| covered == id));
+                self.collisions.record_coverage(now);
+            }
         }
         let results = frame.sections.into_iter().map(|section| self.process_section(now, peer, section));
         let result = results.reduce(Result::and).unwrap_or(Ok(()));
@@ -172,7 +178,9 @@ impl Gossip {
                 let active_count = self.pool.table.count_active_voters(now.saturating_sub(3 * self.pool.period));
                 self.pacer.record_active_count(now, active_count);
                 self.pacer.neighborhood.record_feedback(now, peer, feedback, active_count);
-                self.pacer.record_feedback(now, self.pool.peers.get_voter(peer), feedback);
+                // No event verifies at a member that has only just restored, and it needs the period too.
+                let claimed_voter = self.pool.peers.get_probable_voter(peer).filter(|_| self.own_voter.is_none());
+                self.pacer.record_feedback(now, self.pool.peers.get_voter(peer).or(claimed_voter), feedback);
             }
             Section::Request(request) => self.process_request(now, peer, request),
             Section::Summary(summary) => self.process_summary(now, peer, &summary),
@@ -181,7 +189,11 @@ impl Gossip {
                 if parsed.is_err() && self.pool.peers.is_trusted(peer) {
                     self.pool.missing.unreadable_answer_at = now;
                 }
-                self.pool.insert_compact(now, origin, parsed?)
+                let parsed @ (id, ..) = parsed?;
+                if self.pool.peers.get_voter(peer) == Some(id.voter) {
+                    self.check_for_collision(now, id);
+                }
+                self.pool.insert_compact(now, origin, parsed);
             }
             Section::CitedSides(sides) => self.pool.handle_cited_sides(now, peer, sides),
             Section::Fork(headers) => self.pool.handle_fork(*headers),
@@ -197,12 +209,9 @@ impl Gossip {
                     unicast.handle_pull(now, peer, &pull, &self.pool, &self.pacer);
                 }
             }
-            Section::Subscription(relay) if Some(relay) == self.own_voter && self.unicast.is_none() => {
-                self.relay.handle_subscription(now)
-            }
-            Section::Subscription(_) => {}
+            Section::Subscription(relay) => self.process_subscription(now, peer, relay),
             // Only a subscriber takes such an event as a claim that it exists.
-            Section::RelayedEvent(bytes) if self.unicast.is_none() && !self.subscriber.is_subscribed(now) => {
+            Section::RelayedEvent(bytes) if self.unicast.is_none() && !self.expects_relay(now) => {
                 self.pool.insert_compact(now, origin, self.pool.parse_compact(&bytes)?)
             }
             Section::RelayedEvent(bytes) => {
@@ -260,7 +269,7 @@ impl Gossip {
             if let Some(unicast) = &mut self.unicast {
                 unicast.relay_event(now, event.id(), &compact, &mut self.pacer);
             }
-            self.relay.push_event(now, &compact);
+            self.relay_event(now, &compact);
             self.add_coded_event(now, event.id(), compact, Confidence::Verified);
         }
         for item in &event.body().payload.items {
@@ -271,7 +280,9 @@ impl Gossip {
         self.coder.release_symbols(now, event.id(), &mut self.pool);
         self.pacer.loss.record_verified_event(now, self.pool.peers.get_heard_at(event.id().voter), self.pool.period);
         let mut parents = event.body().parents.iter().map(|parent| parent.id);
-        self.pacer.record_foreign_event(now, parents.find(|parent| Some(parent.voter) == self.own_voter));
+        let cited = parents.find(|parent| Some(parent.voter) == self.own_voter);
+        self.pacer.record_foreign_event(now, cited);
+        self.collisions.record_acknowledgement(now, |id| Some(id) <= cited);
         self.last_event_at = Some(now);
         self.probe = (now, 0);
         self.events.push_back(event);

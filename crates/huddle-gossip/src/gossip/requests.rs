@@ -29,10 +29,12 @@ impl Gossip {
         if self.pool.peers.is_trusted(peer) {
             self.pool.missing.defer_requested(now, &request.ranges);
         }
-        let Some(serving_voter) = self.serving_voter else { return };
+        let is_bridge = self.handle_bridge_request(now, &request);
+        let Some(serving_voter) = self.serving_voter.or(is_bridge.then_some(Request::ANY_RELAY)) else { return };
         let request_voters = self.get_epochs().get_voters(request.epoch.into()).unwrap_or_default();
         let own_voter =
             *self.former_voters.iter().find(|voter| request_voters.contains(voter)).unwrap_or(&serving_voter);
+        request.relay = if is_bridge { own_voter } else { request.relay };
         let round_trip = self.pacer.get_round_trip();
         if request.ranges.is_empty() && request.relay == own_voter {
             self.summary_epoch = Some(request.epoch).filter(|&epoch| epoch < self.pool.table.epoch);
@@ -77,6 +79,7 @@ impl Gossip {
     pub(super) fn process_summary(&mut self, now: Instant, peer: PeerId, summary: &Summary) {
         if self.unicast.is_none() {
             self.summary_heard_at = now;
+            self.handle_bridge_summary(now, peer, summary);
         }
         let is_stalled =
             self.is_waiting && self.pool.missing.gaps.is_empty() && now - self.frontier_moved_at > Frame::MAX_LAG;

@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use super::Gossip;
 use crate::coding::{Confidence, RepairPlan};
-use crate::requester::{address_request, build_request, get_next_request_time, list_voters_ahead, measure_lag};
+use crate::requester::{address_request, build_request, get_next_request_time, measure_lag};
 use crate::wire::{Detail, ExplicitEvent, Frame, Section};
 
 /// The mean interval between two unrequested summaries of the whole group.
@@ -21,8 +21,6 @@ const ASSUMED_JOINER_COUNT: u32 = 32;
 /// How many own events lie between two that are repeated unasked. Congestion makes every event overdue, and repeating
 /// them all would sustain it.
 const MIN_REPEAT_DISTANCE: Sequence = 5;
-/// A member subscribes to a relay if it has lacked many events for this long.
-const SUBSCRIPTION_LAG: Duration = Duration::from_secs(1);
 const PACED_ANSWER_BYTES: usize = 128;
 const BACKLOG_SKIPPED_TURNS: u32 = 2;
 
@@ -41,10 +39,7 @@ impl Gossip {
         }) && now - self.probe.0 < self.pacer.get_base_window()
             && self.unicast.is_none()
         {
-            let encoding = self.pool.table.get_records(id).first().and_then(|record| record.compact.as_deref());
-            frame.sections.extend(encoding.map(|bytes| Section::CompactEvent(bytes.to_vec())));
-            self.statistics.retransmitted_events += 1;
-            self.repeated_event = Some(id);
+            self.repeat_event(id, &mut frame);
         }
         self.pacer.record_own_event(now, event.id());
         if compact.is_none() {
@@ -74,7 +69,7 @@ impl Gossip {
     /// Returns when [`Self::is_turn_due`] or [`Self::poll_frame`] next has something to do.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let turn = self.is_turn_scheduled().then(|| self.pacer.get_next_turn());
-        let summary = self.serving_voter.map(|_| self.next_summary_at);
+        let summary = self.get_summary_time();
         let request = self.get_request_time().map(|due| due.max(self.request_allowed_at));
         let unicast = self.unicast.as_ref().map(|unicast| unicast.poll_timeout(&self.pool, &self.pacer));
         [turn, summary, request, unicast, self.relay.poll_timeout(), self.get_response_time(), self.get_probe_time()]
@@ -87,19 +82,24 @@ impl Gossip {
     pub fn poll_frame(&mut self, now: Instant) -> Option<(Destination, Vec<u8>)> {
         let (destination, bytes) = match self.unicast {
             Some(_) => self.poll_unicast_frame(now)?,
-            None => (Destination::Broadcast, self.build_frame(now)?.encode(self.get_epochs())),
+            None => (Destination::Broadcast, self.poll_broadcast_frame(now).or_else(|| self.poll_relay_frame(now))?),
         };
-        // A node that skips its turns sends in their airtime.
-        if self.unicast.is_none() && self.is_active {
-            self.pacer.record_sent_frame(bytes.len());
-        }
-        if self.unicast.is_none() && self.own_voter.is_some() {
-            let cost = self.pacer.channel.get_frame_interval(bytes.len() as f64);
-            self.budget.charge_total(now, cost, self.pool.table.get_voters().len(), self.pacer.get_period());
-        }
         self.statistics.sent_frames += 1;
         self.statistics.sent_bytes += bytes.len() as u64;
         Some((destination, bytes))
+    }
+
+    fn poll_broadcast_frame(&mut self, now: Instant) -> Option<Vec<u8>> {
+        let bytes = self.build_frame(now)?.encode(self.get_epochs());
+        // A node that skips its turns sends in their airtime.
+        if self.is_active {
+            self.pacer.record_sent_frame(bytes.len());
+        }
+        if self.own_voter.is_some() {
+            let cost = self.pacer.channel.get_frame_interval(bytes.len() as f64);
+            self.budget.charge_total(now, cost, self.pool.table.get_voters().len(), self.pacer.get_period());
+        }
+        Some(bytes)
     }
 
     fn poll_unicast_frame(&mut self, now: Instant) -> Option<(Destination, Vec<u8>)> {
@@ -112,7 +112,6 @@ impl Gossip {
 
     /// Returns the next frame for all members in range.
     fn build_frame(&mut self, now: Instant) -> Option<Frame> {
-        self.relay.take_batch(now).into_iter().for_each(|section| self.responder.push_section(section));
         let mut frame = self.turn_frame.take().unwrap_or_default();
         // An active voter's turn stays due until its event, which may have to wait for a running commit.
         let is_repair_turn = !self.is_active && self.pacer.has_repair_credit() && now >= self.pacer.get_next_turn();
@@ -120,6 +119,7 @@ impl Gossip {
         let mut feedback = None;
         let mut answer_bytes = None;
         if is_turn {
+            self.pacer.has_collisions = self.collisions.are_common(now);
             feedback = self.pacer.start_turn(now);
             if let Some(voter) = self.own_voter {
                 self.pacer.align_phase(now, &self.pool.table, voter);
@@ -134,15 +134,23 @@ impl Gossip {
             self.statistics.retransmitted_events += answers.len() as u64;
             frame.sections.extend(answers);
         }
+        if let Some(id) = self.pacer.get_last_own_event().filter(|_| frame.event.is_some()) {
+            self.collisions.record_own_event(now, id);
+        } else if frame.is_empty()
+            && let Some(id) = self.collisions.take_repeat()
+        {
+            self.repeat_event(id, &mut frame);
+        }
         if is_turn || frame.is_empty() {
             self.add_request(now, &mut frame);
             self.add_summary(now, &mut frame);
             self.add_subscription(now, &mut frame);
         }
+        let is_split = frame.event.is_some() && self.pacer.is_turn_split;
         if is_turn || self.pacer.is_repair_urgent() {
-            self.unsent_repair = self.pacer.plan_repair(frame.event.is_some(), self.rng.random());
+            self.unsent_repair = self.pacer.plan_repair(frame.event.is_some() && !is_split, self.rng.random());
         }
-        if let Some(plan) = self.unsent_repair.take() {
+        if let Some(plan) = self.unsent_repair.take_if(|_| !is_split) {
             self.add_repair(now, plan, &mut frame);
         }
         if frame.is_empty() {
@@ -199,7 +207,10 @@ impl Gossip {
     }
 
     fn get_request_time(&self) -> Option<Instant> {
-        if self.is_catching_up && self.pacer.neighborhood.is_group_advancing(self.history.get_last_heard()) {
+        if self.is_catching_up
+            && !self.pacer.has_relay
+            && self.pacer.neighborhood.is_group_advancing(self.history.get_last_heard())
+        {
             return None;
         }
         let due = get_next_request_time(&self.pool, &self.pacer)?.max(self.budget.get_available_time());
@@ -245,31 +256,24 @@ impl Gossip {
             }
         }
         let request = content.and_then(|content| address_request(&self.pool, self.own_voter, content, &mut self.rng));
+        let request = request.map(|request| self.redirect_request(now, request));
         self.statistics.sent_requests += u64::from(request.is_some());
         frame.sections.extend(request.map(Section::Request));
     }
 
-    fn add_subscription(&mut self, now: Instant, frame: &mut Frame) {
-        if frame.is_empty() || self.unicast.is_some() {
-            return;
-        }
-        let old_gaps = self.pool.missing.gaps.values().filter(|gap| now - gap.expected_at > SUBSCRIPTION_LAG);
-        let is_behind = 2 * old_gaps.count() > self.pool.table.get_voters().len()
-            || now - self.frontier_moved_at > SUBSCRIPTION_LAG && self.pool.table.has_backlog();
-        if is_behind && self.pacer.hears_few_voters(now) {
-            self.subscriber.record_backlog(now);
-        }
-        frame.sections.extend(self.subscriber.take_renewal(now, || list_voters_ahead(&self.pool)));
+    fn get_summary_time(&self) -> Option<Instant> {
+        self.serving_voter.map(|_| self.next_summary_at).into_iter().chain(self.bridge.summary_at).min()
     }
 
     fn add_summary(&mut self, now: Instant, frame: &mut Frame) {
-        if self.serving_voter.is_none() || now < self.next_summary_at {
+        if self.get_summary_time().is_none_or(|due| now < due) {
             return;
         }
         let summary = self.pool.table.build_summary(self.summary_epoch.take());
         let interval = SUMMARY_INTERVAL * summary.sequences.len() as u32;
         self.next_summary_at = now + SUMMARY_INTERVAL + interval.mul_f64(self.rng.random_range(0.0..2.0));
         self.summary_sent_at = now;
+        self.bridge.record_sent_summary(now);
         frame.sections.push(Section::Summary(summary));
     }
 

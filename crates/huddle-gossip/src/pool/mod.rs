@@ -112,6 +112,10 @@ impl Pool {
         self.fresh_since = fresh_since;
     }
 
+    pub fn set_relay(&mut self, relay: Option<PeerId>) {
+        self.orphans.relay = relay;
+    }
+
     /// Returns how many events per voter a node replays before it prefers a checkpoint.
     pub fn get_max_gap(&self) -> Sequence {
         (MAX_REPLAYED_EVENTS / self.table.get_voters().len().max(1)).min(64) as Sequence

@@ -49,6 +49,8 @@ pub(crate) struct Orphans {
     /// The orphans to retry when an event with this id verifies.
     children: FxHashMap<EventId, Vec<EventId>>,
     byte_counts: FxHashMap<Option<PeerId>, usize>,
+    /// The peer that relays all voters' events to this node. It has the decoder's limit.
+    pub relay: Option<PeerId>,
 }
 
 impl Orphans {
@@ -56,7 +58,7 @@ impl Orphans {
     pub fn insert(&mut self, orphan: Orphan, parent: EventId) -> bool {
         let peer = orphan.origin.get_peer();
         let byte_count = self.byte_counts.entry(peer).or_default();
-        if *byte_count >= if peer.is_some() { MAX_BYTES_PER_PEER } else { MAX_DECODED_BYTES } {
+        if *byte_count >= if peer.is_some() && peer != self.relay { MAX_BYTES_PER_PEER } else { MAX_DECODED_BYTES } {
             return false;
         }
         *byte_count += orphan.byte_count;

@@ -104,6 +104,8 @@ pub struct Request {
 }
 
 impl Request {
+    /// As `relay`, selects each member that has just sent a [`Summary`], with or without a vote.
+    pub const ANY_RELAY: VoterId = VoterId(u32::MAX);
     /// A request for more than this, by [`Detail::estimate_bytes`], is ignored.
     pub const MAX_RESPONSE_BYTES: usize = 24 * 1024;
 }
@@ -196,7 +198,8 @@ impl Frame {
 
     /// Returns the bytes that the frame spends on requests, summaries and retransmissions.
     pub fn count_recovery_bytes(&self) -> usize {
-        let sections = self.sections.iter().filter(|section| !matches!(section, Section::Feedback(_)));
+        let sections =
+            self.sections.iter().filter(|section| !matches!(section, Section::Feedback(_) | Section::RelayedEvent(_)));
         sections.map(codec::get_encoded_size).sum()
     }
 

@@ -1,8 +1,8 @@
 //! The period, the phases and the repair rate under unusual conditions.
 
-use huddle_gossip::wire::{Feedback, Section};
+use huddle_gossip::wire::{Feedback, Frame, Section};
 use huddle_radio::{Partition, RadioConfig, RadioFault};
-use huddle_types::{ChannelEstimate, PeerId};
+use huddle_types::{ChannelEstimate, PeerId, VoterId};
 
 use crate::network::Network;
 use crate::{SECOND, assert_convergence, start_network};
@@ -58,6 +58,17 @@ fn the_backlog_of_a_partition_does_not_count_as_loss() {
 }
 
 #[test]
+fn a_creator_repeats_a_collided_event_before_it_is_requested() {
+    let mut network = start_network(48, RadioConfig { collision_ratio: 0.25, ..RadioConfig::default() });
+    network.run_for(2 * SECOND);
+    let request_count = network.sum_statistic(|counters| counters.sent_requests);
+    network.run_for(3 * SECOND);
+    let request_count = network.sum_statistic(|counters| counters.sent_requests) - request_count;
+    let repeat_count = network.sum_statistic(|counters| counters.retransmitted_events);
+    assert!(2 * request_count < repeat_count, "{request_count} requests, {repeat_count} repeated events");
+}
+
+#[test]
 fn periods_agree_over_three_hops() {
     let mut network = start_network(24, RadioConfig { hop_count: 3, ..RadioConfig::default() });
     network.run_for(20 * SECOND);
@@ -101,4 +112,22 @@ fn a_turn_stays_due_until_its_event_is_published() {
     assert!(gossip.is_turn_due(now));
     while gossip.poll_frame(now).is_some() {}
     assert!(gossip.is_turn_due(now));
+}
+
+#[test]
+fn false_subscriptions_cost_at_most_two_copies_of_each_event() {
+    let mut network = start_network(16, RadioConfig::default());
+    for _ in 0..4 {
+        for index in 0..16 {
+            let frame = Frame { sections: vec![Section::Subscription(VoterId(index))], ..Frame::default() };
+            for member in &mut network.members {
+                let bytes = frame.encode(member.gossip.get_epochs());
+                member.gossip.handle_frame(network.now, PeerId(100 + u64::from(index)), &bytes);
+            }
+        }
+        network.run_for(SECOND);
+    }
+    let event_count = network.sum_statistic(|counters| counters.sent_events);
+    let copy_count = network.sum_statistic(|counters| counters.retransmitted_events);
+    assert!((event_count..=2 * event_count).contains(&copy_count), "{copy_count} copies of {event_count} events");
 }

@@ -62,6 +62,18 @@ fn events_cross_three_hops() {
 }
 
 #[test]
+fn a_member_without_a_vote_connects_two_parts_of_the_roster() {
+    let mut network = Network::new(5, RadioConfig::default(), 1);
+    for (member, peers) in network.members.iter_mut().zip([[1, 4], [0, 4], [3, 4], [2, 4]]) {
+        member.audible_peers = Some(peers.map(PeerId).to_vec());
+    }
+    network.members[4].is_creating = false;
+    network.members[4].gossip = network.create_listener();
+    network.run_for(SECOND);
+    assert_convergence(&mut network, 90 * SECOND);
+}
+
+#[test]
 fn wrong_repair_data_does_not_take_coding_from_honest_members() {
     let mut network = start_network(13, RadioConfig::default());
     for member in &mut network.members[..4] {

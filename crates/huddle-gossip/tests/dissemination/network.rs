@@ -53,6 +53,14 @@ pub struct Network {
     transmits: Vec<(Instant, PeerId, Transmit)>,
 }
 
+fn get_channel(config: &RadioConfig) -> ChannelEstimate {
+    ChannelEstimate {
+        bytes_per_s: config.bitrate_bps as f64 / 8.0,
+        frame_overhead_bytes: config.frame_overhead_bytes as f64,
+        airtime_share: 0.67,
+    }
+}
+
 impl Network {
     pub fn new(member_count: u32, config: RadioConfig, seed: u64) -> Self {
         let now = Instant(0);
@@ -63,11 +71,7 @@ impl Network {
             key: key.get_public_key(),
         });
         let roster = Roster { epoch: 0, voters: voters.collect() };
-        let channel = ChannelEstimate {
-            bytes_per_s: config.bitrate_bps as f64 / 8.0,
-            frame_overhead_bytes: config.frame_overhead_bytes as f64,
-            airtime_share: 0.67,
-        };
+        let channel = get_channel(&config);
         let (medium, max_frame_bytes) = (config.medium, config.max_payload_bytes);
         let verifier = Arc::new(CachingVerifier::default());
         let mut radio = Radio::new(config, seed).unwrap();
@@ -96,6 +100,15 @@ impl Network {
         });
         let members = members.collect();
         Self { now, radio, roster, members, created_at: BTreeMap::new(), transmits: Vec::new() }
+    }
+
+    /// Returns an instance that knows the roster and has never had a voter id.
+    pub fn create_listener(&self) -> Gossip {
+        let &RadioConfig { medium, max_payload_bytes, .. } = self.radio.get_config();
+        let config = GossipConfig { group: GROUP, medium, max_frame_bytes: max_payload_bytes, seed: 0 };
+        let mut gossip = Gossip::new(config, Arc::new(DirectVerifier), get_channel(self.radio.get_config()), self.now);
+        gossip.restore(self.now, &self.roster, None, &BTreeMap::new(), &[]);
+        gossip
     }
 
     /// Steps each member through one link latency at a time, in which no member can affect another.
