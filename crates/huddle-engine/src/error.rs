@@ -25,7 +25,7 @@ pub enum Error {
     SubmissionIdConflict(SubmissionId),
     #[error("this call requires the {role} role")]
     PermissionDenied { role: &'static str },
-    #[error("{pending_count} submissions are pending, which is the limit; retry later")]
+    #[error("{pending_count} submissions are pending, which is the limit at the present load; retry later")]
     Overloaded { pending_count: usize },
     #[error("the disk failed before the submission was stored, but it may still execute; repeat it with the same id")]
     NotSynced,

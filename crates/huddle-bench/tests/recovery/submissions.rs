@@ -185,6 +185,21 @@ fn submissions_beyond_the_limit_get_a_retryable_refusal_and_the_others_complete(
 }
 
 #[test]
+fn under_overload_an_accepted_submission_completes_within_seconds() {
+    let mut group = TestGroup::form(16, 0.0, 1);
+    let mut refusal_count = 0;
+    for step in 0..60 {
+        for (payer, index) in (0..16).flat_map(|payer| (0..40).map(move |index| (payer, index))) {
+            let result = group.submit_transfer(payer, &format!("t{step}-{index}"), (payer + 1) % 16, 1);
+            refusal_count += usize::from(matches!(result, Err(Error::Overloaded { .. })));
+        }
+        group.run_for(0.05);
+    }
+    assert!((1..60 * 16 * 40 - 6000).contains(&refusal_count), "{refusal_count}");
+    group.wait_until(5.0, |group| (0..16).all(|node| group.get_status(node).pending_count == 0));
+}
+
+#[test]
 fn leaving_completes_pending_submissions_first_and_refuses_later_ones() {
     let mut group = TestGroup::form(5, 0.0, 1);
     group.submit_transfer(0, "last", 2, 10).unwrap();

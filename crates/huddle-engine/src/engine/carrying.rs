@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::Engine;
-use super::creation::MAX_ENTRY_BYTES;
+use super::admission::MAX_ENTRY_BYTES;
 use crate::message::{CarryRequest, Message};
 
 /// A second copy is cheaper than the timeout that a lost request costs.

@@ -7,15 +7,10 @@ use huddle_types::{Event, EventBody, EventId, EventRef, Height, Item, Nonce, Pay
 use rand::RngExt;
 
 use super::Engine;
+use super::admission::EntryBudget;
 
-/// Leaves half of [`Payload::MAX_BYTES`] to checkpoint signatures, proofs and other accounts' entries.
-pub(super) const MAX_ENTRY_BYTES: usize = 1024;
 /// Bounds the events that a voter creates while it lags.
 const MAX_LAGGING_EVENT_COUNT: Sequence = 40;
-/// By how much a voter's entries may grow from one event to the next, so that the period can follow a surge of load.
-const ENTRY_BYTES_STEP: usize = 144;
-/// Beyond this the group is at its capacity: more would lengthen the period and add little throughput.
-const MAX_PAYLOAD_BYTES_PER_PERIOD: f64 = 8192.0;
 
 #[derive(Default)]
 pub(super) struct Creator {
@@ -26,27 +21,11 @@ pub(super) struct Creator {
     is_active: bool,
     /// The first nonce that no event of `voter` holds, as far as this run knows.
     unsent_nonce: Nonce,
-    last_entry_bytes: usize,
-    /// A moving average over the other voters' events.
-    mean_payload_bytes: f64,
+    pub budget: EntryBudget,
     signed_checkpoint: Option<Height>,
 }
 
 impl Creator {
-    pub fn record_payload(&mut self, payload: &Payload) {
-        self.mean_payload_bytes += (codec::get_encoded_size(payload) as f64 - self.mean_payload_bytes) / 32.0;
-    }
-
-    /// Returns how many bytes of own entries the next event may hold.
-    fn take_entry_budget(&mut self, voter_count: usize) -> usize {
-        let last_bytes = std::mem::take(&mut self.last_entry_bytes);
-        if self.mean_payload_bytes * voter_count as f64 > MAX_PAYLOAD_BYTES_PER_PERIOD {
-            (last_bytes * 3 / 4).max(ENTRY_BYTES_STEP)
-        } else {
-            (last_bytes + ENTRY_BYTES_STEP).min(MAX_ENTRY_BYTES)
-        }
-    }
-
     /// Makes the next event start at the account's final nonce again.
     pub fn forget_sent_entries(&mut self) {
         self.unsent_nonce = 0;
@@ -166,9 +145,10 @@ impl Engine {
             self.creator.signed_checkpoint = Some(height);
             payload.items.extend(self.ledger.sign_checkpoint(&self.secret_key));
         }
-        let max_bytes = self.creator.take_entry_budget(self.ledger.roster().voters.len());
+        let max_bytes = self.compute_entry_budget();
+        self.creator.budget.last_entry_bytes = 0;
         if let Some(entries) = self.outbox.build_entries(self.get_own_account(), self.creator.unsent_nonce, max_bytes) {
-            self.creator.last_entry_bytes = codec::get_encoded_size(&entries);
+            self.creator.budget.last_entry_bytes = codec::get_encoded_size(&entries);
             let end_nonce = entries.first_nonce + entries.operations.len() as u64;
             if payload.try_push(Item::Own(entries)).is_ok() {
                 self.creator.unsent_nonce = end_nonce;

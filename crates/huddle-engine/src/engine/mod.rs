@@ -1,5 +1,6 @@
 //! The engine's state and its main loop. Each submodule adds one concern to [`Engine`].
 
+mod admission;
 mod barrier;
 mod carrying;
 mod catch_up;

@@ -87,7 +87,7 @@ impl Engine {
             self.catch_up.handle_event(self.now, &event);
             self.record_carried_entries(&event);
             self.record_carried_proofs(&event);
-            self.creator.record_payload(&event.body().payload);
+            self.creator.budget.record_payload(&event.body().payload);
             self.execute_ordered_events()?;
             // A chain of refused events is admitted from its end, each event revealing the next. An event that is
             // refused again stays missing, and requesting it at once would never end.

@@ -11,8 +11,6 @@ use crate::outbox::{ChainHead, ClientRequest, SubmissionIndex};
 use crate::tables::{OUTCOMES, Outcome};
 use crate::{Error, Request, Result, SubmissionId, SubmissionState, SubmissionView};
 
-/// Bounds memory without a quorum, and the queueing delay under overload.
-const MAX_PENDING_COUNT: usize = 2048;
 /// A refund's proof may also await Merkle nodes from catch-up, whose arrival changes no block.
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -88,10 +86,7 @@ impl Engine {
             self.has_unknown_entries() || !self.is_caught_up() && !self.is_account_closed() && !self.ledger.is_closed();
         self.check_can_submit().map_err(|error| if may_lack_results { Error::NotCaughtUp } else { error })?;
         self.validate_request(request)?;
-        if self.outbox.get_request_count() >= MAX_PENDING_COUNT {
-            self.increment_counter("overload_refusals");
-            return Err(Error::Overloaded { pending_count: MAX_PENDING_COUNT });
-        }
+        self.check_admission()?;
         if self.can_judge_requests()
             && let Err(Unprepared::Invalid(error)) =
                 self.prepare_operation(request).and_then(|operation| self.check_ticket_funds(&operation))

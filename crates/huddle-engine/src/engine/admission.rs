@@ -1,0 +1,77 @@
+//! Limits how many own entries an event holds, and refuses the submissions that would wait long for one.
+
+use std::time::Duration;
+
+use huddle_types::{Payload, codec};
+
+use super::Engine;
+use crate::{Error, Result};
+
+/// Leaves half of [`Payload::MAX_BYTES`] to checkpoint signatures, proofs and other accounts' entries.
+pub(super) const MAX_ENTRY_BYTES: usize = 1024;
+/// By how much a voter's entries may grow from one event to the next, so that the period can follow a surge of load.
+const ENTRY_BYTES_STEP: usize = 144;
+/// Beyond this the group is at its capacity: more would lengthen the period and add little throughput.
+const MAX_PAYLOAD_BYTES_PER_PERIOD: f64 = 8192.0;
+/// Bounds memory without a quorum.
+const MAX_PENDING_COUNT: usize = 2048;
+/// A voter refuses a submission if its events take longer than this and [`ORDERING_PERIODS`] for the pending ones.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(1500);
+const ORDERING_PERIODS: u32 = 4;
+/// The part of the spare capacity that one voter expects to get, since others may be surging too.
+const SPARE_FRACTION: f64 = 0.125;
+/// About the size of a transfer with its tag.
+const ENTRY_BYTES: usize = 12;
+
+#[derive(Default)]
+pub(super) struct EntryBudget {
+    /// The size of the own entries in this voter's last event.
+    pub last_entry_bytes: usize,
+    /// A moving average over the other voters' events.
+    mean_payload_bytes: f64,
+}
+
+impl EntryBudget {
+    pub fn record_payload(&mut self, payload: &Payload) {
+        self.mean_payload_bytes += (codec::get_encoded_size(payload) as f64 - self.mean_payload_bytes) / 32.0;
+    }
+}
+
+impl Engine {
+    /// Returns how many bytes of own entries the next event may hold.
+    pub(super) fn compute_entry_budget(&self) -> usize {
+        let last_bytes = self.creator.budget.last_entry_bytes;
+        if self.compute_spare_bytes() < 0.0 {
+            (last_bytes * 3 / 4).max(ENTRY_BYTES_STEP)
+        } else {
+            (last_bytes + ENTRY_BYTES_STEP).min(MAX_ENTRY_BYTES)
+        }
+    }
+
+    /// Returns how much more payload the group could order per period.
+    fn compute_spare_bytes(&self) -> f64 {
+        MAX_PAYLOAD_BYTES_PER_PERIOD - self.creator.budget.mean_payload_bytes * self.ledger.roster().voters.len() as f64
+    }
+
+    /// Returns the retryable [`Error::Overloaded`] if this node should queue no further submission.
+    pub(super) fn check_admission(&mut self) -> Result<()> {
+        let pending_count = self.outbox.get_request_count();
+        if pending_count >= MAX_PENDING_COUNT || self.is_queue_delay_exceeded() {
+            self.increment_counter("overload_refusals");
+            return Err(Error::Overloaded { pending_count });
+        }
+        Ok(())
+    }
+
+    /// Without a vote or a quorum, the queue says nothing about the load, and submissions stay pending.
+    fn is_queue_delay_exceeded(&self) -> bool {
+        let bytes_per_turn =
+            (self.compute_entry_budget() + (self.compute_spare_bytes() * SPARE_FRACTION) as usize).min(MAX_ENTRY_BYTES);
+        let period = self.gossip.get_period();
+        let turn_count = (MAX_QUEUEING_DELAY + ORDERING_PERIODS * period).div_duration_f64(period);
+        let max_count = (turn_count * (bytes_per_turn / ENTRY_BYTES) as f64) as u64;
+        self.outbox.iter_operations(self.get_final_nonce() + max_count).next().is_some()
+            && self.get_signing_voter().is_some()
+            && !(self.progress.is_stalled(self.now) && self.count_needed_voters(self.now) > 0)
+    }
+}
