@@ -60,12 +60,12 @@ impl Engine {
 
     /// Returns whether clients see this node's state as the group's.
     pub(super) fn is_current(&self) -> bool {
-        self.is_caught_up() && self.report.is_current
+        self.is_caught_up() && self.recovery.is_fresh && self.report.is_current
     }
 
-    /// Returns whether this node's ledger may be reported as the group's, once it is durable.
+    /// Returns whether new entries may be reported, once they are durable. They are final whether or not later ones exist.
     pub(super) fn is_caught_up(&self) -> bool {
-        self.recovery.is_ready && self.recovery.is_fresh
+        self.recovery.is_ready && (self.recovery.is_fresh || self.recovery.confirmed_voter.is_some())
     }
 
     /// Returns whether only catch-up can tell how far the group is. Voters ignore the challenge of a retired id.
@@ -130,6 +130,7 @@ impl Engine {
         if !self.recovery.is_fresh && self.check_freshness() {
             tracing::debug!(log_length = self.ledger.log().length(), "the log is current");
             self.recovery.is_fresh = true;
+            self.report.mark_outdated();
             self.report.request_sync(self.now);
         }
     }

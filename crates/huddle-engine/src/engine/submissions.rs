@@ -83,7 +83,7 @@ impl Engine {
     fn check_new_request(&mut self, request: &Request) -> Result<()> {
         // A final refusal would be false for an id whose result is among the entries that this node has yet to fetch.
         let may_lack_results =
-            self.has_unknown_entries() || !self.is_caught_up() && !self.is_account_closed() && !self.ledger.is_closed();
+            self.has_unknown_entries() || !self.is_current() && !self.is_account_closed() && !self.ledger.is_closed();
         self.check_can_submit().map_err(|error| if may_lack_results { Error::NotCaughtUp } else { error })?;
         self.validate_request(request)?;
         self.check_admission()?;
