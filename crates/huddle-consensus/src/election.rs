@@ -58,16 +58,21 @@ impl Election<'_> {
     fn count_commitments(&self, outcome: Outcome) -> Option<Rule> {
         let dag = self.dag;
         let (mut committed, mut certified) = (VoterSet::default(), VoterSet::default());
-        let is_commitment = |&id: &VertexId| self.rounds.can_commit(dag, id) && self.find_vote(id) == Some(outcome);
         for observer in 0..dag.scope().voter_count() {
-            for commitment in dag.iter_voter(observer).filter(is_commitment) {
+            let is_forker = dag.forkers().contains(observer);
+            let events = dag.iter_voter(observer).filter(|&id| self.rounds.can_commit(dag, id));
+            // Any other voter's events are one chain in order, whose first commitment is also the first to be certified.
+            let commitments = events
+                .filter_map(|id| Some((id, if is_forker { self.find_vote(id) } else { self.find_own_outcome(id) }?)))
+                .take(if is_forker { usize::MAX } else { 1 });
+            for (commitment, _) in commitments.filter(|&(_, vote)| vote == outcome) {
                 committed.insert(observer);
                 if dag.is_certified(commitment) {
                     certified.insert(observer);
                 }
-                if !dag.forkers().contains(observer) {
-                    break;
-                }
+            }
+            if observer + 1 - committed.len() > dag.scope().voter_count() - dag.scope().quorum {
+                return None;
             }
         }
         self.get_rules().check_commitments(committed.len(), certified.len())
@@ -76,8 +81,13 @@ impl Election<'_> {
     /// Finds the outcome that the first self-ancestor of `id` to see a candidate or to pass the slot has fixed.
     fn find_vote(&self, id: VertexId) -> Option<Outcome> {
         std::iter::successors(Some(id), |&id| self.dag.get_self_parent(id))
-            .filter_map(|id| Some(self.find_seen_candidate(id)).filter(|seen| seen.is_some() || self.has_passed(id)))
+            .filter_map(|id| self.find_own_outcome(id))
             .last()
+    }
+
+    /// Finds the outcome that `id` fixes unless an earlier self-ancestor has fixed one.
+    fn find_own_outcome(&self, id: VertexId) -> Option<Outcome> {
+        Some(self.find_seen_candidate(id)).filter(|seen| seen.is_some() || self.has_passed(id))
     }
 
     fn find_seen_candidate(&self, observer: VertexId) -> Option<VertexId> {

@@ -1,6 +1,8 @@
 //! Hashes, keys and signatures.
 
 use serde::Serialize;
+use std::cell::RefCell;
+use std::collections::HashMap;
 
 use crate::codec;
 
@@ -87,10 +89,22 @@ pub trait Verifier: Send + Sync {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct DirectVerifier;
 
+/// Decompresses `key`, which is a tenth of a verification, or takes it from a bounded cache.
+fn decompress_key(key: &PublicKey) -> Option<ed25519_zebra::VerificationKey> {
+    const MAX_CACHED_KEYS: usize = 224;
+    thread_local! {
+        static CACHE: RefCell<HashMap<PublicKey, Option<ed25519_zebra::VerificationKey>>> = RefCell::default();
+    }
+    CACHE.with_borrow_mut(|cache| {
+        if cache.len() == MAX_CACHED_KEYS {
+            cache.clear();
+        }
+        *cache.entry(*key).or_insert_with(|| key.0.try_into().ok())
+    })
+}
+
 impl Verifier for DirectVerifier {
     fn verify(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
-        ed25519_zebra::VerificationKey::try_from(key.0)
-            .and_then(|key| key.verify(&signature.0.into(), &digest.0))
-            .is_ok()
+        decompress_key(key).is_some_and(|key| key.verify(&signature.0.into(), &digest.0).is_ok())
     }
 }
