@@ -33,6 +33,7 @@ const REPLIES_PER_REQUEST: u8 = 2;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// In seconds of airtime. Replies get twice as much.
 const MESSAGE_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.1, burst_tokens: 0.25 };
+const MAX_FIRST_REQUEST_S: f64 = 0.5;
 /// A crowd's requests count this many times, because the few voters that answer them also feed the crowd.
 const CROWD_COST_FACTOR: usize = 2;
 /// On a shared channel the factor grows with the crowd, because so does the checkpoint that each request leads to.
@@ -212,9 +213,11 @@ impl Directory {
         } else {
             copy_count * (other_count + 1)
         };
+        // Until it knows a voter, a joiner has no estimate of the channel either.
+        let max_cost_s = if self.count_by_role(true) == 0 && !self.is_voter { MAX_FIRST_REQUEST_S } else { f64::MAX };
         let bucket =
             &mut self.buckets[if recipient == Recipient::Requesters { 2 } else { usize::from(recipient.is_request()) }];
-        bucket.try_consume(now, MESSAGE_LIMIT, airtime.as_secs_f64() * frame_count as f64)
+        bucket.try_consume(now, MESSAGE_LIMIT, max_cost_s.min(airtime.as_secs_f64() * frame_count as f64))
     }
 
     /// Returns over how many neighbors' links all members' messages of the kind of `recipient` are spread.

@@ -4,6 +4,7 @@
 //! reported models, which averages out each receiver's jitter and ignores a minority of false reports.
 
 mod backlog;
+mod congestion;
 mod fit;
 mod load;
 mod report;
@@ -45,6 +46,8 @@ const LARGE_TRAIN_PERIOD: u32 = 4;
 const LARGE_PROBE_AIRTIME_S: f64 = 0.007;
 /// Gossip frames per report, indexed likewise. The first entry also applies while queues are long.
 const FRAMES_PER_REPORT: [u32; 7] = [1, 2, 4, 4, 8, 16, 32];
+/// Congestion control needs recent delays.
+const MAX_SHARED_UNICAST_REPORT_INTERVAL: u32 = 4;
 /// The fraction of its share that gossip uses while standing queues drain.
 const DRAIN_FRACTION: f64 = 0.4;
 const INITIAL_DELIVERY_RATIO: f64 = 0.8;
@@ -69,6 +72,12 @@ const MIN_MULTI_HOP_FACTOR: f64 = 1.2;
 /// The relative error of the traffic that is inferred for senders out of range.
 const HIDDEN_TRAFFIC_ERROR: f64 = 0.5;
 const RETAINED_SAMPLE_COUNT: usize = 2;
+/// On a shared unicast channel nobody sees an overload, and trains that are sent during one look far too slow. So a node
+/// assumes a slow channel until it has a measurement.
+const INITIAL_SHARED_UNICAST_SLOWDOWN: f64 = 4.0;
+/// There the estimate slows by at most this factor at once, and by a further factor of 2 in this time.
+const MAX_PROMPT_SLOWDOWN: f64 = 1.4;
+const SLOWDOWN_DOUBLING_TIME: Duration = Duration::from_secs(120);
 const INITIAL_GOSSIP_BYTES: f64 = 128.0;
 const GOSSIP_BYTES_GAIN: f64 = 1.0 / 16.0;
 
@@ -112,6 +121,10 @@ pub(crate) struct ChannelEstimator {
     is_draining: bool,
     local_model: Option<AirtimeModel>,
     pooled_model: AirtimeModel,
+    /// The least recent airtime of a typical frame.
+    min_airtime_s: f64,
+    /// The factor by which congestion lengthens the estimated airtime.
+    slowdown: f64,
     pooled_sample_count: usize,
     delivery_ratio: f64,
     shares: Shares,
@@ -120,6 +133,8 @@ pub(crate) struct ChannelEstimator {
 impl ChannelEstimator {
     pub fn new(medium: Medium, mut rng: Xoshiro256PlusPlus) -> Self {
         let load = LoadMeter::default();
+        let slowdown = if medium == Medium::SharedUnicast { INITIAL_SHARED_UNICAST_SLOWDOWN } else { 1.0 };
+        let model = AirtimeModel { byte_time_s: slowdown * AirtimeModel::INITIAL.byte_time_s, ..AirtimeModel::INITIAL };
         Self {
             medium,
             voter_count: 0,
@@ -129,7 +144,7 @@ impl ChannelEstimator {
             neighbors: PeerTable::default(),
             samples: SampleWindow::default(),
             shares: load.compute_shares(
-                AirtimeModel::INITIAL,
+                model,
                 Topology { medium, voter_count: 0, neighbor_count: 0 },
                 Traffic::default(),
             ),
@@ -145,7 +160,9 @@ impl ChannelEstimator {
             saturation: None,
             is_draining: false,
             local_model: None,
-            pooled_model: AirtimeModel::INITIAL,
+            pooled_model: model,
+            min_airtime_s: f64::INFINITY,
+            slowdown: 1.0,
             pooled_sample_count: 0,
             delivery_ratio: INITIAL_DELIVERY_RATIO,
         }
@@ -182,7 +199,7 @@ impl ChannelEstimator {
 
     fn record_load(&mut self, now: Instant, class: TrafficClass, traffic: Traffic) {
         self.load.record_traffic(class, traffic);
-        self.backlog.record_airtime(now, self.pooled_model.compute_airtime_s(traffic));
+        self.backlog.record_airtime(now, self.slowdown * self.pooled_model.compute_airtime_s(traffic));
     }
 
     /// Accounts for a gossip frame that would take `datagram_bytes` without a report or fragmentation.
@@ -228,6 +245,11 @@ impl ChannelEstimator {
     pub fn poll_report(&mut self, now: Instant, destination: Destination) -> Option<Report> {
         self.frames_since_report += 1;
         let interval = FRAMES_PER_REPORT[if self.is_latest_report_delayed { 0 } else { self.pooled_sample_count }];
+        let interval = if self.medium == Medium::SharedUnicast {
+            interval.min(MAX_SHARED_UNICAST_REPORT_INTERVAL)
+        } else {
+            interval
+        };
         // The random interval keeps reports from locking onto one destination of a round-robin.
         if self.frames_since_report < interval + self.rng.random_range(0..=interval / 4) {
             return None;
@@ -249,8 +271,9 @@ impl ChannelEstimator {
         max_datagram_bytes: usize,
     ) -> Option<TrainPlan> {
         let frames_per_train = FRAMES_PER_TRAIN[self.pooled_sample_count];
-        let may_overlap =
-            self.medium == Medium::SharedUnicast || self.neighbors.values().any(|peer| peer.train.is_some());
+        let may_overlap = self.medium == Medium::SharedUnicast
+            && (self.pooled_sample_count > 0 || class != TrafficClass::Gossip)
+            || self.neighbors.values().any(|peer| peer.train.is_some());
         let frames_per_train = frames_per_train.max(u32::from(may_overlap) * OVERLAP_BACKOFF * FRAMES_PER_TRAIN[0]);
         // A crowd of joiners paces its messages by the estimate before there is any gossip.
         let weight = match class {
@@ -284,13 +307,20 @@ impl ChannelEstimator {
             self.gossip_datagrams = self.gossip_datagrams * EXPANSION_DECAY;
         }
         self.samples.remove_expired(now);
-        self.detect_saturation(now);
+        if self.medium == Medium::SharedUnicast {
+            self.control_congestion(now, elapsed);
+        } else {
+            self.detect_saturation(now);
+        }
         let expired_saturation = self.saturation.take_if(|(time, _)| now - *time >= SATURATION_TIMEOUT);
         if self.collect_samples(now) || expired_saturation.is_some() {
             self.fit_local_model();
         }
         self.neighbors.remove_expired(now);
         self.pool_models();
+        if self.medium == Medium::SharedUnicast {
+            self.limit_slowdown(elapsed);
+        }
 
         let copy_count = self.get_topology().count_copies(Destination::Broadcast) as f64;
         self.shares =
@@ -303,7 +333,7 @@ impl ChannelEstimator {
 
     pub fn get_estimate(&self) -> ChannelEstimate {
         ChannelEstimate {
-            bytes_per_s: self.pooled_model.byte_time_s.recip(),
+            bytes_per_s: (self.slowdown * self.pooled_model.byte_time_s).recip(),
             frame_overhead_bytes: self.pooled_model.overhead_bytes + SEAL_OVERHEAD_BYTES as f64,
             airtime_share: self.shares.gossip,
         }
@@ -319,7 +349,9 @@ impl ChannelEstimator {
     }
 
     pub fn get_airtime(&self, datagram_bytes: usize) -> Duration {
-        Duration::from_secs_f64(self.pooled_model.compute_airtime_s(Traffic::from_datagram(datagram_bytes)))
+        Duration::from_secs_f64(
+            self.slowdown * self.pooled_model.compute_airtime_s(Traffic::from_datagram(datagram_bytes)),
+        )
     }
 
     /// Returns the interval at which symbols of `symbol_bytes` use the share of `priority`.
@@ -435,10 +467,27 @@ impl ChannelEstimator {
         }
     }
 
+    fn control_congestion(&mut self, now: Instant, elapsed: Duration) {
+        let delays = self.neighbors.values().filter_map(|neighbor| neighbor.reports.queue_delay);
+        let recent = delays.filter(|&(time, _)| now - time < congestion::DELAY_TIMEOUT);
+        let delay_s = compute_quantile(recent.map(|(_, delay)| delay.as_secs_f64()), congestion::DELAY_QUANTILE);
+        self.slowdown = congestion::update_slowdown(self.slowdown, delay_s.unwrap_or(0.0), elapsed);
+    }
+
+    /// Keeps the estimate near the fastest recent one. Congestion that this node does not hear looks like a slow channel.
+    fn limit_slowdown(&mut self, elapsed: Duration) {
+        let airtime_s = self.pooled_model.compute_airtime_s(Traffic { frame_count: 1.0, bytes: INITIAL_GOSSIP_BYTES });
+        self.min_airtime_s =
+            airtime_s.min(self.min_airtime_s * elapsed.div_duration_f64(SLOWDOWN_DOUBLING_TIME).exp2());
+        self.pooled_model.byte_time_s *= (MAX_PROMPT_SLOWDOWN * self.min_airtime_s / airtime_s).min(1.0);
+    }
+
     fn pool_models(&mut self) {
         let frame = self.get_mean_frame();
         let models = || self.neighbors.values().filter_map(|neighbor| neighbor.reports.model).chain(self.local_model);
-        if let Some(airtime_s) = compute_median(models().map(|model| model.compute_airtime_s(frame)))
+        // Cross traffic that a receiver does not hear makes its model too slow.
+        let quantile = if self.medium == Medium::SharedUnicast { 1.0 / 3.0 } else { 0.5 };
+        if let Some(airtime_s) = compute_quantile(models().map(|model| model.compute_airtime_s(frame)), quantile)
             && let Some(overhead_bytes) = compute_median(models().map(|model| model.overhead_bytes))
         {
             self.pooled_model = AirtimeModel::from_airtime(frame, airtime_s, overhead_bytes);
@@ -456,7 +505,12 @@ impl ChannelEstimator {
 }
 
 fn compute_median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    compute_quantile(values, 0.5)
+}
+
+fn compute_quantile(values: impl Iterator<Item = f64>, quantile: f64) -> Option<f64> {
     let mut values: Vec<f64> = values.collect();
     values.sort_unstable_by(f64::total_cmp);
-    Some(values.get(values.len() / 2)?.midpoint(values[(values.len() - 1) / 2]))
+    let index = quantile * values.len().checked_sub(1)? as f64;
+    Some(values[index.ceil() as usize].midpoint(values[index as usize]))
 }

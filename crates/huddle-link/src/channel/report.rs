@@ -69,6 +69,8 @@ pub(super) struct ReportHistory {
     heard_sum: f64,
     /// The least difference between the two clocks at an arrival: their offset plus the delay of an idle channel.
     base_delay_ms: u16,
+    /// When the last report arrived, and how long it had waited in a queue.
+    pub queue_delay: Option<(Instant, Duration)>,
     /// The first and last arrival of the current run of delayed reports.
     delayed_interval: Option<(Instant, Instant)>,
 }
@@ -97,6 +99,7 @@ impl ReportHistory {
         let queue_delay_ms = delay_ms.wrapping_sub(self.base_delay_ms).cast_signed();
         // The base follows a lower delay at once, and clock drift at 1 ms per report.
         self.base_delay_ms = self.base_delay_ms.wrapping_add_signed(queue_delay_ms.min(1));
+        self.queue_delay = Some((now, Duration::from_millis(queue_delay_ms.max(0) as u64)));
         let start_time = self.delayed_interval.map_or(now, |(start_time, _)| start_time);
         self.delayed_interval = (queue_delay_ms > MAX_QUEUE_DELAY_MS).then_some((start_time, now));
         self.delayed_interval.is_some()

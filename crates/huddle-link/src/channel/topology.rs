@@ -33,7 +33,11 @@ impl Topology {
 
     /// Returns how many voters divide the capacity that this node sends on.
     pub fn count_channel_users(self) -> usize {
-        if self.medium == Medium::Unicast { 1 } else { self.voter_count.max(1) }
+        match self.medium {
+            Medium::Unicast => 1,
+            Medium::Broadcast => self.voter_count.max(1),
+            Medium::SharedUnicast => self.voter_count.max(self.neighbor_count + 1),
+        }
     }
 
     /// Returns how many times a datagram to `destination` is transmitted.
@@ -48,8 +52,7 @@ impl Topology {
         match self.medium {
             Medium::Broadcast => (other_count / self.neighbor_count.max(1) as f64).clamp(1.0, MAX_HIDDEN_FACTOR),
             Medium::Unicast => 1.0,
-            // Non-voters mostly address the voters, so counting them fully would overstate a voter's estimate.
-            Medium::SharedUnicast => other_count.midpoint(other_count.max(self.neighbor_count as f64)),
+            Medium::SharedUnicast => other_count.max(self.neighbor_count as f64),
         }
     }
 }
