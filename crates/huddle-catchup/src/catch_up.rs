@@ -65,7 +65,11 @@ impl CatchUp {
             verifier: config.verifier,
             medium: config.medium,
             // On a mesh, only a few of the selected voters are neighbors.
-            initial_responder_count: if config.medium == Medium::Broadcast { 3 } else { 24 },
+            initial_responder_count: match config.medium {
+                Medium::Broadcast => 3,
+                Medium::SharedUnicast => 4,
+                Medium::Unicast => 24,
+            },
             rng: SeedableRng::seed_from_u64(config.seed),
             outputs: VecDeque::new(),
             statistics: CatchUpStatistics::default(),

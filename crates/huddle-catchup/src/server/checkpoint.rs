@@ -170,7 +170,7 @@ impl CheckpointServer {
         if self.pending.as_ref().map(ServedCheckpoint::get_height) != stored.map(|(checkpoint, ..)| checkpoint.height) {
             self.pending = stored.map(|(checkpoint, state, frontier)| {
                 let next_voter_id = checkpoint.change.added.first().map_or(VoterId(u32::MAX), |voter| voter.id);
-                let mut freshness = Freshness::Current { frontier: frontier.clone(), next_voter_id, event_count: 0 };
+                let mut freshness = Freshness::new(frontier.clone(), next_voter_id, context.link.is_broadcast());
                 self.arrivals.iter().for_each(|&(time, id)| freshness.count_event(time, id));
                 ServedCheckpoint::new(Certificate::new_unsigned(checkpoint.clone()), state.clone(), freshness)
             });

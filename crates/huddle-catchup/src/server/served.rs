@@ -14,6 +14,8 @@ use crate::wire::{CheckpointOffer, Dictionary, DictionaryId, Digest, encode_anch
 
 /// Gossip repairs this many missing events faster than the group certifies another checkpoint.
 const MAX_MISSED_EVENT_COUNT: usize = 16;
+/// On unicast media a client overhears nothing, and pulls this many more events per voter instead.
+const PULLED_EVENTS_PER_VOTER: usize = 12;
 /// A client's older roster needs more than a bare quorum of this one, so the server waits this long for the others.
 const LATE_SIGNATURE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The link drops an unused blob after 30 s.
@@ -22,7 +24,7 @@ const REPUBLISH_INTERVAL: Duration = Duration::from_secs(15);
 /// Since when a client must have buffered events to continue from a checkpoint.
 pub(super) enum Freshness {
     /// So few events are above `frontier` that the client needs no buffer.
-    Current { frontier: Frontier, next_voter_id: VoterId, event_count: usize },
+    Current { frontier: Frontier, next_voter_id: VoterId, remaining_count: usize },
     /// Since this time.
     Since(Instant),
     /// This node did not see the events arrive.
@@ -30,13 +32,19 @@ pub(super) enum Freshness {
 }
 
 impl Freshness {
+    /// Returns the freshness of a checkpoint that no event follows yet.
+    pub fn new(frontier: Frontier, next_voter_id: VoterId, is_broadcast: bool) -> Self {
+        let pulled_count = if is_broadcast { 0 } else { PULLED_EVENTS_PER_VOTER * frontier.len() };
+        Self::Current { frontier, next_voter_id, remaining_count: MAX_MISSED_EVENT_COUNT + pulled_count }
+    }
+
     pub fn count_event(&mut self, arrival_time: Instant, id: EventId) {
-        if let Self::Current { frontier, next_voter_id, event_count } = self {
+        if let Self::Current { frontier, next_voter_id, remaining_count } = self {
             let is_added_voter = || id.voter >= *next_voter_id;
-            *event_count +=
-                usize::from(frontier.get(&id.voter).map_or_else(is_added_voter, |&last| id.sequence > last));
-            if *event_count > MAX_MISSED_EVENT_COUNT {
-                *self = Self::Since(arrival_time);
+            let is_above = frontier.get(&id.voter).map_or_else(is_added_voter, |&last| id.sequence > last);
+            match remaining_count.checked_sub(is_above.into()) {
+                Some(count) => *remaining_count = count,
+                None => *self = Self::Since(arrival_time),
             }
         }
     }
