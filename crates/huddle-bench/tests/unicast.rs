@@ -69,3 +69,19 @@ fn fast_links_do_not_multiply_the_frame_rate() {
     let frames_per_s = report.radio.frames_per_s / 20.0;
     assert!(frames_per_s < 320.0, "each member sends {frames_per_s} frames/s");
 }
+
+#[test]
+fn small_frames_get_coded_repair() {
+    let report = run_converging(
+        "group.members = 16\nload.transfers_per_s = 30\nradio = {medium = 'unicast', max_payload_bytes = 180}",
+    );
+    assert!(report.findings.latency_ms.p99 < 1500.0, "p99 is {} ms", report.findings.latency_ms.p99);
+}
+
+#[test]
+fn joiners_do_not_collapse_a_slow_shared_channel() {
+    run_converging(
+        "group.members = 12\nload.transfers_per_s = 30\nradio = {medium = 'shared_unicast', bitrate_bps = 250000}\n\
+         fault = [{at_s = 1, kind = 'join', count = 4}]",
+    );
+}

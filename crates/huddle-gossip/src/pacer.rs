@@ -157,7 +157,12 @@ impl Pacer {
     }
 
     pub fn get_next_turn(&self) -> Instant {
-        self.unicast.as_ref().map_or(self.next_turn, |pace| self.next_turn.max(pace.drained_at))
+        self.unicast.as_ref().map_or(self.next_turn, |pace| pace.postpone_turn(self.next_turn))
+    }
+
+    /// Returns the time of the next turn before any postponement.
+    pub fn get_scheduled_turn(&self) -> Instant {
+        self.next_turn
     }
 
     /// Returns the mean interval between two events of the group.
@@ -167,7 +172,7 @@ impl Pacer {
 
     /// Returns whether repair data may still supply a missing event.
     pub fn expects_repair(&self) -> bool {
-        self.unicast.as_ref().map_or(!self.has_relay, |pace| !pace.is_uncoded)
+        self.unicast.as_ref().map_or(!self.has_relay, UnicastPace::expects_repair)
     }
 
     /// Returns by how much `byte_count` more bytes in a frame lengthen [`ChannelEstimate::get_frame_interval`].
@@ -406,7 +411,9 @@ impl Pacer {
         self.is_feedback_stale =
             self.unicast.is_none() && load_period != busy_period && load_period.max(busy_period) > min_period;
         self.period = match &self.unicast {
-            Some(pace) => busy_period.max(min_period).max(pace.get_min_period()).clamp(MIN_PERIOD, MAX_UNICAST_PERIOD),
+            Some(pace) => {
+                pace.select_period(busy_period.max(min_period), &self.channel).clamp(MIN_PERIOD, MAX_UNICAST_PERIOD)
+            }
             None => load_period.mul_f64(self.boost.get_period_factor()).max(min_period).clamp(MIN_PERIOD, MAX_PERIOD),
         };
 

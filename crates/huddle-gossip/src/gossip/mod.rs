@@ -285,6 +285,7 @@ impl Gossip {
             self.is_waking = self.last_event_at.is_none_or(|at| now - at > quiet_interval);
         }
         self.is_active = is_active;
+        self.unicast.iter_mut().for_each(|unicast| unicast.is_active = is_active);
     }
 
     /// Sets whether this node waits for something to be ordered, and so probes its peers when events stop arriving.
@@ -294,7 +295,7 @@ impl Gossip {
         }
         self.is_waiting = is_waiting;
         if let Some(unicast) = &mut self.unicast {
-            unicast.is_waiting = is_waiting;
+            unicast.set_waiting(now, is_waiting);
         }
     }
 
@@ -306,6 +307,7 @@ impl Gossip {
     /// Sets whether this node is fetching a checkpoint. It then requests no events, unless the group waits for it.
     pub fn set_catching_up(&mut self, is_catching_up: bool) {
         self.is_catching_up = is_catching_up;
+        self.unicast.iter_mut().for_each(|unicast| unicast.is_catching_up = is_catching_up);
     }
 
     /// Returns whether this voter takes turns that no other voter cites in time, as when its frames wait for the channel.

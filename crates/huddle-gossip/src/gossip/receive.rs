@@ -25,10 +25,12 @@ impl Gossip {
             self.pacer.skip_past_turns(now);
         }
         let frame = Frame::parse(bytes, self.get_epochs());
-        if let Some(unicast) = &mut self.unicast {
-            let sections = frame.as_ref().map_or(&[][..], |frame| &frame.sections);
-            unicast.record_frame(now, peer, sections, bytes.len(), &self.pacer);
-        }
+        let sections = frame.as_ref().map_or(&[][..], |frame| &frame.sections);
+        let answer = self
+            .unicast
+            .as_mut()
+            .and_then(|unicast| unicast.record_frame(now, peer, sections, bytes.len(), &self.pacer));
+        let rejected_count = self.statistics.rejected_events;
         let is_unknown_epoch = frame == Err(WireError::UnknownEpoch);
         let has_event = is_unknown_epoch || frame.as_ref().is_ok_and(|frame| frame.event.is_some());
         // On unicast media a neighbor's frames do not share this node's airtime.
@@ -47,6 +49,11 @@ impl Gossip {
             }
             self.process_frame(now, peer, frame)
         });
+        if let Some((unicast, answer)) = self.unicast.as_mut().zip(answer) {
+            let is_rejected = result.is_err() || self.statistics.rejected_events > rejected_count;
+            unicast.handle_answer(now, peer, answer, is_rejected, &self.pacer);
+        }
+
         let is_read = result != Err(WireError::UnknownEpoch);
         self.statistics.malformed_frames += u64::from(result.is_err());
         self.pool.request_deadlocked_events(now);
@@ -198,7 +205,8 @@ impl Gossip {
             Section::CitedSides(sides) => self.pool.handle_cited_sides(now, peer, sides),
             Section::Fork(headers) => self.pool.handle_fork(*headers),
             Section::Suspects(voters) => self.pool.peers.handle_accusation(peer, voters, self.pool.table.get_voters()),
-            Section::CopyIndex(_) => {}
+            Section::CopyIndex(_) | Section::Answer(_) => {}
+            Section::Notification => self.unicast.iter_mut().for_each(|unicast| unicast.handle_notification(now)),
             Section::Hello(hello) => {
                 if let Some(unicast) = &mut self.unicast {
                     unicast.handle_hello(now, peer, hello, &self.pool, &self.pacer);

@@ -50,7 +50,7 @@ impl Gossip {
             self.statistics.sent_event_bytes += bytes.len() as u64;
             self.add_coded_event(now, event.id(), bytes.clone(), Confidence::Verified);
             if let Some(unicast) = &mut self.unicast {
-                unicast.push_event(now, event.id(), bytes, &self.pacer);
+                unicast.record_event(now, bytes.len(), &self.pacer);
             }
         }
         self.statistics.sent_events += 1;
@@ -103,6 +103,7 @@ impl Gossip {
     }
 
     fn poll_unicast_frame(&mut self, now: Instant) -> Option<(Destination, Vec<u8>)> {
+        self.unicast.as_mut()?.update_route(now, &self.pool, &mut self.pacer, &mut self.rng);
         while let Some(frame) = self.build_frame(now) {
             let extra_cost = self.unicast.as_mut()?.send_frame(now, frame, &self.pool, &self.pacer, &mut self.rng);
             self.budget.charge_own(now, extra_cost, 1, 0.0);
@@ -214,8 +215,7 @@ impl Gossip {
             return None;
         }
         let due = get_next_request_time(&self.pool, &self.pacer)?.max(self.budget.get_available_time());
-        let due =
-            self.unicast.as_ref().map_or(due, |unicast| due.max(unicast.get_request_time(&self.pool, &self.pacer)));
+        let due = self.unicast.as_ref().map_or(Some(due), |unicast| unicast.get_request_time(&self.pool))?.max(due);
         // A node that hears nothing while the group is busy is in a fade, and would not hear the answer either.
         let is_deaf = self.is_active && self.unicast.is_none() && self.history.get_last_heard() < due;
         Some(if is_deaf { due + 2 * self.pacer.get_round_trip() } else { due })
@@ -288,7 +288,7 @@ impl Gossip {
         let symbols = frame.repair.iter().flat_map(|repair| &repair.symbols);
         self.statistics.sent_repair_bytes += symbols.map(|symbol| symbol.len() as u64).sum::<u64>();
         let sent_count = frame.repair.as_ref().map_or(plan.symbol_count, |repair| repair.symbols.len());
-        if sent_count < plan.symbol_count && self.unicast.is_none() {
+        if sent_count < plan.symbol_count && self.unicast.as_ref().is_none_or(|unicast| unicast.has_small_frames()) {
             let symbol_count = plan.symbol_count - sent_count;
             self.unsent_repair = Some(RepairPlan { symbol_count, salt: self.rng.random(), frame_event: None, ..plan });
         }

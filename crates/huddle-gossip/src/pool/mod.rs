@@ -459,11 +459,9 @@ impl Pool {
         }
     }
 
-    /// Returns the sequence up to which every event of `voter` is ordered, verified, or waits for its parents.
-    pub fn get_received_sequence(&self, voter: VoterId) -> Sequence {
-        let complete = self.table.get_chain(voter).map_or(0, |chain| chain.complete);
-        let later_ids = (complete..Sequence::MAX).map(|previous| EventId { voter, sequence: previous + 1 });
-        complete + later_ids.take_while(|&id| !self.orphans.get(id).is_empty()).count() as Sequence
+    /// Returns whether the event `id` is received and waits for its parents.
+    pub fn has_orphan(&self, id: EventId) -> bool {
+        !self.orphans.get(id).is_empty()
     }
 
     /// Records that a peer has held `last`, and so that voter's earlier events, for `age`.

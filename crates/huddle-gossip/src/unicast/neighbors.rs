@@ -9,6 +9,7 @@ use rand::seq::SliceRandom;
 
 use super::relay::RelayQueue;
 use crate::responder::Responder;
+use crate::wire::Pull;
 
 const MAX_NEIGHBORS: usize = 256;
 /// Radios that form meshes hold about this many links at most.
@@ -17,6 +18,15 @@ const MAX_MESH_LINKS: usize = 8;
 pub(super) const MIN_DIRECT_FRACTION: f64 = 0.6;
 /// Copies to this many non-voters are affordable whatever the size of the roster.
 const MAX_COPIED_NON_VOTERS: usize = 6;
+/// A source is avoided after this many times the usual number of pulls without an answer.
+const FAILURE_FACTOR: f64 = 3.5;
+/// A busy source answers within a period, and within this time.
+const MAX_ANSWER_DELAY: Duration = Duration::from_secs(3);
+/// A source is avoided for as long as it has been silent, up to this many periods.
+const MAX_AVOIDED_PERIODS: u32 = 3;
+/// Each sign that a source withholds events counts for this many periods. It is avoided while more than this many count.
+const SUSPECTED_PERIODS: u32 = 8;
+const MAX_SUSPICION_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Neighbor {
@@ -29,8 +39,19 @@ pub(super) struct Neighbor {
     pub needs_push: bool,
     /// Whether this node has selected it for that.
     pub is_target: bool,
-    /// When it last pulled as a member of a crowd.
+    /// Its pull that waits for an answer, and since when.
+    pub pull: Option<(Instant, Pull)>,
+    /// When it last pulled in an exchange, unless it gets copies, and when it was last answered.
     pub pulled_at: Option<Instant>,
+    pub answered_at: Instant,
+    /// The notifications since its last pull, and the time of the last.
+    pub notification_count: u32,
+    pub notified_at: Instant,
+    /// Since when it has answered none of this node's pulls, and their number.
+    pub unanswered: Option<(Instant, f64)>,
+    suspected_until: Instant,
+    /// Until this time this node prefers other sources.
+    pub avoided_until: Instant,
     pub responder: Responder,
     /// When the oldest request that `responder` holds arrived.
     pub requested_at: Instant,
@@ -40,6 +61,23 @@ pub(super) struct Neighbor {
 }
 
 impl Neighbor {
+    /// Records an unanswered pull. One in `attempt_count` pulls is usually answered.
+    pub fn record_timeout(&mut self, now: Instant, period: Duration, attempt_count: f64) {
+        let (since, count) = self.unanswered.get_or_insert((now, 0.0));
+        *count += 1.0;
+        if *count >= FAILURE_FACTOR * attempt_count && now - *since >= period.min(MAX_ANSWER_DELAY) {
+            self.avoided_until = now + (now - *since).clamp(period, MAX_AVOIDED_PERIODS * period);
+        }
+    }
+
+    /// Records that another neighbor had the events for which this node waited in vain.
+    pub fn record_withholding(&mut self, now: Instant, period: Duration) {
+        self.suspected_until = self.suspected_until.max(now) + SUSPECTED_PERIODS * period;
+        if self.suspected_until - now > MAX_SUSPICION_COUNT * SUSPECTED_PERIODS * period {
+            self.avoided_until = self.suspected_until;
+        }
+    }
+
     pub fn get_answer_time(&self) -> Option<Instant> {
         (!self.responder.is_empty()).then_some(self.answer_allowed_at)
     }

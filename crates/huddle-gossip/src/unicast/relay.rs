@@ -1,60 +1,25 @@
-//! The sending side of relaying: other voters' events that are pushed to a neighbor, or that it has pulled.
+//! The events that are pushed to a neighbor in a mesh.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{EventId, Instant, Sequence};
+use huddle_types::{EventId, Instant};
 use rustc_hash::FxHashMap;
 
-use crate::pool::Table;
-use crate::wire::{Pull, Section};
+use crate::wire::Section;
 
 /// The frame header and the length of its section list.
 const FRAME_HEADER_BYTES: usize = 2;
 /// A section's tag and length, for an event of up to 127 bytes.
 const SECTION_HEADER_BYTES: usize = 2;
 const MAX_QUEUED_EVENTS: usize = 256;
-/// A low byte of a sequence that is at most this far above the own one is from a peer that is ahead.
-const MAX_PULL_LEAD: u8 = 64;
 
 pub(super) struct RelayedEvent {
     pub id: EventId,
     pub compact: Arc<[u8]>,
     /// When a batch leaves with it even if it does not fill a frame.
     pub due_at: Instant,
-}
-
-/// Iterates over the events that the sender of `pull` lacks, parents first. It yields `None` for an event that `table`
-/// cannot supply in compact form, and then no later event of that voter.
-pub(super) fn iter_missing<'a>(
-    pull: &Pull,
-    table: &'a Table,
-) -> impl Iterator<Item = Option<(EventId, Arc<[u8]>)>> + 'a {
-    let voters = table.epochs.iter().find(|&(epoch, _)| epoch == pull.epoch).map_or(&[][..], |(_, ids)| ids);
-    let columns: Vec<usize> = voters.iter().filter_map(|&voter| Some(table.get_chain(voter)?.column)).collect();
-    // An event has more ancestors than each of its parents.
-    let create_entry = move |id: EventId| {
-        let record = table.get_records(id).first();
-        let count_ancestors = |column: &usize| record.map_or(0, |record| u64::from(record.clock.get(*column)));
-        Reverse((columns.iter().map(count_ancestors).sum::<u64>(), id))
-    };
-    let first_ids = voters.iter().zip(&pull.sequences).filter_map(|(&voter, &received)| {
-        let complete = table.get_chain(voter)?.complete;
-        let lag =
-            Some((complete as u8).wrapping_sub(received)).filter(|lag| (1..=u8::MAX - MAX_PULL_LEAD).contains(lag));
-        Some(EventId { voter, sequence: complete.checked_sub(Sequence::from(lag?))? + 1 })
-    });
-    let mut heap: BinaryHeap<_> = first_ids.map(&create_entry).collect();
-    std::iter::from_fn(move || {
-        let Reverse((_, id)) = heap.pop()?;
-        let compact = table.get_records(id).first().and_then(|record| record.compact.clone());
-        if compact.is_some() && id.sequence < table.get_chain(id.voter)?.complete {
-            heap.push(create_entry(EventId { sequence: id.sequence + 1, ..id }));
-        }
-        Some(compact.map(|compact| (id, compact)))
-    })
 }
 
 /// The events that wait for one neighbor's next batch.
@@ -67,10 +32,6 @@ pub(super) struct RelayQueue {
 }
 
 impl RelayQueue {
-    pub fn get_byte_count(&self) -> usize {
-        self.byte_count
-    }
-
     /// Queues `event`, unless it has just crossed the link.
     pub fn push_event(&mut self, event: RelayedEvent) {
         if !self.sent_at.contains_key(&event.id) && self.events.len() < MAX_QUEUED_EVENTS {

@@ -3,22 +3,35 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_types::{Destination, Instant, PeerId};
+use huddle_types::{Destination, Instant};
 
 use crate::pacer::Pacer;
 
 const MAX_TRANSPORT_BACKLOG: Duration = Duration::from_millis(30);
-const MAX_QUEUED_COPIES: usize = 512;
+const MAX_PACED_FRAMES: usize = 512;
 /// The link layer sends about this many datagrams per fragment of a long frame.
 const FRAGMENT_REDUNDANCY: f64 = 1.5;
+
+/// How a frame is queued, and how it counts toward the period.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FrameClass {
+    /// A copy of a turn, which is paced and measured.
+    Copy,
+    /// A part of the answer to a pull, which is paced. The cost model predicts it.
+    Answer,
+    /// Another frame that the cost model predicts.
+    Pull,
+    /// Another frame that is measured.
+    Extra,
+}
 
 #[derive(Default)]
 pub(super) struct SendQueue {
     max_frame_bytes: usize,
     /// Frames that leave at once.
-    frames: VecDeque<(Destination, Vec<u8>)>,
-    /// Copies of frames for many neighbors, which are released at the bitrate of the link.
-    copies: VecDeque<(Destination, Vec<u8>)>,
+    frames: VecDeque<(Destination, FrameClass, Vec<u8>)>,
+    /// Frames that are released at the bitrate of the link.
+    paced: VecDeque<(Destination, FrameClass, Vec<u8>)>,
     /// When the transport will have sent the released frames.
     transport_idle_at: Instant,
 }
@@ -36,19 +49,19 @@ impl SendQueue {
         interval.mul_f64(pacer.channel.airtime_share * datagram_count)
     }
 
-    pub fn push_frame(&mut self, destination: Destination, bytes: Vec<u8>) {
-        self.frames.push_back((destination, bytes));
-    }
-
-    /// Queues a copy, and drops the oldest one if the queue is full.
-    pub fn push_copy(&mut self, peer: PeerId, bytes: Vec<u8>) {
-        self.copies.drain(..(self.copies.len() + 1).saturating_sub(MAX_QUEUED_COPIES));
-        self.copies.push_back((Destination::Peer(peer), bytes));
+    /// Queues a frame. A full queue of paced frames drops its oldest.
+    pub fn push_frame(&mut self, destination: Destination, class: FrameClass, bytes: Vec<u8>) {
+        if matches!(class, FrameClass::Copy | FrameClass::Answer) {
+            self.paced.drain(..(self.paced.len() + 1).saturating_sub(MAX_PACED_FRAMES));
+            self.paced.push_back((destination, class, bytes));
+        } else {
+            self.frames.push_back((destination, class, bytes));
+        }
     }
 
     /// Returns whether a frame would leave at `now` without delaying another.
     pub fn is_idle(&self, now: Instant) -> bool {
-        self.has_room(now) && self.frames.is_empty() && self.copies.is_empty()
+        self.has_room(now) && self.frames.is_empty() && self.paced.is_empty()
     }
 
     fn has_room(&self, now: Instant) -> bool {
@@ -61,15 +74,17 @@ impl SendQueue {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.copies.front().map(|_| self.get_release_time())
+        self.paced.front().map(|_| self.get_release_time())
     }
 
     pub fn poll_frame(&mut self, now: Instant, pacer: &mut Pacer) -> Option<(Destination, Vec<u8>)> {
-        let (has_room, is_copy, period) = (self.has_room(now), self.frames.is_empty(), pacer.get_period());
-        let (destination, bytes) = self.frames.pop_front().or_else(|| self.copies.pop_front_if(|_| has_room))?;
+        let (has_room, period) = (self.has_room(now), pacer.get_period());
+        let (destination, class, bytes) = self.frames.pop_front().or_else(|| self.paced.pop_front_if(|_| has_room))?;
         self.transport_idle_at = self.transport_idle_at.max(now) + self.compute_airtime(bytes.len(), pacer);
-        if let Some(pace) = &mut pacer.unicast {
-            pace.record_frame(now, (bytes.len(), is_copy), &pacer.channel, period);
+        if let Some(pace) = &mut pacer.unicast
+            && matches!(class, FrameClass::Copy | FrameClass::Extra)
+        {
+            pace.record_frame(now, (bytes.len(), class == FrameClass::Copy), &pacer.channel, period);
         }
         Some((destination, bytes))
     }

@@ -135,10 +135,50 @@ pub struct Hello {
 pub struct Pull {
     /// The sender's epoch.
     pub epoch: Epoch,
-    /// As in [`Hello`].
-    pub needs_push: bool,
+    /// What the sender expects in return.
+    pub kind: PullKind,
+    /// How many answers in a row did not verify at the sender. The receiver then sends fewer events, in more detail.
+    pub failure_count: u8,
     /// For each voter in roster order, the low byte of the last sequence up to which the sender received every event.
     pub sequences: Vec<u8>,
+    /// Roster indices, each with a bitmap of the received events among the eight that follow the first missing one.
+    pub later_events: Vec<(u8, u8)>,
+}
+
+/// What the sender of a [`Pull`] expects in return.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PullKind {
+    /// The events in frames with an [`Answer`].
+    Exchange {
+        /// Identifies the pull in its answer.
+        id: u8,
+        /// The receiver ignores the pull if it answered less than this long ago, since that answer is still in flight.
+        holdoff_ms: u16,
+    },
+    /// Only the events. The sender is answering a pull that showed it to be behind.
+    Reverse,
+    /// A few events, and later ones pushed as for [`Hello::needs_push`].
+    Push,
+}
+
+/// Marks a frame as a part of the answer to a [`Pull`]. It follows the frame's events.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    /// The id of the pull.
+    pub pull_id: u8,
+    /// The number of earlier frames in the answer.
+    pub index: u8,
+    /// Present in the last frame.
+    pub end: Option<AnswerEnd>,
+}
+
+/// What the last frame of an answer says about its sender.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnswerEnd {
+    /// Whether it holds further events that the puller lacks.
+    pub has_more: bool,
+    /// Its period.
+    pub period_ms: u16,
 }
 
 /// An occasional part of a frame.
@@ -170,6 +210,10 @@ pub enum Section {
     Fork(Box<[SignedHeader; 2]>),
     /// Asks this voter to relay the events that it verifies in the next seconds, on a broadcast medium.
     Subscription(VoterId),
+    /// See [`Answer`].
+    Answer(Answer),
+    /// Tells a unicast neighbor that has stopped pulling that there are new events.
+    Notification,
 }
 
 /// The plaintext of one gossip datagram.

@@ -12,7 +12,10 @@ use huddle_types::{Epoch, VoterId, codec};
 pub(crate) use bits::{Reader, Writer, expand_sequence};
 pub use coverage::{Coverage, CoverageRun};
 pub use event::{CompactEvent, CompactTimestamp, Detail, ExplicitEvent, ParentHint};
-pub use frame::{Feedback, Frame, FrameStatus, Hello, Pull, Repair, Request, RequestedRange, Section, Summary};
+pub use frame::{
+    Answer, AnswerEnd, Feedback, Frame, FrameStatus, Hello, Pull, PullKind, Repair, Request, RequestedRange, Section,
+    Summary,
+};
 
 /// Why bytes are not a frame or an event.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

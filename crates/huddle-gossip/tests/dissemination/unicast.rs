@@ -76,3 +76,39 @@ fn lost_events_are_requested_from_the_new_address_of_their_creator() {
     assert_convergence(&mut network, 10 * SECOND);
     assert!(network.members[0].ordered.len() > ordered_count);
 }
+
+/// Starts a group whose copies would take seconds per period, so that member 0 becomes its hub.
+fn start_network_with_hub() -> Network {
+    start_network(16, RadioConfig { bitrate_bps: 500_000, ..create_config(Medium::SharedUnicast, 0) })
+}
+
+/// Returns how many events member 1 orders in `duration_s`.
+fn count_ordered_events(network: &mut Network, duration_s: u32) -> usize {
+    let ordered_count = network.members[1].ordered.len();
+    network.run_for(duration_s * SECOND);
+    network.members[1].ordered.len() - ordered_count
+}
+
+#[test]
+fn hub_orders_more_events_than_copies_could_and_is_replaced_when_it_fails() {
+    // Each copy takes over 230 bytes of two thirds of 62,500 bytes/s, for 30 s.
+    const MAX_COPIED_EVENT_COUNT: usize = 30 * 42_000 / (15 * 230);
+    let mut network = start_network_with_hub();
+    network.run_for(30 * SECOND);
+    let event_count = count_ordered_events(&mut network, 30);
+    assert!(event_count > MAX_COPIED_EVENT_COUNT, "{event_count} events were ordered");
+    network.radio.set_fault(network.now, PeerId(0), RadioFault::Disconnect(true));
+    network.run_for(15 * SECOND);
+    let event_count = count_ordered_events(&mut network, 30);
+    assert!(event_count > MAX_COPIED_EVENT_COUNT, "{event_count} events were ordered after the failure");
+}
+
+#[test]
+fn hub_that_answers_without_events_is_bypassed() {
+    let mut network = start_network_with_hub();
+    network.run_for(20 * SECOND);
+    network.members[0].tamper = Some(|frame| frame.sections.retain(|section| matches!(section, Section::Answer(_))));
+    network.run_for(20 * SECOND);
+    let event_count = count_ordered_events(&mut network, 60);
+    assert!(event_count > 300, "{event_count} events were ordered");
+}
