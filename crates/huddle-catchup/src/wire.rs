@@ -89,6 +89,8 @@ impl Progress {
     const MAX_REPLAYED_EVENT_COUNT: u64 = 640;
     /// The same for a member on which no election relies: see [`prefers_checkpoint`].
     const MAX_ABSENT_EVENT_COUNT: u64 = 160;
+    /// Under a flood of entries, a few blocks can hold more bytes than a checkpoint.
+    const MAX_REPLAYED_RECORD_COUNT: u64 = 4096;
     /// A small group has a small checkpoint, so each of its blocks counts as at least this many events.
     const MIN_BLOCK_COST: usize = 24;
 
@@ -106,6 +108,7 @@ impl Progress {
     pub(crate) fn is_far_behind(self, peer: Self, voter_count: usize, prefers_checkpoint: bool) -> bool {
         let max_count = if prefers_checkpoint { Self::MAX_ABSENT_EVENT_COUNT } else { Self::MAX_REPLAYED_EVENT_COUNT };
         peer.height.saturating_sub(self.height).saturating_mul(voter_count.max(Self::MIN_BLOCK_COST) as u64) > max_count
+            || peer.log_length.saturating_sub(self.log_length) > Self::MAX_REPLAYED_RECORD_COUNT
             || peer.epoch > self.epoch.saturating_add(1)
             || (peer.is_closed && !self.is_closed)
     }

@@ -330,6 +330,12 @@ impl CheckpointClient {
             return if is_unendorsed { self.reject_transfer(context, shared) } else { self.start_survey(context) };
         }
         let requirements = self.get_requirements(context);
+        // Servers stop offering an old checkpoint, perhaps before they have encoded it for this client's dictionary.
+        if self.transfer.as_ref().is_some_and(|transfer| {
+            transfer.lacks_state_source() && self.offers.list_sources(transfer.digest).is_empty()
+        }) {
+            self.abandon_transfer(context.link);
+        }
         if self.transfer.is_none()
             && let Some((digest, height)) = self.offers.choose_checkpoint(&requirements)
         {
@@ -361,6 +367,8 @@ impl CheckpointClient {
         if was_querying && !self.dictionary.requester.has_query() && is_waiting {
             // The request is sent only if the dictionary matches no offer, since nothing is being fetched then.
             self.request_time = context.now;
+        } else if is_waiting && !was_querying && !self.is_unanswered && self.failure_count == 0 {
+            self.request_time = self.request_time.min(context.now + context.scale_duration(REQUEST_INTERVALS.0));
         }
     }
 

@@ -78,7 +78,8 @@ impl Requester {
         true
     }
 
-    /// Starts a query that only saves time. It ends with its first answer, right or wrong, or after `timeout`.
+    /// Starts a query that only saves time. It ends with its first answer, right or wrong, or once `timeout` has
+    /// passed and no answer is being fetched.
     pub fn set_optional_query(&mut self, context: &mut Context, query: Query, timeout: Duration) {
         self.set_query(context.now, context.link, Some(query));
         self.task.iter_mut().for_each(|task| task.deadline = Some(context.now + context.scale_duration(timeout)));
@@ -86,7 +87,7 @@ impl Requester {
 
     /// Replaces [`Self::poll_answer`] and [`Self::finish_answer`] for an optional query.
     pub fn poll_optional_answer(&mut self, context: &mut Context, shared: &mut Shared) -> Option<Answer> {
-        let is_expired = self.task.as_ref()?.deadline <= Some(context.now);
+        let is_expired = self.task.as_ref()?.deadline <= Some(context.now) && !self.is_fetching();
         let answer = if is_expired { None } else { self.poll_answer(context, shared) };
         if is_expired || answer.is_some() {
             self.cancel_query(context.link);
@@ -222,7 +223,8 @@ impl Requester {
     fn send_query(&mut self, context: &Context, shared: &mut Shared) {
         let Some(task) = &mut self.task else { return };
         let priority = task.query.get_priority();
-        if task.responder_count == Responders::MAX_COUNT {
+        let voter_count = context.ledger.map_or(Responders::MAX_COUNT.into(), |ledger| ledger.roster().voters.len());
+        if task.responder_count > SURVEY_RESPONDER_COUNT && usize::from(task.responder_count) >= voter_count {
             self.excluded.clear();
         }
         task.responder_count = task
@@ -249,9 +251,9 @@ impl Requester {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let task = self.task.as_ref()?;
+        let task = self.task.as_ref().filter(|task| task.choice.is_none())?;
         let time = if task.replies.is_empty() { task.send_time } else { task.choice_time };
-        task.choice.is_none().then_some(time).into_iter().chain(task.deadline).min()
+        task.deadline.into_iter().chain([time]).min()
     }
 }
 

@@ -89,8 +89,12 @@ impl QueryServer {
         let Some(bytes) = answer.as_ref().map(Answer::to_bytes) else { return Ok(()) };
         let inline_rank_count =
             if matches!(query, Query::Signatures { .. }) { 3 } else { (priority == Priority::Urgent).into() };
-        let is_short = bytes.len() + REPLY_OVERHEAD_BYTES <= context.link.get_max_frame_bytes()
-            && (rank < Some(inline_rank_count) || bytes.len() <= MAX_REDUNDANT_INLINE_BYTES);
+        let frame_bytes = context.link.get_max_frame_bytes().saturating_sub(REPLY_OVERHEAD_BYTES);
+        let is_short = if rank < Some(inline_rank_count) {
+            bytes.len() <= frame_bytes.max(MAX_REDUNDANT_INLINE_BYTES)
+        } else {
+            bytes.len() <= frame_bytes.min(MAX_REDUNDANT_INLINE_BYTES)
+        };
         let body = if is_short && is_within_peer_limit {
             Ok(ReplyBody::Inline(bytes))
         } else {
