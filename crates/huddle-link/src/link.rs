@@ -225,6 +225,16 @@ impl Link {
         self.blob_client.competitor_count = competitor_count as u32;
     }
 
+    /// Returns whether a neighbor has requested symbols that this node has yet to send.
+    pub fn is_sending_blob(&self) -> bool {
+        self.blob_server.poll_timeout(self.now, &self.channel).is_some()
+    }
+
+    /// Sends no symbol during `interval`, so that none is queued ahead of the gossip frame that follows it.
+    pub fn reserve_interval(&mut self, interval: std::ops::Range<Instant>) {
+        self.blob_server.reserved = interval;
+    }
+
     /// Ends the fetch of `id`, if there is one, without an event.
     pub fn cancel_fetch(&mut self, id: &BlobId) {
         self.blob_client.cancel_fetch(id);
@@ -248,7 +258,7 @@ impl Link {
 
     /// Returns the time of the next [`Self::handle_timeout`] call. An idle link has none.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.blob_client.poll_timeout().into_iter().chain(self.blob_server.poll_timeout(&self.channel)).min()
+        self.blob_client.poll_timeout().into_iter().chain(self.blob_server.poll_timeout(self.now, &self.channel)).min()
     }
 
     /// Returns the length of the largest gossip frame that takes one datagram.

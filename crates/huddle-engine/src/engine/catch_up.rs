@@ -27,6 +27,8 @@ const SOCKET_DRAIN_TIME: Duration = Duration::from_millis(20);
 const RESTORE_TIMEOUT: Duration = Duration::from_millis(800);
 const RESTORE_TIMEOUT_PERIODS: u32 = 4;
 const MAX_UNCROWDED_COUNT: usize = 4;
+/// About how long a symbol waits on a busy channel. It is at most a sixth of the period.
+const MAX_TURN_GUARD_TIME: Duration = Duration::from_millis(50);
 const MISSED_RECORD_BATCH: usize = 1024;
 
 #[derive(Default)]
@@ -34,7 +36,7 @@ pub(super) struct Contact {
     /// Since when frames have been arriving without a long interruption.
     since: Instant,
     last_frame_at: Instant,
-    /// When the last long interval without frames ended.
+    /// When the last long interval without frames ended, unless the group was idle.
     returned_at: Option<Instant>,
     /// Datagrams before this time waited in the socket while the process was stopped.
     pub stale_until: Instant,
@@ -93,9 +95,9 @@ impl Engine {
     /// Checks at once how far the group is, if the process was stopped for longer than gossip can make up for.
     pub(super) fn detect_pause(&mut self, previous_call_at: Instant) {
         let timeout = PAUSE_TIMEOUT.max(4 * self.gossip.get_period());
-        if self.deadline.is_some_and(|deadline| self.now - deadline.max(previous_call_at) > timeout)
-            && self.is_radio_on()
-        {
+        // While a commit runs, the timers of turns are not set.
+        let deadline = if self.commits.is_running() { Some(previous_call_at) } else { self.deadline };
+        if deadline.is_some_and(|deadline| self.now - deadline.max(previous_call_at) > timeout) && self.is_radio_on() {
             self.skip_buffered_datagrams();
             self.reset_contact();
             self.start_catch_up();
@@ -123,7 +125,9 @@ impl Engine {
         let is_first_from_ahead = !is_known_ahead && self.gossip.is_group_far_ahead(self.now);
         let last_contact = if is_first_from_ahead { self.contact.since } else { self.contact.last_frame_at };
         let timeout = CONTACT_TIMEOUT.max(4 * self.gossip.get_period());
-        if self.now - std::mem::replace(&mut self.contact.last_frame_at, self.now) > timeout {
+        if self.now - std::mem::replace(&mut self.contact.last_frame_at, self.now) > timeout
+            && self.progress.get_wait_duration(self.now) > timeout
+        {
             self.contact.returned_at = Some(self.now);
         }
         if self.now - last_contact > timeout {
@@ -160,7 +164,19 @@ impl Engine {
         }
         // A crowd would request thousands of events before the first offer shows that a checkpoint is cheaper.
         self.gossip.set_catching_up(self.is_returning() || self.catch_up.needs_checkpoint());
+        self.reserve_next_turn();
         self.process_missed_records()
+    }
+
+    /// Keeps this voter's next event from queueing behind a symbol. A late event holds up the whole group.
+    fn reserve_next_turn(&mut self) {
+        if self.link.is_broadcast()
+            && self.link.is_sending_blob()
+            && let Some(turn_time) = self.gossip.poll_timeout()
+        {
+            let guard_time = MAX_TURN_GUARD_TIME.min(self.gossip.get_period() / 6);
+            self.link.reserve_interval(turn_time.saturating_sub(guard_time)..turn_time + guard_time / 8);
+        }
     }
 
     /// Returns whether this node has just regained contact, cannot follow the group, and has not checked why. A replay
@@ -170,7 +186,7 @@ impl Engine {
             && self.contact.checked_at < self.contact.returned_at
             && self.recovery.is_ready
             && self.link.is_broadcast()
-            && self.gossip.is_lagging(self.now)
+            && (self.gossip.is_lagging(self.now) || self.gossip.is_group_far_ahead(self.now))
     }
 
     fn is_catch_up_due(&mut self) -> bool {

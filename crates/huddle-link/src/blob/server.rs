@@ -1,6 +1,7 @@
 //! The sending side of blob transfers.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use huddle_types::{Destination, Instant, PeerId};
@@ -19,6 +20,9 @@ const MAX_TOTAL_BYTES: usize = 2 * MAX_BLOB_BYTES;
 const MAX_GRANT_FACTOR: usize = 6;
 /// Lets a blob of very few symbols be requested several times.
 const EXTRA_GRANT_COUNT: usize = 16;
+/// The guaranteed rate applies only beyond this backlog. During a shorter burst a symbol would wait in this node's
+/// queue, and its next event behind it.
+const MAX_BURST_BACKLOG: Duration = Duration::from_millis(200);
 /// An overheard stream counts as ended after this many symbol intervals of silence.
 const STREAM_TIMEOUT_INTERVALS: u32 = 4;
 
@@ -65,6 +69,8 @@ pub(crate) struct BlobServer {
     blobs: BTreeMap<BlobTag, PublishedBlob>,
     /// Indexed by priority.
     queues: [SendQueue; 2],
+    /// No symbol is sent in this interval.
+    pub reserved: Range<Instant>,
 }
 
 impl BlobServer {
@@ -160,7 +166,7 @@ impl BlobServer {
         priority: Priority,
         channel: &ChannelEstimator,
     ) -> Option<(Destination, SymbolHeader, Vec<u8>)> {
-        if now < self.get_send_time(priority, channel)? {
+        if now < self.get_send_time(now, priority, channel)? {
             return None;
         }
         let queue = &mut self.queues[priority as usize];
@@ -184,16 +190,18 @@ impl BlobServer {
     }
 
     /// Returns when the next symbol of `priority` is due, if there is one.
-    fn get_send_time(&self, priority: Priority, channel: &ChannelEstimator) -> Option<Instant> {
+    fn get_send_time(&self, now: Instant, priority: Priority, channel: &ChannelEstimator) -> Option<Instant> {
         let queue = Some(&self.queues[priority as usize]).filter(|queue| !queue.streams.is_empty())?;
-        Some(match priority {
-            Priority::Urgent => queue.next_send_time.min(channel.get_idle_time()),
+        let idle_time = channel.get_idle_time();
+        let time = match priority {
+            Priority::Urgent => queue.next_send_time.clamp(idle_time.saturating_sub(MAX_BURST_BACKLOG), idle_time),
             Priority::Spare => queue.next_send_time,
-        })
+        };
+        Some(if self.reserved.contains(&time.max(now)) { self.reserved.end } else { time })
     }
 
-    pub fn poll_timeout(&self, channel: &ChannelEstimator) -> Option<Instant> {
-        [Priority::Urgent, Priority::Spare].into_iter().filter_map(|each| self.get_send_time(each, channel)).min()
+    pub fn poll_timeout(&self, now: Instant, channel: &ChannelEstimator) -> Option<Instant> {
+        [Priority::Urgent, Priority::Spare].into_iter().filter_map(|each| self.get_send_time(now, each, channel)).min()
     }
 
     pub fn remove_expired(&mut self, now: Instant) {

@@ -33,8 +33,8 @@ const MESSAGE_BURST_S: f64 = 0.05;
 /// Makes room for that repair too, and compensates for the meter's delay.
 const BURST_YIELD_FACTOR: f64 = 2.0;
 const MAX_BURST_FRACTION: f64 = 0.33;
-/// Gossip yields likewise to urgent blobs beyond this mean utilization, which a single catch-up does not reach.
-const URGENT_ALLOWANCE: f64 = 0.09;
+/// Gossip yields likewise to urgent blobs beyond this mean utilization, which two catch-ups in a row do not reach.
+const URGENT_ALLOWANCE: f64 = 0.15;
 const URGENT_TIME_CONSTANT_S: f64 = 3.0;
 /// Gossip yields to any urgent blob as long as its period stays below this, and keeps [`MIN_YIELDED_FRACTION`].
 const MAX_YIELDED_PERIOD_S: f64 = 0.2;
