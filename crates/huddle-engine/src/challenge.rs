@@ -154,3 +154,17 @@ impl ReplyQueue {
         Some(claims)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn abstention_ends_at_its_timeout_and_starts_again_only_after_a_verified_event() {
+        let (mut queue, roster) = (ReplyQueue::default(), Roster { epoch: 0, voters: Vec::new() });
+        let deadline = Instant(0) + ABSTENTION_TIMEOUT;
+        for (now, sequence, is_expected) in [(Instant(0), 5, true), (deadline, 5, false), (deadline, 6, true)] {
+            assert_eq!(queue.should_abstain(now, EventId { voter: VoterId(1), sequence }, &roster), is_expected);
+        }
+    }
+}

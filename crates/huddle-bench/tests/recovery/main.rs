@@ -1,5 +1,6 @@
 //! Tests of the engine's recovery from faults, on the simulator.
 
+mod departures;
 mod quorum;
 mod restarts;
 mod slow_disks;

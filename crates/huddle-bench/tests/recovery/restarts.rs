@@ -119,14 +119,15 @@ fn a_restarted_voter_repeats_its_unordered_events_unasked_and_only_once() {
 
 #[test]
 fn a_lost_event_that_only_an_absent_voter_holds_causes_no_fork() {
-    let mut group = TestGroup::form(7, 30.0, 1);
-    group.start_fault(FaultKind::Partition, 1.0, [1, 2]);
-    group.run_for(0.1);
-    group.start_rollback(1, 0.7);
-    group.run_for(0.7);
-    group.start_fault(FaultKind::Disconnect, 2.0, [2]);
-    group.run_for(10.0);
-    group.assert_convergence();
+    for step in 0..4 {
+        let mut group = TestGroup::form(7, 30.0, step);
+        group.start_fault(FaultKind::Partition, 0.5, [1, 2]);
+        group.start_rollback(1, 0.3);
+        group.run_for(0.35);
+        group.start_fault(FaultKind::Pause, 0.6 + 0.2 * step as f64, [2]);
+        group.run_for(5.0);
+        group.assert_convergence();
+    }
 }
 
 #[test]
@@ -145,4 +146,14 @@ fn a_restarted_node_is_current_only_with_every_entry_that_any_member_had_reporte
             statuses.len() == 5
         });
     }
+}
+
+#[test]
+fn a_voter_whose_events_nobody_heard_for_long_starts_a_new_chain() {
+    let mut group = TestGroup::form(4, 30.0, 1);
+    let fault = Fault { kind: FaultKind::Partition, one_way: Some(true), duration_s: Some(40.0), ..Fault::default() };
+    group.0.groups_mut()[0].start_fault(fault, &[NodeId(1)]);
+    group.run_for(40.0);
+    group.wait_until(10.0, |group| group.get_status(1).pending_count < 20);
+    group.assert_convergence();
 }
