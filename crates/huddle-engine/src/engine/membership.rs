@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use huddle_types::{
     AccountId, AccountStatus, Admission, ArchivedAccount, Credential, EventId, Instant, Invite, InviteSecret, Join,
-    KeySeed, Operation, Rejection, RosterPin,
+    KeySeed, MAX_VOTERS, Operation, Rejection, RosterPin,
 };
 use rand::RngExt;
 
@@ -199,8 +199,14 @@ impl Engine {
             Some(pending) => matches!(pending, Operation::Join(_) | Operation::Suspend),
             None => self.get_own_account().filter(|account| account.is_open()).is_some_and(|account| {
                 let membership = self.ledger.get_membership(account.id);
-                !membership.is_resuming
-                    && (self.creator.voter.is_none() || membership.is_retiring || self.is_replacement_due())
+                if membership.is_resuming {
+                    // A full roster may never admit it, and a restarted node is current only after a new `Resume`.
+                    return self.ledger.roster().voters.len() == MAX_VOTERS && self.is_replacement_due();
+                }
+                self.creator.voter.is_none()
+                    || membership.is_retiring
+                    || self.is_replacement_due()
+                    || self.watchdog.is_chain_broken
             }),
         };
         if is_needed && (self.is_returning() || !self.gossip.is_following(self.now)) {

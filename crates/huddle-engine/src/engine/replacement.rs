@@ -53,9 +53,9 @@ impl Replacement {
 }
 
 impl Engine {
-    /// Returns whether this node should queue a `Resume` although it has a voter id.
+    /// Returns whether this node should queue a `Resume` although its store has a voter id or an applied `Resume`.
     pub(super) fn is_replacement_due(&self) -> bool {
-        self.replacement.stage == Stage::Due && !self.is_stored_id_needed() || self.watchdog.is_chain_broken
+        self.replacement.stage == Stage::Due && !self.is_stored_id_needed()
     }
 
     /// Returns whether the voters that have not restarted are fewer than a quorum. One address speaks for one voter.
