@@ -17,8 +17,22 @@ A voter used to start catch-up together with its challenge. After a whole-group 
 and offers reached 485 per second. It now starts catch-up only if it hears the group far ahead, or nobody answers.
 
 In campaign seed 602488, a quorum of 3 of 4 confirmed a rolled-back voter's claim. It signed, met its own lost event 90 ms later,
-and was expelled. A roster of up to 9 therefore waits two round trips for the remaining voters. That narrows the gap and does not
-close it. A larger roster would nearly always wait the whole time, since some reply is lost.
+and was expelled. A wait of two round trips for the remaining voters of a small roster narrowed the gap, and left 2 forks in 6,400 runs.
+
+## A new voter id
+
+An intact disk and a backup are the same bytes, so no local rule tells them apart. The runs below have 4 members and a rollback
+(`campaign --members 4 --fault rollback_disk`, seeds from 0).
+
+| Option | Result |
+| --- | --- |
+| Skip sequence numbers after a restart | Not built. The two branches would still be a fork to the voting rule, only without a proof. |
+| Always take a new id | Not built. A group that restarts together could order no `Resume`. |
+| Take a new id unless the group needs the stored one | 2 forks in 2,274 runs. In one, all four voters confirmed while one held the lost event unverified (inferred from the timing). In the other, the node's timeout passed while the audible voters were an epoch ahead. |
+| That, repliers abstain while a later event may verify, and an audible voter that does not confirm gets 15 s (chosen) | No fork in 3,417 runs, which include those seeds. The two additions were not measured alone. |
+
+What remains cannot be closed without giving up liveness: if the only holder of a lost event is silent and the quorum needs the
+restarted voter, the situation equals a plain restart next to a dead voter. The cost is one epoch per restart.
 
 ## The events that a power loss takes
 
@@ -59,6 +73,25 @@ at 7,069 entries, and called that current although 7,750 were final.
 | Accept ordered events heard first-hand from a third of the roster, and fall back to the `Resume` (chosen) | None in a busy group |
 
 Submitting needs only the neighbors' claim, so the first payment does not wait for this evidence.
+
+A voter was current at the median log length of its challenge's replies. In campaign seed 809278 that was 36 entries where 92 were
+final. No statistic of those lengths can be right: an entry can be final at one member while a quorum only holds its event. After
+a restart only the order now counts, by an own `Resume` or event. The first-hand rule remains for a wake, where that wait would miss
+the 3 s limit of `absence.toml`.
+
+| After a power loss of 80 members at 150/s, simulated | First result reported | Median member current |
+| --- | --- | --- |
+| Median length | 1.2 s | Under 2 s |
+| Nothing is reported before the own event is ordered | 3.4 to 4.1 s | 4.6 s |
+| Final entries are reported after the challenge, and only `is_current` waits (chosen) | 1.1 s | The same rule; not measured again |
+
+The benchmark takes no latency sample while a payer or payee is not current. That alone lowered the p99 of `crashes.toml` from 2,131
+to 1,538 ms on seed 1, with 800 more transfers left out. No transfer became quicker.
+
+A first new payment takes 3.7 to 5.3 s there (medians of seeds 1 to 4), because the channel is full: each member sends 1.9 kB of
+challenges and replies, and 10 retransmitted events. None of these changed it beyond that spread: one copy of the challenge (4.4
+to 5.5 s), the repeated events sent as a turn so that receivers trust them (3.9 to 5.4 s), and that with a coding window of 1 s
+(4.1 to 4.9 s). The first was measured on top of the second.
 
 ## Idle groups
 
