@@ -202,11 +202,7 @@ fn altered_own_records_fail_the_hash_chain_and_are_fetched_with_proofs() {
 fn overheard_signatures_replace_the_fetch_only_if_all_are_valid() {
     for forged_count in [0, 1] {
         let mut network = create_absence(30, 0);
-        network.nodes[RETURNER].alter_message = Box::new(|message| {
-            if let Message::Offer(offer) = message {
-                offer.checkpoints.iter_mut().flatten().for_each(|each| each.signatures = None);
-            }
-        });
+        network.hide_signature_blobs(RETURNER);
         let group = *network.groups[0].ledger.group();
         network.nodes[RETURNER].find_overheard_signatures = Box::new(move |checkpoint| {
             let digests =

@@ -1,5 +1,6 @@
 use huddle_catchup::wire::Query;
 use huddle_catchup::{Message, Output};
+use huddle_ledger::testing::{Input, derive_key};
 use huddle_store::Direction;
 use huddle_store::testing::{create_group, pay_accounts, replace_voters};
 use huddle_types::{AccountId, Item, Operation};
@@ -208,4 +209,37 @@ fn backfill_passes_over_records_that_no_member_holds() {
     network.start_catch_up(&[RETURNER]);
     network.run_until(300, |network| network.get_store(RETURNER).get_record(6000).unwrap().is_some());
     assert_eq!(network.get_store(RETURNER).get_log_gaps()[0].start, lost_start);
+}
+
+#[test]
+fn signatures_that_were_not_overheard_are_queried() {
+    let mut network = create_absence(36, 0);
+    network.hide_signature_blobs(RETURNER);
+    network.start_catch_up(&[RETURNER]);
+    let group = *network.groups[0].ledger.group();
+    network.nodes[RETURNER].find_overheard_signatures = Box::new(move |checkpoint| {
+        let keys = checkpoint.roster.voters.iter().map(|voter| derive_key(voter.account));
+        (0..15).zip(keys.map(|key| key.sign(&checkpoint.compute_hash(&group)))).collect()
+    });
+    network.wait_for_history(RETURNER, 4);
+}
+
+#[test]
+fn server_withdraws_its_checkpoint_request_for_only_the_first_in_another_event() {
+    let mut network = create_absence(8, 0);
+    network.is_stalled = true;
+    network.start_catch_up(&[RETURNER]);
+    let mut group = network.groups[0].clone();
+    group.carry_item(Item::RequestCheckpoint);
+    let Some(Input::Event(event)) = group.inputs.iter().rfind(|input| matches!(input, Input::Event(_))) else {
+        panic!("expected an event");
+    };
+    for is_first in [true, false] {
+        network.run_for(1.5);
+        let outputs = network.nodes.iter_mut().map(|node| {
+            node.catch_up.handle_event(network.now, event);
+            matches!(node.catch_up.poll_output(), Some(Output::CheckpointRequested))
+        });
+        assert_eq!(outputs.filter(|&is_withdrawn| is_withdrawn).count() > 0, is_first);
+    }
 }

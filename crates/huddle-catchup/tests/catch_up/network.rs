@@ -167,6 +167,14 @@ impl Network {
         }
     }
 
+    pub fn hide_signature_blobs(&mut self, index: usize) {
+        self.nodes[index].alter_message = Box::new(|message| {
+            if let Message::Offer(offer) = message {
+                offer.checkpoints.iter_mut().flatten().for_each(|each| each.signatures = None);
+            }
+        });
+    }
+
     pub fn get_store(&self, index: usize) -> &Store {
         &self.nodes[index].replica.store
     }

@@ -1,4 +1,5 @@
 use std::ops::Range;
+use std::time::Duration;
 
 use huddle_link::{BlobId, FetchError, LinkError, LinkEvent, MAX_BLOB_BYTES, MIN_PAYLOAD_BYTES, Priority};
 use huddle_radio::{RadioConfig, RadioFault};
@@ -131,4 +132,11 @@ fn forged_blob_ids_are_refused() {
         let result = network.call_link(1, |link, now| link.fetch_blob(now, id, get_sender(0), Priority::Urgent));
         assert_eq!(result, Err(LinkError::InvalidBlobId));
     }
+}
+
+#[test]
+fn no_symbol_is_sent_in_a_reserved_interval() {
+    let mut network = Network::new(RadioConfig::default(), &[2], 1);
+    network.call_link(0, |link, now| link.reserve_interval(now..now + Duration::from_millis(800)));
+    assert!(transfer_blob(&mut network, 1..2, 100, Priority::Urgent) > 0.8);
 }

@@ -1,0 +1,33 @@
+//! Returns and first joins, on the simulator.
+
+use huddle_bench::report::Report;
+use huddle_bench::scenario::Scenario;
+use huddle_bench::sim::run_scenario;
+
+#[track_caller]
+fn run_to_convergence(text: &str) -> Report {
+    let report = run_scenario(&Scenario::parse(&format!("name = 'test'\n{text}"), &[]).unwrap()).unwrap();
+    assert!(report.is_clean() && report.findings.transfers.pending == 0, "{report}");
+    report
+}
+
+#[test]
+fn member_that_was_paused_during_a_commit_catches_up_at_once() {
+    let report = run_to_convergence(
+        "duration_s = 40\ngroup = {members = 12, sync_ms = 20}\n\
+         fault = [{at_s = 1, kind = 'pause', count = 6, spread_s = 24, duration_s = 8}]",
+    );
+    assert!(report.findings.catch_up_ms.max < 3000.0, "{report}");
+}
+
+#[test]
+fn first_records_survive_the_loss_of_the_founders_disk_right_after_formation() {
+    // The last seed draws the founder.
+    for seed in [0, 1, 1771] {
+        run_to_convergence(&format!(
+            "seed = {seed}\nduration_s = 10\ngroup.members = 4\nload.transfers_per_s = 0.5\n\
+             radio = {{bitrate_bps = 5000000, loss = 0.0, jitter_ms = 0.0}}\n\
+             fault = [{{at_s = 0.05, kind = 'wipe_disk', count = 1, duration_s = 5}}]"
+        ));
+    }
+}
