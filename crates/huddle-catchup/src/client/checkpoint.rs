@@ -464,10 +464,17 @@ impl CheckpointClient {
         }
         let responder_count = if is_survey { Responders::MAX_COUNT } else { self.responder_count };
         (self.is_unanswered, self.skipped_request_count) = (true, 0);
-        let interval = if elapsed < SLOW_REQUEST_DELAY { REQUEST_INTERVALS.0 } else { SLOW_REQUEST_INTERVAL };
+        let interval = match context.scale_duration(REQUEST_INTERVALS.0) {
+            interval if elapsed < SLOW_REQUEST_DELAY => interval,
+            // A few requests cost little on any channel, and offers would expire between rarer ones.
+            interval if context.link.is_broadcast() && self.other_clients.len() <= MAX_UNCROWDED_COUNT => {
+                interval.max(SLOW_REQUEST_INTERVAL)
+            }
+            _ => context.scale_duration(SLOW_REQUEST_INTERVAL),
+        };
         self.interval_factor = shared.rng.random_range(1.0..1.5);
         let crowd_factor = 1.0 + self.other_clients.len() as f64 / MAX_COUNTED_CLIENTS as f64;
-        self.request_time = context.now + context.scale_duration(interval).mul_f64(self.interval_factor * crowd_factor);
+        self.request_time = context.now + interval.mul_f64(self.interval_factor * crowd_factor);
         shared.send_message(Recipient::Neighbors, Message::Request(self.create_request(context, responder_count)));
     }
 

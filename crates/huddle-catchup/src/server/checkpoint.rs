@@ -35,8 +35,13 @@ const SIGNATURE_INTERVAL: Duration = Duration::from_millis(50);
 const ANNOUNCEMENT_DURATION: Duration = Duration::from_millis(2500);
 /// How long ordering must stand still under demand before clients are told to settle for an old checkpoint.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A non-voter that sees no block is more likely out of the voters' range, and its old checkpoint would help nobody.
+const NON_VOTER_STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Gossip buffers frames for 8 s, and the transfer takes a part of that.
 const MAX_REQUIRED_BUFFER: Duration = Duration::from_secs(4);
+/// The limit grows to this many turns of each voter, within what a client without blocks buffers.
+const OFFERED_TURN_COUNT: usize = 12;
+const MAX_SLOW_REQUIRED_BUFFER: Duration = Duration::from_secs(16);
 /// Servers see events arrive at different times, and each must offer the checkpoint that a client got from another.
 const FRESHNESS_TOLERANCE: Duration = Duration::from_millis(500);
 /// For this long a server relies on a checkpoint request in another event.
@@ -143,6 +148,14 @@ impl CheckpointServer {
         self.certified.iter().chain(&self.pending).any(|served| served.get_required_buffer(now) <= buffered)
     }
 
+    /// Returns the age up to which a checkpoint is offered. A slow group takes longer than [`MAX_REQUIRED_BUFFER`] to sign one.
+    fn get_max_required_buffer(&self, now: Instant) -> Duration {
+        let served = self.pending.as_ref().or(self.certified.as_ref());
+        let voter_count = served.map_or(1, |served| served.certificate.checkpoint.roster.voters.len());
+        let arrival = self.arrivals.iter().nth_back(OFFERED_TURN_COUNT * voter_count);
+        arrival.map_or(Duration::ZERO, |&(time, _)| now - time).clamp(MAX_REQUIRED_BUFFER, MAX_SLOW_REQUIRED_BUFFER)
+    }
+
     fn get_demand(&self, now: Instant) -> Option<Demand> {
         self.demand.filter(|demand| now - demand.last_request_time < 2 * self.announcement_duration)
     }
@@ -204,7 +217,7 @@ impl CheckpointServer {
         self.announcement_duration = context.scale_duration(ANNOUNCEMENT_DURATION);
         self.schedule_offer(now);
         let own_progress = Progress::from_ledger(ledger);
-        let buffered = Duration::from_millis(request.buffered_ms.into()).min(MAX_REQUIRED_BUFFER);
+        let buffered = Duration::from_millis(request.buffered_ms.into()).min(self.get_max_required_buffer(now));
         let is_voter = roster.voters.iter().any(|voter| MemberId::from(&voter.key) == sender.member);
         let prefers_checkpoint = prefers_checkpoint(context.link, is_voter, buffered);
         if request
@@ -288,12 +301,18 @@ impl CheckpointServer {
         let demand = self.get_demand(now);
         // A group whose certified checkpoint is still current is only idle.
         let is_idle = self.certified.as_ref().is_some_and(|served| served.get_required_buffer(now).is_zero());
+        let may_be_out_of_range =
+            context.link.is_broadcast() && ledger.roster().find_voter_by_key(&shared.key).is_none();
+        let stall_timeout = context.scale_duration(STALL_TIMEOUT).max(if may_be_out_of_range {
+            NON_VOTER_STALL_TIMEOUT
+        } else {
+            Duration::ZERO
+        });
         let is_stalled = !is_idle
-            && demand.is_some_and(|demand| {
-                now - demand.first_request_time.max(self.last_block_time) >= context.scale_duration(STALL_TIMEOUT)
-            });
-        let max_buffer =
-            demand.map(|demand| (now - demand.earliest_buffer_start).min(MAX_REQUIRED_BUFFER) + FRESHNESS_TOLERANCE);
+            && demand.is_some_and(|demand| now - demand.first_request_time.max(self.last_block_time) >= stall_timeout);
+        let max_buffer = demand.map(|demand| {
+            (now - demand.earliest_buffer_start).min(self.get_max_required_buffer(now)) + FRESHNESS_TOLERANCE
+        });
         let checkpoints = [&mut self.certified, &mut self.pending].map(|served| {
             let is_useful =
                 |served: &ServedCheckpoint| is_stalled || Some(served.get_required_buffer(now)) <= max_buffer;
