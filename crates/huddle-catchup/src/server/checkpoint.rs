@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use huddle_link::{MemberId, PeerTable, RateLimit, Recipient, Sender, TokenBucket};
-use huddle_types::{Certificate, Event, EventId, Height, Instant, Item, PeerId, Roster, Signature, VoterId};
+use huddle_types::{Certificate, Event, EventId, Height, Instant, Item, Medium, PeerId, Roster, Signature, VoterId};
 
 use super::find_rank;
 use super::served::{Freshness, ServedCheckpoint};
@@ -200,7 +200,9 @@ impl CheckpointServer {
     pub fn handle_request(&mut self, context: &Context, shared: &mut Shared, sender: Sender, request: Request) {
         let (now, Some(ledger)) = (context.now, context.ledger) else { return };
         let roster = ledger.roster();
-        let responders = Responders { offset: compute_request_offset(roster), count: request.responder_count };
+        // The oldest voter relays all events on a shared unicast channel, and symbols would queue ahead of them.
+        let offset = compute_request_offset(roster) + u16::from(shared.medium == Medium::SharedUnicast);
+        let responders = Responders { offset, count: request.responder_count };
         if !self.request_limits.get_or_insert(now, sender.peer).try_consume(now, REQUEST_LIMIT, 1.0) {
             shared.statistics.rate_limited_count += 1;
             return;

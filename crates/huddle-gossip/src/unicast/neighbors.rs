@@ -20,8 +20,8 @@ pub(super) const MIN_DIRECT_FRACTION: f64 = 0.6;
 const MAX_COPIED_NON_VOTERS: usize = 6;
 /// A source is avoided after this many times the usual number of pulls without an answer.
 const FAILURE_FACTOR: f64 = 3.5;
-/// A busy source answers within a period, and within this time.
-const MAX_ANSWER_DELAY: Duration = Duration::from_secs(3);
+/// A busy source answers within two periods, and within this time.
+const MAX_ANSWER_DELAY: Duration = Duration::from_secs(6);
 /// A source is avoided for as long as it has been silent, up to this many periods.
 const MAX_AVOIDED_PERIODS: u32 = 3;
 /// Each sign that a source withholds events counts for this many periods. It is avoided while more than this many count.
@@ -65,7 +65,7 @@ impl Neighbor {
     pub fn record_timeout(&mut self, now: Instant, period: Duration, attempt_count: f64) {
         let (since, count) = self.unanswered.get_or_insert((now, 0.0));
         *count += 1.0;
-        if *count >= FAILURE_FACTOR * attempt_count && now - *since >= period.min(MAX_ANSWER_DELAY) {
+        if *count >= FAILURE_FACTOR * attempt_count && now - *since >= (2 * period).min(MAX_ANSWER_DELAY) {
             self.avoided_until = now + (now - *since).clamp(period, MAX_AVOIDED_PERIODS * period);
         }
     }

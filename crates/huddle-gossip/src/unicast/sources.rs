@@ -1,6 +1,6 @@
 //! From which neighbor a node pulls, and how it notices a hub that fails or cheats.
 
-use huddle_types::{EventId, Instant, Medium, PeerId};
+use huddle_types::{EventId, Instant, Medium, PeerId, VoterId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
@@ -11,6 +11,9 @@ use crate::pool::Pool;
 
 /// An exchange goes to another neighbor with this probability although the source supplies events, because it may be slow.
 const ROTATION_PROBABILITY: f64 = 0.25;
+
+/// An own event that lags by this many turns counts as censored.
+const MAX_LAGGING_TURNS: u32 = 3;
 
 impl Unicast {
     /// Returns whether another node relays this node's events to the group.
@@ -86,17 +89,23 @@ impl Unicast {
         preferred.choose(rng).copied().or_else(|| self.neighbors.list_matching(|_| true).choose(rng).copied())
     }
 
-    /// Returns whether over a third of the voters keep creating events that do not descend from this voter's event of
-    /// two turns ago, as when the hub drops it.
+    /// Returns whether this voter's events are ordered later than most, and over a third of the voters keep creating events
+    /// that do not descend from them, as when the hub drops them.
     pub(super) fn is_censored(&self, now: Instant, pool: &Pool, pacer: &Pacer) -> bool {
         let table = &pool.table;
         let Some((voter, chain)) = self.own_voter.and_then(|voter| Some((voter, table.get_chain(voter)?))) else {
             return false;
         };
-        let id = EventId { voter, sequence: chain.complete.saturating_sub(3) };
+        let id = EventId { voter, sequence: chain.complete.saturating_sub(MAX_LAGGING_TURNS) };
         let start = now.saturating_sub(pacer.get_period());
         let is_active = |voter| table.get_chain(voter).is_some_and(|chain| chain.verified_at > Some(start));
         let ignoring = table.get_voters().iter().filter(|&&other| is_active(other) && !table.has_cited(other, id));
-        id.sequence > chain.ordered && 3 * ignoring.count() > table.get_voters().len()
+        let count_unordered =
+            |&voter: &VoterId| table.get_chain(voter).map_or(0, |chain| chain.complete.saturating_sub(chain.ordered));
+        let ahead = table
+            .get_voters()
+            .iter()
+            .filter(|other| count_unordered(other) + MAX_LAGGING_TURNS <= count_unordered(&voter));
+        2 * ahead.count() > table.get_voters().len() && 3 * ignoring.count() > table.get_voters().len()
     }
 }
