@@ -28,6 +28,7 @@ const PATH_COPY_COUNT: usize = 2;
 const PATH_BYPASS_PROBABILITY: f64 = 0.05;
 /// The probability of flooding although every voter seems to be in range. Non-voters inflate the count of neighbors.
 const UNCERTAIN_FLOOD_PROBABILITY: f64 = 0.1;
+const ALWAYS_FLOODED_VOTER_COUNT: f64 = 12.0;
 const ROUTE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_ROUTE_COUNT: usize = 512;
 const MAX_SEEN_COUNT: usize = 4096;
@@ -100,6 +101,15 @@ pub(crate) struct Router {
     relayed_bytes: [TokenBucket; 2],
 }
 
+/// A message to all members follows several to neighbors that failed, and in a small group a flood costs little.
+fn compute_flood_probability(recipient: Recipient, topology: Topology) -> f64 {
+    if recipient == Recipient::All && topology.medium == Medium::Broadcast {
+        (ALWAYS_FLOODED_VOTER_COUNT / topology.voter_count as f64).powi(2).clamp(UNCERTAIN_FLOOD_PROBABILITY, 1.0)
+    } else {
+        UNCERTAIN_FLOOD_PROBABILITY
+    }
+}
+
 impl Router {
     pub fn new(member: MemberId, mut rng: Xoshiro256PlusPlus) -> Self {
         Self {
@@ -130,7 +140,9 @@ impl Router {
         if let Some(route) = route.filter(|_| is_neighbor) {
             Forwarding { header, destination: Destination::Peer(route.peer), copy_count: 1 }
         } else if matches!(recipient, Recipient::Neighbors | Recipient::Requesters)
-            || (route.is_none() && !topology.has_hidden_voters() && !self.rng.random_bool(UNCERTAIN_FLOOD_PROBABILITY))
+            || (route.is_none()
+                && !topology.has_hidden_voters()
+                && !self.rng.random_bool(compute_flood_probability(recipient, topology)))
         {
             Forwarding { header, destination: Destination::Broadcast, copy_count: 1 }
         } else {
