@@ -12,7 +12,7 @@ use redb::{BackendError, StorageBackend};
 use crate::StoreError;
 
 /// The version of the file layout, the tables and the encoding of their values.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 const MAGIC: &[u8; 12] = b"huddle-store";
 const VERSION_OFFSET: u64 = 12;

@@ -3,6 +3,7 @@
 mod creation;
 mod exhaustive;
 mod forks;
+mod format;
 mod latency;
 mod limits;
 mod network;
