@@ -1,7 +1,9 @@
 //! Members that leave strand nobody.
 
+use huddle_bench::backend::NodeId;
 use huddle_bench::scenario::FaultKind;
-use huddle_engine::{MemberState, Phase};
+use huddle_engine::{Engine, MemberState, Phase, Request};
+use huddle_types::PublicKey;
 
 use crate::TestGroup;
 
@@ -21,6 +23,19 @@ fn a_joiner_that_leaves_just_before_its_admission_still_votes_for_its_removal() 
         group.run_for(5.0);
         group.assert_convergence();
     }
+}
+
+#[test]
+fn a_node_that_leaves_right_after_a_restart_resolves_an_invalid_request() {
+    let mut group = TestGroup::form(7, 30.0, 1);
+    group.start_fault(FaultKind::PowerLoss, 8.0, [1]);
+    group.wait_until(10.0, |group| group.0.backend.get_engine(NodeId(1)).is_some());
+    let request = Request::Transfer { payee: PublicKey([7; 32]), amount: 1, reference: String::new() };
+    let submit_and_leave = |engine: &mut Engine, now| {
+        engine.submit(now, "unknown".parse().unwrap(), request).and_then(|_| engine.leave(now))
+    };
+    group.0.backend.call_engine(NodeId(1), submit_and_leave).unwrap().unwrap();
+    group.wait_for_phase(1, Phase::Left);
 }
 
 #[test]

@@ -192,7 +192,9 @@ impl Engine {
 
     /// Queues a `Resume` if this node is awake and neither has nor is about to get a voter id that it can use.
     pub(super) fn queue_resume(&mut self) {
-        if self.lifecycle.sleep_deadline.is_some() || self.local.is_leaving {
+        // A `Leave` waits for earlier requests, and only a current node can fail one.
+        let must_become_current = !self.recovery.is_fresh && self.outbox.iter_unassigned().next().is_some();
+        if self.lifecycle.sleep_deadline.is_some() || self.local.is_leaving && !must_become_current {
             return;
         }
         let is_needed = match self.find_pending_membership_operation() {

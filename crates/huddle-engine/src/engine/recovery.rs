@@ -23,7 +23,7 @@ pub(super) struct Recovery {
     /// Whether this node has reached `target_length`, and so may submit entries.
     pub is_ready: bool,
     /// Whether the ledger holds every entry that was final anywhere when recovery started.
-    is_fresh: bool,
+    pub is_fresh: bool,
     /// The first own event since then.
     barrier: Option<EventId>,
     /// Whether this process was fresh before, so that it has only been absent and cannot have forgotten anything.

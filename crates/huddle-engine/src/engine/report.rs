@@ -163,7 +163,7 @@ fn build_member_view(ledger: &Ledger, account: &Account) -> MemberView {
 }
 
 impl Engine {
-    /// Ends a restart. Clients see the stored prefix, and nothing after it until the node is current.
+    /// Ends a restart. Clients see the stored prefix, and nothing after it until the node has caught up.
     pub(super) fn report_stored_state(&mut self) {
         self.report.is_restarting = false;
         self.report.stage_state(&self.ledger);

@@ -65,7 +65,7 @@ pub struct Status {
     pub phase: Phase,
     /// Set when `phase` is `halted`.
     pub fault: Option<Fault>,
-    /// Whether the node has caught up. While false, queries answer from the stored prefix.
+    /// Whether the node has caught up. While false, queries answer from a correct but possibly old prefix.
     pub is_current: bool,
     /// Number of roster changes so far.
     pub epoch: u64,
