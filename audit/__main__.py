@@ -22,6 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="record a history in a new directory, and check it")
     run.add_argument("--binary", type=Path, default=Path("target/debug/huddle"))
+    run.add_argument("--old-binary", type=Path, help="form the group on this build, and then upgrade it to --binary")
     run.add_argument("--members", type=int, default=7, choices=range(5, 33), metavar="5..32")
     run.add_argument("--rate", type=float, default=100, help="upper bound of the payments per second")
     run.add_argument("--seed", type=int, default=0)
@@ -39,7 +40,7 @@ def record_history(arguments: argparse.Namespace) -> None:
     fault_names = arguments.faults or random.Random(arguments.seed).sample(FAULT_NAMES, len(FAULT_NAMES))
     radio_options = [f"--seed={arguments.seed}", *arguments.radio.split()]
     with closing(Cluster(arguments.binary, arguments.directory, radio_options)) as cluster:
-        run_audit(cluster, arguments.members, arguments.rate, arguments.seed, fault_names)
+        run_audit(cluster, arguments.members, arguments.rate, arguments.seed, fault_names, arguments.old_binary)
 
 
 def main() -> int:

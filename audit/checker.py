@@ -1,5 +1,6 @@
 """One check per promise. Each yields a message per violation."""
 
+from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from statistics import median_low
@@ -191,6 +192,23 @@ def check_restarts(model: Model) -> Iterator[str]:
             longest[node], stored[node] = max(longest[node], length), max(stored[node], length)
 
 
+def check_freshness(model: Model) -> Iterator[str]:
+    """P2, P6: a restarted node is current only with every entry that any member had shown before the restart."""
+    times, lengths = [0.0], [0]
+    required: dict[int | None, int] = {}
+    for record in model.get_answers("start", "status", "stream", "submit"):
+        node, answer = record.node, record.response
+        if record.operation == "start":
+            required[node] = lengths[bisect(times, record.start) - 1]
+            continue
+        length = answer["log_head"]["length"] if record.operation == "status" else (answer["position"] or -1) + 1
+        if answer.get("is_current") and length < required[node]:
+            yield f"node {node} was current with length {length} < {required[node]} at {record.end:.2f} s"
+        if length > lengths[-1]:
+            times.append(record.end)
+            lengths.append(length)
+
+
 def check_money(model: Model) -> Iterator[str]:
     """Results, reported balances and closing statements follow from the log."""
     for entry, balances in zip(model.log, model.balances, strict=False):
@@ -241,6 +259,7 @@ CHECKS: list[Check] = [
     check_quorums,
     check_accusations,
     check_restarts,
+    check_freshness,
     check_money,
     check_exit_statuses,
 ]

@@ -20,7 +20,7 @@ class Cluster:
         self.nodes: list[Node] = []
         self.members: list[Node] = []
         """The honest nodes that have joined and have not left."""
-        self._binary = binary
+        self.binary = binary
         command = [str(binary), "radio", f"--listen={LOOPBACK}:0", *radio_options]
         self._radio = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         first_line = self._radio.stdout.readline() if self._radio.stdout else ""
@@ -39,15 +39,15 @@ class Cluster:
     def get_next_directory(self) -> Path:
         return self.output_directory / f"node{len(self.nodes)}"
 
-    def start_node(self) -> Node:
-        index = len(self.nodes)
-        node = Node(index, self._binary, self.get_next_directory(), self.relay.get_transport(index), self.recorder)
+    def start_node(self, binary: Path | None = None) -> Node:
+        index, binary = len(self.nodes), binary or self.binary
+        node = Node(index, binary, self.get_next_directory(), self.relay.get_transport(index), self.recorder)
         self.nodes.append(node)
         return node
 
-    def add_member(self) -> Node:
+    def add_member(self, binary: Path | None = None) -> Node:
         """Starts a node that founds or joins the group, and credits it with 100.00."""
-        node = self.start_node()
+        node = self.start_node(binary)
         if self.members:
             status = self.join_group(node)
         else:

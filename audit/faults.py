@@ -190,6 +190,18 @@ class Faults:
         for instance in (node, clone):
             instance.stop_process(signal.SIGKILL)
 
+    def upgrade_all(self) -> None:
+        """Restarts the group on the audited binary, after skipped turns that vary the slot order in the journals."""
+        time.sleep(3)
+        for node in self._sample_half():
+            node.process.send_signal(signal.SIGSTOP)
+            time.sleep(0.6)
+            node.process.send_signal(signal.SIGCONT)
+            time.sleep(0.6)
+        for node in self._cluster.members:
+            node.binary = self._cluster.binary
+        self.kill_all()
+
     def dissolve_and_roll_back(self) -> None:
         """Dissolves the group, restores a backup from before that, and repeats ids. No fault can follow."""
         node = self._choose_joiner()
@@ -291,4 +303,5 @@ class Faults:
         return [node for node in self._cluster.members if node not in nodes]
 
 
-FAULT_NAMES = [name for name in vars(Faults) if not name.startswith("_") and name != "dissolve_and_roll_back"]
+FIXED_POSITION_FAULT_NAMES = ("upgrade_all", "dissolve_and_roll_back")
+FAULT_NAMES = [name for name in vars(Faults) if not name.startswith("_") and name not in FIXED_POSITION_FAULT_NAMES]

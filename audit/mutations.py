@@ -74,6 +74,14 @@ def report_stale_log_as_current(model: Model) -> None:
     status.response["log_head"]["length"] = 1
 
 
+def omit_last_entry_after_restart(model: Model) -> None:
+    restart = next(record for record in model.get_records("stop") if record.node in model.final_nodes)
+    statuses = model.get_answers("status")
+    status = next(r for r in statuses if r.node == restart.node and r.start > restart.end and r.response["is_current"])
+    earlier_lengths = (r.response["log_head"]["length"] for r in statuses if r.end < restart.end)
+    status.response["log_head"]["length"] = max(earlier_lengths) - 1
+
+
 def mint_money(model: Model) -> None:
     model.get_answers("statement")[-1].response["balances"][0]["balance"] += 1
 
@@ -98,6 +106,7 @@ MUTATIONS: list[tuple[Callable[[Model], None], checker.Check]] = [
     (confirm_without_quorum, checker.check_quorums),
     (expel_honest_member, checker.check_accusations),
     (report_stale_log_as_current, checker.check_restarts),
+    (omit_last_entry_after_restart, checker.check_freshness),
     (mint_money, checker.check_money),
     (report_pending_as_success, checker.check_exit_statuses),
     (fail_verification, checker.check_liveness),

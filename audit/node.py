@@ -33,7 +33,7 @@ class Node:
         self.directory = directory
         self.group_id = ""
         self.key = ""
-        self._binary = binary
+        self.binary = binary
         self._transport = transport
         self._recorder = recorder
         self._endpoint: tuple[str, str] | None = None
@@ -45,7 +45,7 @@ class Node:
         pipe = subprocess.PIPE
         # The node inherits an ignored SIGXFSZ and logs to a pipe, so RLIMIT_FSIZE only fails its writes to the store.
         self.process = subprocess.Popen(
-            [self._binary, "node", *options], stdin=pipe, stdout=pipe, stderr=pipe, bufsize=0, restore_signals=False
+            [self.binary, "node", *options], stdin=pipe, stdout=pipe, stderr=pipe, bufsize=0, restore_signals=False
         )
         threading.Thread(target=self._copy_log, args=[self.process.stderr], daemon=True).start()
         if not self.process.stdout or self.process.stdout.readline() != b"ready\n":
@@ -80,7 +80,7 @@ class Node:
     def run_command(self, operation: str, arguments: list[str], request: Json | None = None) -> Json:
         """Runs `huddle` with `arguments`, and returns its JSON output with an added `exit_status`."""
         start = self._recorder.get_time()
-        command = [str(self._binary), *arguments, "--json", f"--data-dir={self.directory}"]
+        command = [str(self.binary), *arguments, "--json", f"--data-dir={self.directory}"]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         response = parse_response(result.stdout) if result.stdout else create_error("no_output", result.stderr)
         response["exit_status"] = result.returncode
