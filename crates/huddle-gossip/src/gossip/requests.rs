@@ -96,7 +96,7 @@ impl Gossip {
                     self.pool.record_held_by_peer(now, last, Duration::ZERO);
                     // A peer may have finished the election with a forker's event that nobody cites.
                     if self.pool.forks.is_exposed(voter) && is_stalled {
-                        self.pool.add_gaps(now, EventId { voter, sequence }, Duration::ZERO);
+                        self.pool.request_uncited_events(now, EventId { voter, sequence });
                     }
                 }
             }

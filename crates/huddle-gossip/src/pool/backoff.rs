@@ -19,6 +19,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(8);
 pub(crate) struct Backoff {
     duration: Duration,
     ends_at: Instant,
+    /// Whether requests for the first gap have failed, so that only that gap is sought.
+    pub is_unanswered: bool,
 }
 
 impl Backoff {
@@ -35,6 +37,7 @@ impl Backoff {
         if !self.is_active(now) {
             self.duration = (2 * self.duration).clamp(INITIAL_BACKOFF, MAX_BACKOFF);
             self.ends_at = now + self.duration;
+            self.is_unanswered = true;
         }
     }
 }
@@ -64,7 +67,18 @@ impl Pool {
 
     /// Seeks the events of `voter` again, because another voter needs one of them.
     pub(super) fn interrupt_backoff(&mut self, voter: VoterId) {
-        self.table.get_chain_mut(voter).into_iter().for_each(|chain| chain.backoff.ends_at = Instant::default());
+        if let Some(chain) = self.table.get_chain_mut(voter) {
+            (chain.backoff.ends_at, chain.backoff.is_unanswered) = (Instant::default(), false);
+        }
+    }
+
+    /// Stops seeking the events above the abandoned `id`, if that is its voter's first gap and no other voter cites it.
+    pub(super) fn record_unanswered_gap(&mut self, id: EventId) {
+        let is_first =
+            self.table.get_chain(id.voter).is_some_and(|chain| id.sequence.checked_sub(1) == Some(chain.complete));
+        if is_first && self.list_citing_voters(id).is_empty() {
+            self.table.get_chain_mut(id.voter).into_iter().for_each(|chain| chain.backoff.is_unanswered = true);
+        }
     }
 
     /// Backs off from each voter whose first gap is unanswered and uncited. Call it only when ordering has advanced

@@ -52,6 +52,14 @@ impl Pool {
         }
     }
 
+    /// Seeks the missing events of an exposed forker up to `last`, in a form that names the sides which they follow.
+    pub fn request_uncited_events(&mut self, now: Instant, last: EventId) {
+        self.add_gaps(now, last, Duration::ZERO);
+        for (_, gap) in self.missing.gaps.iter_mut().filter(|(hint, _)| hint.id.voter == last.voter) {
+            gap.detail = gap.detail.max(Detail::HashPrefixes);
+        }
+    }
+
     /// Seeks again the parents of the first unverified event of `voter`, which a peer claims to hold. The search for them
     /// may have been abandoned, or skipped during a backoff.
     pub fn retry_first_incomplete(&mut self, now: Instant, voter: VoterId) {
@@ -61,6 +69,12 @@ impl Pool {
             let orphans = self.orphans.take(id);
             self.resolve_orphans(now, orphans);
         }
+    }
+
+    /// Returns whether `id` waits for a parent that has arrived and itself waits for a gap, through any number of others.
+    pub(super) fn awaits_held_event(&self, id: EventId) -> bool {
+        let path = std::iter::successors(self.find_awaited(id), |&parent| self.find_awaited(parent));
+        path.take(4 * self.table.get_voters().len()).skip(1).any(|ancestor| self.missing.contains(ancestor))
     }
 
     /// Returns a parent that the most explicit credible form of the event `id` waits for.

@@ -336,6 +336,7 @@ impl Pool {
                 chain.latest = chain.latest.min(id.sequence.saturating_add(MAX_REORDERING));
             }
             chain.verified_at = Some(now);
+            chain.backoff.is_unanswered &= id.sequence - 1 != chain.complete;
             if id.sequence >= chain.latest {
                 chain.backoff = Default::default();
             }
@@ -379,7 +380,11 @@ impl Pool {
                 if self.is_ordered(parent.id) && !self.is_ordered(id) && self.table.get_records(id).is_empty() {
                     self.request_late_events(now, id, parent.id);
                 }
-                self.request_event(now, parent);
+                if parent.id.voter != id.voter
+                    || !self.table.get_chain(id.voter).is_some_and(|chain| chain.backoff.is_unanswered)
+                {
+                    self.request_event(now, parent);
+                }
             }
         }
         if !self.orphans.insert(orphan, first_parent) {
@@ -492,11 +497,12 @@ impl Pool {
         let Some(chain) = chain.filter(|chain| last.sequence > chain.ordered) else { return };
         let limit = chain.complete.saturating_add(self.get_max_gap());
         let first_sequence = chain.complete.saturating_add(1);
+        let last_sequence = last.sequence.min(if chain.backoff.is_unanswered { first_sequence } else { limit });
         if last.sequence > limit && !self.forks.is_exposed(last.voter) {
             self.record_far_ahead_voter(now, last.voter);
             self.table.get_chain_mut(last.voter).into_iter().for_each(|chain| chain.unsought = limit..last.sequence);
         }
-        for sequence in first_sequence..=last.sequence.min(limit) {
+        for sequence in first_sequence..=last_sequence {
             let id = EventId { sequence, ..last };
             if self.table.get_records(id).is_empty() && !self.orphans.get(id).iter().any(|orphan| orphan.is_credible) {
                 let age = age + self.period * (last.sequence - sequence);
@@ -522,8 +528,15 @@ impl Pool {
     /// Stops seeking `hint`. The events that wait for it are requested in more detail, in case it was misread.
     pub fn abandon_gap(&mut self, now: Instant, hint: &ParentHint) {
         self.missing.gaps.remove(hint);
+        self.record_unanswered_gap(hint.id);
         for child in self.orphans.take_children(hint.id) {
-            self.request_more_detail(now, &child);
+            // Congestion also leaves gaps unanswered, and longer answers would sustain it.
+            let may_be_misread = child.compact.is_some() && child.id.voter != hint.id.voter;
+            if may_be_misread || !hint.hash_prefix.is_empty() || self.forks.is_exposed(hint.id.voter) {
+                self.request_more_detail(now, &child);
+            } else if let Some(&parent) = child.missing_parents.first() {
+                self.orphans.insert(child, parent);
+            }
         }
     }
 
@@ -534,6 +547,7 @@ impl Pool {
         let is_blocked = |&id: &EventId| {
             !self.forks.is_exposed(id.voter)
                 && self.orphans.get(id).iter().any(|orphan| now - orphan.received_at > BLOCKED_TIMEOUT)
+                && !self.awaits_held_event(id)
         };
         for id in next_ids.filter(is_blocked).sample(rng, MAX_BLOCKED_REQUEST_COUNT) {
             self.missing.insert(now, now, id.into(), Detail::Hashes);

@@ -273,17 +273,39 @@ fn a_member_that_restores_with_false_anchors_follows_the_group() {
     assert!(network.members[0].gossip.get_statistics().rejected_events > 0, "the anchors must have been false");
 }
 
-#[test]
-fn a_long_cited_chain_of_an_exposed_forker_is_fetched_at_once() {
-    let mut network = start_network_with_withholder(4);
+/// Signs another side of the last event of member 0, gives member 3 the proof, and returns that side.
+fn expose_fork(network: &mut Network) -> Event {
     let last_event = network.members[0].last_event.clone().unwrap();
     let body = EventBody { coin: !last_event.body().coin, ..last_event.body().clone() };
-    let headers =
-        [&*last_event, &Event::sign(&GROUP, body, &network.members[0].key)].map(|event| *event.signed_header());
+    let other_side = Event::sign(&GROUP, body, &network.members[0].key);
+    let headers = [&*last_event, &other_side].map(|event| *event.signed_header());
     let proof = Frame { sections: vec![Section::Fork(Box::new(headers))], ..Frame::default() };
     let gossip = &mut network.members[3].gossip;
     gossip.handle_frame(network.now, PeerId(1), &proof.encode(gossip.get_epochs()));
     assert!(gossip.poll_fork_proof().is_some());
+    other_side
+}
+
+/// Its holder may have finished an election with that event.
+#[test]
+fn a_stalled_member_fetches_an_uncited_event_on_the_other_side_of_a_fork() {
+    let mut network = start_network_with_withholder(4);
+    network.members[1..3].iter_mut().for_each(|member| member.is_creating = false);
+    let other_side = expose_fork(&mut network);
+    let id = EventId { sequence: other_side.id().sequence + 1, ..other_side.id() };
+    let body = EventBody { id, parents: vec![other_side.to_ref()], ..other_side.body().clone() };
+    let uncited = Event::sign(&GROUP, body, &network.members[0].key);
+    for event in [other_side, uncited] {
+        network.members[1].gossip.insert_stored_event(network.now, Arc::new(event));
+    }
+    network.run_for(30 * SECOND);
+    assert!(network.members[3].consensus.iter_live_events().any(|event| event.id() == id));
+}
+
+#[test]
+fn a_long_cited_chain_of_an_exposed_forker_is_fetched_at_once() {
+    let mut network = start_network_with_withholder(4);
+    expose_fork(&mut network);
     // The other two members do not know of the fork yet, and cite the end of the chain.
     for _ in 0..60 {
         let frame = build_next_frame(&mut network);
