@@ -19,7 +19,7 @@ fn silent_voter_loses_its_slot() {
     assert!(measure_worst_p99_ms(Workload { silent_count: 1, ..Workload::default() }) < 680);
 }
 
-/// The witnesses' votes reject the slot of a voter that has just stopped after about 950 ms.
+/// The witnesses' votes reject the slot of a voter that has just stopped after about 980 ms.
 #[test]
 fn slot_of_a_stopped_voter_is_passed() {
     let workload = Workload { silent_count: 6, silence_interval_ms: 1_800, duration_ms: 11_000, ..Workload::default() };

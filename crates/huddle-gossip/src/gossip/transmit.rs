@@ -15,7 +15,9 @@ use crate::wire::{Detail, ExplicitEvent, Frame, Section};
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a stalled node goes without a summary at most, which bounds the time to notice a healed partition.
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(800);
-const MAX_DEFERRAL_PER_PROBER: Duration = Duration::from_millis(100);
+const DEFERRAL_PER_PROBER: Duration = Duration::from_millis(100);
+/// On a slow channel, more frequent probes and their summaries would use up the recovery budget.
+const FRAME_INTERVALS_PER_PROBE: u32 = 64;
 /// A non-voter cannot tell from the roster how many others probe with it.
 const ASSUMED_JOINER_COUNT: u32 = 32;
 /// How many own events lie between two that are repeated unasked. Congestion makes every event overdue, and repeating
@@ -230,8 +232,10 @@ impl Gossip {
         let jitter = 0.75 + self.probe_jitter;
         // The answer to one probe serves every member in range, but a dishonest one could send summaries forever.
         let prober_count = if self.own_voter.is_some() { voter_count } else { voter_count.max(ASSUMED_JOINER_COUNT) };
-        let deferral = (self.summary_heard_at - since)
-            .min((MAX_DEFERRAL_PER_PROBER * prober_count).saturating_sub(timeout).mul_f64(jitter));
+        let affordable = self.pacer.channel.get_frame_interval(0.0) * FRAME_INTERVALS_PER_PROBE;
+        let interval = if self.unicast.is_none() { DEFERRAL_PER_PROBER.max(affordable) } else { DEFERRAL_PER_PROBER };
+        let deferral =
+            (self.summary_heard_at - since).min((interval * prober_count).saturating_sub(timeout).mul_f64(jitter));
         (self.is_waiting && voter_count > 0).then_some(since + deferral + timeout.mul_f64(jitter))
     }
 
