@@ -157,3 +157,20 @@ fn a_voter_whose_events_nobody_heard_for_long_starts_a_new_chain() {
     group.wait_until(10.0, |group| group.get_status(1).pending_count < 20);
     group.assert_convergence();
 }
+
+#[test]
+fn a_backup_from_a_roster_of_one_confirms_nothing_while_later_members_are_in_range() {
+    for newcomer_count in [1, 4] {
+        let mut group = TestGroup::form(1, 0.0, 1);
+        group.start_rollback(0, 20.0);
+        (0..newcomer_count).for_each(|_| group.0.groups_mut()[0].add_newcomer());
+        group.run_for(20.15);
+        let expected_length = group.get_status(1).log_head.length;
+        for _ in 0..200 {
+            let status = group.get_status(0);
+            assert!(!status.is_current || status.log_head.length >= expected_length, "{status:?}");
+            group.run_for(0.05);
+        }
+        assert_eq!(group.get_counter(0, "engine_abandoned_voter_ids"), 1);
+    }
+}

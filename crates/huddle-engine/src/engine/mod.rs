@@ -20,6 +20,7 @@ mod recovery;
 mod replacement;
 mod report;
 mod requests;
+mod sole_voter;
 mod start;
 mod statements;
 mod submissions;
@@ -95,6 +96,8 @@ pub struct Engine {
     report: report::Report,
     watchdog: watchdog::Watchdog,
 
+    /// When this process started as the only voter, until it has found no sign of a later roster.
+    sole_voter_since: Option<Instant>,
     fault: Option<Fault>,
     /// Whether an input has arrived since the last [`Self::advance`].
     has_input: bool,

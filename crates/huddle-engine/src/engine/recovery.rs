@@ -197,8 +197,10 @@ impl Engine {
             send_at: self.now,
             sent_count: 0,
         });
+        let is_listening = self.check_sole_voter(self.recovery.target_length);
         let roster = self.ledger.roster();
         if self.recovery.confirmed_voter != Some(voter)
+            && !is_listening
             && let Some(log_length) = challenger.get_confirmed_log_length(roster)
         {
             tracing::debug!(?voter, log_length, "a quorum confirmed the last own event");

@@ -81,11 +81,15 @@ impl Engine {
         store.initialize(genesis, config.secret_key.get_public_key());
         store.put_row(&LOCAL_STATE, &(), local);
         store.commit()?;
-        Self::open(config, store, now)
+        Self::start(config, store, now, false)
     }
 
     /// Restarts on a `store` that [`create`](Self::create) or [`join`](Self::join) initialized. The engine starts awake.
     pub fn open(config: Config, store: Store, now: Instant) -> Result<Self> {
+        Self::start(config, store, now, true)
+    }
+
+    fn start(config: Config, store: Store, now: Instant, is_restart: bool) -> Result<Self> {
         let mut engine = Self::assemble(config, store, now)?;
         engine.load_evidence()?;
         if engine.has_ledger() {
@@ -93,6 +97,9 @@ impl Engine {
         }
         engine.report_stored_state();
         engine.start_recovery();
+        if is_restart {
+            engine.start_sole_voter_check();
+        }
         engine.update_phase();
         engine.advance();
         Ok(engine)
@@ -148,6 +155,7 @@ impl Engine {
             recovery: Default::default(),
             replacement: Default::default(),
             watchdog: Default::default(),
+            sole_voter_since: None,
             fault: None,
             has_input: false,
             deadline: None,
