@@ -118,9 +118,14 @@ impl Engine {
 
     pub(super) fn update_readiness(&mut self) {
         let has_reached_target = self.recovery.target_length.is_some_and(|target| self.ledger.log().length() >= target);
+        // Others may have ordered that far with a dishonest voter's help, and this node can follow only by voting itself.
+        let is_target_unreachable = self.recovery.confirmed_voter.is_some()
+            && self.progress.is_stalled(self.now)
+            && !self.catch_up.needs_checkpoint()
+            && !self.gossip.is_group_far_ahead(self.now);
         if !self.recovery.is_ready
             && (self.recovery.challenger.is_none() || self.recovery.confirmed_voter == self.creator.voter)
-            && (has_reached_target || self.ledger.is_closed())
+            && (has_reached_target || is_target_unreachable || self.ledger.is_closed())
         {
             self.become_ready();
         }
