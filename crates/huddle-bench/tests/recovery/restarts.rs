@@ -2,7 +2,8 @@
 //! proof against an honest node as a violation.
 
 use huddle_bench::backend::NodeId;
-use huddle_bench::scenario::{Fault, FaultKind};
+use huddle_bench::scenario::{Fault, FaultKind, Scenario};
+use huddle_bench::sim::create_driver;
 use huddle_engine::Phase;
 
 use crate::TestGroup;
@@ -173,4 +174,15 @@ fn a_backup_from_a_roster_of_one_confirms_nothing_while_later_members_are_in_ran
         }
         assert_eq!(group.get_counter(0, "engine_abandoned_voter_ids"), 1);
     }
+}
+
+#[test]
+fn the_last_voter_of_a_joint_restart_resumes_although_one_voter_never_confirms() {
+    let text = "name = 'test'\nduration_s = 1000\ngroup = {members = 7, min_voters = 7}\nload.transfers_per_s = 30";
+    let mut group = TestGroup(create_driver(&Scenario::parse(text, &[]).unwrap()).unwrap());
+    group.0.form_groups().unwrap();
+    group.start_fault(FaultKind::Kill, 100.0, [6]);
+    group.start_fault(FaultKind::Kill, 0.5, 0..3);
+    group.run_for(0.6);
+    (0..3).for_each(|node| group.wait_for_phase(node, Phase::Voting));
 }

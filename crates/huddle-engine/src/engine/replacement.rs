@@ -17,6 +17,8 @@ const BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const OBJECTION_TIMEOUT: Duration = Duration::from_secs(15);
 /// In units of one round trip plus one period.
 const BLOCK_TIMEOUT_STEPS: u32 = 3;
+/// Stored events decide fewer blocks than this, so more show that the group orders without this voter.
+const MIN_LIVE_BLOCK_COUNT: u32 = 8;
 /// Up to this roster size it is likely enough that only voters outside the first quorum hold a lost event.
 const MAX_AWAITED_VOTER_COUNT: usize = 13;
 
@@ -38,6 +40,8 @@ pub(super) struct Replacement {
     challengers: BTreeMap<VoterId, PeerId>,
     /// The ledger's height, and since when this node has waited for the next block.
     waiting_since: Option<(Height, Instant)>,
+    /// How often a block has ended that wait.
+    block_count: u32,
 }
 
 impl Replacement {
@@ -63,6 +67,7 @@ impl Engine {
         let roster = self.ledger.roster();
         let restarted_count = 1 + BTreeSet::from_iter(self.replacement.challengers.values()).len();
         roster.voters.len() < roster.get_quorum() + restarted_count
+            && self.replacement.block_count < MIN_LIVE_BLOCK_COUNT
     }
 
     /// Builds a `Resume`, whose unique salt makes it a barrier.
@@ -100,7 +105,9 @@ impl Engine {
         if self.is_stored_id_needed() && (remaining_voters.is_empty() || voter_count > MAX_AWAITED_VOTER_COUNT) {
             return true;
         }
-        self.replacement.waiting_since.take_if(|(waiting_height, _)| *waiting_height != height);
+        if self.replacement.waiting_since.take_if(|(waiting_height, _)| *waiting_height != height).is_some() {
+            self.replacement.block_count += 1;
+        }
         let (_, since) = *self.replacement.waiting_since.get_or_insert((height, self.now));
         let step_duration = self.gossip.get_round_trip() + self.gossip.get_period();
         let is_present = |voter| self.get_last_heard(voter).is_some_and(|time| time + OBJECTION_TIMEOUT > since);
