@@ -15,6 +15,8 @@ const CHALLENGE_COPY_COUNT: usize = 2;
 /// Allows for the replies of a whole group that restarts together.
 const CHALLENGE_INTERVAL_PER_VOTER: Duration = Duration::from_millis(10);
 const MAX_CHALLENGE_INTERVAL: Duration = Duration::from_secs(2);
+/// How long ordering may be stalled before a voter stops waiting for the log length that its challenge found.
+const TARGET_TIMEOUT: Duration = Duration::from_secs(8);
 const MEAN_REFUTER_COUNT: u32 = 6;
 const MAX_REFUTATION_COUNT: usize = 8;
 
@@ -119,10 +121,9 @@ impl Engine {
     pub(super) fn update_readiness(&mut self) {
         let has_reached_target = self.recovery.target_length.is_some_and(|target| self.ledger.log().length() >= target);
         // Others may have ordered that far with a dishonest voter's help, and this node can follow only by voting itself.
-        let is_target_unreachable = self.recovery.confirmed_voter.is_some()
-            && self.progress.is_stalled(self.now)
-            && !self.catch_up.needs_checkpoint()
-            && !self.gossip.is_group_far_ahead(self.now);
+        let is_target_unreachable = !self.recovery.is_ready
+            && self.recovery.confirmed_voter.is_some()
+            && self.check_timer(self.progress.get_stall_time().map(|time| time + TARGET_TIMEOUT));
         if !self.recovery.is_ready
             && (self.recovery.challenger.is_none() || self.recovery.confirmed_voter == self.creator.voter)
             && (has_reached_target || is_target_unreachable || self.ledger.is_closed())
