@@ -177,6 +177,52 @@ fn the_chain_of_a_voter_that_nobody_heard_for_a_minute_is_ordered() {
     simulate_scenario(&["group.min_voters=5", "duration_s=60", "drain_s=90", partition]);
 }
 
+/// Sends a chain that exceeds the limits of ordering within one round trip, and then nothing.
+#[derive(Default)]
+struct EventBurst {
+    event_count: u32,
+    last_sequence: u32,
+}
+
+impl EventBurst {
+    const LENGTH: u32 = 300;
+}
+
+impl Hook for EventBurst {
+    fn should_force_event(&mut self, _: Instant) -> bool {
+        self.event_count < Self::LENGTH
+    }
+
+    fn edit_event(&mut self, _: &mut HookContext, body: &mut EventBody) {
+        self.event_count += 1;
+        if self.event_count <= Self::LENGTH {
+            self.last_sequence = body.id.sequence;
+        }
+    }
+
+    fn filter_frame(&mut self, _: &mut HookContext, _: Destination, _: &[u8]) -> bool {
+        self.event_count <= Self::LENGTH
+    }
+
+    fn run_timers(&mut self, context: &mut HookContext) -> Option<Instant> {
+        let ordered_sequence = context.ledger.ordering().frontier[&context.get_own_voter()?.id];
+        context.counters.insert("unordered_events", self.last_sequence.saturating_sub(ordered_sequence).into());
+        (self.event_count < Self::LENGTH).then(|| context.now + Duration::from_micros(100))
+    }
+}
+
+#[test]
+fn refused_events_that_no_held_event_cites_are_ordered_after_later_blocks() {
+    let radio = "radio={loss=0,jitter_ms=0,bitrate_bps=50000000}";
+    let mut driver = create_driver(&parse_scenario(&["group.min_voters=5", radio]).unwrap()).unwrap();
+    driver.form_groups().unwrap();
+    driver.backend.call_engine(NodeId(1), |engine, now| engine.set_hook(now, Box::<EventBurst>::default()));
+    driver.run_for(Duration::from_secs(5)).unwrap();
+    let get_count = |node, name| driver.backend.get_engine(NodeId(node)).unwrap().get_metrics().counters[name];
+    assert!(get_count(0, "engine_refused_events") > 0);
+    assert_eq!(get_count(1, "engine_unordered_events"), 0);
+}
+
 /// Sends, once, two branches that follow no event. Each is longer than its voter's quota, and goes last event first.
 struct UnrootedBranches {
     has_sent: bool,

@@ -291,6 +291,8 @@ fn expose_fork(network: &mut Network) -> Event {
 fn a_stalled_member_fetches_an_uncited_event_on_the_other_side_of_a_fork() {
     let mut network = start_network_with_withholder(4);
     network.members[1..3].iter_mut().for_each(|member| member.is_creating = false);
+    // Member 2 does not know of the fork, and member 3 would overhear the answers to its requests.
+    network.members[2].tamper = Some(|frame| *frame = Frame::default());
     let other_side = expose_fork(&mut network);
     let id = EventId { sequence: other_side.id().sequence + 1, ..other_side.id() };
     let body = EventBody { id, parents: vec![other_side.to_ref()], ..other_side.body().clone() };
