@@ -136,3 +136,7 @@ Slow adaptation alone used 79% of the airtime in the first 20 s at 50% loss. A d
 With a silent voter the unanimous rule cannot apply, and latency is about 80 ms higher for the 6 s until the suspension. Turns
 that are 14% faster meanwhile, at the same mean airtime, took p99 on 220 s of `peak.toml`, seed 201, from 1,129 to 1,072 ms. The
 chosen 12% limits what a short run can borrow.
+
+That speedup had a bug which cost seed 201 its p99 (1,163 ms). A new epoch makes a node read unknown frames again, with their
+old arrival times. One with feedback ended the speedup four seconds in the past, and the rescaled wait silenced four-fifths of the
+voters for 435 ms.

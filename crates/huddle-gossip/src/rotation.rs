@@ -51,6 +51,10 @@ pub(crate) struct Boost {
 impl Boost {
     /// Returns whether the speedup has changed.
     pub fn update_speedup(&mut self, now: Instant, has_silent_voter: bool) -> bool {
+        // A frame that is read again keeps the time of its arrival.
+        if now < self.updated_at {
+            return false;
+        }
         let weight = (now - self.updated_at).min(MAX_UPDATE_INTERVAL).div_duration_f64(REPAYMENT_TIME);
         self.mean_speedup += weight * (self.speedup - self.mean_speedup);
         self.updated_at = now;
@@ -61,5 +65,22 @@ impl Boost {
     /// Returns the factor for the period. The mean of its inverse is about 1.
     pub fn get_period_factor(&self) -> f64 {
         (1.0 + self.mean_speedup) / (1.0 + self.speedup)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lasting_speedup_is_repaid_and_a_replayed_frame_does_not_end_it() {
+        let mut boost = Boost::default();
+        assert!(boost.update_speedup(Instant(0), true));
+        assert!(boost.get_period_factor() < 0.9);
+        for second in 1..200 {
+            assert!(!boost.update_speedup(Instant(second * 1_000_000), true));
+        }
+        assert!(!boost.update_speedup(Instant(0), false));
+        assert!((0.999..=1.0).contains(&boost.get_period_factor()));
     }
 }
