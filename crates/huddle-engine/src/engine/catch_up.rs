@@ -95,8 +95,14 @@ impl Engine {
     /// Checks at once how far the group is, if the process was stopped for longer than gossip can make up for.
     pub(super) fn detect_pause(&mut self, previous_call_at: Instant) {
         let timeout = PAUSE_TIMEOUT.max(4 * self.gossip.get_period());
-        // While a commit runs, the timers of turns are not set.
-        let deadline = if self.commits.is_running() { Some(previous_call_at) } else { self.deadline };
+        // Around a commit the timers of turns are not set, but a node that is ordering events is called again at once.
+        let wait_duration = self.progress.get_wait_duration(previous_call_at);
+        let is_ordering = self.progress.get_stall_time().is_some() && wait_duration < CONTACT_TIMEOUT;
+        let deadline = if self.commits.is_running() || is_ordering && self.link.is_broadcast() {
+            Some(previous_call_at)
+        } else {
+            self.deadline
+        };
         if deadline.is_some_and(|deadline| self.now - deadline.max(previous_call_at) > timeout) && self.is_radio_on() {
             self.skip_buffered_datagrams();
             self.reset_contact();

@@ -20,9 +20,6 @@ const MAX_TOTAL_BYTES: usize = 2 * MAX_BLOB_BYTES;
 const MAX_GRANT_FACTOR: usize = 6;
 /// Lets a blob of very few symbols be requested several times.
 const EXTRA_GRANT_COUNT: usize = 16;
-/// The guaranteed rate applies only beyond this backlog. During a shorter burst a symbol would wait in this node's
-/// queue, and its next event behind it.
-const MAX_BURST_BACKLOG: Duration = Duration::from_millis(200);
 /// An overheard stream counts as ended after this many symbol intervals of silence.
 const STREAM_TIMEOUT_INTERVALS: u32 = 4;
 
@@ -192,9 +189,8 @@ impl BlobServer {
     /// Returns when the next symbol of `priority` is due, if there is one.
     fn get_send_time(&self, now: Instant, priority: Priority, channel: &ChannelEstimator) -> Option<Instant> {
         let queue = Some(&self.queues[priority as usize]).filter(|queue| !queue.streams.is_empty())?;
-        let idle_time = channel.get_idle_time();
         let time = match priority {
-            Priority::Urgent => queue.next_send_time.clamp(idle_time.saturating_sub(MAX_BURST_BACKLOG), idle_time),
+            Priority::Urgent => queue.next_send_time.min(channel.get_idle_time()),
             Priority::Spare => queue.next_send_time,
         };
         Some(if self.reserved.contains(&time.max(now)) { self.reserved.end } else { time })
