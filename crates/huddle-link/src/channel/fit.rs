@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_types::{Instant, PeerId};
+use huddle_types::{Instant, Medium, PeerId};
 
 use super::traffic::{AirtimeModel, Traffic};
 use super::train::TrainSample;
@@ -14,6 +14,7 @@ const MAX_SAMPLE_COUNT: usize = 256;
 /// The relative error of a sample beyond its timing error, mostly from counting cross traffic under loss.
 const RELATIVE_ERROR: f64 = 0.06;
 const OUTLIER_SIGMAS: f64 = 3.0;
+const MIN_COMPRESSION_FACTOR: f64 = 2.0;
 /// The candidates for `overhead_bytes` are the squares up to this number's.
 const MAX_OVERHEAD_ROOT: u32 = 40;
 /// The standard deviation of the prior on the square root of `overhead_bytes`.
@@ -31,6 +32,11 @@ impl Observation {
     fn compute_byte_time_s(&self, overhead_bytes: f64) -> (f64, f64) {
         let bytes = self.traffic.bytes + self.traffic.frame_count * overhead_bytes;
         (self.airtime_s / bytes, self.error_s / bytes)
+    }
+
+    fn compute_max_byte_time_s(&self, overhead_bytes: f64) -> f64 {
+        let (time, error) = self.compute_byte_time_s(overhead_bytes);
+        time.max(0.0) + OUTLIER_SIGMAS * error.hypot(RELATIVE_ERROR * time)
     }
 }
 
@@ -68,8 +74,12 @@ impl SampleWindow {
 
     /// Returns the most probable model. `get_unheard_traffic` returns what senders out of range add to a sample, and
     /// the relative error of that.
-    pub fn fit_model(&self, get_unheard_traffic: impl Fn(&TrainSample) -> (Traffic, f64)) -> Option<AirtimeModel> {
-        let observations: Vec<Observation> = (self.samples.iter())
+    pub fn fit_model(
+        &self,
+        medium: Medium,
+        get_unheard_traffic: impl Fn(&TrainSample) -> (Traffic, f64),
+    ) -> Option<AirtimeModel> {
+        let mut observations: Vec<Observation> = (self.samples.iter())
             .map(|(.., sample)| {
                 let (unheard, relative_error) = get_unheard_traffic(sample);
                 let traffic = sample.probe + sample.cross_traffic + unheard;
@@ -79,12 +89,28 @@ impl SampleWindow {
                 Observation { traffic, airtime_s: sample.interval_s, error_s }
             })
             .collect();
+        if medium == Medium::Broadcast {
+            remove_compressed_train(&mut observations);
+        }
         let prior_root = AirtimeModel::INITIAL.overhead_bytes.sqrt();
         let candidates = (0..=MAX_OVERHEAD_ROOT).map(f64::from).filter_map(|root| {
             let (model, cost) = fit_byte_time(&observations, root * root)?;
             Some((model, cost + compute_prior_cost((root - prior_root) / OVERHEAD_ROOT_SIGMA)))
         });
         candidates.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(model, _)| model)
+    }
+}
+
+/// Removes the fastest observation if no other comes near it. An access point can deliver a whole train at once.
+fn remove_compressed_train(observations: &mut Vec<Observation>) {
+    let overhead_bytes = AirtimeModel::INITIAL.overhead_bytes;
+    let bounds = observations.iter().map(|observation| observation.compute_max_byte_time_s(overhead_bytes));
+    let mut bounds = Vec::from_iter(bounds.enumerate());
+    bounds.sort_by(|left, right| left.1.total_cmp(&right.1));
+    if let [(index, fastest), (second_index, _), _, ..] = bounds[..]
+        && MIN_COMPRESSION_FACTOR * fastest < observations[second_index].compute_byte_time_s(overhead_bytes).0
+    {
+        observations.remove(index);
     }
 }
 
@@ -99,8 +125,7 @@ fn compute_prior_cost(sigma_count: f64) -> f64 {
 /// outliers however many they are.
 fn fit_byte_time(observations: &[Observation], overhead_bytes: f64) -> Option<(AirtimeModel, f64)> {
     let points = observations.iter().map(|observation| observation.compute_byte_time_s(overhead_bytes));
-    let upper_bounds =
-        points.clone().map(|(time, error)| time.max(0.0) + OUTLIER_SIGMAS * error.hypot(RELATIVE_ERROR * time));
+    let upper_bounds = observations.iter().map(|observation| observation.compute_max_byte_time_s(overhead_bytes));
     let upper_bound = upper_bounds.min_by(f64::total_cmp)?.max(AirtimeModel::MIN_BYTE_TIME_S);
     let points = points.map(|(time, error)| (time, error.hypot(RELATIVE_ERROR * upper_bound)));
     let inliers = points.clone().filter(|(time, error)| *time <= upper_bound + OUTLIER_SIGMAS * error);
@@ -116,12 +141,12 @@ fn fit_byte_time(observations: &[Observation], overhead_bytes: f64) -> Option<(A
 mod tests {
     use super::*;
 
-    #[test]
-    fn majority_of_stretched_trains_does_not_move_the_fit() {
+    /// Asserts that 30 trains with the intervals of `get_interval_s` give 2 ms per probe.
+    fn assert_true_airtime(get_interval_s: impl Fn(u64) -> f64) {
         let probe = Traffic::from_datagram(150);
         let mut window = SampleWindow::default();
         for peer in 0..30 {
-            let interval_s = if peer < 3 { 0.002 } else { 0.004 };
+            let interval_s = get_interval_s(peer);
             let (cross_traffic, hidden_traffic) = Default::default();
             let sample = TrainSample {
                 interval_s,
@@ -133,6 +158,20 @@ mod tests {
             };
             window.insert_sample(Instant(0), PeerId(peer), sample);
         }
-        assert!((window.fit_model(|_| Default::default()).unwrap().compute_airtime_s(probe) - 0.002).abs() < 1e-6);
+        assert!(
+            (window.fit_model(Medium::Broadcast, |_| Default::default()).unwrap().compute_airtime_s(probe) - 0.002)
+                .abs()
+                < 1e-6
+        );
+    }
+
+    #[test]
+    fn majority_of_stretched_trains_does_not_move_the_fit() {
+        assert_true_airtime(|peer| if peer < 3 { 0.002 } else { 0.004 });
+    }
+
+    #[test]
+    fn one_compressed_train_does_not_move_the_fit() {
+        assert_true_airtime(|peer| if peer == 0 { 0.0001 } else { 0.002 });
     }
 }

@@ -429,7 +429,7 @@ impl ChannelEstimator {
                 (sample.cross_traffic * (hidden_factor - 1.0), 1.0)
             }
         };
-        let Some(model) = self.samples.fit_model(get_unheard_traffic) else { return };
+        let Some(model) = self.samples.fit_model(self.medium, get_unheard_traffic) else { return };
         let frame = self.get_mean_frame();
         let saturation = self.saturation.filter(|(_, limit)| {
             model.compute_airtime_s(frame) < SATURATION_TOLERANCE * limit.compute_airtime_s(frame)
