@@ -16,8 +16,10 @@ const RANGE_TIMEOUT_PERIODS: u32 = 12;
 const MIN_RANGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A longer silence is an outage.
 const MAX_FADE: Duration = Duration::from_millis(1500);
-/// How fast a fade is forgotten, in seconds per second. One fade predicts more of them.
+/// How fast a fade is forgotten, in seconds per second.
 const FADE_DECAY: f64 = 0.05;
+/// The longest fade counts as at most this multiple of the second longest.
+const MAX_FADE_RATIO: u32 = 4;
 /// A silence is a fade only as far as events prove lost in it, of which this fraction suffices. Otherwise the frames were
 /// only delayed, or never sent.
 const MIN_LOST_FRACTION: f64 = 0.6;
@@ -32,7 +34,10 @@ pub(crate) struct LossMeter {
     silence: (Duration, Instant),
     /// How many more events have turned out lost since then than mean loss explains.
     excess_count: f64,
-    max_fade: Duration,
+    /// How much of that silence was a fade.
+    fade: Duration,
+    /// The two longest earlier fades, decayed, in decreasing order.
+    earlier_fades: [Duration; 2],
 }
 
 impl Default for LossMeter {
@@ -44,7 +49,8 @@ impl Default for LossMeter {
             last_frame_at: Instant::default(),
             silence: Default::default(),
             excess_count: 0.0,
-            max_fade: Duration::ZERO,
+            fade: Duration::ZERO,
+            earlier_fades: Default::default(),
         }
     }
 }
@@ -56,12 +62,13 @@ fn is_in_range(now: Instant, heard_at: Option<Instant>, period: Duration) -> boo
 impl LossMeter {
     pub fn record_frame(&mut self, now: Instant, period: Duration) {
         let silence = now - std::mem::replace(&mut self.last_frame_at, now);
-        self.max_fade = self.max_fade.saturating_sub(silence.mul_f64(FADE_DECAY));
+        self.earlier_fades = self.earlier_fades.map(|fade| fade.saturating_sub(silence.mul_f64(FADE_DECAY)));
         if silence > MAX_FADE {
             self.outage_ended_at = now;
         }
         if silence >= self.silence.0 || now - self.silence.1 > 2 * period {
-            (self.silence, self.excess_count) = ((silence, now), 0.0);
+            self.earlier_fades = self.get_longest_fades();
+            (self.silence, self.excess_count, self.fade) = ((silence, now), 0.0, Duration::ZERO);
         }
     }
 
@@ -80,7 +87,7 @@ impl LossMeter {
             let lost_count = lost_count.min(RANGE_TIMEOUT_PERIODS);
             self.excess_count += f64::from(lost_count) - self.lost_count / (self.event_count - self.lost_count);
             let lost_time = (period / voter_count).mul_f64(self.excess_count.max(0.0) / MIN_LOST_FRACTION);
-            self.max_fade = self.max_fade.max(self.silence.0.min(lost_time).min(MAX_FADE));
+            self.fade = self.fade.max(self.silence.0.min(lost_time).min(MAX_FADE));
             self.count_events(lost_count, 1);
         }
     }
@@ -111,8 +118,14 @@ impl LossMeter {
         self.lost_count / self.event_count
     }
 
-    /// Returns the longest recent interval in which this node heard nothing of a busy group.
+    /// Returns the longest recent interval in which this node heard nothing of a busy group. A single one predicts no more.
     pub fn get_fade(&self) -> Duration {
-        self.max_fade
+        let [longest, second] = self.get_longest_fades();
+        longest.min(MAX_FADE_RATIO * second)
+    }
+
+    fn get_longest_fades(&self) -> [Duration; 2] {
+        let [longest, second] = self.earlier_fades;
+        [longest.max(self.fade), self.fade.clamp(second, longest)]
     }
 }

@@ -57,6 +57,11 @@ const MIN_LISTENER_FEEDBACK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SYMBOLS_PER_TURN: f64 = 12.0;
 /// A transfer takes about this many periods. A collision delays it by a period or a round trip, whichever is shorter.
 const LATENCY_PER_PERIOD: f64 = 2.5;
+/// A receiver that cannot read a coverage falls further behind. A distant one learns sequences from nothing else.
+const DISTANT_SPARE_BITS: u32 = 6;
+const FADING_SPARE_BITS: u32 = 4;
+/// Requests and answers after fades come in bursts, which the clamped feedback leaves out.
+const FADING_PERIOD_FACTOR: f64 = 1.055;
 const INITIAL_FRAME_BYTES: f64 = 140.0;
 
 pub(crate) struct Pacer {
@@ -246,7 +251,9 @@ impl Pacer {
                 std::mem::take(&mut self.relayed_bytes) / (self.neighborhood.count_speakers(now) + 1) as f64;
         }
         if self.is_multi_hop(now) {
-            self.turn_bytes *= f64::from(self.voter_count) / f64::from((event_count + 1).max(self.voter_count / 2));
+            let factor = f64::from(self.voter_count) / f64::from((event_count + 1).max(self.voter_count / 2));
+            // The answers between skipped turns grow with the period, and would lengthen it without bound.
+            self.turn_bytes *= factor.min((2 * self.period).div_duration_f64(now - self.last_turn_at).max(0.5));
         }
         let weight = self.get_turn_weight(now);
         if let Some(pace) = &mut self.unicast {
@@ -332,7 +339,7 @@ impl Pacer {
     /// Records that `active_count` other voters have lately created events.
     pub fn record_active_count(&mut self, now: Instant, active_count: usize) {
         // On other channels the voters would disagree on who is silent, and so on the period.
-        let is_common_view = self.get_window() == self.get_base_window() && !self.is_multi_hop(now);
+        let is_common_view = !self.is_fading() && !self.is_multi_hop(now);
         let has_silent_voter = self.unicast.is_none() && is_common_view && active_count + 1 < self.voter_count as usize;
         if self.boost.update_speedup(now, has_silent_voter) && self.next_turn > now {
             // All voters rescale their wait at about the same time, which keeps their order.
@@ -369,6 +376,9 @@ impl Pacer {
         let mut period = self.get_own_period();
         if self.is_multi_hop(now) {
             period = period.mul_f64(MULTI_HOP_OWN_WEIGHT) + self.period.mul_f64(1.0 - MULTI_HOP_OWN_WEIGHT);
+        }
+        if self.is_fading() && self.unicast.is_none() && !self.is_multi_hop(now) {
+            period = period.mul_f64(FADING_PERIOD_FACTOR);
         }
         Feedback {
             period_ms: (period.as_secs_f64() * 1e3).round() as u16,
@@ -473,6 +483,10 @@ impl Pacer {
         self.repair_rate.base_window
     }
 
+    pub fn is_fading(&self) -> bool {
+        self.get_window() > self.get_base_window()
+    }
+
     /// Spends the repair credit on a frame, which holds the last own event if `has_event`.
     pub fn plan_repair(&mut self, has_event: bool, salt: u8) -> Option<RepairPlan> {
         if !self.has_repair_credit() {
@@ -484,7 +498,13 @@ impl Pacer {
             window: self.get_window(),
             period: self.period,
             round_trip: self.round_trip,
-            has_distant_receivers: self.has_distant_receivers,
+            spare_sequence_bits: if self.has_distant_receivers {
+                DISTANT_SPARE_BITS
+            } else if self.is_fading() {
+                FADING_SPARE_BITS
+            } else {
+                0
+            },
             frame_event: self.get_last_own_event().filter(|_| has_event),
             symbol_count,
             salt,

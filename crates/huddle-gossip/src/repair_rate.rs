@@ -10,7 +10,7 @@ const MAX_LOSS: f64 = 0.95;
 const REPAIR_SURPLUS: f64 = 0.8;
 /// At high loss many symbols do not help, because their senders lack the same events.
 const REPAIR_WASTE: f64 = 0.35;
-const FADING_SURPLUS_FACTOR: f64 = 4.0;
+const FADING_SURPLUS_FACTOR: f64 = 5.5;
 /// The usual window and surplus repair a fade of this many events.
 const MIN_FADE_EVENTS: f64 = 30.0;
 const MIN_REPAIR_RATIO: f64 = 0.02;

@@ -13,12 +13,15 @@ use crate::wire::Section;
 
 const SUBSCRIPTION_DURATION: Duration = Duration::from_secs(3);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a renewal waits for a frame that is sent anyway.
+const STANDALONE_RENEWAL_DELAY: Duration = Duration::from_millis(900);
 /// A subscriber keeps its relay for this long after its backlog, until the repair rate has followed its loss. Each time
 /// that coding then fails again, the duration doubles.
 const MIN_LINGER_DURATION: Duration = Duration::from_secs(4);
 const MAX_LINGER_DURATION: Duration = Duration::from_secs(32);
-/// Events are collected for this long, so that they share a frame.
-const BATCH_DELAY: Duration = Duration::from_millis(40);
+/// Events are collected for this long, or for this part of a long period, so that they share a frame.
+const MIN_BATCH_DELAY: Duration = Duration::from_millis(40);
+const BATCHES_PER_PERIOD: u32 = 6;
 /// A relay is replaced if the backlog lasts this long. It may be dishonest, or lack the same events.
 const ROTATION_INTERVAL: Duration = Duration::from_secs(8);
 /// How many voters in one range relay at a time, which bounds the cost of false subscriptions. A voter that hears all
@@ -72,6 +75,10 @@ impl Subscriber {
         }
     }
 
+    pub fn cancel_subscription(&mut self) {
+        self.linger_duration = Duration::ZERO;
+    }
+
     pub fn is_subscribed(&self, now: Instant) -> bool {
         now < self.backlog_at + self.linger_duration
     }
@@ -85,8 +92,15 @@ impl Subscriber {
     }
 
     /// Returns the subscription to send now, to a voter that has taken a turn since `start`.
-    pub fn take_renewal(&mut self, now: Instant, start: Instant, table: &Table) -> Option<Section> {
-        if !self.is_subscribed(now) || now < self.renewal_at {
+    pub fn take_renewal(
+        &mut self,
+        now: Instant,
+        start: Instant,
+        table: &Table,
+        is_standalone: bool,
+    ) -> Option<Section> {
+        let delay = if is_standalone { STANDALONE_RENEWAL_DELAY } else { Duration::ZERO };
+        if !self.is_subscribed(now) || now < self.renewal_at + delay {
             return None;
         }
         let is_audible = |voter| self.candidates.get(&voter).is_some_and(|candidate| candidate.turn_at > start);
@@ -152,12 +166,12 @@ impl Relay {
     }
 
     /// Offers a verified event, and returns whether this node will relay it.
-    pub fn push_event(&mut self, now: Instant, compact: &[u8]) -> bool {
+    pub fn push_event(&mut self, now: Instant, compact: &[u8], period: Duration) -> bool {
         self.allowance_bytes = (self.allowance_bytes + MAX_RELAY_COUNT * compact.len()).min(MAX_ALLOWANCE_BYTES);
         let is_relayed = now < self.relaying_until;
         if is_relayed {
             if self.batch.is_empty() {
-                self.batch_due = now + BATCH_DELAY;
+                self.batch_due = now + MIN_BATCH_DELAY.max(period / BATCHES_PER_PERIOD);
             }
             self.batch.push_back(Section::RelayedEvent(compact.to_vec()));
         }

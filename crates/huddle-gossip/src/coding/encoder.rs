@@ -26,13 +26,7 @@ impl Coder {
             max_lead = max_lead.max(known_lead + 1).max(expected_lead as u32);
             runs.push(run);
         }
-        let spare_bits = if plan.has_distant_receivers {
-            6
-        } else if now < self.irregular_until {
-            4
-        } else {
-            max_lead.min(2)
-        };
+        let spare_bits = plan.spare_sequence_bits.max(if now < self.irregular_until { 4 } else { max_lead.min(2) });
         Coverage::new(table.epoch.into(), (max_lead.ilog2() + spare_bits).min(u8::BITS), runs)
     }
 

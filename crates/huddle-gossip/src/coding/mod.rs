@@ -33,8 +33,8 @@ pub(crate) struct RepairPlan {
     pub window: Duration,
     pub period: Duration,
     pub round_trip: Duration,
-    /// Whether some receiver learns of a voter's sequence only from repair data.
-    pub has_distant_receivers: bool,
+    /// The least number of bits per sequence beyond those that a receiver which is up to date needs.
+    pub spare_sequence_bits: u32,
     /// The event in the same frame, which needs no repair at any receiver of that frame.
     pub frame_event: Option<EventId>,
     pub symbol_count: usize,

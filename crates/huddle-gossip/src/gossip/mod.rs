@@ -36,7 +36,7 @@ use history::FrameHistory;
 
 /// How long the frontier must stand still, while peers are far ahead, before a node counts as behind.
 const BEHIND_TIMEOUT: Duration = Duration::from_millis(1500);
-const OUT_OF_RANGE_TIMEOUT: Duration = Duration::from_secs(45);
+const OUT_OF_RANGE_TIMEOUT: Duration = Duration::from_secs(25);
 
 /// The fixed settings of a [`Gossip`].
 #[derive(Debug, Clone, Copy)]
@@ -95,6 +95,7 @@ pub struct Gossip {
     is_waking: bool,
     last_event_at: Option<Instant>,
     frontier_moved_at: Instant,
+    restored_at: Instant,
     /// Requests wait until this time, unless they can ride on a turn's frame.
     request_allowed_at: Instant,
     is_catching_up: bool,
@@ -143,6 +144,7 @@ impl Gossip {
             is_waking: false,
             last_event_at: None,
             frontier_moved_at: now,
+            restored_at: now,
             request_allowed_at: now,
             is_catching_up: false,
             next_summary_at: now,
@@ -167,6 +169,7 @@ impl Gossip {
         anchors: &[u8],
     ) {
         self.pool.clear();
+        self.restored_at = now;
         self.coder = Coder::default();
         self.events.clear();
         self.pool.table.set_roster(roster);
@@ -324,8 +327,8 @@ impl Gossip {
     pub fn is_following(&self, now: Instant) -> bool {
         // A member that hears few voters or none has no backlog to show for it. Peers can fake these signs, so they expire.
         let is_out_of_range = self.unicast.is_none()
-            && now - self.frontier_moved_at < OUT_OF_RANGE_TIMEOUT
-            && (self.count_old_gaps(now, BEHIND_TIMEOUT) > self.pool.table.get_voters().len()
+            && now - self.restored_at < OUT_OF_RANGE_TIMEOUT
+            && (2 * self.count_voters_with_old_gaps(now, BEHIND_TIMEOUT) > self.pool.table.get_voters().len()
                 || self.history.is_mostly_unread()
                 || self.pacer.neighborhood.hears_only_listeners(now));
         !self.pool.table.has_backlog() && !self.is_group_far_ahead(now) && !is_out_of_range

@@ -166,7 +166,8 @@ impl Gossip {
 
     /// Has the group send more symbols if the coding window covers `lag` and the recovery budget allows.
     fn process_lag(&mut self, now: Instant, peer: PeerId, lag: Duration) {
-        if lag.is_zero() || lag > self.pacer.get_window() || self.own_voter.is_none() {
+        // Under fading some neighbor always lags, and the repair rate already allows for that.
+        if lag.is_zero() || self.pacer.is_fading() || lag > self.pacer.get_window() || self.own_voter.is_none() {
             return;
         }
         let cost = self.pacer.get_byte_cost(SYMBOLS_PER_LAG_REPORT * Repair::CHUNK_BYTES as f64);
