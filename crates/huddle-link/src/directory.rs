@@ -33,7 +33,9 @@ const REPLIES_PER_REQUEST: u8 = 2;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// In seconds of airtime. Replies get twice as much.
 const MESSAGE_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.1, burst_tokens: 0.25 };
+/// A new joiner's request costs at most the larger of these.
 const MAX_FIRST_REQUEST_S: f64 = 0.5;
+const FIRST_REQUEST_S_PER_LINK: f64 = 0.04;
 /// A crowd's requests count this many times, because the few voters that answer them also feed the crowd.
 const CROWD_COST_FACTOR: usize = 2;
 /// On a shared channel the factor grows with the crowd, because so does the checkpoint that each request leads to.
@@ -138,6 +140,15 @@ impl Directory {
         }
     }
 
+    /// Returns `topology` with the voters that are linked but silent. The pullers of a hub hear each other only every few
+    /// minutes, and would flood their messages.
+    pub fn add_silent_links(&self, topology: Topology) -> Topology {
+        let is_linked = |neighbor: &&Neighbor| neighbor.is_voter == Some(true) && !neighbor.is_bypassed;
+        let link_count =
+            if self.medium == Medium::SharedUnicast { self.neighbors.values().filter(is_linked).count() } else { 0 };
+        Topology { neighbor_count: topology.neighbor_count.max(link_count), ..topology }
+    }
+
     fn has_all_voters(&self, now: Instant, topology: Topology) -> bool {
         let voters = self.neighbors.values().filter(|neighbor| neighbor.is_voter == Some(true));
         voters.filter(|neighbor| neighbor.is_linked(now, topology)).count() + usize::from(self.is_voter)
@@ -213,8 +224,12 @@ impl Directory {
         } else {
             copy_count * (other_count + 1)
         };
-        // Until it knows a voter, a joiner has no estimate of the channel either.
-        let max_cost_s = if self.count_by_role(true) == 0 && !self.is_voter { MAX_FIRST_REQUEST_S } else { f64::MAX };
+        // Until it knows the roster, a joiner has no estimate of the channel either.
+        let max_cost_s = if topology.voter_count <= 1 && !self.is_voter {
+            MAX_FIRST_REQUEST_S.max(FIRST_REQUEST_S_PER_LINK * link_count as f64)
+        } else {
+            f64::MAX
+        };
         let bucket =
             &mut self.buckets[if recipient == Recipient::Requesters { 2 } else { usize::from(recipient.is_request()) }];
         bucket.try_consume(now, MESSAGE_LIMIT, max_cost_s.min(airtime.as_secs_f64() * frame_count as f64))

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::api::*;
 use crate::blob::{BlobClient, BlobServer};
-use crate::channel::{ChannelEstimator, ProbeHeader, TrafficClass};
+use crate::channel::{ChannelEstimator, ProbeHeader, Topology, TrafficClass};
 use crate::directory::{Directory, Identity};
 use crate::fragment::{self, Reassembler};
 use crate::packet::{Header, REPORT_HEADER_BYTES, Rejection, decode_packet, encode_packet};
@@ -167,7 +167,7 @@ impl Link {
     /// Returns whether a message of `byte_count` bytes to `recipient` is within the airtime for messages, which only
     /// unicast media limit. Treat a refused message as lost.
     pub fn admit_message(&mut self, now: Instant, recipient: Recipient, byte_count: usize) -> bool {
-        let (max_bytes, topology) = (self.get_max_frame_bytes(), self.channel.get_topology());
+        let (max_bytes, topology) = (self.get_max_frame_bytes(), self.get_routing_topology());
         let Some(directory) = &mut self.directory else { return true };
         let datagram_count = fragment::count_datagrams(byte_count, max_bytes, self.channel.get_delivery_ratio());
         let airtime = self.channel.get_airtime(byte_count.min(max_bytes) + SEAL_OVERHEAD_BYTES) * datagram_count as u32;
@@ -183,7 +183,7 @@ impl Link {
     pub fn send_message(&mut self, now: Instant, recipient: Recipient, payload: &[u8]) -> Result<(), LinkError> {
         check_length(payload, MAX_MESSAGE_BYTES)?;
         self.run_maintenance(now);
-        let (topology, directory) = (self.channel.get_topology(), self.directory.as_mut());
+        let (topology, directory) = (self.get_routing_topology(), self.directory.as_mut());
         let forwardings = match directory
             .and_then(|directory| directory.select_receivers(now, recipient, topology, &mut self.rng))
         {
@@ -279,6 +279,11 @@ impl Link {
     /// Returns the traffic and drop counters.
     pub fn get_statistics(&self) -> LinkStatistics {
         self.statistics
+    }
+
+    fn get_routing_topology(&self) -> Topology {
+        let topology = self.channel.get_topology();
+        self.directory.as_ref().map_or(topology, |directory| directory.add_silent_links(topology))
     }
 
     /// On a broadcast medium every neighbor hears every datagram.
@@ -393,7 +398,7 @@ impl Link {
         header: MessageHeader,
         payload: &[u8],
     ) -> Result<(), Rejection> {
-        let (topology, estimate) = (self.channel.get_topology(), self.channel.get_estimate());
+        let (topology, estimate) = (self.get_routing_topology(), self.channel.get_estimate());
         let disposition = self.router.handle_message(now, peer, (header, payload), topology, estimate)?;
         self.directory.iter_mut().for_each(|directory| directory.record_message(now, peer, &header));
         if disposition.is_delivered {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use huddle_ledger::Ledger;
 use huddle_link::{BlobId, Link, Recipient, Sender};
 use huddle_store::{CertifiedState, Result, Store};
-use huddle_types::{CertificateConflict, Height, Instant, PeerId, RosterPin};
+use huddle_types::{CertificateConflict, Height, Instant, Medium, PeerId, RosterPin};
 use rand::RngExt;
 
 use super::dictionary::DictionaryClient;
@@ -205,6 +205,11 @@ impl CheckpointClient {
             self.start_survey(context);
         } else {
             (self.failure_count, self.request_time) = (1, context.now);
+            // Requests are rare there, and the excluded peer may be the only server. It is readmitted at the largest count.
+            if shared.medium == Medium::SharedUnicast && self.transfer.is_none() {
+                self.responder_count = Responders::MAX_COUNT;
+                self.is_unanswered = true;
+            }
         }
     }
 

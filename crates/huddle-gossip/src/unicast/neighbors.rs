@@ -70,6 +70,11 @@ impl Neighbor {
         }
     }
 
+    /// Returns whether it has sent nothing since a pull to it timed out.
+    pub fn is_silent(&self) -> bool {
+        self.unanswered.is_some_and(|(since, _)| self.heard_at < since)
+    }
+
     /// Records that another neighbor had the events for which this node waited in vain.
     pub fn record_withholding(&mut self, now: Instant, period: Duration) {
         self.suspected_until = self.suspected_until.max(now) + SUSPECTED_PERIODS * period;

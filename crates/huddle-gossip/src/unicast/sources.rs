@@ -1,5 +1,7 @@
 //! From which neighbor a node pulls, and how it notices a hub that fails or cheats.
 
+use std::time::Duration;
+
 use huddle_types::{EventId, Instant, Medium, PeerId, VoterId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
@@ -12,6 +14,8 @@ use crate::pool::Pool;
 /// An exchange goes to another neighbor with this probability although the source supplies events, because it may be slow.
 const ROTATION_PROBABILITY: f64 = 0.25;
 
+/// A neighbor that was heard this recently still has a link.
+const RECENT_FRAME_AGE: Duration = Duration::from_secs(15);
 /// An own event that lags by this many turns counts as censored.
 const MAX_LAGGING_TURNS: u32 = 3;
 
@@ -86,7 +90,14 @@ impl Unicast {
         let preferred = self
             .neighbors
             .list_matching(|neighbor| neighbor.avoided_until <= now && neighbor.is_voter(voters) == is_voter);
-        preferred.choose(rng).copied().or_else(|| self.neighbors.list_matching(|_| true).choose(rng).copied())
+        // The links to all voters may have been replaced by links to non-voters.
+        let candidate =
+            preferred.choose(rng).filter(|peer| !self.neighbors.peers[peer].is_silent() || rng.random()).copied();
+        candidate
+            .or_else(|| {
+                self.neighbors.list_matching(|neighbor| now - neighbor.heard_at < RECENT_FRAME_AGE).choose(rng).copied()
+            })
+            .or_else(|| self.neighbors.list_matching(|_| true).choose(rng).copied())
     }
 
     /// Returns whether this voter's events are ordered later than most, and over a third of the voters keep creating events

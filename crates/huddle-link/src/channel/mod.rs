@@ -79,6 +79,7 @@ const INITIAL_SHARED_UNICAST_SLOWDOWN: f64 = 4.0;
 const MAX_PROMPT_SLOWDOWN: f64 = 1.4;
 const SLOWDOWN_DOUBLING_TIME: Duration = Duration::from_secs(120);
 const INITIAL_GOSSIP_BYTES: f64 = 128.0;
+const TYPICAL_FRAME: Traffic = Traffic { frame_count: 1.0, bytes: INITIAL_GOSSIP_BYTES };
 const GOSSIP_BYTES_GAIN: f64 = 1.0 / 16.0;
 
 /// An instruction to send probes back to back.
@@ -161,7 +162,7 @@ impl ChannelEstimator {
             is_draining: false,
             local_model: None,
             pooled_model: model,
-            min_airtime_s: f64::INFINITY,
+            min_airtime_s: model.compute_airtime_s(TYPICAL_FRAME),
             slowdown: 1.0,
             pooled_sample_count: 0,
             delivery_ratio: INITIAL_DELIVERY_RATIO,
@@ -476,7 +477,7 @@ impl ChannelEstimator {
 
     /// Keeps the estimate near the fastest recent one. Congestion that this node does not hear looks like a slow channel.
     fn limit_slowdown(&mut self, elapsed: Duration) {
-        let airtime_s = self.pooled_model.compute_airtime_s(Traffic { frame_count: 1.0, bytes: INITIAL_GOSSIP_BYTES });
+        let airtime_s = self.pooled_model.compute_airtime_s(TYPICAL_FRAME);
         self.min_airtime_s =
             airtime_s.min(self.min_airtime_s * elapsed.div_duration_f64(SLOWDOWN_DOUBLING_TIME).exp2());
         self.pooled_model.byte_time_s *= (MAX_PROMPT_SLOWDOWN * self.min_airtime_s / airtime_s).min(1.0);
