@@ -85,3 +85,12 @@ fn joiners_do_not_collapse_a_slow_shared_channel() {
          fault = [{at_s = 1, kind = 'join', count = 4}]",
     );
 }
+
+#[test]
+fn voters_pull_from_the_joiners_that_have_replaced_their_links() {
+    run_converging(
+        "group.members = 4\nload.transfers_per_s = 5\nradio = {medium = 'unicast', max_links = 6}\n\
+         fault = [{at_s = 0.5, kind = 'disconnect', count = 2, duration_s = 8},\
+                  {at_s = 1, kind = 'join', count = 12, spread_s = 6}]",
+    );
+}

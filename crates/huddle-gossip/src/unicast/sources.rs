@@ -16,6 +16,8 @@ const ROTATION_PROBABILITY: f64 = 0.25;
 
 /// A neighbor that was heard this recently still has a link.
 const RECENT_FRAME_AGE: Duration = Duration::from_secs(15);
+/// A node that has waited this long without a new event pulls from non-voters too.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// An own event that lags by this many turns counts as censored.
 const MAX_LAGGING_TURNS: u32 = 3;
 
@@ -90,9 +92,13 @@ impl Unicast {
         let preferred = self
             .neighbors
             .list_matching(|neighbor| neighbor.avoided_until <= now && neighbor.is_voter(voters) == is_voter);
-        // The links to all voters may have been replaced by links to non-voters.
-        let candidate =
-            preferred.choose(rng).filter(|peer| !self.neighbors.peers[peer].is_silent() || rng.random()).copied();
+        // The links to some voters may have been replaced by links to non-voters.
+        let is_stalled =
+            self.waiting_since.is_some_and(|since| now - since.max(self.puller.progress_at) > STALL_TIMEOUT);
+        let candidate = preferred
+            .choose(rng)
+            .filter(|peer| !is_stalled && !self.neighbors.peers[peer].is_silent() || rng.random())
+            .copied();
         candidate
             .or_else(|| {
                 self.neighbors.list_matching(|neighbor| now - neighbor.heard_at < RECENT_FRAME_AGE).choose(rng).copied()
