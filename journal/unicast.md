@@ -96,11 +96,4 @@ Two copies of each turn in 180-byte frames took p50 from 4.8 to 2.7 s for 12 mem
 - Limiting each answer to a pull to the puller's equal part of 300 ms left two thirds of the voters' airtime unused.
 - Charging a crowd's relays to the period made it overshoot to 23 s after the first burst of joins.
 
-## Misses
-
-- Steady latency on `shared_unicast` is higher than before at 10 and 20 members (the table above). Frames carry more
-  repair data; I did not find out why.
-- Formation on a shared channel takes about three minutes for 40 members and half an hour for 80. The roster grows by
-  much less than half per epoch, because a new voter still pulls like any joiner until it learns of its admission.
-- In 180-byte frames there is no coded repair. Symbols in frames of their own would probably be much faster.
-- Admission control counts pending submissions, so past capacity a node queues 2,048 of them before it refuses any.
+[Pulls and the hub](unicast-hub.md) replaced the crowd's pulls and the second copy of small frames, and lists the misses.
