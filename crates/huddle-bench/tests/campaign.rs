@@ -66,6 +66,11 @@ fn generated_scenarios_replay_from_their_files_and_end_healed() {
 }
 
 #[test]
+fn a_member_resumes_in_an_idle_group_with_one_broken_chain() {
+    run_sweep([Scenario::parse(include_str!("broken_chain_in_idle_group.toml"), &[]).unwrap()].into_iter());
+}
+
+#[test]
 fn a_permanent_loss_of_the_quorum_counts_as_a_stall() {
     let text = "name = 'stall'\nduration_s = 2\ndrain_s = 5\ngroup.members = 4\nfault = [{at_s = 1, count = 2}]";
     assert_eq!(run_trial(&Scenario::parse(text, &[]).unwrap()).failures[0].kind, FailureKind::Stall);

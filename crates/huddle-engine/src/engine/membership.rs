@@ -211,7 +211,11 @@ impl Engine {
                     || self.watchdog.is_chain_broken
             }),
         };
-        if is_needed && (self.is_returning() || !self.gossip.is_following(self.now)) {
+        // In an idle group, one voter's broken chain can pass for a backlog that never ends.
+        let is_idle = !self.order.needs_blocks
+            && !self.consensus.has_unordered_payload()
+            && !self.gossip.is_group_far_ahead(self.now);
+        if is_needed && (self.is_returning() || !is_idle && !self.gossip.is_following(self.now)) {
             // It would not notice its admission in time, and the group would have to suspend it again.
             self.lifecycle.outbox_retry_at = Some(self.now + self.gossip.get_period());
             self.set_deadline(self.lifecycle.outbox_retry_at);
