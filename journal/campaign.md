@@ -39,28 +39,46 @@ run, so a seed that passes after a fix is weak evidence.
 | A panic in the channel estimate, found by the fuzzer | Peers reported no overhead, which gave 0/0. | A positive initial value. |
 | A run never ended, and grew to 8.6 GB (seed 50328 at 61826a6) | The engine requested a missing event again as soon as ordering had refused it, and gossip delivered it again at once. | Only an accepted event triggers the next request. |
 
-## Open failures at 61826a6
+## Small groups first
+
+At d6bf7fb, 123 of about 16,000 runs stalled and 5 reported a violation. A run of 4 members costs a fifth of the mean, and reaches
+the same engine code, so the search continued with `--members` 4 to 9. The rows differ in their selection, so only the first two compare.
+
+| Commit | Selection | Runs | Violations | Stalls |
+| --- | --- | --- | --- | --- |
+| 4a41e24 | 4 members, broadcast, seeds from 0 | 2,332 | 4 | 12 |
+| Just before 85d46d6 | The same | 6,612 | 0 | 10 |
+| ba5ec00 | Any size, one hop, from 140000 | 1,563 | 0 | 3 |
+| 66553e8 | 4 members, from 500000 | 3,015 | 0 | 4 |
+| 8b89998 | 5 members, one hop, from 3000000 | 1,580 | 0 | 1 |
+| 8b89998 | 4 members with a rollback, from 3100000 | 2,380 | 0 | 0 |
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| A restarted node was current too early; a rolled-back one was expelled | See [restart and freshness](restart-and-freshness.md). | |
+| An acknowledged transfer was neither pending nor final | All voters left, and the transfer failed with `dissolved`. The driver never asked. Every such report that was seen again had turnover, and none has occurred since; they were not traced one by one. | The checker verifies that outcome. |
+| Members were stranded after a dissolution | The driver switched a leaver off at the instant when it reported `dissolved`. | The node keeps running, as a daemon does. |
+| A roster of 3 stalled | A member left while a pending checkpoint was adding it, and stopped gossiping. | It votes until it is removed. |
+| A joiner's requests stayed pending | All holders of its missed records had left, or the founder was wiped before anyone had fetched the first records. | A leaver stays while queries go unanswered, and the first records come with the reply. Staying for any query kept leavers for up to a minute under churn. |
+| One voter's transfers stayed pending | After a one-way partition, the others fetched its chain one event at a time, or had misread a parent. | It resumes under a new id. |
+| A restarted voter never voted again | It counted itself as needed and sent no `Resume`, while new blocks kept resetting its timeout. | Eight blocks show that it is not needed. |
+| Two restarted voters waited for up to 75 s | Their challenge's log length had been ordered with a withholder's help. | A timeout of 10 s. A first version, which also required that no checkpoint was sought, did not change that run. |
+| A returning member never sent `Resume` | In an idle group, one broken chain looked like a backlog. | The backlog counts only in an active group. |
+
+## Open failures
 
 None of these scenarios provably exceeds its medium's capacity, so all of them stay in the generator.
 
-| Class | Count | Seeds |
-| --- | --- | --- |
-| Several hops: joiners do not become voters in time | 3 of 508 broadcast runs | 50076, 50162, 50473 |
-| `shared_unicast`, mostly with joiners, cheats or 250 kbit/s; not traced | 8 of 365 | 60549, 60690, 61228, 61345, 61619, 61781, 62255, 63535 |
-| `unicast` with turnover and long outages; not traced | 3 of 396 | 60637, 61878, 63383 |
-
-Three more classes occurred in about 1,500 runs at the commits just before, and were not shown to be fixed:
-
-- A member that the quorum needs restores the checkpoint that ends an epoch, and its requests for the later events stay
-  unanswered (two runs).
-- No honest member holds a proof against a forker (four runs). In one the forker was muted first. In the others the second
-  side may never have verified anywhere, which the checker does not establish.
-- A member with a rolled-back disk forked (one run). Probably no replier to its challenge held the lost event, which
-  the design accepts and the checker does not.
+- Most remaining runs make progress, but too slowly for the 90 s limit. They combine 250 kbit/s, 40% loss or 180-byte frames with
+  several joiners.
+- Under `valid_flood`, honest voters cite a chain that is over 1,000 events above its frontier, which a needed laggard fetches 64 at a time.
+- With an access point and the vote-splitting scheduler, one group estimated its channel at six times its rate.
+- Churn keeps removing members while newcomers wait for an invite. On several hops or a mesh that appears to disconnect the
+  remainder, which no protocol survives; the topology of those runs was not verified.
 
 ## Seeds that changed meaning
 
 Drawing slow disks from the generator's shared random stream turned every fixed seed of the test sweep into another
-scenario. The earlier seed 25 still fails: members restored from a checkpoint cannot replay a colluder's forked events, and the
-group needs them for a quorum, so it makes no newer checkpoint. It is kept as
-`scenarios/stalls/collusion_after_restore.toml`.
+scenario. The earlier seed 25 stalled because members restored from a checkpoint could not parse events of an earlier epoch; the
+colluder's fork, which was blamed first, was not the cause. It is now the test
+`crates/huddle-bench/tests/bench/collusion_after_restore.toml`.
