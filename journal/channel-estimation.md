@@ -47,6 +47,8 @@ Utilization from second 20 to 40 after a cold start, with a stand-in for gossip,
 | A mesh with 180-byte frames used 0.74 of a link | Fragments and their repair symbols were not charged to gossip. | 0.51; p99 from 7.1 to 3.9 s |
 | Joiners overloaded slow channels | Only gossip triggered trains, and a forming group has little. Messages now do too. | With an access point, 80 members formed in 90 s rather than not in 150 s |
 | Four groups that start together: p99 of 9 to 14 s | Each woke with the whole target. An idle group now reserves airtime for idle neighbors. | 1.0 to 4.3 s on four seeds; other changes landed in between |
+| Three hops used up to 0.74 | Samples from a small roster were scaled by the later ratio of hidden voters. Each sample now keeps its own estimate, and a growing group discards old samples. | 0.54 to 0.63 on six seeds |
+| An access point's 62 kB/s was estimated at 617 kB/s for good | Inferred: one compressed train made all others outliers. A lone fastest train is now ignored. Widening the bounds by Student's t was tried for another case and dropped without a measured gain. | Campaign seed 300424 passes |
 | Three flooders among 22 | Tried and removed (commit 2853461): gossip backed off by up to 30% on a full channel, more than the 15% that the flooding test allows. | p50 from 3.2, 3.4 and 5.5 s to 2.0, 2.1 and 4.7 s; p99 was worse on two of the three seeds |
 
 ## Misses

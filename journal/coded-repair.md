@@ -86,3 +86,27 @@ Restarting the decoder and requesting everything, the first version, gave p99 7.
 honest senders look guilty: they passed on decoded events before verifying them, and a relay could flip a padding bit
 without breaking the signature. Now only first-hand or verified encodings are passed on, and a second-hand encoding is
 derived again locally.
+
+## Repeating a collided event
+
+Figures are p50/p99 in ms from `huddle-bench sim`, one run each.
+
+| Scenario | Change | Before | After |
+| --- | --- | --- | --- |
+| `steady.toml` with 5% collisions, 30 s | The creator repeats an event that no coverage names within a round trip | 1175/1936 | 860/1531 |
+| `fading.toml`, 40 and 50 s | A turn's symbols in a second frame | 3489/6277 | 2841/6610 |
+| `fading.toml`, 50 s, another seed | A window of nine fades instead of three | 2841/6610 | 2860/5131 |
+| The same | Surplus factor 1.8 or 2.5 instead of 4 | 2860/5131 | 3156/7005 and 3286/8570; dropped |
+| The same, after other changes | No extra symbols for lag reports | 2867/6216 | 2757/5285 |
+| `fading.toml`, 120 s, two seeds | Surplus factor 5.5 instead of 4 | 2958/6219, 2911/6001 | 2970/5425, 2865/4922 |
+
+Coverage acknowledges an event sooner than a citation, which the creator must first verify. Repeats start only once collisions
+are observed, because a queue delays every acknowledgement at once.
+
+The second frame had been dropped earlier, because the fades hid its gain. The guess that fewer symbols would pay through a
+shorter period was wrong again: the period barely shrank, and requests grew fourfold.
+
+`fading.toml` still misses its p99 of 4.5 s: two fresh seeds gave 3021/6001 and 3061/5229 at `895a6de`.
+The median is about three link delays and 2.4 periods of 0.8 s. The tail is single
+members that stay 2 to 3 s behind after a long fade, since decoding yields nothing until it has made up for all of it. Short runs
+understate that tail.
