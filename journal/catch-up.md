@@ -88,14 +88,70 @@ recent checkpoint, so all members that lack one share its broadcast, and the mem
 - **Counting non-voters in the stall check suits every medium.** On `shared_unicast` a joiner learns of its admission only from that
   check, and was suspended first.
 
+## The tail of arrivals
+
+A lone wake at 80 voters takes about 2.1 s: 0.9 s until the request is ordered and its checkpoint starts, 0.2 s while the signatures
+take the idle airtime, and 1.0 s for 19 kB. Its 35 kB of airtime are 27 kB of symbols, 3 kB of surplus and 5 kB of messages.
+
+The test for the tail was `peak.toml` for 120 s with `churn.hourly_ratio=2`, `asleep_ratio=0.06` and `sleep_mean_s=30`, which has
+about three times the arrivals. Each row adds to the one above, and changes within a row were measured only together.
+
+| Change | Slowest arrival on seeds 1, 3, 5, s | Latency p99, ms |
+| --- | --- | --- |
+| Start (`4a41e24`) | 5.1, 5.1, 16.8 | 1156, 1665, 2981 |
+| The first six rows below | 4.3, 6.8, 10.9 | 1253, 1579, 2212 |
+| The next four | 4.1, 4.7, 4.2 | 1148, 1229, 1507 |
+
+| Cause found in a trace | Cost | Change |
+| --- | --- | --- |
+| Three servers' checkpoint requests were ordered in two blocks | A second checkpoint | Withdraw on overhearing one |
+| A repeated symbol request crossed queued symbols | Up to 7 kB | Remaining counts and withdrawal |
+| Answers rode in frames of an epoch that the restored member did not know | A second catch-up | Separate frames |
+| A sleeper that gave notice submitted only after its restore | 0.9 s | Carrying, as after a pause |
+| A few signatures too few were overheard | 7 kB and 0.4 s | `Query::Signatures`: 0.16 s |
+| Three own records waited for another member's transfer | Up to 2.4 s | Short histories do not wait |
+| Replay after a pause of 1.6 to 2.2 s | Arrivals of 2.6 to 11 s | A checkpoint: 2.2 to 3.3 s |
+| A voter that had just fallen silent tripled the anchors | 8 kB | Its citable events are skipped |
+| A joiner's state blob had 8 kB more, also for returners that shared it | About 0.4 s by arithmetic | `Query::Dictionary` |
+| A timer that expired during a pause queued a request until the resume | One more checkpoint | Dropped at the restore |
+| A member that was paused around a commit had no timer | 1.5 to 3.8 s | Detected from its last call |
+
+A stall code that keeps the pin of the first roster was measured by changing the driver temporarily (`stall.toml`, seed 2). With
+five staff, arrival p99 was 4.6 s. With three staff and no silent departures, it was 5.5 s over the first 1,500 s.
+
+## A server's own events
+
+Fair queueing serves a server's symbol last, and its next event waits behind it. Figures are from `peak.toml`, seed 201, with
+`group.poll_interval_ms=17` and `group.sync_ms=2`. Other changes landed between the rows.
+
+| Variant | Latency p99, ms | Slowest arrival | Kept |
+| --- | --- | --- | --- |
+| Start | 1022 | | |
+| No symbol in the sixth of a period before the own turn; gossip yields from 15% instead of 9% | 972 | 4.6 s | Yes |
+| And the guaranteed rate only beyond 200 ms of backlog | Not finished | 12.8 s in `queue.toml` | No |
+| The same with the condition inverted by mistake (`8eb9f9c`) | 1204 | 5.4 s; up to 46 s under a flood | No |
+| That, and a second sender waits up to 1.2 s for the first | 1003 | 10.2 s | No |
+
+The later yield has a cost. At `eaeed1e`, seed 5 of the test above had an arrival of 23 s in its first minute, and 8.3 s with 9%.
+
+## The capacity of backfill
+
+Each return fetched a certificate of 7.8 kB, which takes about 9 s of spare airtime at peak, where one member returns every 15 s.
+The certificate of its own resume serves as well, so it now fetches only the roster changes. With 24 members on 300 kbit/s, 65 of
+71 first queries were of that kind.
+
+That does not complete the logs. A transfer takes 12 bytes, so one copy of the log takes over 2% of the channel with loss, and
+backfill gets 1%. After an hour of that test, all but one of the members that had lately received a page lacked 20,000 records or
+more. More airtime would exceed 70% or lengthen the period.
+
 ## Left
 
-- A client that arrives up to a second too late for a checkpoint waits for the next, about 1.6 s instead of 0.9 s, and both
-  transfers count toward its bytes. Sending it the missing events with the first checkpoint was not tried.
+- Overlapping catch-ups share 20 kB/s, and each counts the other's bytes. They are the misses of `absence.toml`.
+- A client that arrives just too late for a checkpoint waits for the next, about 1.6 s instead of 0.9 s. Sending it the missing
+  events would cost 26 kB per second of lateness, more than the transfer rate.
+- By estimate, a columnar snapshot would save 1.3 kB, and anchors that reuse the hashes of the debit evidence 1 kB.
 - The debit signatures could leave the snapshot, since they authenticate themselves. The audit would then follow the restore.
 - The chain from an old stall code grows with the turnover unless a quorum of its roster stays. The code's author could sign a
   recent roster instead, which makes a newcomer trust that key for longer.
-- Other transfers extend a fetch's timeout even when its source is gone. In `queue.toml`, seed 3, a joiner whose server was killed
-  waited 5 s before it changed the source, and arrived after 7.4 s. Asking a second server after a short silence would cost little,
-  since their symbols add up.
+- Each member lacks another tenth of the log, so combinations of pages could serve several at once.
 - A payee's stream waits for its whole missed history, which for the busiest payees is hundreds of kB after 15 minutes.
