@@ -106,15 +106,66 @@ one of its forks could be verified. Only equal signatures count now.
 Campaign seed 230061 violated P5 while its unicast channel had collapsed and nothing was ordered for 102 s. It exposed no
 fault in the handling of evidence, but reading that code did: a conflicting parent below the frontier was never fetched.
 
+## Avoiding ambiguous citations
+
+All earlier remedies resolved ambiguous events after the fact. With 26 of 80 equivocating, each voter had cited about eight
+forks before their proofs arrived, and the quorum needs all 54 honest voters. Seed 1, 20 s, at 4a41e24:
+
+| Change | p99 |
+| --- | --- |
+| None | 18.5 s |
+| Skip turns for two round trips after an exposure | 11.2 s |
+| And: rank the submitters of each proof, expose on a carried proof, and list no side from before the fork | 6.5 s |
+| For comparison, 26 silent voters (12 s) | 2.5 s |
+
+The three changes of the third row were not measured alone. Random submission delays had given 88 proofs a second.
+
+## Stalls
+
+Each row has a test that fails without its fix, except the last.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Restored members requested 30 events without end (`collusion_after_restore`). | Wrong guess: the colluder's forks. The events named the epoch before the checkpoint, so the answers did not parse. | Ask for the explicit form. |
+| That fix made 8 of 1,268 campaign groups fail to form. | A joiner derived another epoch's encoding for explicit events, and then muted their honest creator for sending two. A relay could have caused the same. | Only encodings from the creator count. |
+| A voter's payments stayed pending after a one-way partition. | Its 480 events cited pruned ones, and each took a round trip. | Request them in batches. |
+| The same, found by reading. | Events beyond ordering's window were never delivered again. | Retry them after each block. |
+| A member one block behind an epoch change stalled. | All honest voters had new ids, so it addressed only the censors. | An id stays bound to a peer with the same key. |
+| One member finished an epoch with a forker's uncited event. | The others asked for its compact form, which failed against their side. | Ask for the explicit form. |
+| Every member requested events after one false summary. | Also its own future events. | No gaps for voters that take turns. |
+| With 180-byte frames a lagging voter stayed behind. | A forker's unfillable gaps filled each request. | Each voter's earliest gaps go first. |
+
+Not citing a chain beyond the admission window was rejected: an honest voter can have 500 live events, and a quorum that
+needs it would never see its witnesses.
+
+## Many flooders
+
+No change brought 26 flooders of 80 near the other attacks. p99 of `valid_flood`, seed 1, 15 s; other work landed in between.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| Carry one run per nonce; back off even if a third of the chains are broken | 32 s against 30 s, both cut off by the drain | Yes |
+| Seek only the first gap of an unanswered chain, with the next row | 20.4 s against 22.2 s | Yes |
+| Yield no airtime to the messages of a peer above its share | Share 0.56 instead of 0.44, but a test of honest joiners on a slow channel failed | No |
+| A solicitation of all members costs three tokens | 22.5 s | No |
+| 3 solicitations per second after a burst of 20 | 15.5 s, but no convergence | No |
+| Raise the detail only of events that may be misread | Not measured alone. Whole hashes had been a quarter of the honest bytes in a flooded campaign run. | Yes |
+| Back off during a stall too, and prefer voters that answer as substitutes | No gain in six flooded campaign runs; not run at 26 of 80 | No |
+
 ## What remains
 
-- `dishonest.toml` meets its limits on some seeds only, and never breaks a promise. At 6d84e6d, p99 in `sim` is 3.15, 2.27
-  and 20.3 s on seeds 1 to 3. Earlier commits gave 2.5 s on seed 1, and on processes 2.89 s on seed 1 and 3.04 s on seed 2.
-- Joiners take 10 to 45 s, because the forgers answer first. On seed 3 a joiner's replay stopped at one gap after it had
-  reported its log as current, and it needed two more checkpoints. Why requests did not close that gap is unknown.
-- Alone at 26 of 80, every behaviour that was run converges, but forks and floods take 18 to 31 s at p99 in a 12 s run.
-- On a flooded channel one probe train delays its sender's events by 1.5 s.
-- One member of 40 that claims 55 to 62% loss and subscribes to relays raises p99 from 0.56 to 2.6 s.
-- Campaign seed 30122 at 2391594 left one honest voter's transfers pending beside two `valid_flood` members. The cause is
-  unknown, and later commits do not reproduce it.
+- `dishonest.toml` broke no promise, but does not meet its limits on every seed. At eaeed1e, p99 in `sim` is 2.68, 2.82 and
+  3.62 s on seeds 6 to 8. Seed 8 suspends three honest voters and does not converge. Builds shortly before gave 2.50 to
+  2.72 s on seeds 1 to 5. A run on processes (seed 9, on a busy machine) degraded after the joins, to a median of 15 s in the
+  last seconds, and was ended before its report. Neither failure was traced.
+- Joiners take 16 to 33 s: forgers answer first, and a checkpoint is stale by the time it has crossed the flooded channel.
+- Alone at 26 of 80 (seed 7, 12 to 20 s, at 4b4227b), no honest voter is suspended. p99 is 5.5 s for `equivocate`, 5.8 s for
+  `collude`, 7.8 s for `fork_bomb`, 8.9 s for `double_spend`, 8.0 s for `false_feedback`, 3.5 s for `corrupt_repair` and 3.3 s
+  for `withhold`.
+- At eaeed1e `flood` takes 28 s on that seed, and `valid_flood` orders nothing in a 60 s drain. Requests for the flooders'
+  broken chains take 10 to 15 KB/s and exhaust the recovery budget, which leaves 1 KB/s of answers for the voters that lag.
+  Backing off during a stall is the next thing to try there.
+- Campaign seed 710606 (7 flooders of 48, 40% loss in bursts, no spare voter) does not converge within its drain.
+- A stalled member does not seek another side of a forker's sequence that it already holds, although a peer may have decided
+  with it. No run has shown that case for certain.
 - `flood` offers 10% of the channel, which is eight equal shares at 80 members.
