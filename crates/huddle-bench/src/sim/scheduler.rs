@@ -10,7 +10,8 @@ use rand::{RngExt, SeedableRng};
 use super::DeliveryFilter;
 use crate::scenario::Scheduler;
 
-/// Hides a minority of senders from half of the receivers.
+/// Hides a minority of senders from half of the receivers, and from the other half for a random part of that delay.
+/// Without the second delay, coded repair would carry a hidden event to every member before any witness is created.
 ///
 /// The other senders still form a quorum, so rounds advance, and about half of each round's witnesses descend from a
 /// hidden sender's candidate. That is the vote that takes an election longest to settle.
@@ -33,6 +34,11 @@ impl VoteSplitter {
         let is_hidden_sender = sender_rng.random_ratio(1, 3);
         let is_excluded_receiver =
             (sender_rng.random::<u64>() ^ create_rng(delivery.receiver).random::<u64>()) & 1 == 0;
-        Duration::from_millis(if is_hidden_sender && is_excluded_receiver { self.settings.delay_ms } else { 0 })
+        let fraction = match (is_hidden_sender, is_excluded_receiver) {
+            (false, _) => 0.0,
+            (true, false) => sender_rng.random(),
+            (true, true) => 1.0,
+        };
+        Duration::from_millis(self.settings.delay_ms).mul_f64(fraction)
     }
 }
