@@ -179,11 +179,15 @@ def check_restarts(model: Model) -> Iterator[str]:
     longest: dict[int | None, int] = defaultdict(int)
     stored: dict[int | None, int] = defaultdict(int)
     required: dict[int | None, tuple[int, int]] = {}
+    has_lost_disk: dict[int | None, bool] = {}
     for record in model.get_answers("status", "start", "disk_loss"):
         node = record.node
         if record.operation == "disk_loss":
-            stored[node] = 0
+            has_lost_disk[node] = True
         elif record.operation == "start":
+            # An answer of the killed process can be recorded after the disk loss. None of the new one precedes this.
+            if has_lost_disk.pop(node, False):
+                stored[node] = 0
             required[node] = (stored[node], max(longest[node], median_low(longest.values())))
         else:
             length, is_current = record.response["log_head"]["length"], record.response["is_current"]
