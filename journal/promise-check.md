@@ -12,6 +12,9 @@ checked them from outside with its own client and checker: `audit/`, in Python w
 | P1, P4 | Nothing becomes final without a quorum of the roster at its position. | `check_quorums` |
 | P2 | All members show one prefix: equal entries at equal positions, and equal roots at equal lengths. | `check_agreement` |
 | P2, P6 | A restarted node is current only after it catches up, also from an old or empty disk. | `check_restarts` |
+| P2, recovery | A restarted node is current only with every entry that any member had shown before the restart. | `check_freshness` |
+| P1, storage | An upgrade keeps every final entry. | All checks, with `--old-binary` |
+| storage | A store of another format version is refused. | Run once |
 | P3 | The roster at each log length follows from the log's membership entries. | `check_rosters` |
 | P5 | A key that forks is expelled, every member holds the proof, and it verifies offline. | `check_accusations`, `check_liveness` |
 | P6 | No fault makes an honest node fork. | `check_accusations` |
@@ -35,6 +38,8 @@ Not checked here:
 
 - That an answer waits for its sync (SIGKILL keeps the page cache), slow disks, `not_synced`, and the quota's compaction.
 - Dishonest behavior other than a cloned key, so also a forged `History` answer and its fallback to `Slice`.
+- The `overloaded` limit, which no run reaches, one-way partitions, and freshness after a wake.
+- Passed slots, which need 36 voters. That rule was only [reviewed](#reviews).
 - Repeated ids of requests other than transfers, archived accounts, and a ticket spent at two stalls.
 - The UDP transports, meshes and several hops, the wallet page, the mobile bindings, and every figure for speed or size.
 
@@ -55,7 +60,7 @@ partition. Each node has two paying clients, a stream of each scope, and a clien
 
 ### The checker can fail
 
-`python3 -m audit mutate` falsifies a real record in 14 ways, at least one per check. Each was detected.
+`python3 -m audit mutate` falsifies a real record in 15 ways, at least one per check. Each was detected.
 
 Two bugs were also seeded into the real binary. With a quorum one too small, 89 payments became final without a quorum.
 With a node that is current as soon as it restarts, 45 statuses were stale.
@@ -130,6 +135,38 @@ confirmation was false.
 
 b7f4195 has the fix of finding 7. Its runs inject no full or corrupt disk and no cloned key, and do not repeat seed 101.
 
+### After voter id replacement, passed slots and the unicast redesign
+
+Release builds, at load averages of 9 to 111. Each run injects all 27 kinds of fault, and was checked with `check_freshness`.
+No request executed twice, and no confirmation was false. The cloned key was expelled in every run but 208.
+
+| Seed | Commit | Members | Radio | Submit calls | Final transfers | Repeated | Slowest recovery | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 201 | 741efef | 7 | Default | 31,036 | 12,850 | 234 | 9.4 s | Passed |
+| 202 | 741efef | 9 | Unicast | 35,511 | 16,958 | 214 | 9.3 s | Passed |
+| 207 | 19dc32d | 16 | Default | 40,473 | 20,009 | 89 | 13.5 s | Failed by a mistake of the check; the same record passes the corrected one |
+| 208 | 19dc32d | 10 | `shared_unicast` | 46,759 | 22,700 | 88 | 26.0 s | Passed |
+| 211 | 7530cf6 | 12 | Default | 37,028 | 17,357 | 184 | 6.7 s | Passed |
+| 212 | 7530cf6 | 8 | Unicast | 29,675 | 14,254 | 148 | 5.2 s | Passed |
+
+Two short runs of 7 members used the build of 4a41e24. Seed 205 upgraded it to 741efef, and failed: finding 10. Seed 206 ran five
+kill faults on it and passed, so only a mutation has shown that `check_freshness` can fail.
+
+Backfill comes closest to the 90 s timeout. The last member had the whole log 62 s after the dissolution at seed 201, and 79 s
+after it at seed 208.
+
+## Reviews
+
+Findings 10 to 12 came from reading the code, and were then reproduced. The random faults reach none of them.
+
+**Passed slots (f402b4c).** The review found no hole in safety or liveness. A vote depends only on an event's ancestry and the
+block's state, and so not on the order of arrival. The fallback election passes no slot, so lemma 5 still holds. Three cases still
+need the full election: the last slot, the first of two adjacent stopped voters, and fewer than 36 running voters.
+
+**Freshness by the order (85d46d6).** The argument follows from theorem 1. Its exceptions were undocumented, and are now in the
+recovery page: a roster of one, a closed account, a wake, and a rejected `Resume`. A node that restarted while it waited for a full
+roster could not become current, which 9ece399 addresses.
+
 ## Findings
 
 | | Finding | Outcome |
@@ -137,12 +174,16 @@ b7f4195 has the fix of finding 7. Its runs inject no full or corrupt disk and no
 | 1 | False confirmation. After a disk loss and a second restart, a new payment was reported as applied at the position of an equal older transfer, and was never paid. The engine matched requests without a nonce against missed entries by content. | Fixed in 3b7746c by deleting that rule. A restored backup that holds such a request now pays it again. |
 | 2 | False confirmation without a second restart. A rolled-back node that had reached only an old checkpoint gave a new payment a nonce that an equal transfer had consumed. | Fixed: a request gets no nonce until its process has been current. The new simulator test loses 2 of 5 payments without the fix. The delay that this adds after a restart was not measured. That left out a node that is leaving or has no account, so [entry tags](submission-identity.md) replaced the rule. |
 | 3 | On the unicast radio, a restart of all nodes with one rollback nearly stops ordering: at most 4 blocks in 90 s, with round-trip estimates of up to 134 s. With capped estimates it was 25 blocks in 78 s. | Not seen since the unicast rewrite: seeds 103, 105 and 111 recovered within 6.1 s. `shared_unicast` took 46 s. |
-| 4 | A restarted node reported itself current while 9 entries behind the median of all members. The protocol promises only the median of the quorum that answered its challenge, so this check is stricter than the docs. | Open, and the check is unchanged. The node's prefix was correct. At seed 101 it lagged by up to 16 entries for 0.5 s. |
+| 4 | A restarted node reported itself current while 9 entries behind the median of all members. The protocol promised only the median of the quorum that answered its challenge. At seed 101 it lagged by up to 16 entries for 0.5 s. | Fixed in 85d46d6, and not seen since. The check never had an allowance for it, and `check_freshness` now requires the maximum instead of the median. |
 | 5 | Three pages said without condition that a repeated id never pays twice. After a wiped, corrupt or rolled-back store it does: 95 and 107 ids at seeds 1 and 2. | Fixed by entry tags. The runs above still permitted one more execution per disk loss that could have erased the id. |
 | 6 | The operator's guide saved a statement into a directory that did not exist, so that command and `settle` failed. | Guide fixed. |
 | 7 | A node that still lacks its history after a disk loss refuses a repeated id with the non-retryable `not_member` if it is leaving, or `dissolved`. The payment had been applied, so the client concludes wrongly that it was not. 96 answers at seeds 101, 112, 113, 115 and 116. | Fixed in f82198a: the answer is the retryable `not_caught_up`. |
 | 8 | After a disk loss, an id that was `applied` is `pending` again until the node has fetched its history. A lost id with another request is accepted as new: 161 ids at seeds 101 to 113, each with an amount that the ledger rejected. | Intended. The HTTP API page now says both. |
-| 9 | With the campaign generator of 5f53954, seed 25 at 11 members stalls, still after 600 s. Two members cheat and one disk is wiped. The quorum needs a voter that installed an old checkpoint, and then requests about 30 events without end. | Open. `scenarios/stalls/collusion_after_restore.toml` keeps the scenario, and no test runs it. |
+| 9 | With the campaign generator of 5f53954, seed 25 at 11 members stalls, still after 600 s. Two members cheat and one disk is wiped. The quorum needs a voter that installed an old checkpoint, and then requests about 30 events without end. | [Fixed](dishonest-members.md). A test in `crates/huddle-bench/tests/bench/attacks.rs` runs the scenario; this check did not repeat it. |
+| 10 | An upgrade reordered final entries. f402b4c changed the slot order but not the store's version, and a restart orders the journal again. At seed 205, 295 answers disagreed with the final log. In another run an id returned another member's transfer as its result. The stored fixture has only two members, and missed it. | aef0f4e raises the store and wire versions, and pins the ordering rules by a test. A version 1 store is refused, not migrated. |
+| 11 | A node that restarted, accepted a transfer to an unknown payee and was told to leave was still `leaving` after 120 simulated seconds. It sent no `Resume`, so it never became current and could not fail the transfer. | Fixed in 19dc32d, with the reproduction as its test. |
+| 12 | False confirmation, also at 4a41e24. A founder restored a backup from when it was the only voter, and confirmed a deposit at position 2 while the group of five had 22 entries. | At 7530cf6 it catches up first if the members are in range. Open out of range: it confirms the deposit, and was still on its own log 16 s after contact returned. The recovery page states this limit. |
+| 13 | Two members refused a transfer with `unknown_account` up to 50 ms after the payee's `huddle join` had returned, at seed 207. A rolled-back node showed `dissolved` with its old length for 0.1 s, with `is_current` false, at seed 208. | Neither breaks a documented promise. |
 
 Findings 1, 2 and 5 have one cause: nothing in the log identified a submission. Only the equal transfers without a memo exposed findings 1 and 2.
 
@@ -157,6 +198,9 @@ Findings 1, 2 and 5 have one cause: nothing in the log identified a submission. 
   result. It now permits `pending` from such a rollback until the node reports the result again, and no other change.
 
 These corrections to the checker had no second reviewer.
+
+At seed 207 it recorded a killed process's last status 7 ms after the wipe of its disk, and held the empty disk to that length.
+It now resets the length when the new process starts. A second model reviewed that change, and found it as strict.
 
 ## Changes to fault tests
 
@@ -186,3 +230,7 @@ These later changes are as strict:
 | 77ff223 | The old-disk test adds six runs with a leaving node, and the audit no longer permits a second payment after a disk loss. | Both are stricter. |
 | 225af89, 10a2435 | The campaign has turnover on all radios again, and runs its large scenarios in CI. | This restores the coverage that db42780 removed. |
 | 1e985ae | The audit's relay splits the emulator's bundles. | It matches the emulator's format, and raises an error on another version. Frames are filtered before they are due, which can cause a false alarm but hide no violation. |
+| 66553e8 | The test of a lost event that only an absent voter holds has four other schedules instead of one. | The former schedule also passes. |
+
+aef0f4e no longer opens the fixture of format version 1, because of finding 10. f678597 retimes a new departure test, and 7530cf6
+changes the scenario of the seeded bug `send_before_sync`. The former versions of those two were not run again.
