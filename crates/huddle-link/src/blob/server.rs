@@ -20,6 +20,10 @@ const MAX_TOTAL_BYTES: usize = 2 * MAX_BLOB_BYTES;
 const MAX_GRANT_FACTOR: usize = 6;
 /// Lets a blob of very few symbols be requested several times.
 const EXTRA_GRANT_COUNT: usize = 16;
+/// Beyond this backlog the channel is congested. The guaranteed rate would then put more members behind than it helps.
+const MAX_BURST_BACKLOG: Duration = Duration::from_millis(200);
+/// The most that congestion delays an urgent symbol, so that a flood cannot stop a transfer.
+const MAX_CONGESTION_DELAY: Duration = Duration::from_millis(200);
 /// An overheard stream counts as ended after this many symbol intervals of silence.
 const STREAM_TIMEOUT_INTERVALS: u32 = 4;
 
@@ -190,7 +194,11 @@ impl BlobServer {
     fn get_send_time(&self, now: Instant, priority: Priority, channel: &ChannelEstimator) -> Option<Instant> {
         let queue = Some(&self.queues[priority as usize]).filter(|queue| !queue.streams.is_empty())?;
         let time = match priority {
-            Priority::Urgent => queue.next_send_time.min(channel.get_idle_time()),
+            Priority::Urgent => {
+                let idle_time = channel.get_idle_time();
+                let drained_time = idle_time.saturating_sub(MAX_BURST_BACKLOG);
+                drained_time.clamp(queue.next_send_time, queue.next_send_time + MAX_CONGESTION_DELAY).min(idle_time)
+            }
             Priority::Spare => queue.next_send_time,
         };
         Some(if self.reserved.contains(&time.max(now)) { self.reserved.end } else { time })
