@@ -53,3 +53,20 @@ Wrong guesses: the stall looked like misread parents after a restore; a dump of 
 requested nothing. A flag for "I finished a block recently" failed both ways: a healing group finishes tiny blocks, and a
 fading one finishes them 3 s apart. Coded answers to large requests would need about 1.35 rounds instead of 3.3, and were
 not built.
+
+## Urgent blobs on a congested channel
+
+With an unconditional guaranteed rate for urgent blobs (39668fe), campaign seed 0 at 80 members, 14 of them attackers, never
+converged: checkpoint symbols were 46% of the honest bytes, and each epoch suspended another lagging voter. The table has the
+slowest joiner's arrival in that scenario, by seed.
+
+| Option | Seeds 0, 1, 2, 3 |
+| --- | --- |
+| Unconditional rate | Never, 24 s, 61 s, 27 s |
+| Anchors limited to three per voter, since they had grown to 30 kB | Never, 20 s, 85 s, 30 s |
+| Three times the time per symbol before a fetch fails | Never, 20 s, 47 s, 34 s |
+| No symbol beyond 200 ms of backlog, with which a flood stops transfers | 19 s, 22 s, 35 s, 22 s |
+| Beyond that backlog a symbol waits up to 80 ms more | 31 s, 20 s, 49 s, 35 s |
+| Up to 200 ms more (chosen) | 18 s, 17 s, 29 s, 17 s |
+
+It costs the slower joiner of `dishonest.toml` 6 to 7 s (22 s instead of 14 and 16 s, seeds 1 and 2). `queue.toml` is unchanged.
