@@ -65,6 +65,8 @@ the same engine code, so the search continued with `--members` 4 to 9. The rows 
 | Two restarted voters waited for up to 75 s | Their challenge's log length had been ordered with a withholder's help. | A timeout of 10 s. A first version, which also required that no checkpoint was sought, did not change that run. |
 | A returning member never sent `Resume` | In an idle group, one broken chain looked like a backlog. | The backlog counts only in an active group. |
 
+Scaling the interval between probes with the channel took 30 runs of ten stalling 250 kbit/s scenarios from 18 failures to 14.
+
 ## Open failures
 
 None of these scenarios provably exceeds its medium's capacity, so all of them stay in the generator.

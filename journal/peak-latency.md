@@ -137,6 +137,10 @@ With a silent voter the unanimous rule cannot apply, and latency is about 80 ms 
 that are 14% faster meanwhile, at the same mean airtime, took p99 on 220 s of `peak.toml`, seed 201, from 1,129 to 1,072 ms. The
 chosen 12% limits what a short run can borrow.
 
+On real processes, 45 s of `peak.toml` on seeds 301 to 303 then had p99 1,547, 883 and 878 ms (`39fc833`), alternating with
+1,074, 1,074 and 1,317 (`4a41e24`). Counting commitments for passed slots had raised the CPU time by a sixth; one forward pass with
+an early exit, and a cache of decompressed keys, took it back to 3.9% of a core.
+
 That speedup had a bug which cost seed 201 its p99 (1,163 ms). A new epoch makes a node read unknown frames again, with their
 old arrival times. One with feedback ended the speedup four seconds in the past, and the rescaled wait silenced four-fifths of the
 voters for 435 ms.
