@@ -20,7 +20,7 @@ impl Gossip {
     pub fn has_heard_of_successor(&self, last: EventId) -> bool {
         let next = EventId { sequence: last.sequence.saturating_add(1), ..last };
         self.pool.table.get_chain(last.voter).is_some_and(|chain| chain.latest > last.sequence)
-            || !self.pool.orphans.get(next).is_empty()
+            || self.pool.has_orphan(next)
             || self.pool.missing.gaps.keys().any(|hint| hint.id == next)
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_types::{Destination, EventId, Instant, PeerId};
+use huddle_types::{Destination, EventId, Instant, PeerId, get_quorum};
 use rand::Rng;
 
 use super::Unicast;
@@ -88,7 +88,7 @@ impl Unicast {
         let start = now.saturating_sub(self.get_active_duration(pacer));
         let active_count = || pool.table.count_active_voters(start) + usize::from(self.own_voter.is_some());
         self.waiting_since.is_some_and(|since| since.max(self.roster_at) < start)
-            && 3 * active_count() <= 2 * pool.table.get_voters().len()
+            && active_count() < get_quorum(pool.table.get_voters().len())
     }
 
     /// Returns the earliest time of a request. A node requests only what an exchange has failed to supply.
