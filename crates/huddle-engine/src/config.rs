@@ -77,10 +77,7 @@ impl NewGroup {
         let founder = config.secret_key.get_public_key();
         let salt = Hash::compute("huddle/genesis-salt", &config.seed);
         let genesis = Genesis {
-            salt: std::array::from_fn(|index| salt.0[index]),
-            created_ms: config.unix_time_ms,
             name: settings.name.parse().map_err(Error::for_parameter("name"))?,
-            founder,
             founder_name: settings.founder_name.parse().map_err(Error::for_parameter("founder_name"))?,
             issuer: settings.issuer.unwrap_or(founder),
             currency: Currency::new(&settings.currency, settings.decimal_places)
@@ -88,6 +85,7 @@ impl NewGroup {
             credit_limit: settings.credit_limit,
             draw_limit: settings.draw_limit,
             min_voters: settings.min_voters,
+            ..Genesis::new(founder, salt.truncate(), config.unix_time_ms)
         };
         genesis.check_limits().map_err(Error::for_parameter("settings"))?;
         Ok(Self { genesis, group_key: GroupKey(Hash::compute("huddle/group-key", &config.seed).0) })

@@ -1,8 +1,6 @@
 //! Offline evidence that one record is final.
 
-use huddle_types::{
-    AccountId, ArchivedAccount, Certificate, Genesis, InclusionProof, LogRecord, Position, Verifier, codec,
-};
+use huddle_types::{AccountId, ArchivedAccount, Certificate, Genesis, InclusionProof, LogRecord, Position, Verifier};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::verify_chain_from_genesis;
@@ -38,7 +36,7 @@ impl Receipt {
         archived_accounts: &[ArchivedAccount],
         (position, record, proof): (Position, LogRecord, InclusionProof),
     ) -> Option<Self> {
-        let state: State = codec::decode(snapshot_bytes).ok()?;
+        let state = State::decode(snapshot_bytes).ok()?;
         let accounts = record.get_involved_accounts().into_iter();
         let parties = accounts.map(|id| state.prove_identity(id, archived_accounts)).collect::<Option<_>>()?;
         Some(Self { position, record, parties, genesis, proof, chain })

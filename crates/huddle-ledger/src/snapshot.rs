@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use huddle_types::codec::{self, DecodeError};
+use huddle_types::codec::DecodeError;
 use huddle_types::{Certificate, Checkpoint, Genesis, Hash, InvalidGenesis, Roster, RosterChange, Verifier};
 
 use crate::execution::ensure;
@@ -45,7 +45,7 @@ impl Snapshot {
     }
 
     pub(crate) fn new(state: &State, roster: Roster, change: RosterChange) -> Self {
-        let bytes = codec::encode(state);
+        let bytes = state.encode();
         let checkpoint = Checkpoint {
             height: state.height,
             block_time_ms: state.ordering.block_time_ms,
@@ -99,7 +99,7 @@ impl Ledger {
     ) -> Result<Self, SnapshotError> {
         genesis.check_limits()?;
         ensure(Snapshot::compute_hash(bytes) == checkpoint.snapshot_hash, SnapshotError::HashMismatch)?;
-        let state: State = codec::decode(bytes)?;
+        let state = State::decode(bytes)?;
         state.check_consistency(checkpoint)?;
         let mut ledger = Self::from_state(genesis, checkpoint.roster.clone(), state, verifier);
         ledger.get_auditor().audit_active_accounts(&ledger.state)?;

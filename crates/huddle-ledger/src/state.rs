@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use huddle_types::{Account, AccountId, Fingerprint, Hash, Height, OrderingState, PublicKey, Rejection};
+use huddle_types::codec::{self, DecodeError};
+use huddle_types::{Account, AccountId, Fingerprint, Hash, Height, OrderingState, PublicKey, Rejection, extension};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Archive;
@@ -33,9 +34,34 @@ pub(crate) struct State {
     pub recent_checkpoints: VecDeque<Fingerprint>,
     pub dissolve_votes: BTreeSet<AccountId>,
     pub is_dissolved: bool,
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub extension: StateExtension,
 }
 
+/// The version-3 state of a group. The default takes no bytes, and is the only value in a version-2 group.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StateExtension {}
+
 impl State {
+    /// Returns the bytes of a snapshot: the version-2 fields, and then `extension` unless it is the default.
+    pub fn encode(&self) -> Vec<u8> {
+        if self.extension == StateExtension::default() {
+            codec::encode(self)
+        } else {
+            codec::encode(&(self, &self.extension))
+        }
+    }
+
+    /// Decodes `bytes`, which must be exactly an output of [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut remainder = bytes;
+        let mut state: Self = codec::decode_prefix(&mut remainder)?;
+        if !remainder.is_empty() {
+            state.extension = codec::decode_prefix(&mut remainder)?;
+        }
+        if state.encode() == bytes { Ok(state) } else { Err(DecodeError::NotCanonical) }
+    }
+
     /// Returns the active account `id`, or the reason that there is none.
     pub fn get_account(&self, id: AccountId) -> Result<&Account, Rejection> {
         let rejection = if id.0 < self.account_count { Rejection::AccountArchived } else { Rejection::UnknownAccount };

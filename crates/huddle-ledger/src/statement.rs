@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use huddle_types::codec::{self, DecodeError};
+use huddle_types::codec::DecodeError;
 use huddle_types::{Account, AccountId, ArchivedAccount, Certificate, Genesis, GroupId, LogRecord, Verifier};
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +48,7 @@ impl Statement {
         archived_accounts: &[ArchivedAccount],
         uncertified_records: Vec<LogRecord>,
     ) -> Result<Self, DecodeError> {
-        let state: State = codec::decode(snapshot_bytes)?;
+        let state = State::decode(snapshot_bytes)?;
         let archived = (archived_accounts.iter())
             .filter(|archived| state.archive.find_segment(archived).is_some())
             .map(|archived| (archived.account.id, archived.clone()))

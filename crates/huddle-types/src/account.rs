@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::extension::{self, Extensible, define_extensible_encoding};
 use crate::{
     AccountId, Amount, Balance, DebitEvidence, DepositTotal, EntryDigest, ForkProof, GroupId, Hash, Height, Name,
     Nonce, Position, PublicKey, SignedRange, Ticket,
@@ -24,6 +25,7 @@ impl Fingerprint {
 
 /// A key with a balance and a nonce.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Account {
     /// The account's number in its group.
     pub id: AccountId,
@@ -58,7 +60,36 @@ pub struct Account {
     pub history_digest: Hash,
     /// The height at the latest of those records.
     pub last_active_height: Height,
+    /// The state that version 2 lacks.
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub extension: AccountExtension,
 }
+
+/// The version-3 state of an account. The default takes no bytes, and is the only value in a version-2 group.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountExtension {}
+
+/// The bit of an encoded [`Account::id`] that marks an extension.
+const EXTENSION_MARKER: u32 = 1 << 31;
+
+impl Extensible for Account {
+    type Extension = AccountExtension;
+
+    fn split_extension(&self) -> Option<(Self, AccountExtension)> {
+        (self.extension != AccountExtension::default())
+            .then(|| (Self { id: AccountId(self.id.0 | EXTENSION_MARKER), ..self.clone() }, self.extension.clone()))
+    }
+
+    fn has_marker(&self) -> bool {
+        self.id.0 & EXTENSION_MARKER != 0
+    }
+
+    fn join_extension(self, extension: AccountExtension) -> Self {
+        Self { id: AccountId(self.id.0 & !EXTENSION_MARKER), extension, ..self }
+    }
+}
+
+define_extensible_encoding!(Account);
 
 impl Account {
     /// Returns an open account with no history.
@@ -80,6 +111,7 @@ impl Account {
             record_count: 0,
             history_digest: Hash::ZERO,
             last_active_height: 0,
+            extension: AccountExtension::default(),
         }
     }
 

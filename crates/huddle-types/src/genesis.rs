@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::extension::{self, Extensible, define_extensible_encoding};
 use crate::{
     AccountId, Amount, Currency, GroupId, Hash, MAX_AMOUNT, MAX_VOTERS, Name, PublicKey, Roster, Ticket, TimestampMs,
     Voter, VoterId,
@@ -9,6 +10,7 @@ use crate::{
 
 /// A group's immutable parameters. Its hash is the [`GroupId`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Genesis {
     /// Random bytes that distinguish groups with equal parameters.
     pub salt: [u8; 16],
@@ -30,7 +32,47 @@ pub struct Genesis {
     pub draw_limit: Amount,
     /// Suspension never reduces the roster below this size.
     pub min_voters: u8,
+    /// The rules by which the group orders and executes.
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub version: GroupVersion,
+    /// The parameters that version 2 lacks.
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub extension: GenesisExtension,
 }
+
+/// The version of the rules by which a group orders and executes. It never changes after genesis.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum GroupVersion {
+    /// The rules of release 0.1, and the version of a genesis record without an extension.
+    #[default]
+    V2,
+    /// The rules of every new group.
+    V3,
+}
+
+/// The parameters of a version-3 group. A version-2 group has the default, which must mean the version-2 behaviour.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenesisExtension {}
+
+/// The marker is a `min_voters` of 0.
+impl Extensible for Genesis {
+    type Extension = (GroupVersion, u8, GenesisExtension);
+
+    fn split_extension(&self) -> Option<(Self, Self::Extension)> {
+        (self.is_v3() || self.has_marker())
+            .then(|| (Self { min_voters: 0, ..self.clone() }, (self.version, self.min_voters, self.extension.clone())))
+    }
+
+    fn has_marker(&self) -> bool {
+        self.min_voters == 0
+    }
+
+    fn join_extension(self, (version, min_voters, extension): Self::Extension) -> Self {
+        Self { min_voters, version, extension, ..self }
+    }
+}
+
+define_extensible_encoding!(Genesis);
 
 /// Why a [`Genesis`] cannot found a group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -41,6 +83,9 @@ pub enum InvalidGenesis {
     /// `min_voters` is out of range.
     #[error("min_voters must be between 1 and {MAX_VOTERS}")]
     MinVoters,
+    /// A version-2 genesis record cannot encode `extension`.
+    #[error("a version-2 group must not set a version-3 parameter")]
+    Extension,
 }
 
 impl Genesis {
@@ -62,13 +107,24 @@ impl Genesis {
             credit_limit: 0,
             draw_limit: Self::DEFAULT_DRAW_LIMIT,
             min_voters: Self::DEFAULT_MIN_VOTERS,
+            version: GroupVersion::V3,
+            extension: GenesisExtension::default(),
         }
+    }
+
+    /// Returns whether the group follows the version-3 rules. Every ordering or execution rule that differs from
+    /// version 2 depends on this, because a restart replays a version-2 journal.
+    pub fn is_v3(&self) -> bool {
+        self.version >= GroupVersion::V3
     }
 
     /// Checks that every parameter is in range.
     pub fn check_limits(&self) -> Result<(), InvalidGenesis> {
         if self.credit_limit.max(self.draw_limit) > MAX_AMOUNT {
             return Err(InvalidGenesis::Limit);
+        }
+        if !self.is_v3() && self.extension != GenesisExtension::default() {
+            return Err(InvalidGenesis::Extension);
         }
         if (1..=MAX_VOTERS).contains(&self.min_voters.into()) { Ok(()) } else { Err(InvalidGenesis::MinVoters) }
     }

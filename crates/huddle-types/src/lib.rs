@@ -11,6 +11,7 @@ mod crypto;
 mod deposit;
 mod entry_chain;
 mod event;
+pub mod extension;
 mod genesis;
 mod invite;
 mod operation;
@@ -24,7 +25,9 @@ mod ticket;
 mod time;
 mod transport;
 
-pub use account::{Account, AccountStatus, ArchivedAccount, Fingerprint, InclusionProof, TicketDraws};
+pub use account::{
+    Account, AccountExtension, AccountStatus, ArchivedAccount, Fingerprint, InclusionProof, TicketDraws,
+};
 pub use amount::{Amount, AmountError, Balance, Currency, InvalidAmount, InvalidCurrency, MAX_AMOUNT};
 pub use checkpoint::{
     Certificate, CertificateConflict, Checkpoint, Height, InvalidCertificate, RemovalReason, RosterChange,
@@ -33,7 +36,7 @@ pub use crypto::{DirectVerifier, GroupId, GroupKey, Hash, PublicKey, SecretKey, 
 pub use deposit::{Deposit, DepositTotal, TopUp};
 pub use entry_chain::{EntryDigest, EntryTag};
 pub use event::{Event, EventBody, EventHeader, EventId, EventRef, ForkProof, InvalidEvent, SignedHeader};
-pub use genesis::{Genesis, InvalidGenesis};
+pub use genesis::{Genesis, GenesisExtension, GroupVersion, InvalidGenesis};
 pub use invite::{Admission, Credential, Invite, InviteGrant, InviteSecret, KeySeed, RosterPin};
 pub use operation::{Join, Operation, OriginalPayment, PaymentRequest, Purpose, Share, Transfer, TransferDetails};
 pub use payload::{DebitEvidence, Entries, Item, Nonce, Payload, SignedEntries};
