@@ -119,6 +119,10 @@ pub enum Content {
     Return { cause: FaultKind },
     /// The node enters the partition `side`, or with `None` rejoins the rest. With `one_way` it still hears the rest.
     Partition { side: Option<u32>, one_way: bool },
+    /// The scenario's fault `fault_index`, counted from 1, starts to affect the node. Churn and joins have no such record.
+    FaultStart { fault_index: u32, kind: FaultKind },
+    /// That fault has ended at the node.
+    FaultEnd { fault_index: u32, kind: FaultKind },
     /// The node turns dishonest.
     Attack { behavior: Behavior },
     /// The airtime of the group's requests, replies and urgent bulk data since the previous such record. It is

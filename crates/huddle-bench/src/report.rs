@@ -58,6 +58,8 @@ pub struct RadioFigures {
     pub frames_per_s: f64,
     /// The mean UDP payload of a frame.
     pub frame_bytes_mean: f64,
+    /// Transmissions that collided under `contention`.
+    pub collided_count: u64,
     /// Frames dropped because a queue was full.
     pub overflow_count: u64,
     /// Frames dropped because they exceeded `max_payload_bytes`.
@@ -70,6 +72,7 @@ impl RadioFigures {
         Self {
             frames_per_s: frame_count as f64 * 1e6 / (end.time_us - start.time_us).max(1) as f64,
             frame_bytes_mean: (end.total.payload_bytes - start.total.payload_bytes) as f64 / frame_count.max(1) as f64,
+            collided_count: end.collided_count - start.collided_count,
             overflow_count: end.overflow_count - start.overflow_count,
             oversized_count: end.oversized_count - start.oversized_count,
         }
@@ -146,11 +149,12 @@ impl fmt::Display for Report {
             write!(formatter, " rss_bytes_max={rss_bytes_max} cpu_cores_mean={cpu_cores_mean:.4}")?;
         }
         backend.iter().try_for_each(|(name, value)| write!(formatter, " {name}={value}"))?;
-        let RadioFigures { frames_per_s, frame_bytes_mean, overflow_count, oversized_count } = self.radio;
+        let RadioFigures { frames_per_s, frame_bytes_mean, collided_count, overflow_count, oversized_count } =
+            self.radio;
         writeln!(
             formatter,
             "\nradio: frames_per_s={frames_per_s:.1} frame_bytes_mean={frame_bytes_mean:.1} \
-             overflow_count={overflow_count} oversized_count={oversized_count}"
+             collided_count={collided_count} overflow_count={overflow_count} oversized_count={oversized_count}"
         )?;
         let Self { name, seed, findings, is_converged, formation_ms, airtime_ratio, .. } = self;
         let Distribution { p50, p99, .. } = findings.latency_ms;
@@ -184,6 +188,8 @@ impl fmt::Display for Findings {
             ("catch_up_bytes", self.catch_up_bytes),
             ("suspension_ms", self.suspension_ms),
             ("recovery_ms", self.recovery_ms),
+            ("backlog_clear_ms", self.backlog_clear_ms),
+            ("unaffected_latency_ms", self.unaffected_latency_ms),
             ("latency_ms", self.latency_ms),
         ];
         for (name, Distribution { count, p50, p99, max }) in distributions.into_iter().filter(|entry| entry.1.count > 0)

@@ -37,6 +37,11 @@ pub struct RadioConfig {
     /// Above 0, an access point relays the broadcast medium: each frame costs its airtime twice and waits for the next
     /// multiple of this interval.
     pub relay_interval_ms: f64,
+    /// Above 0, the access point holds at most this many frames between beacons, and drops the oldest.
+    pub relay_buffer_frames: usize,
+    /// Whether stations contend for the broadcast medium as in 802.11, so that frames which start in the same slot are
+    /// lost to all. Otherwise they share it fairly and never collide. `loss` applies in both cases.
+    pub contention: bool,
     /// Capacity of each sender's queue. A frame that finds it full is dropped.
     pub queue_frames: usize,
 }
@@ -56,23 +61,25 @@ impl Default for RadioConfig {
             hop_count: 1,
             max_links: 0,
             relay_interval_ms: 0.0,
+            relay_buffer_frames: 0,
+            contention: false,
             queue_frames: 128,
         }
     }
 }
 
-/// A [`RadioConfig`] field is out of range.
+/// A [`RadioConfig`] is invalid.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("radio.{key} is {value}, but must be between {minimum} and {maximum}")]
-pub struct ConfigError {
-    key: &'static str,
-    value: f64,
-    minimum: f64,
-    maximum: f64,
+#[allow(missing_docs, reason = "each variant's message names its fields")]
+pub enum ConfigError {
+    #[error("radio.{key} is {value}, but must be between {minimum} and {maximum}")]
+    OutOfRange { key: &'static str, value: f64, minimum: f64, maximum: f64 },
+    #[error("radio.{key} requires {requirement}")]
+    MissingRequirement { key: &'static str, requirement: &'static str },
 }
 
 impl RadioConfig {
-    /// Checks that every field is in range.
+    /// Checks that every field is in range and that the fields fit each other.
     pub fn validate(&self) -> Result<(), ConfigError> {
         let ranges = [
             ("bitrate_bps", self.bitrate_bps as f64, 1.0, 1e12),
@@ -89,8 +96,15 @@ impl RadioConfig {
         ];
         for (key, value, minimum, maximum) in ranges {
             if !(minimum..=maximum).contains(&value) {
-                return Err(ConfigError { key, value, minimum, maximum });
+                return Err(ConfigError::OutOfRange { key, value, minimum, maximum });
             }
+        }
+        if self.contention && self.medium != Medium::Broadcast {
+            return Err(ConfigError::MissingRequirement { key: "contention", requirement: "the broadcast medium" });
+        }
+        if self.relay_buffer_frames > 0 && self.get_relay_interval_us().is_none() {
+            let requirement = "the broadcast medium and a relay_interval_ms above 0";
+            return Err(ConfigError::MissingRequirement { key: "relay_buffer_frames", requirement });
         }
         Ok(())
     }
@@ -101,9 +115,10 @@ impl RadioConfig {
         (self.medium == Medium::Broadcast && interval_us > 0).then_some(interval_us)
     }
 
-    /// Returns the time for which a frame with `payload_bytes` occupies its channel.
+    /// Returns the time for which a frame with `payload_bytes` occupies its channel. Under contention the access
+    /// point's copy is a transmission of its own.
     pub(crate) fn compute_airtime_us(&self, payload_bytes: usize) -> u64 {
-        let copy_count = if self.get_relay_interval_us().is_some() { 2 } else { 1 };
+        let copy_count = if self.get_relay_interval_us().is_some() && !self.contention { 2 } else { 1 };
         let bit_count = (payload_bytes + self.frame_overhead_bytes) as u64 * 8 * copy_count;
         (bit_count * 1_000_000).div_ceil(self.bitrate_bps).max(1)
     }

@@ -3,8 +3,10 @@
 //! [`Radio`] is deterministic and does no I/O: the simulator drives it in virtual time. [`Emulator`] drives the same
 //! model in real time for node processes. Both treat frames as opaque bytes.
 
+mod access_point;
 mod channel;
 mod config;
+mod contention;
 pub mod emulator;
 mod loss;
 mod model;

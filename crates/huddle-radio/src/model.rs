@@ -11,8 +11,10 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use crate::access_point::AccessPoint;
 use crate::channel::{Channel, Frame};
 use crate::config::{ConfigError, RadioConfig, convert_to_micros};
+use crate::contention::{Attempt, ContentionChannel, Sender};
 use crate::loss::{LossModel, sample_event};
 use crate::statistics::RadioStatistics;
 use crate::topology::{Partition, Placement, Topology};
@@ -85,6 +87,9 @@ pub struct Radio {
     channels: BTreeMap<ChannelId, Channel>,
     /// For each channel with a backlog, the time in microseconds at which its next frame starts.
     frame_starts: BinaryHeap<Reverse<(u64, ChannelId)>>,
+    /// With `contention`, the channel that replaces [`ChannelId::Shared`].
+    contention: Option<ContentionChannel>,
+    access_point: Option<AccessPoint>,
     deliveries: BinaryHeap<ScheduledDelivery>,
     statistics: RadioStatistics,
     captured_frames: Option<Vec<Arc<[u8]>>>,
@@ -94,7 +99,12 @@ impl Radio {
     /// Creates a radio with no stations.
     pub fn new(config: RadioConfig, seed: u64) -> Result<Self, ConfigError> {
         config.validate()?;
+        let access_point =
+            config.get_relay_interval_us().map(|interval_us| AccessPoint::new(interval_us, config.relay_buffer_frames));
+        let contention = ContentionChannel::new(config.bitrate_bps, config.queue_frames, access_point.is_some());
         Ok(Self {
+            contention: config.contention.then_some(contention),
+            access_point,
             loss: LossModel::new(&config),
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             topology: Topology::new(&config),
@@ -160,7 +170,9 @@ impl Radio {
         let destination = if self.config.medium == Medium::Broadcast { Destination::Broadcast } else { destination };
         let frame = Frame { source, destination, payload: payload.into(), airtime_us };
         let channel = if self.config.medium == Medium::Unicast { ChannelId::Uplink(source) } else { ChannelId::Shared };
-        if destination == Destination::Broadcast && self.config.medium != Medium::Broadcast {
+        if self.contention.is_some() {
+            self.enqueue_contending_frame(now.0, Sender::Station(source), frame);
+        } else if destination == Destination::Broadcast && self.config.medium != Medium::Broadcast {
             for peer in self.list_links(source) {
                 let copy = Frame { destination: Destination::Peer(peer), ..frame.clone() };
                 self.enqueue_frame(now.0, channel, copy);
@@ -172,18 +184,22 @@ impl Radio {
 
     /// Transmits the queued frames whose turn comes by `now`, and schedules their deliveries.
     pub fn handle_timeout(&mut self, now: Instant) {
-        while let Some(&Reverse((start_us, channel))) = self.frame_starts.peek()
-            && start_us <= now.0
-        {
-            self.frame_starts.pop();
-            self.start_frame(start_us, channel);
+        while let Some(time_us) = self.get_next_step_us().filter(|&time_us| time_us <= now.0) {
+            if self.access_point.as_ref().and_then(AccessPoint::get_next_release_us) == Some(time_us) {
+                self.release_frames(time_us);
+            } else if let Some(Reverse((_, channel))) = self.frame_starts.pop() {
+                self.start_frame(time_us, channel);
+            } else if let Some(channel) = &mut self.contention {
+                let attempts = channel.start_transmission(&mut self.rng);
+                self.transmit_attempts(time_us, attempts);
+            }
         }
     }
 
     /// Returns a time no later than the next delivery, or `None` if no frame is queued or in flight.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let latency_us = convert_to_micros(self.config.latency_ms);
-        let queued = self.frame_starts.peek().map(|Reverse((start_us, _))| Instant(start_us + latency_us));
+        let queued = self.get_next_step_us().map(|time_us| Instant(time_us + latency_us));
         let scheduled = self.deliveries.peek().map(|scheduled| scheduled.delivery.time);
         queued.into_iter().chain(scheduled).min()
     }
@@ -210,6 +226,61 @@ impl Radio {
         std::mem::replace(&mut self.captured_frames, is_enabled.then(Vec::new)).unwrap_or_default()
     }
 
+    /// Returns the time of the next start of a frame, or of the next beacon that releases one.
+    fn get_next_step_us(&self) -> Option<u64> {
+        let times_us = [
+            self.frame_starts.peek().map(|&Reverse((start_us, _))| start_us),
+            self.contention.as_ref().and_then(ContentionChannel::get_next_start_us),
+            self.access_point.as_ref().and_then(AccessPoint::get_next_release_us),
+        ];
+        times_us.into_iter().flatten().min()
+    }
+
+    fn enqueue_contending_frame(&mut self, now_us: u64, sender: Sender, frame: Frame) {
+        let Some(channel) = &mut self.contention else { return };
+        self.statistics.overflow_count += u64::from(!channel.enqueue_frame(now_us, sender, frame, &mut self.rng));
+    }
+
+    fn transmit_attempts(&mut self, start_us: u64, attempts: Vec<Attempt>) {
+        self.statistics.record_airtime(attempts.iter().map(|Attempt { frame, .. }| (frame.source, frame.airtime_us)));
+        let has_collided = attempts.len() > 1;
+        for Attempt { sender, frame, is_retry } in attempts {
+            if sender != Sender::AccessPoint && !is_retry {
+                self.record_frame(&frame);
+            }
+            match sender {
+                _ if has_collided => self.statistics.collided_count += 1,
+                Sender::Station(_) => self.forward_frame(start_us, frame),
+                Sender::AccessPoint => self.schedule_deliveries(start_us, start_us + frame.airtime_us, &frame),
+            }
+        }
+    }
+
+    fn record_frame(&mut self, frame: &Frame) {
+        self.statistics.record_frame(frame.source, frame.payload.len());
+        if let Some(frames) = &mut self.captured_frames {
+            frames.push(frame.payload.clone());
+        }
+    }
+
+    /// Passes a transmitted frame to the access point, or without one to its receivers.
+    fn forward_frame(&mut self, start_us: u64, frame: Frame) {
+        match &mut self.access_point {
+            Some(access_point) => self.statistics.overflow_count += u64::from(access_point.hold_frame(start_us, frame)),
+            None => self.schedule_deliveries(start_us, start_us + frame.airtime_us, &frame),
+        }
+    }
+
+    fn release_frames(&mut self, beacon_us: u64) {
+        for (start_us, frame) in self.access_point.as_mut().map(AccessPoint::release_frames).unwrap_or_default() {
+            if self.contention.is_some() {
+                self.enqueue_contending_frame(beacon_us, Sender::AccessPoint, frame);
+            } else {
+                self.schedule_deliveries(start_us, beacon_us, &frame);
+            }
+        }
+    }
+
     fn enqueue_frame(&mut self, now_us: u64, id: ChannelId, frame: Frame) {
         let channel = self.channels.entry(id).or_default();
         let had_backlog = channel.has_backlog();
@@ -227,10 +298,8 @@ impl Radio {
             self.frame_starts.push(Reverse((channel.get_busy_until_us(), id)));
         }
         if !matches!(id, ChannelId::Downlink(_)) {
-            self.statistics.record_transmission(frame.source, frame.payload.len(), frame.airtime_us);
-            if let Some(frames) = &mut self.captured_frames {
-                frames.push(frame.payload.clone());
-            }
+            self.statistics.record_airtime([(frame.source, frame.airtime_us)]);
+            self.record_frame(&frame);
         }
         match (id, frame.destination) {
             (_, Destination::Peer(peer)) if !self.can_reach(frame.source, peer) => {}
@@ -238,7 +307,7 @@ impl Radio {
             (ChannelId::Uplink(_), Destination::Peer(peer)) => {
                 self.enqueue_frame(start_us, ChannelId::Downlink(peer), frame);
             }
-            _ => self.schedule_deliveries(start_us, &frame),
+            _ => self.forward_frame(start_us, frame),
         }
     }
 
@@ -249,9 +318,8 @@ impl Radio {
         })
     }
 
-    fn schedule_deliveries(&mut self, start_us: u64, frame: &Frame) {
+    fn schedule_deliveries(&mut self, start_us: u64, end_us: u64, frame: &Frame) {
         let Some(sender) = self.topology.stations.get(&frame.source).map(|station| station.antenna) else { return };
-        let end_us = (start_us + frame.airtime_us).next_multiple_of(self.config.get_relay_interval_us().unwrap_or(1));
         let arrival_us = end_us + convert_to_micros(self.config.latency_ms);
         let jitter_us = convert_to_micros(self.config.jitter_ms);
         let has_collided = self.loss.sample_collision(&mut self.rng);

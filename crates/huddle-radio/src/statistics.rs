@@ -25,11 +25,13 @@ pub struct RadioStatistics {
     pub delivered_count: u64,
     /// Frames that a reachable receiver missed, counted once per receiver.
     pub lost_count: u64,
+    /// Transmissions, retries and the access point's included, that started in the same slot as another.
+    pub collided_count: u64,
     /// Frames dropped because a queue was full.
     pub overflow_count: u64,
     /// Frames dropped because they exceeded `max_payload_bytes`.
     pub oversized_count: u64,
-    /// What all stations sent together, removed ones included.
+    /// What all stations sent together, removed ones included. Frames that overlap count their airtime once.
     pub total: StationStatistics,
     /// What each present station sent.
     pub stations: BTreeMap<PeerId, StationStatistics>,
@@ -42,6 +44,7 @@ impl RadioStatistics {
             time_us: 0,
             delivered_count: 0,
             lost_count: 0,
+            collided_count: 0,
             overflow_count: 0,
             oversized_count: 0,
             total: StationStatistics::default(),
@@ -49,9 +52,18 @@ impl RadioStatistics {
         }
     }
 
-    pub(crate) fn record_transmission(&mut self, source: PeerId, payload_bytes: usize, airtime_us: u64) {
+    /// Counts a transmission for which the channel is busy, of one frame from each of `senders` with its airtime.
+    pub(crate) fn record_airtime(&mut self, senders: impl IntoIterator<Item = (PeerId, u64)>) {
+        let mut busy_us = 0;
+        for (source, airtime_us) in senders {
+            self.stations.entry(source).or_default().airtime_us += airtime_us;
+            busy_us = busy_us.max(airtime_us);
+        }
+        self.total.airtime_us += busy_us;
+    }
+
+    pub(crate) fn record_frame(&mut self, source: PeerId, payload_bytes: usize) {
         for counters in [&mut self.total, self.stations.entry(source).or_default()] {
-            counters.airtime_us += airtime_us;
             counters.frame_count += 1;
             counters.payload_bytes += payload_bytes as u64;
         }

@@ -251,3 +251,84 @@ fn out_of_range_setting_is_refused_by_name() {
     assert!(RadioConfig { bitrate_bps: 0, ..RadioConfig::default() }.validate().is_err());
     assert!(RadioConfig { latency_ms: f64::NAN, ..RadioConfig::default() }.validate().is_err());
 }
+
+/// Keeps `station_count` stations backlogged under contention for the airtime of 10,000 frames, and returns the fraction of their attempts
+/// that collide. An access point releases nothing in that time.
+fn measure_collision_ratio(bitrate_bps: u64, station_count: usize, has_access_point: bool) -> f64 {
+    let relay_interval_ms = if has_access_point { 3_600_000.0 } else { 0.0 };
+    let config = RadioConfig { contention: true, bitrate_bps, relay_interval_ms, ..create_ideal_config() };
+    let airtime_us = (2_000_000_000_u64).div_ceil(bitrate_bps);
+    let mut radio = create_radio(config, station_count);
+    for step_index in 0..10_000 {
+        for station in 0..station_count as u64 {
+            radio.handle_transmit(Instant(step_index * airtime_us), PeerId(station), Destination::Broadcast, &PAYLOAD);
+        }
+    }
+    let statistics = radio.get_statistics(Instant(10_000 * airtime_us));
+    assert!((0.6..1.0).contains(&(statistics.total.airtime_us as f64 / statistics.time_us as f64)));
+    let attempt_count = statistics.stations.values().map(|station| station.airtime_us).sum::<u64>() / airtime_us;
+    statistics.collided_count as f64 / attempt_count as f64
+}
+
+/// Solves Bianchi's equations for the collision probability, given the window of each attempt at one frame.
+fn compute_bianchi_collision_ratio(station_count: usize, windows: &[f64]) -> f64 {
+    (0..1000).fold(0.0, |probability: f64, _| {
+        let weights = || (0..).map(|index| probability.powi(index)).zip(windows);
+        let slot_count: f64 = weights().map(|(weight, window)| weight * (window + 1.0) / 2.0).sum();
+        let attempt_rate = weights().map(|(weight, _)| weight).sum::<f64>() / slot_count;
+        0.9 * probability + 0.1 * (1.0 - (1.0 - attempt_rate).powi(station_count as i32 - 1))
+    })
+}
+
+#[test]
+fn backlogged_stations_collide_as_often_as_in_bianchis_model() {
+    for (station_count, published_ratio) in [(5, 0.22), (20, 0.70), (80, 0.99)] {
+        assert_near(measure_collision_ratio(1_000_000, station_count, false), published_ratio, 0.015);
+        let ofdm_ratio = compute_bianchi_collision_ratio(station_count, &[16.0]);
+        assert_near(measure_collision_ratio(6_000_000, station_count, false), ofdm_ratio, 0.015);
+        let retry_windows = [32.0, 64.0, 128.0, 256.0, 512.0, 1024.0, 1024.0];
+        let uplink_ratio = compute_bianchi_collision_ratio(station_count, &retry_windows);
+        assert_near(measure_collision_ratio(1_000_000, station_count, true), uplink_ratio, 0.02);
+    }
+}
+
+#[test]
+fn frames_that_start_in_one_slot_are_lost_and_a_later_one_defers() {
+    let mut radio = create_radio(RadioConfig { contention: true, ..create_ideal_config() }, 3);
+    for (station, time_us) in [(0, 0), (1, 19), (2, 20)] {
+        radio.handle_transmit(Instant(time_us), PeerId(station), Destination::Broadcast, &PAYLOAD);
+    }
+    let deliveries = drain_deliveries(&mut radio);
+    assert_eq!(Vec::from_iter(deliveries.iter().map(|delivery| delivery.source.0)), [2, 2]);
+    let backoff_us = deliveries[0].time.0 - (20 + 2000 + 50 + 2000 + 50_000);
+    assert!(backoff_us.is_multiple_of(20) && backoff_us < 32 * 20, "{backoff_us}");
+}
+
+#[test]
+fn an_access_point_relays_collided_frames_after_their_retries() {
+    let mut radio =
+        create_radio(RadioConfig { contention: true, relay_interval_ms: 205.0, ..create_ideal_config() }, 5);
+    (0..5).for_each(|station| radio.handle_transmit(START, PeerId(station), Destination::Broadcast, &PAYLOAD));
+    let times_us = list_arrival_times_us(&mut radio);
+    assert_eq!(times_us.len(), 20);
+    assert!(times_us[0] >= 257_000 && times_us[19] >= times_us[0] + 4 * 2050, "{times_us:?}");
+    let statistics = radio.get_statistics(Instant(1_000_000));
+    assert!(statistics.collided_count >= 5 && statistics.total.frame_count == 5, "{statistics:?}");
+}
+
+#[test]
+fn a_full_relay_buffer_drops_its_oldest_frames() {
+    for contention in [false, true] {
+        let config =
+            RadioConfig { contention, relay_interval_ms: 205.0, relay_buffer_frames: 3, ..create_ideal_config() };
+        let mut radio = create_radio(config, 2);
+        for (index, time_us) in (0..).zip([0, 0, 0, 0, 0, 204_900]) {
+            radio.handle_transmit(Instant(time_us), PeerId(0), Destination::Broadcast, &[index]);
+        }
+        assert_eq!(
+            Vec::from_iter(drain_deliveries(&mut radio).iter().map(|delivery| delivery.payload[0])),
+            [2, 3, 4, 5]
+        );
+        assert_eq!(radio.get_statistics(Instant(1_000_000)).overflow_count, 2);
+    }
+}

@@ -1,6 +1,7 @@
 //! Derives verdicts and figures from a history, and from nothing else.
 
 mod checker;
+mod faults;
 mod members;
 mod timeline;
 mod transfers;
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use self::checker::Checker;
 pub use self::checker::{Promise, Violation};
+use self::faults::Backlogs;
 use self::members::Members;
 use self::timeline::Timeline;
 pub use self::transfers::TransferCounts;
@@ -22,6 +24,7 @@ pub struct GroupAnalysis {
     members: Members,
     transfers: Transfers,
     timeline: Timeline,
+    backlogs: Backlogs,
     checker: Checker,
 }
 
@@ -31,6 +34,7 @@ impl GroupAnalysis {
         self.members.handle_record(record);
         self.checker.handle_record(record, &self.members, &self.transfers);
         let has_progressed = self.transfers.handle_record(record, &self.members);
+        self.backlogs.handle_record(record, &self.members);
         self.timeline.handle_record(record, has_progressed, &self.members, &self.transfers);
     }
 
@@ -100,6 +104,8 @@ pub struct Findings {
     pub transfers: TransferCounts,
     /// From a transfer's scheduled time until both payer and payee report it final.
     pub latency_ms: Distribution,
+    /// The same, for transfers whose payer and payee no scheduled fault has affected in the last 30 s.
+    pub unaffected_latency_ms: Distribution,
     /// Transfers left out of `latency_ms`, because the payer or payee was taken away or had not caught up.
     pub interrupted_count: u64,
     /// Submission attempts that a node refused or did not answer.
@@ -117,6 +123,8 @@ pub struct Findings {
     pub false_suspension_count: usize,
     /// From the return of a quorum until the next transfer is final.
     pub recovery_ms: Distribution,
+    /// From each heal, or the last return of a fault's members, until every earlier transfer is final at both ends.
+    pub backlog_clear_ms: Distribution,
     /// The longest interval in which a connected quorum had a pending transfer and nothing became final.
     pub longest_stall_ms: f64,
     /// Forkers for which every honest voter holds a valid proof at the end.
@@ -142,6 +150,9 @@ impl Findings {
             violations: groups.iter().flat_map(|group| group.list_violations()).cloned().collect(),
             transfers: TransferCounts::from_groups(list_transfers()),
             latency_ms: Distribution::from_micros(list_transfers().flat_map(|group| &group.latencies_us).copied()),
+            unaffected_latency_ms: Distribution::from_micros(
+                list_transfers().flat_map(|group| &group.unaffected_latencies_us).copied(),
+            ),
             interrupted_count: list_transfers().map(|group| group.interrupted_count).sum(),
             refusal_count: list_transfers().map(|group| group.refusal_count).sum(),
             arrival_ms: Distribution::from_micros(list_transfers().flat_map(|group| &group.arrivals_us).copied()),
@@ -150,6 +161,9 @@ impl Findings {
             suspension_ms: Distribution::from_micros(list_timelines().flat_map(|group| &group.suspensions_us).copied()),
             false_suspension_count: groups.iter().map(|group| group.members.false_suspension_count).sum(),
             recovery_ms: Distribution::from_micros(list_timelines().flat_map(|group| &group.recoveries_us).copied()),
+            backlog_clear_ms: Distribution::from_micros(
+                groups.iter().flat_map(|group| group.backlogs.clear_times_us.values()).copied(),
+            ),
             longest_stall_ms: Distribution::from_micros(list_timelines().map(|group| group.longest_stall_us)).max,
             exposed_count,
             unexposed_count: exposures.len() - exposed_count,

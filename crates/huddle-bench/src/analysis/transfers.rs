@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use huddle_engine::EntryResult;
 use serde::{Deserialize, Serialize};
 
+use super::faults::AffectedMembers;
 use super::members::Members;
 use crate::backend::{NodeId, TransferId};
 use crate::history::{Content, FinalTransfer, Payment, Record};
@@ -32,8 +33,15 @@ struct OpenSample {
     payment: Payment,
     submit_us: u64,
     is_latency: bool,
+    is_unaffected: bool,
     is_arrival: bool,
     first_reporter: Option<NodeId>,
+}
+
+impl OpenSample {
+    fn involves_node(&self, node: NodeId) -> bool {
+        self.payment.payer == node || self.payment.payee == node
+    }
 }
 
 #[derive(Default)]
@@ -42,15 +50,18 @@ pub(super) struct Transfers {
     /// The pending transfers of each payer that has any.
     pub pending: BTreeMap<NodeId, BTreeSet<TransferId>>,
     pub latencies_us: Vec<u64>,
+    pub unaffected_latencies_us: Vec<u64>,
     pub arrivals_us: Vec<u64>,
     pub interrupted_count: u64,
     pub refusal_count: u64,
     open_samples: BTreeMap<TransferId, OpenSample>,
+    affected_members: AffectedMembers,
 }
 
 impl Transfers {
     /// Returns whether `record` is the first report that a transfer is final.
     pub fn handle_record(&mut self, record: &Record, members: &Members) -> bool {
+        self.affected_members.handle_record(record);
         match record.content {
             Content::Submit { id, payment, is_first } => {
                 let submit_us = record.time_us;
@@ -58,7 +69,16 @@ impl Transfers {
                 self.pending.entry(payment.payer).or_default().insert(id);
                 let is_latency = !members.is_catching_up(payment.payer) && !members.is_catching_up(payment.payee);
                 self.interrupted_count += u64::from(!is_latency);
-                let sample = OpenSample { payment, submit_us, is_latency, is_arrival: is_first, first_reporter: None };
+                let is_affected = |node| self.affected_members.is_affected(node, submit_us);
+                let is_unaffected = is_latency && !is_affected(payment.payer) && !is_affected(payment.payee);
+                let sample = OpenSample {
+                    payment,
+                    submit_us,
+                    is_latency,
+                    is_unaffected,
+                    is_arrival: is_first,
+                    first_reporter: None,
+                };
                 self.open_samples.insert(id, sample);
             }
             Content::Final { id, transfer: FinalTransfer { position, result, .. } } => {
@@ -75,6 +95,10 @@ impl Transfers {
                     self.open_samples.remove(&id);
                     self.resolve_transfer(id, State::Refused);
                 }
+            }
+            Content::FaultStart { .. } => {
+                let samples = self.open_samples.values_mut().filter(|sample| sample.involves_node(record.node));
+                samples.for_each(|sample| sample.is_unaffected = false);
             }
             Content::Notice => self.interrupt_samples(record.node),
             Content::Depart { cause, is_permanent } => {
@@ -116,12 +140,12 @@ impl Transfers {
     fn complete_sample(&mut self, id: TransferId, now_us: u64) {
         let Some(sample) = self.open_samples.remove(&id) else { return };
         self.latencies_us.extend(sample.is_latency.then_some(now_us - sample.submit_us));
+        self.unaffected_latencies_us.extend(sample.is_unaffected.then_some(now_us - sample.submit_us));
         self.arrivals_us.extend(sample.is_arrival.then_some(now_us - sample.submit_us));
     }
 
     fn interrupt_samples(&mut self, node: NodeId) {
-        let samples =
-            self.open_samples.extract_if(.., |_, sample| sample.payment.payer == node || sample.payment.payee == node);
+        let samples = self.open_samples.extract_if(.., |_, sample| sample.involves_node(node));
         self.interrupted_count += samples.filter(|(_, sample)| sample.is_latency).count() as u64;
     }
 }

@@ -27,6 +27,7 @@ pub(super) enum Action {
         node: NodeId,
         kind: FaultKind,
         is_churn: bool,
+        fault_index: u32,
     },
     StartAttack(NodeId),
 }

@@ -71,7 +71,7 @@ impl Group {
     }
 
     pub(super) fn start_planned_fault(&mut self, planned: PlannedFault) {
-        let PlannedFault { fault: Fault { kind, duration_s, .. }, is_churn, .. } = planned;
+        let PlannedFault { fault: Fault { kind, duration_s, .. }, is_churn, index: fault_index, .. } = planned;
         if kind == FaultKind::Join {
             return self.add_newcomer();
         }
@@ -86,6 +86,9 @@ impl Group {
         }
         tracing::info!(time_us = self.now.0, %node, ?kind, "fault starts");
         *self.started_fault_counts.entry(kind).or_default() += 1;
+        if !is_churn {
+            self.add_record(self.now, node, Content::FaultStart { fault_index, kind });
+        }
         match kind {
             FaultKind::Partition | FaultKind::Degrade | FaultKind::ClockSkew => {
                 self.get_member_mut(node).conditions.insert(kind);
@@ -101,7 +104,7 @@ impl Group {
         }
         if let Some(duration_s) = duration_s.filter(|_| kind != FaultKind::Leave) {
             let end_time = self.now + Duration::from_secs_f64(duration_s);
-            self.agenda.insert_action(end_time, Action::EndFault { node, kind, is_churn });
+            self.agenda.insert_action(end_time, Action::EndFault { node, kind, is_churn, fault_index });
         }
     }
 

@@ -235,7 +235,12 @@ impl Group {
             Action::StartRandomSleep => self.start_random_sleep(),
             Action::CopyDisk(planned, start_time) => self.copy_disk(planned, start_time),
             Action::StartFault(planned) => self.start_planned_fault(planned),
-            Action::EndFault { node, kind, .. } => self.end_fault(node, kind),
+            Action::EndFault { node, kind, is_churn, fault_index } => {
+                self.end_fault(node, kind);
+                if !is_churn {
+                    self.add_record(self.now, node, Content::FaultEnd { fault_index, kind });
+                }
+            }
             Action::StartAttack(node) => self.start_attack(node),
         }
     }

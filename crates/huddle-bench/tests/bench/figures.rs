@@ -64,3 +64,36 @@ fn time_without_a_quorum_counts_as_latency_and_not_as_a_stall() {
     assert_eq!(findings.longest_stall_ms, 400.0);
     assert_eq!(findings.latency_ms, create_distribution(30_500.0));
 }
+
+const PAUSE_START: Content = Content::FaultStart { fault_index: 1, kind: FaultKind::Pause };
+const PAUSE_END: Content = Content::FaultEnd { fault_index: 1, kind: FaultKind::Pause };
+
+#[test]
+fn a_backlog_is_timed_from_the_last_return_until_earlier_transfers_are_final_at_both_ends() {
+    let mut history = History::new();
+    history.add_record(2, PAUSE_END).advance_ms(1000).add_submit(0).add_submit(1).add_final(0, 0, 5);
+    history.advance_ms(1000).add_record(1, PAUSE_END).add_submit(2);
+    history.advance_ms(100).add_final(0, 1, 6).add_final(1, 1, 6).advance_ms(200).add_final(1, 0, 5).advance_ms(5000);
+    assert_eq!(history.compute_findings().backlog_clear_ms, create_distribution(300.0));
+}
+
+#[test]
+fn a_backlog_waits_for_present_members_until_the_end_and_not_for_absent_ones() {
+    let compute_clear_time = |is_payee_absent: bool| {
+        let mut history = History::new();
+        history.add_submit(0).add_departure(if is_payee_absent { 1 } else { 3 }, FaultKind::Sleep);
+        history.add_record(2, PAUSE_END).advance_ms(100).add_final(0, 0, 5).advance_ms(900);
+        history.compute_findings().backlog_clear_ms
+    };
+    assert_eq!(compute_clear_time(true), create_distribution(100.0));
+    assert_eq!(compute_clear_time(false), create_distribution(1000.0));
+}
+
+#[test]
+fn unaffected_latency_excludes_transfers_from_the_start_of_a_fault_until_30_s_after_its_end() {
+    let mut history = History::new();
+    history.add_submit(0).add_record(1, PAUSE_START).add_submit(1).advance_ms(40_000).add_submit(2);
+    history.add_record(1, PAUSE_END).advance_ms(29_999).add_submit(3).advance_ms(1).add_submit(4);
+    let findings = history.add_record(2, PAUSE_START).advance_ms(500).compute_findings();
+    assert_eq!((findings.unaffected_latency_ms, findings.latency_ms.count), (create_distribution(500.0), 5));
+}

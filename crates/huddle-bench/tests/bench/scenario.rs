@@ -30,6 +30,8 @@ fn errors_name_the_invalid_key() {
         ("colour=1", "unknown field `colour`"),
         ("radio.los=0.1", "unknown field `los`"),
         ("radio.loss=1.5", "radio.loss is 1.5"),
+        ("radio={contention=true,medium='unicast'}", "radio.contention requires the broadcast medium"),
+        ("radio.relay_buffer_frames=9", "radio.relay_buffer_frames requires"),
         ("duration_s=nan", "duration_s is NaN"),
         ("group.members=0", "group.members is 0"),
         ("load.amount_max=1", "load.amount_max is 1"),
