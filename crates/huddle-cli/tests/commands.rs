@@ -101,12 +101,23 @@ async fn only_a_host_invites() {
 async fn node_in_two_groups_requires_a_selector() {
     let network = Network::start().await;
     let [ann] = network.form_group(["Ann"]).await;
-    let ride = ann.run_json(&["create", "Ride", "--currency", "JPY", "--decimal-places", "0"]).await;
+    let ride = ann.run_json(&["create", "Ride", "--currency", "JPY"]).await;
     ann.expect_error(&["deposit", "5"], "ambiguous_group").await;
     ann.expect_error(&["balance", "--group", "Stall"], "unknown_group").await;
     ann.run_json(&["deposit", "5", "--group", &ride["group_id"].as_str().unwrap()[..8]]).await;
     assert!(ann.run_text(&["balance", "--group", "ride"]).await.contains(" 5 JPY"));
     assert_eq!(ann.run_json(&["balance", "--group", "Camp"]).await["final"], 10_000);
+}
+
+#[tokio::test]
+async fn names_that_look_alike_select_nobody() {
+    let network = Network::start().await;
+    let [ann, _, _, _] = &network.form_group(["Ann", "Zoe\u{308}", "Zo\u{eb}", "\u{410}nn"]).await;
+    ann.expect_error(&["pay", "Zo\u{eb}", "1"], "ambiguous_account").await;
+    ann.expect_error(&["deposit", "1", "--to", "Ann"], "ambiguous_account").await;
+    ann.expect_error(&["pay", "Z\u{43e}\u{eb}", "1"], "unknown_account").await;
+    assert!(ann.expect_error(&["create", " "], "invalid_argument").await.contains("blank"));
+    assert_eq!(ann.run_json(&["balance"]).await["final"], 10_000);
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use huddle_types::{Currency, Genesis, GroupId, GroupKey, Hash, Medium, PublicKey, SecretKey, Verifier};
+use huddle_types::{Currency, Genesis, GroupId, GroupKey, Hash, Medium, Name, PublicKey, SecretKey, Verifier};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -36,8 +36,9 @@ pub struct GroupSettings {
     pub founder_name: String,
     /// Currency code, such as `EUR`.
     pub currency: String,
-    /// Number of decimal digits in one major unit of the currency.
-    pub decimal_places: u8,
+    /// Number of decimal digits in one major unit of the currency. Defaults to the number in ISO 4217, or to 2 for
+    /// another code. A status always has it.
+    pub decimal_places: Option<u8>,
     /// Key that signs deposits and tickets. Defaults to the founder's key.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     pub issuer: Option<PublicKey>,
@@ -55,12 +56,19 @@ impl Default for GroupSettings {
             name: "Huddle".to_owned(),
             founder_name: String::new(),
             currency: "EUR".to_owned(),
-            decimal_places: 2,
+            decimal_places: None,
             issuer: None,
             credit_limit: 0,
             min_voters: Genesis::DEFAULT_MIN_VOTERS,
             draw_limit: Genesis::DEFAULT_DRAW_LIMIT,
         }
+    }
+}
+
+impl GroupSettings {
+    /// Returns the currency that `currency` and `decimal_places` describe.
+    pub fn get_currency(&self) -> Result<Currency> {
+        Currency::from_code(&self.currency, self.decimal_places).map_err(Error::for_parameter("currency"))
     }
 }
 
@@ -77,11 +85,10 @@ impl NewGroup {
         let founder = config.secret_key.get_public_key();
         let salt = Hash::compute("huddle/genesis-salt", &config.seed);
         let genesis = Genesis {
-            name: settings.name.parse().map_err(Error::for_parameter("name"))?,
-            founder_name: settings.founder_name.parse().map_err(Error::for_parameter("founder_name"))?,
+            name: Name::parse_required(&settings.name).map_err(Error::for_parameter("name"))?,
+            founder_name: Name::parse_typed(&settings.founder_name).map_err(Error::for_parameter("founder_name"))?,
             issuer: settings.issuer.unwrap_or(founder),
-            currency: Currency::new(&settings.currency, settings.decimal_places)
-                .map_err(Error::for_parameter("currency"))?,
+            currency: settings.get_currency()?,
             credit_limit: settings.credit_limit,
             draw_limit: settings.draw_limit,
             min_voters: settings.min_voters,
@@ -103,7 +110,7 @@ impl From<&Genesis> for GroupSettings {
             name: genesis.name.to_string(),
             founder_name: genesis.founder_name.to_string(),
             currency: genesis.currency.code().to_owned(),
-            decimal_places: genesis.currency.minor_digits(),
+            decimal_places: Some(genesis.currency.minor_digits()),
             issuer: Some(genesis.issuer),
             credit_limit: genesis.credit_limit,
             min_voters: genesis.min_voters,

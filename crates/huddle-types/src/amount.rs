@@ -1,4 +1,4 @@
-//! Amounts of money and their typed form.
+//! Amounts of money and their currency.
 
 use serde::{Deserialize, Serialize};
 
@@ -37,41 +37,8 @@ impl TryFrom<CurrencyFields> for Currency {
 
 /// The arguments of [`Currency::new`] are out of range.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("a currency needs a code of 1 to 12 ASCII letters and 0 to 4 minor digits")]
+#[error("enter a currency code of 1 to 12 letters, such as EUR, with 0 to 4 decimal places")]
 pub struct InvalidCurrency;
-
-/// Why typed text is not an amount.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("amount {text:?} {cause}")]
-pub struct InvalidAmount {
-    /// The start of the text.
-    pub text: String,
-    /// What is wrong with it.
-    pub cause: AmountError,
-}
-
-/// The cause of an [`InvalidAmount`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum AmountError {
-    /// The text is not a decimal number.
-    #[error("is not a number such as 12, 12.50 or 12,50")]
-    Malformed,
-    /// The text has a minus sign.
-    #[error("is negative")]
-    Negative,
-    /// The only separator is followed by three digits.
-    #[error("is ambiguous: '{0}' may separate thousands or decimals; write it without a thousands separator")]
-    Ambiguous(char),
-    /// The text is finer than one minor unit.
-    #[error("has more than the currency's {0} decimal digits")]
-    TooPrecise(u8),
-    /// The value exceeds [`MAX_AMOUNT`].
-    #[error("exceeds the limit of {MAX_AMOUNT} minor units")]
-    TooLarge,
-}
-
-const DECIMAL_SEPARATORS: [char; 2] = ['.', ','];
-const THOUSANDS_SEPARATORS: [char; 7] = ['.', ',', ' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
 
 impl Currency {
     /// Builds a currency whose major unit is 10 to the power of `minor_digits` minor units.
@@ -80,6 +47,18 @@ impl Currency {
             return Err(InvalidCurrency);
         }
         Ok(Self { code: code.to_ascii_uppercase().try_into().map_err(|_| InvalidCurrency)?, minor_digits })
+    }
+
+    /// Like [`Self::new`]. `minor_digits` defaults to the number that ISO 4217 gives for `code`, or to 2 if it gives none.
+    pub fn from_code(code: &str, minor_digits: Option<u8>) -> Result<Self, InvalidCurrency> {
+        let get_standard_digits = || find_iso_currency(code)?.exponent()?.try_into().ok();
+        Self::new(code, minor_digits.or_else(get_standard_digits).unwrap_or(2))
+    }
+
+    /// Lists the ways to write this currency beside a number: its code and, for an ISO 4217 currency, its symbol.
+    pub fn list_units(&self) -> Vec<String> {
+        let symbol = find_iso_currency(self.code()).map(|currency| currency.symbol().symbol);
+        [self.code().to_owned()].into_iter().chain(symbol).collect()
     }
 
     /// The upper-case code, such as `EUR`.
@@ -108,68 +87,10 @@ impl Currency {
     pub fn format_money(&self, minor_units: impl Into<i128>) -> String {
         format!("{} {}", self.format_amount(minor_units), self.code)
     }
-
-    /// Parses major units as a person or a spreadsheet writes them: `12.50`, `12,50`, `1.250,00`, `EUR 12`.
-    /// Zero is accepted. `1,250` is refused, because locales disagree about its value.
-    pub fn parse_amount(&self, text: &str) -> Result<Amount, InvalidAmount> {
-        self.parse_number(self.strip_unit(text.trim()))
-            .map_err(|cause| InvalidAmount { text: text.chars().take(40).collect(), cause })
-    }
-
-    /// Removes this currency's code or symbol. Another currency's stays and makes the number malformed.
-    fn strip_unit<'a>(&self, text: &'a str) -> &'a str {
-        let symbol = match self.code() {
-            "EUR" => "€",
-            "GBP" => "£",
-            "JPY" | "CNY" => "¥",
-            "USD" | "CAD" | "AUD" | "NZD" => "$",
-            code => code,
-        };
-        [self.code(), symbol]
-            .into_iter()
-            .find_map(|unit| text.strip_prefix(unit).or_else(|| text.strip_suffix(unit)))
-            .map_or(text, str::trim)
-    }
-
-    fn parse_number(&self, text: &str) -> Result<Amount, AmountError> {
-        if text.starts_with(['-', '\u{2212}']) {
-            return Err(AmountError::Negative);
-        }
-        let (integer, fraction) = self.split_fraction(text)?;
-        let digits = remove_grouping(integer)? + fraction;
-        if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
-            return Err(AmountError::Malformed);
-        }
-        let padding = usize::from(self.minor_digits).checked_sub(fraction.len());
-        let digits = digits + &"0".repeat(padding.ok_or(AmountError::TooPrecise(self.minor_digits))?);
-        digits.parse().ok().filter(|&amount| amount <= MAX_AMOUNT).ok_or(AmountError::TooLarge)
-    }
-
-    /// Splits `text` at its decimal separator, and drops the trailing zeros of the fraction.
-    fn split_fraction<'a>(&self, text: &'a str) -> Result<(&'a str, &'a str), AmountError> {
-        let Some((integer, fraction)) = text.rsplit_once(DECIMAL_SEPARATORS) else { return Ok((text, "")) };
-        let separator = char::from(text.as_bytes()[integer.len()]);
-        if integer.contains(separator) {
-            return Ok((text, ""));
-        }
-        let may_be_grouping = fraction.len() == 3 && (1..=3).contains(&integer.len()) && !integer.starts_with('0');
-        // With three minor digits, `1.250` is the output of `format_amount`.
-        if may_be_grouping && (separator, self.minor_digits) != ('.', 3) {
-            return Err(AmountError::Ambiguous(separator));
-        }
-        Ok((integer, fraction.trim_end_matches('0')))
-    }
 }
 
-/// Removes the thousands separators of `integer`, which must be all alike and three digits apart.
-fn remove_grouping(integer: &str) -> Result<String, AmountError> {
-    let Some(separator) = integer.chars().find(|character| THOUSANDS_SEPARATORS.contains(character)) else {
-        return Ok(integer.to_owned());
-    };
-    let mut groups = integer.split(separator);
-    let is_valid = groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && !first.starts_with('0'))
-        && groups.all(|group| group.len() == 3);
-    if is_valid { Ok(integer.replace(separator, "")) } else { Err(AmountError::Malformed) }
+fn find_iso_currency(code: &str) -> Option<iso_currency::Currency> {
+    iso_currency::Currency::from_code(&code.to_ascii_uppercase())
 }
 
 /// Euros and cents.

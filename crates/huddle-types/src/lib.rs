@@ -14,6 +14,7 @@ mod event;
 pub mod extension;
 mod genesis;
 mod invite;
+mod name;
 mod operation;
 mod payload;
 mod record;
@@ -24,11 +25,12 @@ mod text_form;
 mod ticket;
 mod time;
 mod transport;
+mod typed_amount;
 
 pub use account::{
     Account, AccountExtension, AccountStatus, ArchivedAccount, Fingerprint, InclusionProof, TicketDraws,
 };
-pub use amount::{Amount, AmountError, Balance, Currency, InvalidAmount, InvalidCurrency, MAX_AMOUNT};
+pub use amount::{Amount, Balance, Currency, InvalidCurrency, MAX_AMOUNT};
 pub use checkpoint::{
     Certificate, CertificateConflict, Checkpoint, Height, InvalidCertificate, RemovalReason, RosterChange,
 };
@@ -38,6 +40,7 @@ pub use entry_chain::{EntryDigest, EntryTag};
 pub use event::{Event, EventBody, EventHeader, EventId, EventRef, ForkProof, InvalidEvent, SignedHeader};
 pub use genesis::{Genesis, GenesisExtension, GroupVersion, InvalidGenesis};
 pub use invite::{Admission, Credential, Invite, InviteGrant, InviteSecret, KeySeed, RosterPin};
+pub use name::{are_names_confusable, fold_name};
 pub use operation::{Join, Operation, OriginalPayment, PaymentRequest, Purpose, Share, Transfer, TransferDetails};
 pub use payload::{DebitEvidence, Entries, Item, Nonce, Payload, SignedEntries};
 pub use record::{EntryRecord, FundingSource, LogRecord, Position, RecordBody};
@@ -48,3 +51,4 @@ pub use text_form::TextFormError;
 pub use ticket::{BearerTicket, DoubleDrawProof, Draw, GroupDraw, SignedRange, Ticket};
 pub use time::{Instant, TimestampMs};
 pub use transport::{ChannelEstimate, Destination, Medium, PeerId, Transmit};
+pub use typed_amount::{AmountError, InvalidAmount};

@@ -17,16 +17,21 @@ pub struct Text<const MAX_BYTES: usize>(String);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidText {
     /// The string exceeds the limit.
-    #[error("text has {length} bytes; the limit is {max_bytes}")]
+    #[error("the text is too long; shorten it by {}", describe_character_count(*excess_count))]
     TooLong {
-        /// The string's length in bytes.
-        length: usize,
-        /// The limit.
-        max_bytes: usize,
+        /// The number of characters beyond the limit.
+        excess_count: usize,
     },
     /// The string holds a character that would alter the display of other text.
-    #[error("text contains the control character {0:?}")]
+    #[error("the text contains the line break or control character {0:?}; remove it")]
     ControlCharacter(char),
+    /// A name has no visible character.
+    #[error("the name is blank; enter at least one visible character")]
+    Blank,
+}
+
+fn describe_character_count(count: usize) -> String {
+    format!("{count} character{}", if count == 1 { "" } else { "s" })
 }
 
 impl<const MAX_BYTES: usize> Text<MAX_BYTES> {
@@ -45,7 +50,8 @@ impl<const MAX_BYTES: usize> TryFrom<String> for Text<MAX_BYTES> {
 
     fn try_from(text: String) -> Result<Self, InvalidText> {
         if text.len() > MAX_BYTES {
-            return Err(InvalidText::TooLong { length: text.len(), max_bytes: MAX_BYTES });
+            let excess_count = text[text.floor_char_boundary(MAX_BYTES)..].chars().count();
+            return Err(InvalidText::TooLong { excess_count });
         }
         match text.chars().find(|&character| is_control(character)) {
             Some(character) => Err(InvalidText::ControlCharacter(character)),

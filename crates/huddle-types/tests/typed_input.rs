@@ -2,7 +2,7 @@
 
 use huddle_types::{
     AccountId, AmountError, BearerTicket, Currency, Genesis, GroupKey, InvalidText, Invite, InviteSecret, KeySeed,
-    MAX_AMOUNT, Name, RosterPin, SecretKey, TextFormError, TopUp, codec,
+    MAX_AMOUNT, Name, RosterPin, SecretKey, TextFormError, TopUp, are_names_confusable, codec, fold_name,
 };
 use proptest::prelude::*;
 
@@ -29,7 +29,7 @@ fn parses_both_decimal_separators_and_unambiguous_grouping() {
         (&["86,40"], 8640),
         (&["12", "12."], 1200),
         (&[".5", "0,50", "0.500"], 50),
-        (&["1,250.00", "1.250,00", "1 250", "1\u{a0}250,00", "1'250.00", "1250.000"], 125_000),
+        (&["1,250.00", "1.250,00", "1 250", "1\u{a0}250,00", "1'250.00", "1250.0000", "eur 1250"], 125_000),
         (&["1,250,000", "1.250.000"], 125_000_000),
     ];
     for (texts, expected) in cases {
@@ -39,11 +39,28 @@ fn parses_both_decimal_separators_and_unambiguous_grouping() {
 
 #[test]
 fn refuses_unclear_amounts_with_the_cause() {
-    let malformed = ["", ".", "abc", "1e3", "+5", "$5", "1,2,3", "12 50", "1.25,00", "1,250.000.00", "١٢", "0,125.00"];
+    let malformed = [
+        "",
+        ".",
+        "abc",
+        "1e3",
+        "+5",
+        "$5",
+        "1,2,3",
+        "12 50",
+        "1.25,00",
+        "1,250.000.00",
+        "1٠5",
+        "½",
+        "1²",
+        "EUR.50",
+        "1,00,000,000",
+        "0,125.00",
+    ];
     let cases: [(&[&str], AmountError); 6] = [
-        (&["1,250", "999,000"], AmountError::Ambiguous(',')),
-        (&["1.250", "1.000"], AmountError::Ambiguous('.')),
-        (&["0.125", "1234.567", "1.2345"], AmountError::TooPrecise(2)),
+        (&["1,250", "999,000", "1000,000", "1'000,000", "1.000,000", "1,0000"], AmountError::Ambiguous(',')),
+        (&["1.250", "1.000", "1250.000", "1234.567"], AmountError::Ambiguous('.')),
+        (&["0.125", "1.2345"], AmountError::TooPrecise(2)),
         (&["-5", "−5"], AmountError::Negative),
         (&["10000000000000.01", "99999999999999999999999"], AmountError::TooLarge),
         (&malformed, AmountError::Malformed),
@@ -53,6 +70,95 @@ fn refuses_unclear_amounts_with_the_cause() {
     }
     assert_eq!(parse_amount(0, "1.000"), Err(AmountError::Ambiguous('.')));
     assert_eq!(parse_amount(3, "1,250"), Err(AmountError::Ambiguous(',')));
+}
+
+#[test]
+fn never_reads_a_group_of_zeros_as_a_fraction() {
+    for minor_digits in [0, 2] {
+        for text in ["1000,000", "1000.000", "25000,000", "1 000,000", "1,000.000", "10,0000"] {
+            assert!(matches!(parse_amount(minor_digits, text), Err(AmountError::Ambiguous(_))), "{text}");
+        }
+    }
+    assert_eq!(parse_amount(0, "1500.00"), Ok(1500));
+    assert_eq!(parse_amount(0, "12,34,567"), Ok(1_234_567));
+    assert_eq!([parse_amount(3, "1,250.000"), parse_amount(3, "1.250,000")], [Ok(1_250_000); 2]);
+}
+
+#[test]
+fn parses_the_digits_of_any_script() {
+    for text in
+        ["١٬٢٥٠٫٩", "۱۲۵۰٫۹۰", "１，２５０．９", "१२५०.९", "๑๒๕๐.๙", "𝟙𝟚𝟝𝟘.𝟡", "\u{200f}1\u{2009}250,9\u{200f} €"]
+    {
+        assert_eq!(parse_amount(2, text), Ok(125_090), "{text}");
+    }
+}
+
+#[test]
+fn currencies_default_to_the_decimal_places_of_iso_4217() {
+    for (code, expected) in [("JPY", 0), ("vnd", 0), ("EUR", 2), ("KWD", 3), ("CLF", 4), ("TOKEN", 2)] {
+        assert_eq!(Currency::from_code(code, None).unwrap().minor_digits(), expected, "{code}");
+    }
+    assert_eq!(Currency::from_code("JPY", Some(2)).unwrap().minor_digits(), 2);
+    for (code, text) in [
+        ("USD", "$5"),
+        ("CAD", "$5"),
+        ("AUD", "$5"),
+        ("NZD", "$5"),
+        ("GBP", "£5"),
+        ("CNY", "¥5"),
+        ("JPY", "¥5"),
+        ("INR", "₹5"),
+    ] {
+        assert_eq!(Currency::new(code, 0).unwrap().parse_amount(text), Ok(5), "{code}");
+    }
+}
+
+#[test]
+fn names_that_look_alike_are_confusable() {
+    for (first, second) in [
+        ("Zoë", "Zoe\u{308}"),
+        ("Ann Lee", " ann\u{a0} LEE"),
+        ("Ben", "B\u{200b}en"),
+        ("Ben", "Ｂｅｎ"),
+        ("Strauß", "STRAUSS"),
+    ] {
+        assert_eq!(fold_name(first), fold_name(second));
+        assert!(are_names_confusable(first, second));
+    }
+    for (first, second) in [("Ben", "\u{412}en"), ("Ana", "An\u{430}"), ("Ian", "lan")] {
+        assert_ne!(fold_name(first), fold_name(second));
+        assert!(are_names_confusable(first, second), "{first}");
+    }
+    assert!(!are_names_confusable("Zoë", "Zoe") && !are_names_confusable("Ann", "Anna"));
+}
+
+#[test]
+fn refuses_blank_and_long_names_with_the_remedy() {
+    for text in [" ", "\u{200b}", "\u{3164}\u{2800}\u{a0}"] {
+        assert_eq!(Name::parse_typed(text), Err(InvalidText::Blank));
+    }
+    assert_eq!((Name::parse_typed(""), Name::parse_required("")), (Ok(Name::default()), Err(InvalidText::Blank)));
+    assert_eq!(Name::parse_typed(" Ann\n").unwrap().as_str(), "Ann");
+    assert_eq!(Name::parse_typed(&"山".repeat(24)), Err(InvalidText::TooLong { excess_count: 3 }));
+}
+
+#[test]
+fn finds_an_invite_in_a_message() {
+    let invite = create_invite();
+    let text = invite.to_string();
+    let (start, end) = text.split_at(70);
+    for message in [
+        format!("Join us with {text} and see you at 8"),
+        format!("Here: \"{text}\"."),
+        format!("H{}", &text[1..]),
+        format!("Ann wrote:\n> {start}\n> {end}\n\nSent from my phone"),
+        format!("Paste the huddle-invite: text: <{text}>, again {text}"),
+        text.replacen('-', "-\n", 1),
+    ] {
+        assert_eq!(message.parse().as_ref(), Ok(&invite), "{message}");
+    }
+    let other = Invite { secret: None, ..invite };
+    assert_eq!(format!("{text} or {other}").parse::<Invite>(), Err(TextFormError::Multiple("invite")));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context as _, Result};
 use huddle_api::{Client, GroupClient, GroupList};
 use huddle_engine::{MemberView, Phase, Status};
-use huddle_types::{Currency, GroupId, PublicKey};
+use huddle_types::{Currency, GroupId, PublicKey, are_names_confusable, fold_name};
 
 use super::format::format_account;
 use super::output::{Output, build_error};
@@ -60,10 +60,13 @@ impl Context {
 fn select_group(GroupList { mut groups, unavailable }: GroupList, selector: Option<&str>) -> Result<Status> {
     let is_active = |status: &Status| !matches!(status.phase, Phase::Left | Phase::Expelled | Phase::Dissolved);
     match selector {
-        Some(selector) => groups.retain(|status| {
-            status.settings.name.to_lowercase() == selector.to_lowercase()
-                || (selector.len() >= MIN_GROUP_PREFIX_LENGTH && status.group_id.to_string().starts_with(selector))
-        }),
+        Some(selector) => {
+            let has_id = |status: &Status| {
+                selector.len() >= MIN_GROUP_PREFIX_LENGTH && status.group_id.to_string().starts_with(selector)
+            };
+            let is_known = groups.iter().any(|status| fold_name(&status.settings.name) == fold_name(selector));
+            groups.retain(|status| has_id(status) || is_known && are_names_confusable(&status.settings.name, selector));
+        }
         None if groups.iter().any(is_active) => groups.retain(is_active),
         None => {}
     }
@@ -83,7 +86,7 @@ fn select_group(GroupList { mut groups, unavailable }: GroupList, selector: Opti
 
 impl GroupContext {
     pub fn new(context: &Context, client: &Client, status: Status) -> Result<Self> {
-        let currency = Currency::new(&status.settings.currency, status.settings.decimal_places)?;
+        let currency = status.settings.get_currency()?;
         Ok(Self { client: client.select_group(status.group_id), status, currency, output: context.output })
     }
 
@@ -104,9 +107,11 @@ impl GroupContext {
 fn find_member(members: &[MemberView], selector: &str) -> Result<PublicKey> {
     // Members choose their own names, so a name must never shadow an account id.
     let account_id = selector.strip_prefix('@').and_then(|digits| digits.parse::<u32>().ok());
-    let name = selector.trim().to_lowercase();
+    let name = fold_name(selector);
+    // A look-alike makes a name ambiguous, but is never selected by itself.
+    let is_known = members.iter().any(|member| fold_name(&member.name) == name);
     let is_match = |member: &&MemberView| {
-        account_id.map_or_else(|| member.name.trim().to_lowercase() == name, |id| member.id == id)
+        account_id.map_or_else(|| is_known && are_names_confusable(&member.name, selector), |id| member.id == id)
     };
     match members.iter().filter(is_match).collect::<Vec<_>>().as_slice() {
         _ if name.is_empty() => Err(build_error("invalid_argument", "expected a member's name, @id or key")),

@@ -29,7 +29,17 @@ pub fn read_secret_argument(argument: String) -> Result<String> {
 
 /// Reads the CSV file at `path`, whose header has `required_column`, and converts it with `parse_sheet`.
 pub fn read_sheet<T>(path: &Path, required_column: &str, parse_sheet: impl FnOnce(Sheet) -> Result<T>) -> Result<T> {
-    (Sheet::parse(&read_file(path)?, required_column).and_then(parse_sheet))
+    read_sheet_with_units(path, required_column, &[], parse_sheet)
+}
+
+/// Like [`read_sheet`], but the title of `required_column` may also name one of `units`.
+pub fn read_sheet_with_units<T>(
+    path: &Path,
+    required_column: &str,
+    units: &[String],
+    parse_sheet: impl FnOnce(Sheet) -> Result<T>,
+) -> Result<T> {
+    (Sheet::parse(&read_file(path)?, required_column, units).and_then(parse_sheet))
         .map_err(|error| build_error("invalid_csv", format!("{}: {error}", path.display())))
 }
 

@@ -8,7 +8,7 @@ use huddle_types::{Amount, BearerTicket, Currency, GroupId, KeySeed, PublicKey, 
 use serde_json::json;
 
 use super::context::Context;
-use super::files::{check_absent, read_sheet, write_file};
+use super::files::{check_absent, read_sheet_with_units, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
 use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text};
@@ -65,9 +65,9 @@ pub struct IssueOptions {
     /// The currency's code, which must equal the group's
     #[arg(long, default_value_t = GroupSettings::default().currency, value_name = "CODE")]
     currency: String,
-    /// The currency's number of decimal digits
-    #[arg(long, default_value_t = GroupSettings::default().decimal_places, value_name = "COUNT")]
-    decimal_places: u8,
+    /// The currency's number of decimal digits [default: as in ISO 4217, or 2]
+    #[arg(long, value_name = "COUNT")]
+    decimal_places: Option<u8>,
     /// Also draw the text as a QR code
     #[arg(long, conflicts_with = "csv")]
     qr: bool,
@@ -99,7 +99,7 @@ struct Issuer<'a> {
 
 impl<'a> Issuer<'a> {
     fn new(context: &'a Context, options: IssueOptions) -> Result<Self> {
-        let currency = Currency::new(&options.currency, options.decimal_places)
+        let currency = Currency::from_code(&options.currency, options.decimal_places)
             .map_err(|error| build_error("invalid_argument", error))?;
         Ok(Self { context, key: huddle_node::load_key(&options.key_file)?, currency, options })
     }
@@ -112,7 +112,7 @@ impl<'a> Issuer<'a> {
                 json!({ "ticket": bearer.to_string(), "ticket_key": bearer.ticket.key, "amount": bearer.ticket.value });
             return self.print_text_form(&view, bearer.to_string());
         };
-        let (amounts, sheet) = read_sheet(input_file, AMOUNT_COLUMN, |sheet| Ok((self.parse_amounts(&sheet)?, sheet)))?;
+        let (amounts, sheet) = self.read_sheet(input_file, |sheet| Ok((self.parse_amounts(&sheet)?, sheet)))?;
         self.write_batch(output_file, &sheet, &amounts, ["ticket_key", "ticket"], |index| {
             let bearer = issue(amounts[index]);
             [bearer.ticket.key.to_string(), bearer.to_string()]
@@ -133,7 +133,7 @@ impl<'a> Issuer<'a> {
                 top_up.to_string(),
             );
         };
-        let (amounts, groups, accounts, sheet) = read_sheet(input_file, AMOUNT_COLUMN, |sheet| {
+        let (amounts, groups, accounts, sheet) = self.read_sheet(input_file, |sheet| {
             let (amounts, groups) = (self.parse_amounts(&sheet)?, sheet.parse_column("group", parse_id::<GroupId>)?);
             Ok((amounts, groups, sheet.parse_column("account", parse_id::<PublicKey>)?, sheet))
         })?;
@@ -142,9 +142,13 @@ impl<'a> Issuer<'a> {
         })
     }
 
+    fn read_sheet<T>(&self, path: &Path, parse_sheet: impl FnOnce(Sheet) -> Result<T>) -> Result<T> {
+        read_sheet_with_units(path, AMOUNT_COLUMN, &self.currency.list_units(), parse_sheet)
+    }
+
     fn parse_amount(&self, text: &str) -> Result<Amount> {
         let amount = self.currency.parse_amount(text)?;
-        ensure!(amount > 0, "the amount is zero");
+        ensure!(amount > 0, "the amount is zero; enter an amount above zero");
         Ok(amount)
     }
 

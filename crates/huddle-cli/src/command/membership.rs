@@ -27,9 +27,9 @@ pub struct CreateCommand {
     /// The currency's code
     #[arg(long, default_value_t = GroupSettings::default().currency, value_name = "CODE")]
     currency: String,
-    /// The currency's number of decimal digits
-    #[arg(long, default_value_t = GroupSettings::default().decimal_places, value_name = "COUNT")]
-    decimal_places: u8,
+    /// The currency's number of decimal digits [default: as in ISO 4217, or 2]
+    #[arg(long, value_name = "COUNT")]
+    decimal_places: Option<u8>,
     /// How far below zero a balance may go, in major units
     #[arg(long, default_value = "0", value_name = "AMOUNT")]
     credit_limit: String,
@@ -46,7 +46,7 @@ pub struct CreateCommand {
 
 impl CreateCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let currency = Currency::new(&self.currency, self.decimal_places)
+        let currency = Currency::from_code(&self.currency, self.decimal_places)
             .map_err(|error| build_error("invalid_argument", error))?;
         let parse_amount =
             |text: &str| currency.parse_amount(text).map_err(|error| build_error("invalid_amount", error));

@@ -61,8 +61,7 @@ impl Export {
             };
             position.map_or(Ok(engine.get_status(now)), |position| Err(EngineError::LogUnavailable { position }))
         })?;
-        let currency = Currency::new(&status.settings.currency, status.settings.decimal_places)
-            .map_err(ApiError::from_invalid_argument)?;
+        let currency = status.settings.get_currency().map_err(ApiError::from_invalid_argument)?;
         Ok(Self { group, query, currency, own_key: status.key, positions: 0..status.log_head.length })
     }
 

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use anyhow::{Result, anyhow, bail, ensure};
+use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
 
 /// With one column nothing shows the delimiter, and the first one keeps `12,50` in one cell.
 const DELIMITERS: [u8; 4] = *b";\t,|";
@@ -24,7 +25,7 @@ impl Row {
 
 /// A table in which every row has one cell per column.
 pub struct Sheet {
-    /// The column names, in lower case.
+    /// The column names, in lower case and without the required column's unit.
     pub header: Row,
     /// The rows below the header that are not empty.
     pub rows: Vec<Row>,
@@ -45,19 +46,52 @@ fn split_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
     })
 }
 
+/// Spreadsheets on Windows save CSV in the system's code page. A byte order mark takes precedence.
+fn decode_text(bytes: &[u8]) -> String {
+    // Damaged UTF-8 is refused later, because as a code page its intact characters would be garbled.
+    let invalid_count = bytes.utf8_chunks().filter(|chunk| !chunk.invalid().is_empty()).count();
+    let valid_count =
+        bytes.utf8_chunks().flat_map(|chunk| chunk.valid().chars()).filter(|character| !character.is_ascii()).count();
+    let mut encoding = encoding_rs::UTF_8;
+    if invalid_count > valid_count {
+        let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
+        detector.feed(bytes, true);
+        encoding = detector.guess(None, Utf8Detection::Deny);
+    }
+    encoding.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n")
+}
+
+/// Returns whether `title` is `name`, alone or with one of `units`: `Amount (EUR)`, `Amount in €`, `amount_eur`.
+fn is_column_title(title: &str, name: &str, units: &[String]) -> bool {
+    let Some((_, rest)) = title.split_at_checked(name.len()).filter(|(start, _)| start.eq_ignore_ascii_case(name))
+    else {
+        return false;
+    };
+    let trim_punctuation =
+        |text| str::trim_matches(text, |character: char| character.is_whitespace() || "()[]_/".contains(character));
+    let unit = trim_punctuation(rest);
+    let unit = unit.strip_prefix("in ").map_or(unit, trim_punctuation);
+    rest.is_empty() || units.iter().any(|expected| expected.eq_ignore_ascii_case(unit))
+}
+
 impl Sheet {
     /// Parses `bytes`, in which the header is the first row with a cell named `required_column`.
-    pub fn parse(bytes: &[u8], required_column: &str) -> Result<Self> {
-        let text = encoding_rs::UTF_8.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n");
-        let is_header = |row: &Row| row.cells.iter().any(|cell| cell.eq_ignore_ascii_case(required_column));
+    /// That cell may also name one of `units`.
+    pub fn parse(bytes: &[u8], required_column: &str, units: &[String]) -> Result<Self> {
+        let text = decode_text(bytes);
+        let is_required = |title: &str| is_column_title(title, required_column, units);
+        let is_header = |row: &Row| row.cells.iter().any(|cell| is_required(cell));
         let find_header =
             |delimiter| Some((delimiter, split_rows(&text, delimiter).take(MAX_TITLE_ROWS + 1).find(is_header)?));
         let Some((delimiter, mut header)) =
             DELIMITERS.into_iter().filter_map(find_header).min_by_key(|(_, row)| row.number)
         else {
-            bail!("row 1: expected a CSV header row with a column named {required_column:?}");
+            let alternative = units.first().map_or(String::new(), |unit| format!(" or \"{required_column} ({unit})\""));
+            bail!("row 1: expected a CSV header row with a column named {required_column:?}{alternative}");
         };
-        header.cells.iter_mut().for_each(|cell| *cell = cell.to_lowercase());
+        for cell in &mut header.cells {
+            *cell = if is_required(cell) { required_column.to_owned() } else { cell.to_lowercase() };
+        }
         let rows = split_rows(&text, delimiter).filter(|row| row.number > header.number);
         let rows: Vec<_> = rows.map(|row| fit_row(row, &header, delimiter)).collect::<Result<_>>()?;
         ensure!(!rows.is_empty(), header.build_error("no rows follow the header"));
@@ -120,7 +154,9 @@ mod tests {
     use super::*;
 
     fn read_amounts(bytes: impl AsRef<[u8]>) -> Result<Vec<u64>> {
-        Sheet::parse(bytes.as_ref(), "amount")?.parse_column("amount", |cell| Currency::default().parse_amount(cell))
+        let currency = Currency::default();
+        Sheet::parse(bytes.as_ref(), "amount", &currency.list_units())?
+            .parse_column("amount", |cell| currency.parse_amount(cell))
     }
 
     #[test]
@@ -131,12 +167,31 @@ mod tests {
             "sep=;\nOrders, day 1\n\n;NAME ; AMOUNT ;\n;Zoë;86,40 €;\n\n;\"Ben; Jr.\";1 250;",
             "amount,name\r\"86,40\",\"Zoë\rSmith\"\r\"€1,250.00\",Ben\r",
             "amount\n86,40\n1250",
+            "name,Amount (EUR),Amount refunded\nZoë,86.40,0\nBen,1250,0\n",
+            "Amount in €\n86,40\n1250",
+            "amount_eur\n86,40\n1250",
             "name\tamount\tnote\nZoë\t86,4\nBen\t1250\tpaid\n",
         ] {
             assert_eq!(read_amounts(text).unwrap(), [8640, 125_000], "{text:?}");
         }
         let utf16: Vec<u8> = "\u{feff}name\tamount\nZoë\t86,40\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
         assert_eq!(read_amounts(utf16).unwrap(), [8640]);
+    }
+
+    #[test]
+    fn code_pages_give_the_original_text() {
+        use encoding_rs::{SHIFT_JIS, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252};
+        for (encoding, name) in [
+            (WINDOWS_1252, "Zoë Müller"),
+            (WINDOWS_1252, "Søren Åberg"),
+            (WINDOWS_1250, "Łukasz Wałęsa"),
+            (WINDOWS_1251, "Иван Петров"),
+            (SHIFT_JIS, "山田さくら"),
+        ] {
+            let sheet =
+                Sheet::parse(&encoding.encode(&format!("name;amount\r\n{name};5\r\n")).0, "amount", &[]).unwrap();
+            assert_eq!(sheet.rows[0].cells[0], name);
+        }
     }
 
     #[test]
@@ -147,7 +202,9 @@ mod tests {
             (b"name,amount,\nAnn,86,40", 2, "double quotes"),
             (b"name,amount,note\nAnn,86,40,", 2, "double quotes"),
             (b"amount,name\n5,\"Ann\n6,Ben\n", 2, "close its double quote"),
-            (b"name,amount\n\"A\nB\",5\nZo\xeb,5", 3, "UTF-8"),
+            (b"name,amount\n\"Zo\xc3\xab\nB\",5\nZo\xeb,5", 3, "UTF-8"),
+            (b"name,Amount (USD)\nAnn,5", 1, "amount (EUR)"),
+            (b"amount,Amount (EUR)\n1,2", 1, "two columns"),
             (b"name,amount\nAnn", 2, "is empty"),
             (b"amount,Amount\n1,2", 1, "two columns"),
             (b"name,price\nAnn,5", 1, "named \"amount\""),

@@ -1,21 +1,30 @@
-//! Writes CSV in which users' text stays text.
+//! Writes CSV in which users' text never runs as a formula.
 
 /// Without it, Excel reads UTF-8 in the system's legacy encoding.
 pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 fn starts_formula(text: &str) -> bool {
     let text = text.trim_start_matches(|character: char| character.is_whitespace() || character == '"');
-    text.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
+    match text.strip_prefix(['+', '-']) {
+        Some(rest) => !is_inert_number(rest),
+        None => text.starts_with(['=', '@', '＝', '＋', '－', '＠']),
+    }
 }
 
-/// Prefixes an apostrophe where a spreadsheet would start a formula, a number or a date. A cell can also start after a
-/// semicolon, a tab or a line break, in a spreadsheet whose locale does not separate at commas.
+/// Returns whether `text`, after a sign, is a number or a phone number that is no arithmetic expression. `49-151` is an
+/// expression; `1 (555) 123-4567` is none, because it has two operands with no operator between them.
+fn is_inert_number(text: &str) -> bool {
+    let has_adjacent_operands =
+        text.as_bytes().windows(3).any(|bytes| matches!(bytes, [b'0'..=b'9', b' ', b'0'..=b'9' | b'(']));
+    let allowed = if has_adjacent_operands { " .,()-/" } else { ".," };
+    text.chars().all(|character| character.is_ascii_digit() || allowed.contains(character))
+}
+
+/// Prefixes an apostrophe where a spreadsheet would run a formula. A cell can also start after a semicolon, a tab or a
+/// line break, in a spreadsheet whose locale does not separate at commas.
 pub fn escape_text(text: &str) -> String {
-    let parts = text.split_inclusive([';', '\t', '\r', '\n']).enumerate().flat_map(|(index, part)| {
-        let is_numeric = index == 0 && part.trim_start().starts_with(|character: char| character.is_ascii_digit());
-        [if is_numeric || starts_formula(part) { "'" } else { "" }, part]
-    });
-    parts.collect()
+    let parts = text.split_inclusive([';', '\t', '\r', '\n']);
+    parts.flat_map(|part| [if starts_formula(part) { "'" } else { "" }, part]).collect()
 }
 
 /// Formats `unix_time_ms` in UTC as RFC 3339, or returns an empty string if it is beyond the year 9999.
@@ -43,17 +52,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn escapes_formulas_and_numbers_and_leaves_other_text() {
+    fn escapes_only_formulas() {
         for (text, expected) in [
             ("=SUM(A1)", "'=SUM(A1)"),
             (" @cmd", "' @cmd"),
             ("-1+2", "'-1+2"),
-            ("007", "'007"),
-            ("a;=1;\"+2", "a;'=1;'\"+2"),
-            ("Zoë, 2 beers; thanks", "Zoë, 2 beers; thanks"),
-            ("", ""),
+            ("+49-151-123", "'+49-151-123"),
+            ("+1 2+cmd|' /C calc'!A0", "'+1 2+cmd|' /C calc'!A0"),
+            ("a;=1;\"+A2", "a;'=1;'\"+A2"),
+            ("+1\n*A2", "'+1\n*A2"),
         ] {
             assert_eq!(escape_text(text), expected);
+        }
+        for text in
+            ["", "-", "007", "-12.50", "3 Amigos", "+4915112345678", "+1 (555) 123-4567", "Zoë, 2 beers; thanks"]
+        {
+            assert_eq!(escape_text(text), text);
         }
     }
 }

@@ -11,10 +11,10 @@ const ISSUE_TICKETS: &str = "issuer ticket --csv orders.csv --output tickets.csv
 #[tokio::test]
 async fn batch_keeps_the_input_columns_is_private_and_is_never_replaced() {
     let operator = Operator::create().await;
-    operator.write_file("orders.csv", "Order,Amount,Name\n007,\"86,40\",=Zoë\nA8,12.50,Ben\n");
+    operator.write_file("orders.csv", "Order,Amount (EUR),Name\n007,\"86,40\",=Zoë\nA8,12.50,Ben\n");
     assert_eq!(operator.run_text(ISSUE_TICKETS).await, "Issued 98.90 EUR for 2 rows to tickets.csv.");
     let rows = operator.read_csv("tickets.csv");
-    assert_eq!([&rows[0]["order"], &rows[0]["name"], &rows[0]["amount"]], ["'007", "'=Zoë", "86.40"]);
+    assert_eq!([&rows[0]["order"], &rows[0]["name"], &rows[0]["amount"]], ["007", "'=Zoë", "86.40"]);
     let ticket = rows[0]["ticket"].parse::<BearerTicket>().unwrap().ticket;
     assert!(ticket.verify(&DirectVerifier));
     assert_eq!((ticket.value, ticket.issuer.to_string()), (8640, operator.issuer.clone()));

@@ -40,7 +40,7 @@ fn check_amount(amount: Amount) -> Result<()> {
     if (1..=MAX_AMOUNT).contains(&amount) {
         return Ok(());
     }
-    Err(Error::for_parameter("amount")(format!("expected 1 to {MAX_AMOUNT} minor units, got {amount}")))
+    Err(Error::for_parameter("amount")(format!("enter an amount above zero and at most {MAX_AMOUNT}, not {amount}")))
 }
 
 fn parse_memo(reference: &str) -> Result<Memo> {

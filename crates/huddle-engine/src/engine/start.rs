@@ -9,7 +9,7 @@ use huddle_gossip::{Gossip, GossipConfig};
 use huddle_ledger::Ledger;
 use huddle_link::{Link, LinkConfig};
 use huddle_store::{Result as StoreResult, Store, StoreError};
-use huddle_types::{Admission, Genesis, GroupKey, Instant, Invite, Join, RosterPin, Verifier, VoterId};
+use huddle_types::{Admission, Genesis, GroupKey, Instant, Invite, Join, Name, RosterPin, Verifier, VoterId};
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -63,7 +63,7 @@ impl Engine {
         now: Instant,
     ) -> Result<Self> {
         invite.genesis.check_limits().map_err(|error| Error::InvalidInvite(error.to_string()))?;
-        let join = Join { name: name.parse().map_err(Error::for_parameter("name"))?, admission };
+        let join = Join { name: Name::parse_typed(name).map_err(Error::for_parameter("name"))?, admission };
         let local = LocalState::new(invite.group_key, invite.pin, Some(join), None);
         Self::initialize(config, store, invite.genesis.clone(), &local, now)
     }
