@@ -54,6 +54,9 @@ impl Ledger {
         account.credentials.push(self.compute_fingerprint(join.admission.credential.get_key()));
         self.state.account_count += 1;
         self.state.accounts.insert(id, account);
+        if self.is_staff_credential(&join.admission.credential) && self.state.hosts.len() < MAX_HOSTS {
+            self.appoint_host(id);
+        }
         self.append_entry(id, EntryTag::NONE, Operation::Join(Box::new(join.clone())), None);
         id
     }

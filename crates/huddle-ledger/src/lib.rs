@@ -23,6 +23,7 @@ mod refund;
 mod requests;
 mod roster_plan;
 mod snapshot;
+mod stall;
 mod state;
 mod statement;
 #[cfg(feature = "testing")]

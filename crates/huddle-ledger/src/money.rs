@@ -18,7 +18,7 @@ pub(crate) fn check_amount(amount: Amount) -> Result<(), Rejection> {
     ensure((1..=MAX_AMOUNT).contains(&amount), Rejection::InvalidAmount)
 }
 
-fn check_credit(account: &Account, amount: Amount) -> Result<(), Rejection> {
+pub(crate) fn check_credit(account: &Account, amount: Amount) -> Result<(), Rejection> {
     ensure(i128::from(account.balance) + i128::from(amount) <= i128::from(MAX_AMOUNT), Rejection::Overflow)
 }
 
@@ -34,15 +34,21 @@ impl Ledger {
         let payee = self.state.get_account(transfer.payee)?;
         ensure(payer.id != payee.id, Rejection::SelfPayment)?;
         ensure(payer.is_open(), Rejection::SenderClosed)?;
-        ensure(payee.is_open() || matches!(transfer.get_purpose(), Purpose::Refund(_)), Rejection::RecipientClosed)?;
+        let is_refund = matches!(transfer.get_purpose(), Purpose::Refund(_));
+        ensure(is_refund || self.can_receive_payments(payee), Rejection::RecipientClosed)?;
+        ensure(is_refund || !self.is_vendor_account(payer.id), Rejection::TakingsLocked)?;
         check_amount(transfer.amount)?;
-        self.check_refund(payer.id, payee, transfer)?;
+        let refunder = self.check_refund(payer.id, payee, transfer)?;
+        let from_takings = self.check_refund_funding(refunder, payer, transfer.amount)?;
         if let Purpose::Request(position) = transfer.get_purpose() {
             let expected = self.state.requests.find_share(position, payer.id);
             ensure(expected == Some((payee.id, transfer.amount)), Rejection::UnknownRequest)?;
         }
         let drawn = transfer.get_draw().map_or(Ok(0), |draw| self.check_draw(payer, draw))?;
-        ensure(transfer.amount <= self.get_available_funds(payer) + drawn, Rejection::InsufficientFunds)?;
+        ensure(
+            transfer.amount <= self.get_available_funds(payer) + drawn + from_takings,
+            Rejection::InsufficientFunds,
+        )?;
         ensure(payer.spent_total.checked_add(transfer.amount).is_some(), Rejection::Overflow)?;
         check_credit(payee, transfer.amount)
     }
@@ -55,6 +61,7 @@ impl Ledger {
             Purpose::Payment => {}
             Purpose::Request(position) => self.state.requests.remove_party(position, payer),
             Purpose::Refund(position) => {
+                self.fund_refund(payer, transfer);
                 record_refund(self.state.get_account_mut(transfer.payee), position, transfer.amount)
             }
         }

@@ -58,23 +58,26 @@ impl Ledger {
     }
 
     /// Checks that `transfer` carries an original payment exactly if it is a refund, and stays within that payment.
+    /// Returns the account that bears the transfer: the one that received the original, and otherwise `sender`.
     pub(crate) fn check_refund(
         &self,
         sender: AccountId,
         payee: &Account,
         transfer: &Transfer,
-    ) -> Result<(), Rejection> {
+    ) -> Result<AccountId, Rejection> {
         let (position, original) = match (transfer.get_purpose(), transfer.get_original()) {
             (Purpose::Refund(position), Some(original)) => (position, original),
             (Purpose::Refund(_), None) | (_, Some(_)) => return Err(Rejection::InvalidRefund),
-            (_, None) => return Ok(()),
+            (_, None) => return Ok(sender),
         };
         let root = self.state.recent_log_roots.get(&original.log_length).ok_or(Rejection::StaleRefund)?;
-        let leaf = merkle::hash_record(&rebuild_record(original, payee.id, sender));
-        let is_proven = merkle::verify_proof(&original.proof, leaf, position, original.log_length, root);
-        ensure(is_proven, Rejection::InvalidRefund)?;
+        let is_proven = |&refunder: &AccountId| {
+            let leaf = merkle::hash_record(&rebuild_record(original, payee.id, refunder));
+            merkle::verify_proof(&original.proof, leaf, position, original.log_length, root)
+        };
+        let refunder = self.iter_refundable_payees(sender).find(is_proven).ok_or(Rejection::InvalidRefund)?;
         let remaining = original.amount.saturating_sub(get_refunded_total(payee, position)?);
-        ensure(transfer.amount <= remaining, Rejection::RefundTooLarge)
+        ensure(transfer.amount <= remaining, Rejection::RefundTooLarge).map(|()| refunder)
     }
 
     /// Returns the transfer with which `refunder` refunds `amount`, or all that remains, of `record` at `position`.
@@ -90,8 +93,10 @@ impl Ledger {
         pending: impl IntoIterator<Item = &'a Operation>,
     ) -> Result<Transfer, PrepareError> {
         let ((payer, payment), entry) = (record.as_applied_transfer().zip(record.as_entry()))
-            .filter(|((_, payment), _)| payment.payee == refunder && payment.get_original().is_none())
+            .filter(|((_, payment), _)| self.iter_refundable_payees(refunder).any(|payee| payee == payment.payee))
+            .filter(|((_, payment), _)| payment.get_original().is_none())
             .ok_or(PrepareError::NotRefundable(position))?;
+        ensure(!self.is_archived(payment.payee), PrepareError::Archived(payment.payee))?;
         let purpose = Purpose::Refund(position);
         let pending =
             pending.into_iter().filter_map(Operation::as_transfer).filter(|each| each.get_purpose() == purpose);

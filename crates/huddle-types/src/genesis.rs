@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::extension::{self, Extensible, define_extensible_encoding};
+use crate::extension::{self, Extensible, define_extensible_encoding, vendor::VendorProof};
 use crate::{
-    AccountId, Amount, Currency, GroupId, Hash, MAX_AMOUNT, MAX_VOTERS, Name, PublicKey, Roster, Ticket, TimestampMs,
-    Voter, VoterId,
+    AccountId, Amount, Currency, DirectVerifier, GroupId, Hash, MAX_AMOUNT, MAX_VOTERS, Name, PublicKey, Roster,
+    Ticket, TimestampMs, Voter, VoterId,
 };
 
 /// A group's immutable parameters. Its hash is the [`GroupId`].
@@ -52,7 +52,10 @@ pub enum GroupVersion {
 
 /// The parameters of a version-3 group. A version-2 group has the default, which must mean the version-2 behaviour.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GenesisExtension {}
+pub struct GenesisExtension {
+    /// Present in a stall that was opened with a [`crate::VendorIdentity`].
+    pub vendor: Option<Box<VendorProof>>,
+}
 
 /// The marker is a `min_voters` of 0.
 impl Extensible for Genesis {
@@ -86,6 +89,9 @@ pub enum InvalidGenesis {
     /// A version-2 genesis record cannot encode `extension`.
     #[error("a version-2 group must not set a version-3 parameter")]
     Extension,
+    /// The [`VendorProof`] does not verify.
+    #[error("the vendor identity is not signed by the issuer for this stall")]
+    Vendor,
 }
 
 impl Genesis {
@@ -118,13 +124,21 @@ impl Genesis {
         self.version >= GroupVersion::V3
     }
 
-    /// Checks that every parameter is in range.
+    /// Returns the account that receives a stall's sales: the founder's, in a group whose issuer is someone else.
+    pub fn get_takings_account(&self) -> Option<AccountId> {
+        (self.issuer != self.founder).then_some(AccountId(0))
+    }
+
+    /// Checks that every parameter is in range, and that a vendor proof verifies.
     pub fn check_limits(&self) -> Result<(), InvalidGenesis> {
         if self.credit_limit.max(self.draw_limit) > MAX_AMOUNT {
             return Err(InvalidGenesis::Limit);
         }
         if !self.is_v3() && self.extension != GenesisExtension::default() {
             return Err(InvalidGenesis::Extension);
+        }
+        if self.extension.vendor.as_ref().is_some_and(|proof| !proof.verify(self, &DirectVerifier)) {
+            return Err(InvalidGenesis::Vendor);
         }
         if (1..=MAX_VOTERS).contains(&self.min_voters.into()) { Ok(()) } else { Err(InvalidGenesis::MinVoters) }
     }

@@ -20,7 +20,7 @@ pub struct LogRecord {
     pub body: RecordBody,
 }
 
-/// The content of a [`LogRecord`]. Only an applied transfer and `Funded` change balances.
+/// The content of a [`LogRecord`]. Only an applied transfer, `Funded` and `RefundFunded` change balances.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecordBody {
@@ -77,6 +77,17 @@ pub enum RecordBody {
     Revived(AccountId),
     /// The order ended. No later entry has an effect or a result.
     Dissolved,
+    /// A stall's takings covered a refund that one of its hosts signed. It follows the entry with the refund.
+    RefundFunded {
+        /// The debited account, which received the refunded payment.
+        takings: AccountId,
+        /// The credited account, which signed the refund.
+        host: AccountId,
+        /// The amount of the refund.
+        amount: Amount,
+    },
+    /// This account became a host because the last one left or was expelled.
+    HostAppointed(AccountId),
 }
 
 /// How money enters a group.
@@ -121,6 +132,13 @@ impl LogRecord {
         Some((entry.account, entry.operation.as_transfer()?))
     }
 
+    /// Returns whether this record is an applied payment to the takings of the stall of `genesis`.
+    pub fn is_sale(&self, genesis: &Genesis) -> bool {
+        self.as_applied_transfer().is_some_and(|(_, transfer)| {
+            Some(transfer.payee) == genesis.get_takings_account() && transfer.get_original().is_none()
+        })
+    }
+
     /// Returns the distinct accounts in whose history this record belongs. [`crate::Account::record_count`] counts
     /// by this function.
     pub fn get_involved_accounts(&self) -> Vec<AccountId> {
@@ -131,7 +149,9 @@ impl LogRecord {
             | RecordBody::VoterAdded { account, .. }
             | RecordBody::VoterRemoved { account, .. }
             | RecordBody::Expelled { account, .. }
+            | RecordBody::HostAppointed(account)
             | RecordBody::Revived(account) => vec![*account],
+            RecordBody::RefundFunded { takings, host, .. } => vec![*takings, *host],
             RecordBody::Archived(archived) => vec![archived.account.id],
             RecordBody::TicketBlocked(_) | RecordBody::Dissolved => Vec::new(),
         }

@@ -80,6 +80,8 @@ pub enum Rejection {
     RefundTooLarge,
     /// the account has asked for a new voter id too often; it can still pay
     ResumeRateExceeded,
+    /// a stall's takings belong to its vendor, and can only be refunded
+    TakingsLocked,
 }
 
 impl Rejection {

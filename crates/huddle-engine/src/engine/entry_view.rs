@@ -39,6 +39,8 @@ fn get_kind(body: &RecordBody) -> EntryKind {
         RecordBody::Archived(_) => EntryKind::Archived,
         RecordBody::Revived(_) => EntryKind::Revived,
         RecordBody::Dissolved => EntryKind::Dissolved,
+        RecordBody::RefundFunded { .. } => EntryKind::RefundFunded,
+        RecordBody::HostAppointed(_) => EntryKind::HostAppointed,
     }
 }
 
@@ -61,6 +63,7 @@ impl Engine {
         let (counterparty, amount, reference) = match &record.body {
             RecordBody::Entry(entry) => self.describe_operation(&entry.operation),
             RecordBody::Funded { amount, .. } => (None, Some(*amount), ""),
+            RecordBody::RefundFunded { host, amount, .. } => (Some(*host), Some(*amount), ""),
             _ => (None, None, ""),
         };
         let rejection = record.as_entry().and_then(|entry| entry.rejection);
@@ -77,6 +80,7 @@ impl Engine {
             counterparty: counterparty.map(|id| self.get_account_label(id)).transpose()?,
             amount,
             reference: reference.to_owned(),
+            order_number: record.is_sale(self.ledger.genesis()).then(|| format!("{:03}", position % 1000)),
             refunded_position: if let Purpose::Refund(position) = purpose { Some(position) } else { None },
             request_position: if let Purpose::Request(position) = purpose { Some(position) } else { None },
             result: if rejection.is_some() { EntryResult::Rejected } else { EntryResult::Applied },

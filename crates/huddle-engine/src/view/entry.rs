@@ -49,6 +49,10 @@ pub enum EntryKind {
     Revived,
     /// The order ends.
     Dissolved,
+    /// A stall's takings, `account`, give `amount` to `counterparty` for the refund that precedes this entry.
+    RefundFunded,
+    /// `account` is a host, because the last one left or was expelled.
+    HostAppointed,
 }
 
 /// The result of a final entry.
@@ -96,6 +100,8 @@ pub struct EntryView {
     pub amount: Option<u64>,
     /// The payer's text; may be empty.
     pub reference: String,
+    /// Of an applied payment to a stall, the last three digits of `position`, which both sides show.
+    pub order_number: Option<String>,
     /// The position of the payment that this transfer refunds.
     pub refunded_position: Option<u64>,
     /// The position of the payment request that this entry pays or cancels.

@@ -9,5 +9,6 @@ mod proof_files;
 mod properties;
 mod refunds;
 mod requests;
+mod stalls;
 mod support;
 mod tickets;

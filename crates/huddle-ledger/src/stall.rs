@@ -1,0 +1,56 @@
+//! The rules of a stall: its sales go to one account, which any of its hosts can refund from.
+
+use huddle_types::{Account, AccountId, Amount, Balance, Credential, RecordBody, Rejection, Transfer};
+
+use crate::Ledger;
+use crate::execution::ensure;
+use crate::money::check_credit;
+
+impl Ledger {
+    /// Returns whether the balance of `account` belongs to a vendor, and not to the account's key.
+    pub(crate) fn is_vendor_account(&self, account: AccountId) -> bool {
+        self.genesis.extension.vendor.is_some() && self.genesis.get_takings_account() == Some(account)
+    }
+
+    /// Returns whether a payment to `account` can apply. A vendor's account outlasts the device that opened it.
+    pub fn can_receive_payments(&self, account: &Account) -> bool {
+        account.is_open() || self.is_vendor_account(account.id)
+    }
+
+    /// Returns whether `credential` makes its holder a host. A vendor's staff invite holds the vendor's secret key.
+    pub(crate) fn is_staff_credential(&self, credential: &Credential) -> bool {
+        self.genesis.extension.vendor.is_some() && matches!(credential, Credential::Invite(_))
+    }
+
+    /// Iterates over the accounts whose received payments `sender` may refund.
+    pub(crate) fn iter_refundable_payees(&self, sender: AccountId) -> impl Iterator<Item = AccountId> {
+        let takings = self.genesis.get_takings_account().filter(|_| self.genesis.is_v3() && self.is_host(sender));
+        std::iter::once(sender).chain(takings)
+    }
+
+    /// Returns what the account `refunder` credits to `sender` for a transfer of `amount`.
+    pub(crate) fn check_refund_funding(
+        &self,
+        refunder: AccountId,
+        sender: &Account,
+        amount: Amount,
+    ) -> Result<Amount, Rejection> {
+        if refunder == sender.id {
+            return Ok(0);
+        }
+        // `get_involved_accounts` gives `AccountArchived` the meaning that the payee is archived.
+        let available = self.get_account(refunder).map_or(0, |takings| self.get_available_funds(takings));
+        ensure(amount <= available, Rejection::InsufficientFunds)?;
+        check_credit(sender, amount).map(|()| amount)
+    }
+
+    /// Moves the amount of `refund` from the takings to `host`, if the takings received the refunded payment.
+    pub(crate) fn fund_refund(&mut self, host: AccountId, refund: &Transfer) {
+        let refunder = self.check_refund(host, &self.state.accounts[&refund.payee], refund);
+        if let Some(takings) = refunder.ok().filter(|&refunder| refunder != host) {
+            self.state.get_account_mut(takings).balance -= refund.amount as Balance;
+            self.state.get_account_mut(host).balance += refund.amount as Balance;
+            self.append_record(RecordBody::RefundFunded { takings, host, amount: refund.amount });
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Vendor identities, and the takings of a stall.
+
+use huddle_ledger::PrepareError;
+use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed};
+use huddle_types::{
+    AccountId, Amount, BearerTicket, Currency, Genesis, GroupVersion, InvalidGenesis, Memo, Operation, Position,
+    Rejection, SecretKey, Transfer, extension::vendor::VendorIdentity,
+};
+
+use crate::support::{ALICE, BOB, CAROL, assert_every_snapshot_resumes, list_balances};
+
+fn derive_operator_key() -> SecretKey {
+    derive_seed("operator", 0).to_secret_key()
+}
+
+fn issue_identity(issuer: &SecretKey) -> VendorIdentity {
+    VendorIdentity::issue("Tacos".parse().unwrap(), Currency::default(), 4000, derive_seed("vendor", 0), issuer)
+}
+
+fn create_vendor_genesis() -> Genesis {
+    issue_identity(&derive_operator_key()).sign_stall(create_genesis(0), None)
+}
+
+/// Has a new customer pay `amount` to the takings, and returns the position, which a checkpoint then covers.
+fn serve_customer(group: &mut TestGroup, amount: Amount) -> Position {
+    let seed = derive_seed("ticket", group.get_next_account().0.into());
+    let bearer = BearerTicket::issue(Currency::default(), 5000, seed, &derive_operator_key());
+    let customer = group.join_by_ticket(&bearer).unwrap();
+    let position = group.log.len() as u64;
+    group.pay_from_ticket(customer, &bearer, 0..amount, amount).unwrap();
+    group.certify_checkpoint();
+    position
+}
+
+fn prepare_refund(
+    group: &TestGroup,
+    refunder: AccountId,
+    position: Position,
+    amount: Amount,
+) -> Result<Transfer, PrepareError> {
+    let proof = group.build_proof(position, group.ledger.get_checkpointed_length());
+    let original = (position, &group.log[position as usize], proof);
+    group.ledger.prepare_refund(refunder, original, Some(amount), Memo::default(), [])
+}
+
+#[test]
+fn a_vendor_proof_covers_every_parameter_and_the_founder() {
+    let genesis = create_vendor_genesis();
+    assert_eq!(genesis.check_limits(), Ok(()));
+    let changes: [fn(&mut Genesis); 6] = [
+        |genesis| genesis.name = "Crepes".parse().unwrap(),
+        |genesis| genesis.draw_limit += 1,
+        |genesis| genesis.founder = derive_key(BOB).get_public_key(),
+        |genesis| genesis.issuer = derive_key(BOB).get_public_key(),
+        |genesis| genesis.salt[0] ^= 1,
+        |genesis| {
+            genesis.extension.vendor.as_mut().unwrap().previous_group = Some(create_genesis(1).compute_group_id())
+        },
+    ];
+    for change in changes {
+        let mut changed = genesis.clone();
+        change(&mut changed);
+        assert_eq!(changed.check_limits(), Err(InvalidGenesis::Vendor));
+    }
+    let renamed = VendorIdentity { name: "Crepes".parse().unwrap(), ..issue_identity(&derive_operator_key()) };
+    assert_eq!(renamed.sign_stall(create_genesis(0), None).check_limits(), Err(InvalidGenesis::Vendor));
+}
+
+#[test]
+fn all_staff_refund_from_the_takings_and_customers_cannot() {
+    let mut group = TestGroup::with_voters(create_vendor_genesis(), 2);
+    let position = serve_customer(&mut group, 1000);
+    serve_customer(&mut group, 500);
+    let refund = prepare_refund(&group, ALICE, position, 600).unwrap();
+    assert_eq!(prepare_refund(&group, CAROL, position, 600), Err(PrepareError::NotRefundable(position)));
+    let results =
+        [CAROL, ALICE, FOUNDER].map(|sender| group.submit_operation(sender, Operation::Transfer(refund.clone())));
+    assert_eq!(results, [Err(Rejection::InvalidRefund), Ok(()), Err(Rejection::RefundTooLarge)]);
+    assert_eq!(list_balances(&group), [900, 0, 600, 0]);
+    group.certify_checkpoint();
+    assert_every_snapshot_resumes(&group);
+}
+
+#[test]
+fn a_vendors_takings_cannot_be_spent_and_outlast_the_founder() {
+    let mut group = TestGroup::with_voters(create_vendor_genesis(), 2);
+    serve_customer(&mut group, 1000);
+    assert_eq!(group.submit_operation(FOUNDER, Operation::new_transfer(BOB, 1)), Err(Rejection::TakingsLocked));
+    group.submit_operation(FOUNDER, Operation::Leave).unwrap();
+    serve_customer(&mut group, 500);
+    assert_eq!(group.get_account(FOUNDER).balance, 1500);
+}
+
+#[test]
+fn without_a_vendor_only_hosts_of_a_version_3_stall_refund_from_the_takings() {
+    for version in [GroupVersion::V2, GroupVersion::V3] {
+        let genesis = Genesis { issuer: derive_operator_key().get_public_key(), version, ..create_genesis(0) };
+        let mut group = TestGroup::with_voters(genesis, 2);
+        let position = serve_customer(&mut group, 1000);
+        let refund = Operation::Transfer(prepare_refund(&group, FOUNDER, position, 300).unwrap());
+        assert_eq!(group.submit_operation(ALICE, refund.clone()), Err(Rejection::InvalidRefund));
+        group.submit_operation(FOUNDER, Operation::AppointHost(ALICE)).unwrap();
+        group.submit_operation(FOUNDER, Operation::new_transfer(ALICE, 500)).unwrap();
+        let expected = match version {
+            GroupVersion::V2 => [Err(Rejection::InvalidRefund); 2],
+            GroupVersion::V3 => [Ok(()), Err(Rejection::InsufficientFunds)],
+        };
+        assert_eq!([(); 2].map(|()| group.submit_operation(ALICE, refund.clone())), expected);
+    }
+}

@@ -1,0 +1,114 @@
+//! The identity that an issuer gives to a vendor, its proof in a stall's genesis record, and price codes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::text_form::define_text_form;
+use crate::{
+    Amount, Currency, Genesis, GroupId, Hash, Invite, KeySeed, Memo, Name, PublicKey, SecretKey, Signature, Verifier,
+};
+
+/// The issuer's permission to open stalls under `name`, whose takings it pays to the vendor's key. Whoever has it can
+/// open one. `Display` and `FromStr` use `huddle-vendor:...`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VendorIdentity {
+    /// The key that signed the identity, and whose tickets the stalls accept.
+    pub issuer: PublicKey,
+    /// The name of each stall.
+    pub name: Name,
+    /// The currency of each stall.
+    pub currency: Currency,
+    /// The [`Genesis::draw_limit`] of each stall.
+    pub draw_limit: Amount,
+    /// The seed of the vendor's key.
+    pub seed: KeySeed,
+    /// The issuer's signature.
+    pub signature: Signature,
+}
+
+define_text_form!(VendorIdentity, "vendor");
+
+/// Shows that the holder of a [`VendorIdentity`] opened the stall whose genesis record holds this proof.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VendorProof {
+    /// The vendor's key, to which settlement pays the takings.
+    pub key: PublicKey,
+    /// The issuer's signature over `key` and the genesis record's name, currency and draw limit.
+    pub issuer_signature: Signature,
+    /// The stall that this one replaces. Settlement reports it if its statement is missing.
+    pub previous_group: Option<GroupId>,
+    /// The vendor's signature over the rest of the genesis record and `previous_group`.
+    pub signature: Signature,
+}
+
+fn compute_identity_digest(key: &PublicKey, name: &Name, currency: &Currency, draw_limit: Amount) -> Hash {
+    Hash::compute("huddle/vendor", &(key, name, currency, draw_limit))
+}
+
+fn compute_stall_digest(genesis: &Genesis, previous_group: Option<GroupId>) -> Hash {
+    let mut unsigned = genesis.clone();
+    unsigned.extension.vendor = None;
+    Hash::compute("huddle/stall", &(unsigned, previous_group))
+}
+
+impl VendorIdentity {
+    /// Issues an identity. `seed` must come from a cryptographic random number generator.
+    pub fn issue(name: Name, currency: Currency, draw_limit: Amount, seed: KeySeed, issuer: &SecretKey) -> Self {
+        let digest = compute_identity_digest(&seed.to_secret_key().get_public_key(), &name, &currency, draw_limit);
+        Self { issuer: issuer.get_public_key(), name, currency, draw_limit, seed, signature: issuer.sign(&digest) }
+    }
+
+    /// Returns the identity with which the stall of `genesis` was opened, if `seed` is its vendor's.
+    pub fn from_genesis(genesis: &Genesis, seed: KeySeed) -> Option<Self> {
+        let proof = genesis.extension.vendor.as_ref()?;
+        let Genesis { issuer, name, currency, draw_limit, .. } = genesis.clone();
+        Some(Self { issuer, name, currency, draw_limit, seed, signature: proof.issuer_signature })
+            .filter(|identity| identity.get_key() == proof.key)
+    }
+
+    /// Returns the key to which settlement pays the takings.
+    pub fn get_key(&self) -> PublicKey {
+        self.seed.to_secret_key().get_public_key()
+    }
+
+    /// Returns `genesis` with this identity's parameters and proof, as a stall that replaces `previous_group`.
+    pub fn sign_stall(&self, genesis: Genesis, previous_group: Option<GroupId>) -> Genesis {
+        let mut genesis = Genesis {
+            name: self.name.clone(),
+            founder_name: self.name.clone(),
+            issuer: self.issuer,
+            currency: self.currency.clone(),
+            credit_limit: 0,
+            draw_limit: self.draw_limit,
+            ..genesis
+        };
+        let signature = self.seed.to_secret_key().sign(&compute_stall_digest(&genesis, previous_group));
+        let proof = VendorProof { key: self.get_key(), issuer_signature: self.signature, previous_group, signature };
+        genesis.extension.vendor = Some(Box::new(proof));
+        genesis
+    }
+}
+
+impl VendorProof {
+    /// Returns whether the issuer of `genesis` signed this vendor with its parameters, and the vendor signed `genesis`.
+    pub fn verify(&self, genesis: &Genesis, verifier: &dyn Verifier) -> bool {
+        let digest = compute_identity_digest(&self.key, &genesis.name, &genesis.currency, genesis.draw_limit);
+        genesis.credit_limit == 0
+            && genesis.get_takings_account().is_some()
+            && genesis.founder_name == genesis.name
+            && verifier.verify(&genesis.issuer, &digest, &self.issuer_signature)
+            && verifier.verify(&self.key, &compute_stall_digest(genesis, self.previous_group), &self.signature)
+    }
+}
+
+/// A stall's code with the price of one order. `Display` and `FromStr` use `huddle-price:...`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PriceCode {
+    /// The stall's reusable code.
+    pub stall: Invite,
+    /// The amount to pay.
+    pub amount: Amount,
+    /// The memo of the payment, by which the till that shows this code recognizes it.
+    pub reference: Memo,
+}
+
+define_text_form!(PriceCode, "price");
