@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use huddle_types::{Event, OrderingState, TimestampMs};
+use huddle_types::{Event, GroupVersion, OrderingState, TimestampMs};
 
+use crate::block_time::compute_block_time;
 use crate::dag::{Dag, VertexId};
 use crate::schedule;
 use crate::scope::Scope;
@@ -121,17 +122,30 @@ impl BlockBuilder {
     /// Returns the state after this block, given the `previous` state. Every slot must be released.
     ///
     /// Returns `None` if too few candidates are famous, which takes a dishonest third. Ordering then halts.
-    pub fn compute_next_state(&self, scope: &Scope, previous: &OrderingState) -> Option<OrderingState> {
+    pub fn compute_next_state(
+        &self,
+        scope: &Scope,
+        previous: &OrderingState,
+        version: GroupVersion,
+    ) -> Option<OrderingState> {
         let mut timestamps: Vec<TimestampMs> = self.famous_timestamps.iter().flatten().copied().collect();
         timestamps.sort_unstable();
-        // The median, unless the dishonest voters alone could account for it and all higher timestamps.
-        let time_index = timestamps.len().checked_sub(scope.get_max_dishonest_count() + 1)?.min(timestamps.len() / 2);
+        let (voter_count, max_dishonest_count) = (scope.voter_count(), scope.get_max_dishonest_count());
+        if timestamps.len() <= max_dishonest_count {
+            return None;
+        }
         let sequences = (self.frontier_events.iter().zip(&scope.frontier))
             .map(|(event, &sequence)| event.as_ref().map_or(sequence, |event| event.id().sequence));
         Some(OrderingState {
             frontier: scope.voter_ids.iter().copied().zip(sequences).collect(),
             turn_offsets: schedule::estimate_turn_offsets(scope, previous, &self.frontier_events, self.empty_slots),
-            block_time_ms: previous.block_time_ms.max(timestamps[time_index]),
+            block_time_ms: compute_block_time(
+                version,
+                &timestamps,
+                voter_count,
+                max_dishonest_count,
+                previous.block_time_ms,
+            ),
         })
     }
 }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use huddle_types::{Event, EventId, EventRef, ForkProof, GroupId, OrderingState, Roster, SignedHeader, VoterId};
+use huddle_types::{
+    Event, EventId, EventRef, ForkProof, GroupId, GroupVersion, OrderingState, Roster, SignedHeader, VoterId,
+};
 
 use crate::admission::Admission;
 use crate::block::BlockBuilder;
@@ -92,6 +94,7 @@ pub struct Consensus {
     forks: ForkDetector,
     statistics: Statistics,
     passing_voter_count: usize,
+    version: GroupVersion,
 }
 
 impl Consensus {
@@ -111,9 +114,15 @@ impl Consensus {
             forks: ForkDetector::new(group),
             statistics: Statistics::default(),
             passing_voter_count: PASSING_VOTER_COUNT,
+            version: GroupVersion::V3,
         };
         consensus.start_block(roster, next_voter_id);
         consensus
+    }
+
+    /// Selects the rules of a group of `version`. The default is the latest version.
+    pub fn with_version(self, version: GroupVersion) -> Self {
+        Self { version, ..self }
     }
 
     /// Lets tests pass slots in small rosters. Nodes with different values can order differently.
@@ -261,7 +270,7 @@ impl Consensus {
                 return Some(Output::Ordered(events));
             }
         }
-        self.state = block.compute_next_state(self.dag.scope(), &self.state)?;
+        self.state = block.compute_next_state(self.dag.scope(), &self.state, self.version)?;
         self.block = None;
         Some(Output::BlockEnd(self.state.clone()))
     }

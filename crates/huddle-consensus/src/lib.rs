@@ -5,6 +5,7 @@
 
 mod admission;
 mod block;
+mod block_time;
 mod consensus;
 mod creation;
 mod dag;

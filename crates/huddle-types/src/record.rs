@@ -13,8 +13,7 @@ pub type Position = u64;
 /// One element of the log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogRecord {
-    /// Seconds since the group's creation: the later of the block time and the clock of the voter whose event caused
-    /// the record. It is for display only.
+    /// The record's time, which is for display only: see [`Self::get_time_ms`] and [`Self::encode_time`].
     pub elapsed_s: u32,
     /// What happened.
     pub body: RecordBody,
@@ -118,7 +117,22 @@ pub struct EntryRecord {
 impl LogRecord {
     /// Returns the record's wall-clock time.
     pub fn get_time_ms(&self, genesis: &Genesis) -> TimestampMs {
-        genesis.created_ms.saturating_add(u64::from(self.elapsed_s) * 1000)
+        if genesis.is_v3() {
+            u64::from(self.elapsed_s.wrapping_add((genesis.created_ms / 1000) as u32)) * 1000
+        } else {
+            genesis.created_ms.saturating_add(u64::from(self.elapsed_s) * 1000)
+        }
+    }
+
+    /// Returns the `elapsed_s` of a record at `time_ms`: the seconds since the group's creation. From version 3 they
+    /// wrap around, because the founder's clock may have been ahead.
+    pub fn encode_time(genesis: &Genesis, time_ms: TimestampMs) -> u32 {
+        let convert_to_seconds = |time_ms: TimestampMs| (time_ms / 1000).try_into().unwrap_or(u32::MAX);
+        if genesis.is_v3() {
+            convert_to_seconds(time_ms).wrapping_sub((genesis.created_ms / 1000) as u32)
+        } else {
+            convert_to_seconds(time_ms.saturating_sub(genesis.created_ms))
+        }
     }
 
     /// Returns the account entry, if this record is one.

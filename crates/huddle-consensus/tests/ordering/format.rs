@@ -1,7 +1,7 @@
 //! Pins the ordering rules. A restart orders stored events again, so other rules would move final entries.
 
 use huddle_consensus::Output;
-use huddle_types::{EventBody, EventRef, Hash};
+use huddle_types::{EventBody, EventRef, GroupVersion, Hash};
 
 use crate::support::{Membership, Node, build_body, build_event};
 
@@ -10,8 +10,9 @@ const VOTER_COUNT: usize = 48;
 const DELAY: usize = 6;
 
 /// Orders a rotation in which voters stop, skip turns and lag.
-fn order_rotation() -> Node {
+fn order_rotation(version: GroupVersion) -> Node {
     let mut node = Node::new(Membership::new(VOTER_COUNT as u32));
+    node.consensus = node.consensus.with_version(version);
     let mut chains: Vec<Vec<(usize, EventRef)>> = vec![Vec::new(); VOTER_COUNT];
     for turn in 0..40 * VOTER_COUNT {
         let voter = turn % VOTER_COUNT;
@@ -30,9 +31,8 @@ fn order_rotation() -> Node {
     node
 }
 
-#[test]
-fn ordering_rules_are_those_of_the_stored_format() {
-    let node = order_rotation();
+fn compute_order_digest(version: GroupVersion) -> u64 {
+    let node = order_rotation(version);
     assert!(node.consensus.statistics().passed_slot_count > 0);
     let digest = node.outputs.iter().fold(Hash::ZERO, |digest, output| match output {
         Output::Ordered(events) => {
@@ -40,9 +40,14 @@ fn ordering_rules_are_those_of_the_stored_format() {
         }
         Output::BlockEnd(state) => Hash::compute("test/state", &(digest, state)),
     });
+    u64::from_le_bytes(digest.truncate())
+}
+
+#[test]
+fn ordering_rules_are_those_of_the_stored_format() {
     assert_eq!(
-        u64::from_le_bytes(digest.truncate()),
-        0x3e57cf23191e93eb,
+        [GroupVersion::V2, GroupVersion::V3].map(compute_order_digest),
+        [0x3e57cf23191e93eb, 0xe54f1f03cd68ce84],
         "other rules need new format versions: docs/storage.md"
     );
 }

@@ -110,10 +110,6 @@ impl LiveDag {
         BTreeMap::from_iter(seen).into_values().collect()
     }
 
-    fn get_max_dishonest_count(&self) -> usize {
-        (self.voters.len() - 1) / 3
-    }
-
     fn count_voters(&self, indices: impl Iterator<Item = Index>) -> usize {
         indices.map(|index| self.vertices[index].voter).collect::<BTreeSet<_>>().len()
     }
@@ -287,9 +283,13 @@ impl LiveDag {
             let candidates = famous.iter().map(|&index| &self.vertices[index]).filter(|vertex| vertex.voter == voter);
             timestamps.extend(candidates.map(|vertex| vertex.event.body().timestamp_ms).min());
         }
-        timestamps.sort_unstable();
-        let highest_honest_bound = timestamps[timestamps.len() - 1 - self.get_max_dishonest_count()];
-        next_state.block_time_ms = timestamps[timestamps.len() / 2].min(highest_honest_bound).max(state.block_time_ms);
+        let compute_median = |absent_timestamp_ms| {
+            let mut all_timestamps = timestamps.clone();
+            all_timestamps.resize(self.voters.len(), absent_timestamp_ms);
+            all_timestamps.sort_unstable();
+            all_timestamps[self.voters.len() / 2]
+        };
+        next_state.block_time_ms = state.block_time_ms.clamp(compute_median(0), compute_median(u64::MAX));
         next_state
     }
 }

@@ -191,4 +191,5 @@ fn load_ledger(store: &Store, genesis: Genesis, verifier: Arc<dyn Verifier>) -> 
 /// Starts the election of the block that follows the last one that `ledger` finished.
 pub(super) fn create_consensus(ledger: &Ledger) -> Consensus {
     Consensus::new(*ledger.group(), ledger.roster().clone(), ledger.next_voter_id(), ledger.ordering().clone())
+        .with_version(ledger.genesis().version)
 }
