@@ -71,6 +71,9 @@ async fn member_sleeps_is_paid_wakes_and_leaves() {
     let [ann, .., eva] = &phones;
     assert_eq!(eva.run_json(&["sleep"]).await["phase"], "asleep");
     ann.wait_for_status(|status| status.voter_count == 4).await;
+    let retention = phones[1].run_command(&["sleep"]).await.expect_text(4);
+    assert!(retention.contains("still a voter") && retention.contains("below 4 voters"), "{retention}");
+    phones[1].run_json(&["wake"]).await;
     ann.run_json(&["pay", "Eva", "7"]).await;
     eva.run_json(&["wake"]).await;
     assert_eq!(eva.run_json(&["balance"]).await["final"], 700);

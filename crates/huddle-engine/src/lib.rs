@@ -15,6 +15,7 @@ pub mod message;
 mod outbox;
 mod presence;
 mod request;
+mod silence;
 mod solicitations;
 mod tables;
 mod ticket_store;

@@ -33,6 +33,7 @@ impl Ledger {
                 Item::Expel(proof) => self.expel_account(proof),
                 Item::BlockTicket(proof) => self.block_ticket(proof),
                 Item::Revive(archived) => self.revive_account(archived),
+                Item::ReportSilence(voters) => self.record_silence_report(creator.id, voters),
             }
         }
         std::mem::take(&mut self.new_records)
@@ -51,6 +52,7 @@ impl Ledger {
             Item::Expel(proof) => self.can_expel(proof),
             Item::BlockTicket(proof) => self.check_double_draw_proof(proof).is_ok(),
             Item::Revive(archived) => self.can_revive(archived),
+            Item::ReportSilence(voters) => voters.iter().any(|&voter| self.accepts_silence_report(voter)),
         }
     }
 
@@ -116,6 +118,9 @@ impl Ledger {
 
     /// Applies an `operation` that passed `check_operation` and is the last record of the log.
     fn apply_operation(&mut self, sender: AccountId, operation: &Operation, evidence: &DebitEvidence) {
+        if matches!(operation, Operation::Suspend | Operation::Leave) {
+            self.record_notice(sender);
+        }
         match operation {
             Operation::Transfer(transfer) => self.apply_transfer(sender, transfer, evidence),
             Operation::Join(join) => self.reopen_account(sender, join),

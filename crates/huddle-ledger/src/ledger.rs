@@ -1,5 +1,6 @@
 //! The ledger's construction and read-only queries.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use huddle_types::{
@@ -29,6 +30,8 @@ pub struct Ledger {
     /// The last certificate that this instance completed, which collects late signatures. It affects no state.
     pub(crate) completed: Option<Certificate>,
     pub(crate) has_late_signatures: bool,
+    /// The silence reports of the current block, as pairs of the reported voter and the reporter.
+    pub(crate) silence_reports: BTreeSet<(VoterId, VoterId)>,
     /// The records of the current call.
     pub(crate) new_records: Vec<LogRecord>,
     /// The time of the current call's records.
@@ -65,6 +68,7 @@ impl Ledger {
             pending: None,
             completed: None,
             has_late_signatures: false,
+            silence_reports: BTreeSet::new(),
             new_records: Vec::new(),
             elapsed_s: 0,
         }
@@ -140,6 +144,11 @@ impl Ledger {
     /// Returns whether account `id` may invite, appoint hosts and dissolve the group.
     pub fn is_host(&self, id: AccountId) -> bool {
         self.state.hosts.contains_key(&id)
+    }
+
+    /// Returns whether the active account `id` pays without a vote: a ticket opened it, and it is not a host.
+    pub fn is_customer(&self, id: AccountId) -> bool {
+        self.get_account(id).is_some_and(|account| account.extension.is_customer) && !self.is_host(id)
     }
 
     /// Returns whether the group refuses the ticket with this `key`.

@@ -3,18 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_types::{
-    AccountId, AccountStatus, Frontier, MAX_VOTERS, RemovalReason, RosterChange, Voter, VoterId, get_quorum,
+    AccountId, AccountStatus, Frontier, Height, MAX_VOTERS, RemovalReason, RosterChange, Voter, VoterId, get_quorum,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 
-/// A voter is suspended once both spans have passed. The time dominates on a fast channel, the blocks on a slow one.
+/// A voter that no majority reports is suspended once both spans have passed. The time dominates on a fast channel, the
+/// blocks on a slow one.
 const SUSPENSION: Silence = Silence { block_count: 8, duration_ms: 4000 };
 /// The same for a voter that has no ordered event yet, and may still be applying the blocks that admitted it.
 const NEWCOMER_SUSPENSION: Silence = Silence { block_count: 20, duration_ms: 10_000 };
 /// From here on a voter no longer counts as live when additions are sized.
 const UNRESPONSIVE: Silence = Silence { block_count: 3, duration_ms: 1500 };
+/// The block of a notice and the next one can order events that are older than the notice, however long ago their
+/// creator departed: an idle group leaves its last events unordered.
+const STALE_BLOCK_COUNT: Height = 2;
 /// Each `Resume` costs the group an epoch, so an account gets one per interval of block time after an initial burst.
 const RESUME_INTERVAL_MS: u64 = 10_000;
 const RESUME_BURST_COUNT: u64 = 8;
@@ -88,32 +92,56 @@ impl Ledger {
     /// Accounts for a block that lasted `step_ms` and moved the frontier from `self.state.ordering` to `frontier`.
     pub(crate) fn update_silences(&mut self, frontier: &Frontier, step_ms: u64) {
         let get_sequence = |frontier: &Frontier, id| frontier.get(&id).copied().unwrap_or(0);
+        let (reports, voter_count) = (std::mem::take(&mut self.silence_reports), self.roster.voters.len());
         let planner = &self.state.planner;
         let silences = (self.roster.voters.iter().map(|voter| voter.id))
             .filter(|&id| get_sequence(frontier, id) <= get_sequence(&self.state.ordering.frontier, id))
             .map(|id| {
+                let is_reported = 2 * reports.range((id, VoterId(0))..=(id, VoterId(u32::MAX))).count() > voter_count;
+                let minimum = if is_reported { SUSPENSION } else { Silence::default() };
                 let Silence { block_count, duration_ms } = planner.get_silence(id);
-                (
-                    id,
-                    Silence {
-                        block_count: block_count.saturating_add(1),
-                        duration_ms: duration_ms.saturating_add(step_ms),
-                    },
-                )
+                let block_count = block_count.saturating_add(1).max(minimum.block_count);
+                (id, Silence { block_count, duration_ms: duration_ms.saturating_add(step_ms).max(minimum.duration_ms) })
             })
             .collect();
         self.state.planner.silences = silences;
     }
 
+    pub(crate) fn record_silence_report(&mut self, reporter: VoterId, voters: &[VoterId]) {
+        for &voter in voters {
+            if self.accepts_silence_report(voter) {
+                self.silence_reports.insert((voter, reporter));
+            }
+        }
+    }
+
+    /// Returns whether a report of the silence of voter `id` can lead to its suspension. A voter with no ordered event
+    /// may still be applying the blocks that admitted it, and cannot be reported.
+    pub fn accepts_silence_report(&self, id: VoterId) -> bool {
+        self.can_suspend()
+            && self.roster.find_voter(id).is_some_and(|voter| !self.is_newcomer(voter) && !self.is_silent(voter))
+    }
+
+    fn can_suspend(&self) -> bool {
+        self.roster.voters.len() > self.genesis.min_voters.into() || !self.state.planner.waiting.is_empty()
+    }
+
+    /// Records a `Suspend` or `Leave` of `account`, before it is applied.
+    pub(crate) fn record_notice(&mut self, account: AccountId) {
+        if self.genesis.is_v3() && self.is_voter(account) && !self.state.planner.suspending.contains(&account) {
+            self.state.extension.notice_height = self.state.height + 1;
+        }
+    }
+
     /// Returns whether further blocks alone can lead to a roster change.
     pub(crate) fn is_roster_unsettled(&self) -> bool {
-        let planner = &self.state.planner;
-        let can_remove = self.roster.voters.len() > self.genesis.min_voters.into() || !planner.waiting.is_empty();
         let is_suspect = |voter: &Voter| {
-            let has_missed_blocks = planner.get_silence(voter.id).block_count >= UNRESPONSIVE.block_count;
+            let has_missed_blocks = self.state.planner.get_silence(voter.id).block_count >= UNRESPONSIVE.block_count;
             (has_missed_blocks || self.is_newcomer(voter)) && !self.is_silent(voter)
         };
-        (can_remove && self.roster.voters.iter().any(is_suspect)) || !self.plan_roster_change().is_empty()
+        (self.can_suspend() && self.roster.voters.iter().any(is_suspect))
+            || !self.list_deferred_removals().is_empty()
+            || !self.plan_roster_change().is_empty()
     }
 
     fn is_newcomer(&self, voter: &Voter) -> bool {
@@ -136,12 +164,42 @@ impl Ledger {
         }
     }
 
+    fn is_live(&self, voter: &Voter) -> bool {
+        !self.is_newcomer(voter) && !self.state.planner.get_silence(voter.id).has_reached(UNRESPONSIVE)
+    }
+
+    /// Lists the voters whose notice must wait, because those heard since it are not a quorum of the roster without
+    /// them. The wait ends when enough of the others have been heard or have become silent.
+    fn list_deferred_removals(&self) -> Vec<VoterId> {
+        let (mut leaving, mut base_size, mut heard_count) = (Vec::new(), 0, 0);
+        for voter in self.roster.voters.iter().filter(|_| self.genesis.is_v3()) {
+            let missed_block_count = self.state.planner.get_silence(voter.id).block_count;
+            let heard_height = self.state.height.saturating_sub(missed_block_count.into());
+            let is_heard =
+                self.is_live(voter) && heard_height >= self.state.extension.notice_height + STALE_BLOCK_COUNT;
+            match self.find_removal_reason(voter) {
+                Some(RemovalReason::Left | RemovalReason::Suspended) if !self.is_silent(voter) => {
+                    leaving.push(voter.id)
+                }
+                reason @ (None | Some(RemovalReason::Replaced)) => {
+                    base_size += 1;
+                    heard_count += usize::from(is_heard || reason.is_some());
+                }
+                Some(_) => {}
+            }
+        }
+        if heard_count < get_quorum(base_size).min(base_size) { leaving } else { Vec::new() }
+    }
+
     /// Returns the change for a checkpoint that starts now. It empties the roster only if every voter's account is
     /// closed and no account is waiting.
     pub(crate) fn plan_roster_change(&self) -> RosterChange {
         let voters = &self.roster.voters;
         let mut removed: BTreeMap<_, _> =
             voters.iter().filter_map(|voter| Some((voter.id, self.find_removal_reason(voter)?))).collect();
+        for id in self.list_deferred_removals() {
+            removed.remove(&id);
+        }
         let mut suspended: Vec<VoterId> = (removed.iter())
             .filter(|(_, reason)| matches!(reason, RemovalReason::Suspended | RemovalReason::Silent))
             .map(|(&id, _)| id)
@@ -157,19 +215,22 @@ impl Ledger {
             .partition(|&&account| voters.iter().any(|voter| voter.account == account));
         let base_size = continuing.len() + replacements.len();
         let min_size = usize::from(self.genesis.min_voters).min(base_size + suspended.len());
-        let (newcomers, live): (Vec<&Voter>, Vec<_>) = (continuing.iter())
-            .filter(|voter| !self.state.planner.get_silence(voter.id).has_reached(UNRESPONSIVE))
-            .partition(|voter| self.is_newcomer(voter));
-        let capacity = get_max_roster_size(live.len(), base_size).max(min_size).saturating_sub(base_size);
-        if removed.is_empty() && additions.len() > capacity && !newcomers.is_empty() {
+        let live_count = continuing.iter().filter(|voter| self.is_live(voter)).count();
+        let has_newcomers = (continuing.iter()).any(|voter| {
+            self.is_newcomer(voter) && !self.state.planner.get_silence(voter.id).has_reached(UNRESPONSIVE)
+        });
+        let capacity = get_max_roster_size(live_count, base_size).max(min_size).saturating_sub(base_size);
+        if removed.is_empty() && additions.len() > capacity && has_newcomers {
             // The newcomers' first events are about to allow a larger batch, which saves a checkpoint.
             return RosterChange::default();
         }
         additions.truncate(capacity);
 
         // Those heard most recently are the likeliest to return, so they are the ones that `min_voters` retains.
+        // Version 2 retains silent voters before those that gave notice.
         suspended.sort_by_key(|&id| {
-            (removed[&id] == RemovalReason::Suspended, self.state.planner.get_silence(id).duration_ms)
+            let is_last = !self.genesis.is_v3() && removed[&id] == RemovalReason::Suspended;
+            (is_last, self.state.planner.get_silence(id).duration_ms)
         });
         for id in suspended.iter().take(min_size.saturating_sub(base_size + additions.len())) {
             removed.remove(id);

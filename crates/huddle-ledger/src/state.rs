@@ -40,7 +40,10 @@ pub(crate) struct State {
 
 /// The version-3 state of a group. The default takes no bytes, and is the only value in a version-2 group.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct StateExtension {}
+pub(crate) struct StateExtension {
+    /// The height of the block that ordered the latest `Suspend` or `Leave` of a voter.
+    pub notice_height: Height,
+}
 
 impl State {
     /// Returns the bytes of a snapshot: the version-2 fields, and then `extension` unless it is the default.

@@ -67,7 +67,10 @@ pub struct Account {
 
 /// The version-3 state of an account. The default takes no bytes, and is the only value in a version-2 group.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AccountExtension {}
+pub struct AccountExtension {
+    /// Whether a ticket opened the account in a group whose ticket holders do not vote.
+    pub is_customer: bool,
+}
 
 /// The bit of an encoded [`Account::id`] that marks an extension.
 const EXTENSION_MARKER: u32 = 1 << 31;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, ArchivedAccount, DoubleDrawProof, EntryDigest, EntryTag, ForkProof, GroupId, Hash, Height, Operation,
-    PublicKey, SecretKey, Signature, SignedHeader, Verifier, codec,
+    PublicKey, SecretKey, Signature, SignedHeader, Verifier, VoterId, codec,
 };
 
 /// The number of an entry among its account's entries, from 0.
@@ -74,6 +74,8 @@ pub enum Item {
     BlockTicket(Box<DoubleDrawProof>),
     /// Returns an archived account to the active state, so that it can pay and be paid.
     Revive(Box<ArchivedAccount>),
+    /// The voters that the creator no longer hears. Reports by a majority within one block suspend a voter.
+    ReportSilence(Vec<VoterId>),
 }
 
 impl Item {

@@ -6,6 +6,7 @@ mod restarts;
 mod slow_disks;
 mod storage;
 mod submissions;
+mod suspension;
 
 use std::time::Duration;
 

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use huddle_bench::backend::Backend;
+use huddle_bench::backend::{Backend, NodeId};
+use huddle_bench::history::Payment;
 use huddle_bench::scenario::FaultKind;
 use huddle_engine::{Phase, SubmissionState};
 
@@ -12,6 +13,11 @@ use crate::TestGroup;
 fn an_hour_without_a_quorum_costs_no_memory_and_ordering_resumes() {
     let mut group = TestGroup::form(7, 0.2, 1);
     group.start_fault(FaultKind::Partition, 3600.0, 4..7);
+    // Each voter creates one event for its first pending transfer.
+    for payer in 0..7 {
+        let payment = Payment { payer: NodeId(payer), payee: NodeId((payer + 1) % 7), amount: 1 };
+        group.0.groups_mut()[0].submit_transfer(payment);
+    }
     group.run_for(60.0);
     let get_usage = |group: &TestGroup| {
         (group.get_engine(0).get_metrics().gauges["live_events"], group.get_counter(0, "gossip_sent_events"))
@@ -71,7 +77,7 @@ fn an_idle_group_suspends_a_departed_voter_which_returns_by_itself() {
     let mut group = TestGroup::form(7, 0.0, 1);
     group.run_for(40.0);
     group.start_fault(FaultKind::Disconnect, 60.0, [2]);
-    group.wait_until(45.0, |group| group.get_status(0).voter_count == 6);
+    group.wait_until(10.0, |group| group.get_status(0).voter_count == 6);
     group.wait_until(60.0, |group| group.get_status(0).voter_count == 7);
     group.assert_convergence();
 }

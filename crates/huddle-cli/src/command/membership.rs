@@ -146,7 +146,28 @@ fn is_participating(status: &Status) -> bool {
 pub async fn start_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
     let group = context.connect_group().await?;
     group.client.sleep().await?;
-    wait.report_status(&group, |status| status.phase == Phase::Asleep, "Asleep until `huddle wake`.").await
+    let is_asleep = |status: &Status| status.phase == Phase::Asleep;
+    match wait.run_with_timeout(group.client.wait_for_status(is_asleep)).await? {
+        Some(status) if status.voters.contains(&status.key) => {
+            wait.report_pending(&group, &status, &status, describe_retention(&status))
+        }
+        Some(status) => group.output.print_value(&status, "Asleep until `huddle wake`."),
+        None => wait.report_pending_status(&group).await,
+    }
+}
+
+/// Explains why a node that is asleep is still in the roster, and what its absence costs the group.
+fn describe_retention(status: &Status) -> String {
+    let cause = if status.voter_count <= status.settings.min_voters.into() {
+        format!("the roster is never reduced below {} voters", status.settings.min_voters)
+    } else {
+        "the group did not order its suspension in time".to_owned()
+    };
+    let effect = match status.voter_count - status.quorum {
+        0 => "No payment becomes final".to_owned(),
+        spare_count => format!("If {spare_count} more of the voters are absent, no payment becomes final"),
+    };
+    format!("Pending: this device is asleep but still a voter, because {cause}. {effect} until `huddle wake`.")
 }
 
 pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {

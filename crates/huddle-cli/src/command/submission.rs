@@ -24,7 +24,7 @@ pub struct WaitOptions {
 
 impl WaitOptions {
     /// Returns the output of `future`, or `None` at the timeout.
-    async fn run_with_timeout<T>(self, future: impl Future<Output = huddle_api::Result<T>>) -> Result<Option<T>> {
+    pub async fn run_with_timeout<T>(self, future: impl Future<Output = huddle_api::Result<T>>) -> Result<Option<T>> {
         if self.no_wait {
             return Ok(None);
         }
@@ -32,7 +32,7 @@ impl WaitOptions {
     }
 
     /// Prints `value`, which is still pending, with the cause that `status` shows.
-    fn report_pending(
+    pub fn report_pending(
         self,
         group: &GroupContext,
         value: &impl serde::Serialize,
@@ -54,6 +54,11 @@ impl WaitOptions {
         if let Some(status) = self.run_with_timeout(group.client.wait_for_status(is_complete)).await? {
             return group.output.print_value(&status, success_text);
         }
+        self.report_pending_status(group).await
+    }
+
+    /// Reports that a change of phase is not complete.
+    pub async fn report_pending_status(self, group: &GroupContext) -> Result<()> {
         let status = group.client.get_status().await?;
         let text = format!("Pending: the phase is \"{}\". Follow it with `huddle status`.", format_code(&status.phase));
         self.report_pending(group, &status, &status, text)

@@ -1,9 +1,9 @@
-//! Keeps a node that has left in service while the remaining members may need what only it holds.
+//! Keeps a node that has given notice in service while the remaining members may need what only it holds.
 
 use std::time::Duration;
 
 use huddle_catchup::Message;
-use huddle_types::{Instant, Item, RemovalReason, RosterChange};
+use huddle_types::{Instant, Item, RemovalReason, RosterChange, get_quorum};
 
 use super::Engine;
 use crate::Phase;
@@ -60,7 +60,7 @@ impl Engine {
     /// holds the events by certifying a checkpoint without this node, and the records by no longer asking.
     fn check_extension(&mut self) -> bool {
         let (roster, certified) = (self.ledger.roster(), self.store.get_certified_state());
-        if roster.voters.len() > MAX_SMALL_VOTER_COUNT {
+        if roster.voters.len() > MAX_SMALL_VOTER_COUNT && !self.is_handover_unconfirmed() {
             return false;
         }
         let is_confirmed =
@@ -71,11 +71,31 @@ impl Engine {
         !self.check_timer(if is_confirmed { deadline.min(fetch_deadline) } else { deadline })
     }
 
+    /// Returns whether this node's notice has ended the last epoch, and the next roster has yet to confirm that it
+    /// holds the events that decided it.
+    pub(super) fn is_handover_unconfirmed(&self) -> bool {
+        let Some(certified) = self.store.get_certified_state() else { return false };
+        let checkpoint = &certified.certificate.checkpoint;
+        checkpoint
+            .roster
+            .find_voter_by_key(&self.key)
+            .is_some_and(|voter| checkpoint.change.removed.contains_key(&voter.id))
+            && self.needs_handover(&checkpoint.change)
+    }
+
+    /// Returns whether the voters that gave notice may be the last holders of the events that certified `change`, which
+    /// led to the present roster.
+    fn needs_handover(&self, change: &RosterChange) -> bool {
+        let voter_count = self.ledger.roster().voters.len();
+        let continuing_count = voter_count.saturating_sub(change.added.len());
+        change.removed.values().any(|reason| matches!(reason, RemovalReason::Left | RemovalReason::Suspended))
+            && (voter_count <= MAX_SMALL_VOTER_COUNT
+                || continuing_count < get_quorum(continuing_count + change.removed.len()))
+    }
+
     /// Asks for the checkpoint that a voter removed by `change` waits for.
     pub(super) fn confirm_handover(&mut self, change: &RosterChange) {
-        if change.removed.values().any(|&reason| reason == RemovalReason::Left)
-            && self.ledger.roster().voters.len() <= MAX_SMALL_VOTER_COUNT
-        {
+        if self.needs_handover(change) {
             self.submit_item(Item::RequestCheckpoint);
         }
     }

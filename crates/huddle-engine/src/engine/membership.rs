@@ -314,6 +314,6 @@ impl Engine {
         // `min_voters` can keep a voter in the roster, and then the ledger needs no further block.
         let is_needed =
             self.creator.voter.is_some() && (self.order.needs_blocks || self.consensus.has_unordered_payload());
-        !self.recovery.is_ready || !(has_pending_entries || is_needed)
+        !self.recovery.is_ready || !(has_pending_entries || is_needed || self.is_handover_unconfirmed())
     }
 }

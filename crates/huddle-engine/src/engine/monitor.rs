@@ -1,5 +1,5 @@
-//! Notices a departure from an idle group. Each voter watches its successor in the roster, and wakes the group if that
-//! voter stops answering. The ledger then derives the suspension from the order, so no single voter's word counts.
+//! Notices departures. While the group orders, each voter reports the voters that it no longer hears. While it is idle,
+//! each voter pings its successor in the roster, and wakes the group with a report if that voter stops answering.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,15 +9,19 @@ use huddle_types::{Instant, Item, Medium, Roster, Voter, VoterId};
 
 use super::Engine;
 use crate::message::Message;
+use crate::silence::SilenceDetector;
 
-/// How long the successor may be silent before it is pinged.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(27);
+/// How long the successor may be silent before it is pinged: a base plus a term per voter, up to a maximum. The pings
+/// of a group then take about the same airtime at any size up to 30 voters.
+const BASE_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const SILENCE_TIMEOUT_PER_VOTER: Duration = Duration::from_millis(300);
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(13);
 /// Every other voter pings this much earlier. Its own monitor overhears that ping, and so needs to send none.
-const EARLY_PING_LEAD: Duration = Duration::from_secs(3);
+const EARLY_PING_LEAD: Duration = Duration::from_secs(1);
 /// Later pings are relayed, in case the successor is several hops away.
 const NEIGHBOR_PING_COUNT: u32 = 4;
-const PING_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_PING_COUNT: u32 = 14;
+const MIN_PING_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_PING_COUNT: u32 = 9;
 const NON_VOTER_TIMEOUT: Duration = Duration::from_secs(8);
 /// A joiner of a crowd sends about once in the time that the channel takes for this many bytes.
 const NON_VOTER_TIMEOUT_BYTES: f64 = 800_000.0;
@@ -35,6 +39,7 @@ pub(super) struct Monitor {
     ping_count: u32,
     silence_timeout: Duration,
     ping_buckets: PeerTable<TokenBucket>,
+    detector: SilenceDetector,
 }
 
 impl Monitor {
@@ -45,7 +50,9 @@ impl Monitor {
         self.heard_at = members.map(|member| (member, *self.heard_at.get(&member).unwrap_or(&added_at))).collect();
         let own_index = own_voter.and_then(|id| roster.find_index(id)).filter(|_| roster.voters.len() > 1);
         self.successor = own_index.map(|index| roster.voters[(index + 1) % roster.voters.len()]);
-        self.silence_timeout = SILENCE_TIMEOUT - EARLY_PING_LEAD * own_index.map_or(0, |index| index as u32 % 2);
+        let timeout = BASE_SILENCE_TIMEOUT + SILENCE_TIMEOUT_PER_VOTER * roster.voters.len() as u32;
+        self.silence_timeout =
+            timeout.min(MAX_SILENCE_TIMEOUT) - EARLY_PING_LEAD * own_index.map_or(0, |index| index as u32 % 2);
         (self.silent_since, self.ping_count) = (now, 0);
     }
 }
@@ -69,22 +76,36 @@ impl Engine {
         self.gossip.get_last_heard(voter.id).max(message_heard_at)
     }
 
+    /// Returns the report for the event that this voter is creating, if it has one.
+    pub(super) fn report_silence(&mut self) -> Option<Item> {
+        let get_last_heard =
+            |voter: &Voter| if voter.key == self.key { Some(self.now) } else { self.get_last_heard(voter) };
+        let last_heard =
+            Vec::from_iter(self.ledger.roster().voters.iter().map(|voter| (voter.id, get_last_heard(voter))));
+        let mut voters = self.monitor.detector.record_turn(self.now, &last_heard);
+        voters.retain(|&voter| self.ledger.accepts_silence_report(voter));
+        (!voters.is_empty()).then_some(Item::ReportSilence(voters))
+    }
+
     pub(super) fn monitor_successor(&mut self) {
-        let can_suspend = self.ledger.roster().voters.len() > self.ledger.genesis().min_voters.into();
-        let Some(successor) = self.monitor.successor.filter(|_| can_suspend) else { return };
+        let successor = self.monitor.successor.filter(|voter| self.ledger.accepts_silence_report(voter.id));
+        // A stalled group suspends nobody.
+        let Some(successor) = successor.filter(|_| !self.progress.is_stalled(self.now)) else { return };
+        let ping_interval = MIN_PING_INTERVAL.max(self.gossip.get_round_trip());
         if let Some(heard_at) = self.get_last_heard(&successor).filter(|&at| at > self.monitor.silent_since) {
             (self.monitor.silent_since, self.monitor.ping_count) = (heard_at, 0);
         }
         while self.check_timer(
-            self.monitor.silent_since + self.monitor.silence_timeout + PING_INTERVAL * self.monitor.ping_count,
+            self.monitor.silent_since + self.monitor.silence_timeout + ping_interval * self.monitor.ping_count,
         ) {
             if self.monitor.ping_count == MAX_PING_COUNT {
                 tracing::debug!(voter = ?successor.id, "waking the group because a voter does not answer");
-                self.submit_item(Item::RequestCheckpoint);
+                self.monitor.detector.mark_silent(self.now, successor.id);
+                self.submit_item(Item::ReportSilence(vec![successor.id]));
                 (self.monitor.silent_since, self.monitor.ping_count) = (self.now, 0);
             } else {
                 // After a pause of this process, the pings must still be spread over time.
-                let scheduled_silence = self.monitor.silence_timeout + PING_INTERVAL * self.monitor.ping_count;
+                let scheduled_silence = self.monitor.silence_timeout + ping_interval * self.monitor.ping_count;
                 self.monitor.silent_since = self.now.saturating_sub(scheduled_silence);
                 self.monitor.ping_count += 1;
                 let is_relayed = self.monitor.ping_count > NEIGHBOR_PING_COUNT || self.medium != Medium::Broadcast;

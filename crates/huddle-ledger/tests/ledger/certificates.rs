@@ -26,7 +26,7 @@ fn forge_certificate(group: &TestGroup, accounts: &[u32]) -> Certificate {
 fn roster_changes_after_the_block_that_orders_a_quorum_of_valid_signatures() {
     let mut group = create_funded_group(4);
     group.submit_operation(CAROL, Operation::Leave).unwrap();
-    group.run_block();
+    assert!((0..3).any(|_| group.run_block().snapshot.is_some()));
     let copied_signature = group.ledger.sign_checkpoint(&derive_key(FOUNDER)).unwrap();
     group.execute_event(group.sign_event(BOB, vec![copied_signature]));
     group.silent = [ALICE, BOB].into();

@@ -95,6 +95,49 @@ fn silence_suspends_after_four_seconds_and_eight_blocks() {
     }
 }
 
+fn report_silence(group: &mut TestGroup, reporters: &[u32], account: AccountId) {
+    let voter = group.ledger.get_membership(account).voter.unwrap();
+    for &reporter in reporters {
+        group.execute_event(group.sign_event(AccountId(reporter), vec![Item::ReportSilence(vec![voter; 2])]));
+    }
+}
+
+#[test]
+fn reports_by_a_majority_in_one_block_suspend_a_voter_that_the_block_lacks() {
+    let mut group = create_funded_group(6);
+    report_silence(&mut group, &[0, 1, 3, 4, 5], BOB);
+    group.run_block();
+    group.silent = [BOB].into();
+    for reporters in [[0, 1, 3, 3], [3, 4, 5, 5]] {
+        report_silence(&mut group, &reporters, BOB);
+        group.run_block();
+    }
+    assert!(!group.ledger.get_membership(BOB).is_retiring);
+    report_silence(&mut group, &[0, 1, 3, 4], BOB);
+    run_blocks(&mut group, 2);
+    assert_eq!(list_removals(&group), [(BOB, RemovalReason::Silent)]);
+}
+
+#[test]
+fn notice_never_leads_to_a_roster_whose_quorum_needs_a_departed_voter() {
+    for (voter_count, notice_count, operation) in
+        [(7, 1, Operation::Suspend), (7, 3, Operation::Suspend), (7, 1, Operation::Leave), (20, 14, Operation::Suspend)]
+    {
+        let mut group = create_funded_group(voter_count);
+        group.run_block();
+        for account in 3..3 + notice_count {
+            group.submit_operation(AccountId(account), operation.clone()).unwrap();
+        }
+        // The events that the departed voters left unordered fill two more blocks.
+        run_blocks(&mut group, 2);
+        group.silent = [ALICE, BOB].into();
+        group.run_until_idle();
+        let roster = group.ledger.roster();
+        assert!(roster.voters.iter().all(|voter| !group.silent.contains(&voter.account)), "{roster:?}");
+        assert_eq!((roster.voters.len(), list_removals(&group).len()), (4, voter_count as usize - 4));
+    }
+}
+
 #[test]
 fn one_leap_of_block_time_suspends_nobody() {
     let mut group = TestGroup::with_voters(create_genesis(0), 5);
