@@ -10,6 +10,7 @@ mod group_client;
 mod message;
 mod money;
 mod process;
+mod stall;
 mod stream;
 
 pub use client::Client;
@@ -19,4 +20,5 @@ pub use group_client::GroupClient;
 pub use message::*;
 pub use money::*;
 pub use process::{NodeLaunch, NodeProcess};
+pub use stall::*;
 pub use stream::UpdateStream;

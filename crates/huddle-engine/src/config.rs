@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use huddle_types::extension::vendor::VendorIdentity;
 use huddle_types::{Currency, Genesis, GroupId, GroupKey, Hash, Medium, Name, PublicKey, SecretKey, Verifier};
 use serde::{Deserialize, Serialize};
 
@@ -96,6 +97,14 @@ impl NewGroup {
         };
         genesis.check_limits().map_err(Error::for_parameter("settings"))?;
         Ok(Self { genesis, group_key: GroupKey(Hash::compute("huddle/group-key", &config.seed).0) })
+    }
+
+    /// Like [`Self::new`], for a stall of the vendor `identity` that replaces `previous_group`.
+    pub fn new_stall(config: &Config, identity: &VendorIdentity, previous_group: Option<GroupId>) -> Result<Self> {
+        let group = Self::new(config, GroupSettings::default())?;
+        let genesis = identity.sign_stall(group.genesis, previous_group);
+        genesis.check_limits().map_err(Error::for_parameter("vendor"))?;
+        Ok(Self { genesis, ..group })
     }
 
     /// Returns the id that the group will have.

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use huddle_store::Table;
-use huddle_types::{CertificateConflict, EventRef, ForkProof, GroupKey, Join, Position, PublicKey, RosterPin, VoterId};
+use huddle_types::{
+    CertificateConflict, EventRef, ForkProof, GroupKey, Join, KeySeed, Position, PublicKey, RosterPin, VoterId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Request;
@@ -18,6 +20,8 @@ pub(crate) const UNCLAIMED_ENTRIES: Table<[u8; 6], Position> = Table::new("engin
 /// By accused key.
 pub(crate) const FORK_PROOFS: Table<PublicKey, ForkProof> = Table::new("engine.fork_proofs");
 pub(crate) const CERTIFICATE_CONFLICT: Table<(), CertificateConflict> = Table::new("engine.certificate_conflict");
+/// Present on the devices of a vendor's staff.
+pub(crate) const VENDOR_SEED: Table<(), KeySeed> = Table::new("engine.vendor_seed");
 
 /// This node's relation to the group, as far as the ledger does not record it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,8 +5,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 
-use huddle_engine::{Engine, Notification, Phase, Request, Status, SubmissionId, SubmissionState, SubmissionView};
+use huddle_engine::{
+    Engine, Notification, Phase, PriceCodeView, Request, Status, SubmissionId, SubmissionState, SubmissionView,
+};
 use huddle_store::Commit;
+use huddle_types::extension::vendor::PaymentCode;
 use huddle_types::{GroupId, Instant, Invite};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -87,14 +90,27 @@ impl Group {
         self.wait_until(|engine| engine.get_acknowledgement(&id, &request)).await
     }
 
-    /// Signs a single-use invite, and adds the addresses at which the transport reaches the group.
+    /// Signs a single-use invite, and adds the addresses at which the transport reaches the group. In a vendor's
+    /// stall it admits staff, and holds the vendor's secret key.
     pub fn create_invite(&self) -> Result<Invite> {
-        Ok(self.add_invite_addresses(self.update(Engine::create_invite)?))
+        let mut invite = self.update(Engine::create_invite)?;
+        if let Some(secret) = &mut invite.secret {
+            secret.vendor_seed = self.read(|engine, _| engine.get_vendor_identity())?.map(|identity| identity.seed);
+        }
+        Ok(self.add_invite_addresses(invite))
     }
 
     /// Like [`Self::create_invite`], but the code is reusable and admits only holders of the issuer's tickets.
     pub fn create_stall_code(&self) -> Result<Invite> {
         Ok(self.add_invite_addresses(self.update(Engine::create_stall_code)?))
+    }
+
+    /// Returns the stall's code with a price of `amount`, and the reference by which to recognize its payment.
+    pub fn create_price_code(&self, amount: u64) -> Result<PriceCodeView> {
+        let price = self.update(|engine, _| engine.create_price(amount))?;
+        let reference = price.reference.to_string();
+        let code = PaymentCode { invite: self.create_stall_code()?, price: Some(price) };
+        Ok(PriceCodeView { code: code.to_string(), reference })
     }
 
     fn add_invite_addresses(&self, invite: Invite) -> Invite {

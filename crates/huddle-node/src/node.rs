@@ -1,5 +1,6 @@
 //! One device: its groups and the threads that drive them.
 
+mod stall;
 mod tickets;
 
 use std::collections::BTreeMap;
@@ -133,6 +134,9 @@ impl Node {
         if group.read(|engine, _| Ok(engine.get_phase()))? == Phase::Left {
             let admission = self.create_admission(invite)?;
             group.update(|engine, now| engine.rejoin(now, name, admission))?;
+        }
+        if let Some(seed) = invite.secret.as_ref().and_then(|secret| secret.vendor_seed) {
+            group.update(|engine, now| engine.save_vendor_seed(now, seed))?;
         }
         group.add_addresses(&invite.addresses)?;
         Ok(group)

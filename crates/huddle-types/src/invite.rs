@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::extension::{self, Extensible, define_extensible_encoding};
 use crate::text_form::define_text_form;
 use crate::{
     AccountId, BearerTicket, Certificate, Epoch, Genesis, GroupId, GroupKey, Hash, PublicKey, Roster, SecretKey,
@@ -72,18 +73,22 @@ pub struct InviteSecret {
     host: AccountId,
     seed: KeySeed,
     signature: Signature,
+    /// In a vendor's stall, the seed of the vendor's key, with which the invited staff can reopen the stall.
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub vendor_seed: Option<KeySeed>,
 }
 
 impl InviteSecret {
     /// Signs a new invite. `seed` must come from a cryptographic random number generator.
     pub fn issue(group: &GroupId, host: AccountId, host_key: &SecretKey, seed: KeySeed) -> Self {
         let digest = compute_grant_digest(group, &seed.to_secret_key().get_public_key());
-        Self { host, seed, signature: host_key.sign(&digest) }
+        Self { host, seed, signature: host_key.sign(&digest), vendor_seed: None }
     }
 }
 
 /// What a newcomer needs to find, decrypt and verify a group. `Display` and `FromStr` use `huddle-invite:...`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Invite {
     /// The group's parameters, which also give its id.
     pub genesis: Genesis,
@@ -97,6 +102,24 @@ pub struct Invite {
     pub addresses: Vec<std::net::SocketAddr>,
 }
 
+/// The marker is a secret together with a vendor proof in the genesis record.
+impl Extensible for Invite {
+    type Extension = Option<KeySeed>;
+
+    fn split_extension(&self) -> Option<(Self, Self::Extension)> {
+        self.secret.as_ref().filter(|_| self.has_marker()).map(|secret| (self.clone(), secret.vendor_seed))
+    }
+
+    fn has_marker(&self) -> bool {
+        self.secret.is_some() && self.genesis.extension.vendor.is_some()
+    }
+
+    fn join_extension(self, vendor_seed: Self::Extension) -> Self {
+        Self { secret: self.secret.map(|secret| InviteSecret { vendor_seed, ..secret }), ..self }
+    }
+}
+
+define_extensible_encoding!(Invite);
 define_text_form!(Invite, "invite");
 
 /// The right to open one account.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::text_form::define_text_form;
+use crate::text_form::{TextFormError, decode_text, define_text_form, encode_text};
 use crate::{
     Amount, Currency, Genesis, GroupId, Hash, Invite, KeySeed, Memo, Name, PublicKey, SecretKey, Signature, Verifier,
 };
@@ -100,15 +100,41 @@ impl VendorProof {
     }
 }
 
-/// A stall's code with the price of one order. `Display` and `FromStr` use `huddle-price:...`.
+/// What a customer scans: an invite or a stall's code, `huddle-invite:...`, or a stall's code with the price of one
+/// order, `huddle-price:...`. `Display` and `FromStr` use these text forms.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PaymentCode {
+    /// The group to join.
+    pub invite: Invite,
+    /// The order to pay for.
+    pub price: Option<Price>,
+}
+
+/// The price of one order.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PriceCode {
-    /// The stall's reusable code.
-    pub stall: Invite,
+pub struct Price {
     /// The amount to pay.
     pub amount: Amount,
-    /// The memo of the payment, by which the till that shows this code recognizes it.
+    /// The memo of the payment, by which the device that shows the code recognizes it.
     pub reference: Memo,
 }
 
-define_text_form!(PriceCode, "price");
+impl std::fmt::Display for PaymentCode {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match &self.price {
+            Some(price) => formatter.write_str(&encode_text("price", &(&self.invite, price))),
+            None => self.invite.fmt(formatter),
+        }
+    }
+}
+
+impl std::str::FromStr for PaymentCode {
+    type Err = TextFormError;
+
+    fn from_str(text: &str) -> Result<Self, TextFormError> {
+        match decode_text("price", text) {
+            Err(TextFormError::Prefix(_)) => Ok(Self { invite: text.parse()?, price: None }),
+            result => result.map(|(invite, price)| Self { invite, price: Some(price) }),
+        }
+    }
+}

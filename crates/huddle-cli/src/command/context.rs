@@ -70,6 +70,8 @@ fn select_group(GroupList { mut groups, unavailable }: GroupList, selector: Opti
         None if groups.iter().any(is_active) => groups.retain(is_active),
         None => {}
     }
+    let replaced: Vec<_> = groups.iter().filter_map(|status| status.stall.as_ref()?.previous_group).collect();
+    groups.retain(|status| !replaced.contains(&status.group_id));
     if groups.len() > 1 {
         let choices: Vec<_> =
             groups.iter().map(|status| format!("{:.8} ({})", status.group_id, status.settings.name)).collect();

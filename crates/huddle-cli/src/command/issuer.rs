@@ -17,7 +17,7 @@ const AMOUNT_COLUMN: &str = "amount";
 const TOTAL_LABELS: [&str; 9] =
     ["total", "totals", "grand total", "subtotal", "sum", "summe", "gesamt", "totaal", "totale"];
 
-/// Make an issuer key, and issue tickets and top-ups offline
+/// Make an issuer key, and issue tickets, vendor identities and top-ups offline
 #[derive(clap::Subcommand)]
 pub enum IssuerCommand {
     /// Generate the secret key that signs tickets and top-ups, and print its public key
@@ -36,6 +36,7 @@ pub enum IssuerCommand {
     #[command(after_help = "Examples:\n  huddle issuer ticket 50 --key issuer.key --qr\n  \
                             huddle issuer ticket --csv orders.csv --output tickets.csv --key issuer.key")]
     Ticket(IssueOptions),
+    Vendor(super::vendor::VendorCommand),
     /// Issue top-ups, each for one account in one group; a CSV file also needs the columns "group" and "account"
     #[command(after_help = "Examples:\n  huddle issuer top-up 20 --group GROUP_ID --account KEY --key issuer.key\n  \
                             huddle issuer top-up --csv cash.csv --output top-ups.csv --key issuer.key")]
@@ -84,6 +85,7 @@ impl IssuerCommand {
                 print_key(huddle_node::load_or_create_key(&key_file)?)
             }
             Self::ShowKey { key_file } => print_key(huddle_node::load_key(&key_file)?),
+            Self::Vendor(command) => command.run(context),
             Self::Ticket(options) => Issuer::new(context, options)?.issue_tickets(),
             Self::TopUp { account, options } => Issuer::new(context, options)?.issue_top_ups(account),
         }

@@ -12,9 +12,11 @@ mod payment;
 mod query;
 mod service;
 mod settle;
+mod stall;
 mod statement;
 mod submission;
 mod ticket;
+mod vendor;
 mod verify;
 
 use std::process::ExitCode;
@@ -62,6 +64,8 @@ enum Command {
     AppointHost(membership::AppointHostCommand),
     Deposit(payment::DepositCommand),
     Pay(payment::PayCommand),
+    #[command(subcommand)]
+    Stall(stall::StallCommand),
     Buy(ticket::BuyCommand),
     #[command(subcommand)]
     Ticket(ticket::TicketCommand),
@@ -160,6 +164,7 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::Sleep(wait) => membership::start_sleep(context, wait).await,
         Command::Wake(wait) => membership::end_sleep(context, wait).await,
         Command::Leave(wait) => membership::leave_group(context, wait).await,
+        Command::Stall(command) => command.run(context).await,
         Command::Buy(command) => command.run(context).await,
         Command::Ticket(command) => command.run(context).await,
         Command::TopUp(command) => command.run(context).await,

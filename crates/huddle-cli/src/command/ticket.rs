@@ -6,7 +6,8 @@ use anyhow::{Context as _, Result};
 use huddle_api::{Client, GroupSubmission, NewTicket, StallPayment, TopUpRedemption};
 use huddle_engine::TicketView;
 use huddle_ledger::{Proof, verify_proof_file};
-use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, Invite};
+use huddle_types::extension::vendor::PaymentCode;
+use huddle_types::{Currency, DirectVerifier, DoubleDrawProof};
 
 use super::context::{Context, GroupContext};
 use super::files::{read_file, read_secret_argument};
@@ -111,9 +112,9 @@ async fn block_ticket(context: &Context, file: &Path, timeout: TimeoutOption) ->
     after_help = "Example:\n  huddle ticket add huddle-ticket:...\n  huddle buy huddle-invite:... 4.50 --memo Tacos"
 )]
 pub struct BuyCommand {
-    /// The code from `huddle invite --stall`
-    code: Invite,
-    /// The amount in major units, which goes to the stall's founder
+    /// The code from `huddle invite --stall` or `huddle stall price`
+    code: PaymentCode,
+    /// The amount in major units, which must equal the price of a price code
     #[arg(allow_negative_numbers = true)]
     amount: String,
     /// A short text that every member can read
@@ -128,13 +129,14 @@ pub struct BuyCommand {
 
 impl BuyCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (client, genesis) = (context.connect_node()?, &self.code.genesis);
+        let (client, genesis) = (context.connect_node()?, &self.code.invite.genesis);
         let amount =
             genesis.currency.parse_amount(&self.amount).map_err(|error| build_error("invalid_amount", error))?;
         let build_payment =
             |id| StallPayment { id, code: self.code.to_string(), amount, name: self.name, reference: self.memo };
         let accepted = self.submit.send_with_id(async |id| client.pay_stall(&build_payment(id)).await).await?;
-        let description = format!("{} to \"{}\"", genesis.currency.format_money(amount), genesis.name);
+        let kind = if genesis.extension.vendor.is_some() { "verified" } else { "unverified" };
+        let description = format!("{} to the {kind} stall \"{}\"", genesis.currency.format_money(amount), genesis.name);
         report_submission(context, &client, &self.submit, accepted, &description).await
     }
 }

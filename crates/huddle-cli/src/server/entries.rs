@@ -20,6 +20,12 @@ pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new().routes(routes!(read_entries)).routes(routes!(stream_updates)).routes(routes!(get_log_head))
 }
 
+pub fn build_page_query(order: Order, cursor: Option<u64>, limit: Option<usize>) -> PageQuery {
+    let is_descending = order == Order::Descending;
+    let cursor = cursor.unwrap_or(if is_descending { u64::MAX } else { 0 });
+    PageQuery { cursor, limit: limit.unwrap_or(DEFAULT_PAGE_LIMIT), is_descending }
+}
+
 /// Read a page of final entries
 #[utoipa::path(get, path = "/v1/groups/{group_id}/entries", tag = "log", params(GroupPath, EntryQuery),
     responses((status = OK, body = EntryPage)))]
@@ -27,9 +33,7 @@ async fn read_entries(
     SelectedGroup(group): SelectedGroup,
     Query(query): Query<EntryQuery>,
 ) -> ApiResult<Json<EntryPage>> {
-    let is_descending = query.order == Order::Descending;
-    let cursor = query.cursor.unwrap_or(if is_descending { u64::MAX } else { 0 });
-    let page_query = PageQuery { cursor, limit: query.limit.unwrap_or(DEFAULT_PAGE_LIMIT), is_descending };
+    let page_query = build_page_query(query.order, query.cursor, query.limit);
     Ok(Json(group.read(|engine, _| match query.scope {
         Scope::Own => engine.read_history(page_query),
         Scope::All => engine.read_log(page_query),

@@ -115,7 +115,7 @@ impl Export {
         };
         match (entry.kind, entry.result) {
             (EntryKind::Funded, _) => get_own_amount(&entry.account),
-            (EntryKind::Transfer, EntryResult::Applied) => {
+            (EntryKind::Transfer | EntryKind::RefundFunded, EntryResult::Applied) => {
                 get_own_amount(&entry.counterparty) - get_own_amount(&entry.account)
             }
             _ => 0,

@@ -11,6 +11,7 @@ mod extract;
 mod groups;
 mod loopback;
 mod metrics;
+mod stalls;
 mod statements;
 mod submissions;
 mod tickets;
@@ -44,6 +45,7 @@ fn build_routes() -> OpenApiRouter<Node> {
         .merge(entries::build_routes())
         .merge(export::build_routes())
         .merge(statements::build_routes())
+        .merge(stalls::build_routes())
         .merge(tickets::build_routes())
         .merge(metrics::build_routes())
         .merge(wallet::build_routes())

@@ -2,13 +2,12 @@
 
 use axum::extract::State;
 use huddle_api::{GroupSubmission, InviteView, NewTicket, StallPayment, TicketBlock, TopUpRedemption};
-use huddle_engine::{Request, TicketView};
+use huddle_engine::{Request, TicketView, resolve_payment_code};
 use huddle_node::Node;
 use huddle_types::{DoubleDrawProof, TopUp};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::device::parse_invite;
 use super::error::{ApiError, ApiResult};
 use super::extract::{GroupPath, Json, SelectedGroup};
 
@@ -50,8 +49,9 @@ async fn create_stall_code(SelectedGroup(group): SelectedGroup) -> ApiResult<Jso
 #[utoipa::path(post, path = "/v1/stall-payments", tag = "tickets", request_body = StallPayment,
     responses((status = OK, body = GroupSubmission)))]
 async fn pay_stall(State(node): State<Node>, Json(payment): Json<StallPayment>) -> ApiResult<Json<GroupSubmission>> {
-    let code = parse_invite(&payment.code)?;
-    let submission = node.pay_stall(&code, &payment.name, payment.id, payment.amount, payment.reference)?;
+    let (code, reference) =
+        resolve_payment_code(&payment.code, payment.amount, payment.reference).map_err(huddle_node::Error::from)?;
+    let submission = node.pay_stall(&code, &payment.name, payment.id, payment.amount, reference)?;
     Ok(Json(GroupSubmission { group_id: code.genesis.compute_group_id(), submission }))
 }
 

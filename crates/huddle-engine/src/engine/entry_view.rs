@@ -4,7 +4,7 @@ use huddle_store::Result as StoreResult;
 use huddle_types::{AccountId, Amount, LogRecord, Operation, Position, Purpose, RecordBody, RemovalReason};
 
 use super::Engine;
-use crate::{AccountLabel, EntryKind, EntryResult, EntryView, SubmissionId};
+use crate::{AccountLabel, EntryKind, EntryResult, EntryView, SubmissionId, format_order_number};
 
 fn get_removal_code(reason: RemovalReason) -> &'static str {
     match reason {
@@ -80,13 +80,22 @@ impl Engine {
             counterparty: counterparty.map(|id| self.get_account_label(id)).transpose()?,
             amount,
             reference: reference.to_owned(),
-            order_number: record.is_sale(self.ledger.genesis()).then(|| format!("{:03}", position % 1000)),
+            order_number: self.find_sale_position(position, record).map(format_order_number),
             refunded_position: if let Purpose::Refund(position) = purpose { Some(position) } else { None },
             request_position: if let Purpose::Request(position) = purpose { Some(position) } else { None },
             result: if rejection.is_some() { EntryResult::Rejected } else { EntryResult::Applied },
             reason: reason.map(str::to_owned),
             submission_id,
         })
+    }
+
+    /// Returns the position of the sale that `record`, at `position`, is or refunds.
+    fn find_sale_position(&self, position: Position, record: &LogRecord) -> Option<Position> {
+        let takings = self.ledger.genesis().get_takings_account()?;
+        match (get_purpose(record), record.as_entry()?.account) {
+            (Purpose::Refund(sale), sender) => (sender == takings || self.ledger.is_host(sender)).then_some(sale),
+            _ => record.is_sale(self.ledger.genesis()).then_some(position),
+        }
     }
 
     /// Returns the counterparty, amount and reference of `operation`.

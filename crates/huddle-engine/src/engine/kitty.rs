@@ -1,5 +1,8 @@
 //! Payment requests, split expenses and refunds.
 
+#[path = "stall.rs"]
+mod stall;
+
 use huddle_ledger::split_expense;
 use huddle_types::{AccountId, Amount, Memo, Operation, Position, Share};
 

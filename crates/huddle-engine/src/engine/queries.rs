@@ -40,6 +40,7 @@ impl Engine {
             group_id: self.get_group_id(),
             key: self.key,
             settings: self.ledger.genesis().into(),
+            stall: crate::StallView::from_genesis(self.ledger.genesis()),
             phase: self.lifecycle.phase,
             fault: self.fault.clone(),
             is_current: self.is_current(),

@@ -159,7 +159,8 @@ fn build_member_view(ledger: &Ledger, account: &Account) -> MemberView {
         AccountStatus::Expelled(_) => MemberState::Expelled,
     };
     let (name, is_host) = (account.name.as_str().to_owned(), ledger.is_host(account.id));
-    MemberView { id: account.id.0, key: account.key, name, state, is_host, balance: account.balance }
+    let has_dissolve_vote = ledger.has_dissolve_vote(account.id);
+    MemberView { id: account.id.0, key: account.key, name, state, is_host, has_dissolve_vote, balance: account.balance }
 }
 
 impl Engine {

@@ -36,7 +36,7 @@ impl From<PrepareError> for Unprepared {
     }
 }
 
-fn check_amount(amount: Amount) -> Result<()> {
+pub(super) fn check_amount(amount: Amount) -> Result<()> {
     if (1..=MAX_AMOUNT).contains(&amount) {
         return Ok(());
     }

@@ -100,7 +100,7 @@ pub struct EntryView {
     pub amount: Option<u64>,
     /// The payer's text; may be empty.
     pub reference: String,
-    /// Of an applied payment to a stall, the last three digits of `position`, which both sides show.
+    /// Of an applied payment to a stall and of its refunds, the last three digits of the payment's position.
     pub order_number: Option<String>,
     /// The position of the payment that this transfer refunds.
     pub refunded_position: Option<u64>,

@@ -2,10 +2,12 @@
 
 mod entry;
 mod money;
+mod stall;
 mod status;
 
 pub use entry::*;
 pub use money::*;
+pub use stall::*;
 pub use status::*;
 
 /// A change that the host may want to pass on to its clients.

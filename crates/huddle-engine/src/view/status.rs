@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use huddle_types::{GroupId, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupSettings, LogHead};
+use crate::{GroupSettings, LogHead, StallView};
 
 /// What this node is doing in the group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +61,8 @@ pub struct Status {
     pub key: PublicKey,
     /// The genesis settings.
     pub settings: GroupSettings,
+    /// Present if the group's issuer is not its founder.
+    pub stall: Option<StallView>,
     /// What this node is doing.
     pub phase: Phase,
     /// Set when `phase` is `halted`.
@@ -140,6 +142,8 @@ pub struct MemberView {
     pub state: MemberState,
     /// Whether the account may issue invites.
     pub is_host: bool,
+    /// Whether the account's vote to dissolve the group counts. A vote lapses when its account leaves the roster.
+    pub has_dissolve_vote: bool,
     /// Final balance in minor units.
     pub balance: i64,
 }

@@ -1,0 +1,99 @@
+//! The commands with which a vendor runs a stall.
+
+use anyhow::Result;
+use huddle_api::{NewPrice, NewStall, Order, SalesQuery};
+use huddle_engine::{EntryResult, EntryView, PageQuery, Status};
+
+use super::context::Context;
+use super::files::read_secret_argument;
+use super::format::{format_label, format_table};
+use super::membership::render_qr_code;
+use crate::spreadsheet::format_time;
+
+/// Run a stall under a vendor identity from the operator
+#[derive(clap::Subcommand)]
+pub enum StallCommand {
+    /// Open a stall with this device as its till
+    #[command(after_help = "Examples:\n  huddle stall open huddle-vendor:...\n  huddle stall open - < vendor.txt")]
+    Open {
+        /// The vendor identity, or - to read it from standard input, where other local users cannot see it
+        vendor: String,
+    },
+    /// Replace the stall with a new one on this staff device, after its till is lost; settlement pays the vendor for both
+    #[command(after_help = "Example:\n  huddle stall reopen")]
+    Reopen,
+    /// Print the stall's code with the price of one order
+    #[command(after_help = "Example:\n  huddle stall price 4.50 --qr")]
+    Price {
+        /// The price in major units
+        #[arg(allow_negative_numbers = true)]
+        amount: String,
+        /// Also draw the code as a QR code
+        #[arg(long)]
+        qr: bool,
+    },
+    /// List the stall's sales and refunds, newest first
+    #[command(after_help = "Example:\n  huddle stall sales --before 500 --limit 100")]
+    Sales {
+        /// The largest number of entries to list
+        #[arg(long, default_value_t = 20, value_name = "COUNT")]
+        #[arg(value_parser = clap::value_parser!(u16).range(1..=PageQuery::MAX_LIMIT as i64))]
+        limit: u16,
+        /// List the entries below this position
+        #[arg(long, value_name = "POSITION")]
+        before: Option<u64>,
+    },
+}
+
+impl StallCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Open { vendor } => {
+                let stall = NewStall { vendor: read_secret_argument(vendor)? };
+                report_opening(context, &context.connect_node()?.open_stall(&stall).await?)
+            }
+            Self::Reopen => report_opening(context, &context.connect_group().await?.client.reopen_stall().await?),
+            Self::Price { amount, qr } => {
+                let group = context.connect_group().await?;
+                let view = group.client.create_price_code(NewPrice { amount: group.parse_amount(&amount)? }).await?;
+                let image = if qr { render_qr_code(&view.code)? } else { String::new() };
+                context.output.print_value(&view, image + &view.code)
+            }
+            Self::Sales { limit, before } => list_sales(context, limit.into(), before).await,
+        }
+    }
+}
+
+fn report_opening(context: &Context, status: &Status) -> Result<()> {
+    let (name, id) = (&status.settings.name, status.group_id);
+    let text = format!("\"{name}\" is open with id {id}. Show its code with `huddle invite --stall --qr`.");
+    context.output.print_value(status, text)
+}
+
+async fn list_sales(context: &Context, limit: usize, cursor: Option<u64>) -> Result<()> {
+    let group = context.connect_group().await?;
+    let page = group.client.read_sales(SalesQuery { order: Order::Descending, cursor, limit: Some(limit) }).await?;
+    let build_row = |entry: &EntryView| {
+        let amount = i128::from(entry.amount.unwrap_or_default());
+        let (kind, customer, amount) = match (entry.refunded_position, entry.result) {
+            (None, _) => ("sale", &entry.account, amount),
+            (Some(_), EntryResult::Applied) => ("refund", &entry.counterparty, -amount),
+            (Some(_), EntryResult::Rejected) => ("rejected refund", &entry.counterparty, 0),
+        };
+        [
+            entry.position.to_string(),
+            entry.order_number.clone().unwrap_or_default(),
+            format_time(entry.unix_time_ms),
+            kind.to_owned(),
+            customer.as_ref().map(format_label).unwrap_or_default(),
+            group.currency.format_money(amount),
+            entry.reference.clone(),
+        ]
+    };
+    let header = ["POSITION", "ORDER", "TIME", "KIND", "CUSTOMER", "AMOUNT", "MEMO"];
+    let mut text = format_table(&header, page.entries.iter().map(build_row));
+    if page.entries.len() == limit {
+        text += &format!("\nFor older entries, pass --before {}.", page.next_cursor);
+    }
+    context.output.print_value(&page, text)
+}

@@ -1,0 +1,66 @@
+//! Routes with which a vendor runs a stall, and a customer previews its code.
+
+use axum::extract::State;
+use huddle_api::{NewPrice, NewStall, SalesQuery, ScannedCode};
+use huddle_engine::{CodePreview, EntryPage, PriceCodeView, Status};
+use huddle_node::Node;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::entries::build_page_query;
+use super::error::{ApiError, ApiResult};
+use super::extract::{GroupPath, Json, Query, SelectedGroup};
+
+pub fn build_routes() -> OpenApiRouter<Node> {
+    OpenApiRouter::new()
+        .routes(routes!(open_stall))
+        .routes(routes!(reopen_stall))
+        .routes(routes!(create_price_code))
+        .routes(routes!(read_sales))
+        .routes(routes!(preview_code))
+}
+
+/// Open a stall under an operator-signed vendor identity
+///
+/// If this device is already the till of an open stall of that vendor, this returns it.
+#[utoipa::path(post, path = "/v1/stalls", tag = "stalls", request_body = NewStall,
+    responses((status = OK, body = Status)))]
+async fn open_stall(State(node): State<Node>, Json(request): Json<NewStall>) -> ApiResult<Json<Status>> {
+    Ok(Json(node.open_stall(&request.vendor.parse().map_err(ApiError::from_invalid_argument)?)?.get_status()?))
+}
+
+/// Open a stall that replaces this one, as one of its staff
+///
+/// It needs no quorum. Settlement pays both stalls to the vendor. Repeating the request returns the same stall.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/reopen", tag = "stalls", params(GroupPath),
+    responses((status = OK, body = Status)))]
+async fn reopen_stall(State(node): State<Node>, SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Status>> {
+    Ok(Json(node.reopen_stall(&group)?.get_status()?))
+}
+
+/// Get the stall's code with the price of one order, as a host
+#[utoipa::path(post, path = "/v1/groups/{group_id}/price-codes", tag = "stalls", params(GroupPath),
+    request_body = NewPrice, responses((status = OK, body = PriceCodeView)))]
+async fn create_price_code(
+    SelectedGroup(group): SelectedGroup,
+    Json(price): Json<NewPrice>,
+) -> ApiResult<Json<PriceCodeView>> {
+    Ok(Json(group.create_price_code(price.amount)?))
+}
+
+/// Read a page of the stall's sales and their refunds
+#[utoipa::path(get, path = "/v1/groups/{group_id}/sales", tag = "stalls", params(GroupPath, SalesQuery),
+    responses((status = OK, body = EntryPage)))]
+async fn read_sales(
+    SelectedGroup(group): SelectedGroup,
+    Query(query): Query<SalesQuery>,
+) -> ApiResult<Json<EntryPage>> {
+    Ok(Json(group.read(|engine, _| engine.read_sales(build_page_query(query.order, query.cursor, query.limit)))?))
+}
+
+/// Describe an invite, a stall's code or a price code, without joining
+#[utoipa::path(post, path = "/v1/code-preview", tag = "stalls", request_body = ScannedCode,
+    responses((status = OK, body = CodePreview)))]
+async fn preview_code(State(node): State<Node>, Json(request): Json<ScannedCode>) -> ApiResult<Json<CodePreview>> {
+    Ok(Json(node.preview_code(&request.code)?))
+}

@@ -1,0 +1,94 @@
+//! Stalls, and the codes that their customers scan.
+
+use huddle_types::extension::vendor::PaymentCode;
+use huddle_types::{Genesis, GroupId, Invite, Position, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, GroupSettings, Result};
+
+/// Who runs a group whose issuer is not its founder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct StallView {
+    /// The founder's key. Its account receives the sales.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub till: PublicKey,
+    /// The key to which settlement pays the takings, if the issuer signed a vendor identity with the group's name.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub vendor: Option<PublicKey>,
+    /// The stall that this one replaces.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub previous_group: Option<GroupId>,
+}
+
+impl StallView {
+    /// Describes `genesis`, which passed [`Genesis::check_limits`], if it is a stall's.
+    pub fn from_genesis(genesis: &Genesis) -> Option<Self> {
+        let proof = genesis.extension.vendor.as_ref();
+        genesis.get_takings_account().map(|_| Self {
+            till: genesis.founder,
+            vendor: proof.map(|proof| proof.key),
+            previous_group: proof.and_then(|proof| proof.previous_group),
+        })
+    }
+}
+
+/// A stall's code with the price of one order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct PriceCodeView {
+    /// The text for the customer, `huddle-price:...`.
+    pub code: String,
+    /// The order is paid once a sale has this `reference` and the price as its `amount`.
+    pub reference: String,
+}
+
+/// What to show before the user accepts an invite or pays a stall.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct CodePreview {
+    /// The group's id.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub group_id: GroupId,
+    /// The group's name, currency and limits.
+    pub settings: GroupSettings,
+    /// Whether the code is reusable and admits only ticket holders.
+    pub is_stall_code: bool,
+    /// Whether the issuer of one of this device's tickets signed the group's name. Anyone can be an issuer, so a
+    /// signature by another proves nothing.
+    pub is_verified: bool,
+    /// The amount that a price code asks for, in minor units.
+    pub price: Option<u64>,
+    /// The value left on the tickets that the group accepts, plus this device's spendable balance there.
+    pub spendable: u64,
+}
+
+/// Returns the order number of the sale at `position`.
+pub fn format_order_number(position: Position) -> String {
+    format!("{:03}", position % 1000)
+}
+
+/// Parses an invite, a stall's code or a price code, and verifies its vendor proof.
+pub fn parse_payment_code(text: &str) -> Result<PaymentCode> {
+    let code = text.parse::<PaymentCode>().map_err(|error| Error::InvalidInvite(error.to_string()))?;
+    code.invite.genesis.check_limits().map_err(|error| Error::InvalidInvite(error.to_string()))?;
+    Ok(code)
+}
+
+/// Returns the stall and the memo for a payment of `amount` with the stall's code or price code `text`. With a price
+/// code, `amount` must be its price and `reference` must be empty.
+pub fn resolve_payment_code(text: &str, amount: u64, reference: String) -> Result<(Invite, String)> {
+    let PaymentCode { invite, price } = parse_payment_code(text)?;
+    match price {
+        None => Ok((invite, reference)),
+        Some(price) if price.amount != amount => {
+            let expected = invite.genesis.currency.format_money(price.amount);
+            Err(Error::for_parameter("amount")(format!("the price code asks for {expected}")))
+        }
+        Some(_) if !reference.is_empty() => Err(Error::for_parameter("reference")("a price code sets its own")),
+        Some(price) => Ok((invite, price.reference.to_string())),
+    }
+}

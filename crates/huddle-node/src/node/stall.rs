@@ -1,0 +1,77 @@
+//! Opens stalls, and previews their codes.
+
+use huddle_engine::{CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Phase, parse_payment_code};
+use huddle_types::extension::vendor::VendorIdentity;
+use huddle_types::{GroupId, PublicKey};
+
+use super::Node;
+use crate::error::Result;
+use crate::group::Group;
+
+impl Node {
+    /// Opens a stall under the operator-signed `identity`, with this device as its till. If this device is already the
+    /// till of an open stall of that vendor, this returns it.
+    pub fn open_stall(&self, identity: &VendorIdentity) -> Result<Group> {
+        let is_own = |(_, till): &(GroupId, PublicKey)| *till == self.get_public_key();
+        match self.list_open_stalls(identity).into_iter().find(is_own) {
+            Some((group_id, _)) => self.get_group(group_id),
+            None => self.found_stall(identity, None),
+        }
+    }
+
+    /// Opens a stall that replaces `group`, of whose staff this device is, with this device as its till. It needs no
+    /// quorum in `group`, and settlement pays both to the vendor. If a stall on this device already replaces `group`,
+    /// this returns it.
+    pub fn reopen_stall(&self, group: &Group) -> Result<Group> {
+        let identity = group.read(|engine, _| {
+            engine.get_vendor_identity()?.ok_or(EngineError::PermissionDenied { role: "vendor's staff" })
+        })?;
+        match self.find_replacement(group.get_id()) {
+            Some(replacement) => Ok(replacement),
+            None => self.found_stall(&identity, Some(group.get_id())),
+        }
+    }
+
+    /// Describes an invite, a stall's code or a price code, without joining.
+    pub fn preview_code(&self, text: &str) -> Result<CodePreview> {
+        let code = parse_payment_code(text)?;
+        let (genesis, mut tickets) = (&code.invite.genesis, self.list_tickets());
+        let group_id = genesis.compute_group_id();
+        tickets.retain(|held| genesis.accepts_ticket(&held.bearer.ticket));
+        let balance = self.get_group(group_id).and_then(|group| group.read(|engine, _| Ok(engine.get_balance())));
+        let spendable = balance.map_or(0, |balance| balance.spendable);
+        Ok(CodePreview {
+            group_id,
+            settings: genesis.into(),
+            is_stall_code: code.invite.secret.is_none(),
+            is_verified: genesis.extension.vendor.is_some() && !tickets.is_empty(),
+            price: code.price.map(|price| price.amount),
+            spendable: tickets.iter().map(HeldTicket::get_remaining_value).fold(spendable, u64::saturating_add),
+        })
+    }
+
+    /// Returns the id and the till of each stall of `identity` that has neither ended nor been replaced.
+    fn list_open_stalls(&self, identity: &VendorIdentity) -> Vec<(GroupId, PublicKey)> {
+        let statuses = self.list_groups().into_iter().filter_map(|group| group.get_status().ok());
+        statuses
+            .filter(|status| !matches!(status.phase, Phase::Left | Phase::Expelled | Phase::Dissolved | Phase::Halted))
+            .filter_map(|status| Some((status.group_id, status.stall?)))
+            .filter(|(id, stall)| stall.vendor == Some(identity.get_key()) && self.find_replacement(*id).is_none())
+            .map(|(id, stall)| (id, stall.till))
+            .collect()
+    }
+
+    fn find_replacement(&self, group_id: GroupId) -> Option<Group> {
+        let get_previous_group = |group: &Group| group.get_status().ok()?.stall?.previous_group;
+        self.list_groups().into_iter().find(|group| get_previous_group(group) == Some(group_id))
+    }
+
+    fn found_stall(&self, identity: &VendorIdentity, previous_group: Option<GroupId>) -> Result<Group> {
+        let config = self.device.runtime.create_engine_config();
+        let new_group = NewGroup::new_stall(&config, identity, previous_group)?;
+        self.add_group(new_group.get_group_id(), config, |config, store, now| {
+            let mut engine = Engine::create(config, store, new_group, now)?;
+            engine.save_vendor_seed(now, identity.seed).map(|()| engine)
+        })
+    }
+}
