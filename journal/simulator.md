@@ -36,3 +36,12 @@ account opened just before its own on a ledger that lacked that account.
 
 A profile of 80 members at b235ca1 has no cheap gain. The allocator takes 12%, BLAKE3 6%, and no function of the engine more
 than 4%. Signatures are already verified once for all nodes, and the driver and the radio do not appear among the top 45 symbols.
+At 879a761 the profile is as flat. The kernel spends up to 12% zeroing pages, but 30 s of `peak.toml` took 51 core-seconds by
+default, 48 with mimalloc's purging off and 53 without huge pages (one run each), so the allocator keeps its defaults.
+
+## Contention
+
+A first model froze each backoff counter during a transmission, as the original DCF does. The model now counts a transmission as
+one slot, as EDCA and Bianchi's analysis do. That can be checked against closed forms, for broadcasts and for the retried uplink,
+and it reduces a station's state to the index of its next slot, so a step costs a heap operation and not a pass over all stations.
+The uplink keeps `bitrate_bps`, which is pessimistic: real stations reach an access point faster than it broadcasts.

@@ -21,6 +21,7 @@ use huddle_bench::process::ProcessBackend;
 use huddle_bench::scenario::{Override, Scenario};
 use huddle_bench::sim::Simulation;
 use huddle_bench::site::{ShardOptions, merge_results, run_shard};
+use huddle_bench::suite::SuiteOptions;
 use tracing_subscriber::EnvFilter;
 
 /// With the system allocator, a simulation spends a sixth of its time allocating.
@@ -53,6 +54,8 @@ enum Command {
         #[arg(long)]
         threads: Option<NonZeroUsize>,
     },
+    /// Runs several scenarios on several seeds, and prints a table of their worst figures
+    Suite(SuiteOptions),
     /// Checks the history of an earlier run
     Check {
         /// Path of a history.jsonl
@@ -96,6 +99,9 @@ struct RunOptions {
     /// Replaces a value of the scenario, as in radio.loss=0.3 or fault.0.count=5; repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
+    /// Also fails if the run misses a limit, does not converge, or has a roster of which a third is dishonest
+    #[arg(long = "strict")]
+    is_strict: bool,
 }
 
 impl RunOptions {
@@ -115,7 +121,8 @@ impl RunOptions {
         self.output_directory.join("report.json")
     }
 
-    fn run_scenario(&self, scenario: &Scenario, backend: impl Backend) -> Result<Findings> {
+    /// Returns whether the run passes.
+    fn run_scenario(&self, scenario: &Scenario, backend: impl Backend) -> Result<bool> {
         let history =
             File::create(self.output_directory.join("history.jsonl")).context("cannot create history.jsonl")?;
         let mut driver = Driver::new(scenario, backend);
@@ -131,9 +138,9 @@ impl RunOptions {
             false
         })?;
         let report = driver.finish_run()?;
-        fs::write(self.get_report_path(), format!("{:#}\n", report.to_json())).context("cannot write report.json")?;
+        report.write_file(&self.get_report_path())?;
         println!("{report}");
-        Ok(report.findings)
+        Ok(report.is_passing(self.is_strict))
     }
 }
 
@@ -167,7 +174,7 @@ fn merge_site(paths: &[PathBuf], report_path: &Path, baseline_path: Option<PathB
 }
 
 fn run_command(command: Command) -> Result<ExitCode> {
-    let findings = match command {
+    let is_passing = match command {
         Command::Run { options, huddle } => {
             let scenario = options.prepare_run()?;
             let program = huddle.unwrap_or(std::env::current_exe()?.with_file_name("huddle"));
@@ -179,14 +186,15 @@ fn run_command(command: Command) -> Result<ExitCode> {
             let default_count = std::thread::available_parallelism()?.get().min(useful_count);
             options.run_scenario(&scenario, Simulation::new(&scenario, threads.map_or(default_count, usize::from))?)?
         }
-        Command::Check { history } => check_history(&history)?,
+        Command::Suite(options) => options.run_suite()?,
+        Command::Check { history } => check_history(&history)?.violations.is_empty(),
         Command::Campaign(options) => return options.run_campaign().map(report_campaign),
         Command::MergeCampaigns { results } => return merge_campaigns(&results).map(report_campaign),
         Command::Shard(options) => return run_shard(*options).map(|()| ExitCode::SUCCESS),
         Command::Merge { paths, report_path, baseline_path } => return merge_site(&paths, &report_path, baseline_path),
         Command::DishonestNode(node) => return node.run_daemon().map(|()| ExitCode::SUCCESS),
     };
-    Ok(if findings.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if is_passing { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn main() -> ExitCode {

@@ -1,8 +1,10 @@
 //! `report.json`, its limits and its printed summary.
 
 use std::collections::BTreeMap;
-use std::fmt;
+use std::path::Path;
+use std::{fmt, fs};
 
+use anyhow::{Context, Result};
 use huddle_engine::Metrics;
 use huddle_radio::RadioStatistics;
 use serde::{Deserialize, Serialize};
@@ -10,6 +12,9 @@ use serde_json::Value;
 
 use crate::analysis::{Distribution, Findings, TransferCounts, Violation};
 use crate::backend::ResourceUsage;
+
+/// The figures that a simulation does not measure.
+const PROCESS_ONLY_KEYS: [&str; 2] = ["rss_bytes_max", "cpu_cores_mean"];
 
 /// The result of a run. `Display` prints a summary that ends with the main figures.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +30,8 @@ pub struct Report {
     pub is_converged: bool,
     /// From the start of the run until all initial members vote.
     pub formation_ms: f64,
+    /// From the end of load until the groups converge, or until `drain_s` has passed.
+    pub drain_ms: f64,
     /// The busy fraction of the channel during load; for `unicast`, of the busiest device's uplink.
     pub airtime_ratio: f64,
     /// The radio's traffic during load.
@@ -47,8 +54,18 @@ pub struct MissedLimit {
     pub key: String,
     /// The largest acceptable value.
     pub limit: f64,
-    /// The measured value, or `None` if the report has no such figure.
+    /// The measured value, or `None` if the report has no such figure, or no sample of it.
     pub value: Option<f64>,
+}
+
+impl fmt::Display for MissedLimit {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { key, limit, value } = self;
+        match value {
+            Some(value) => write!(formatter, "missed limit: {key} is {value}, above {limit}"),
+            None => write!(formatter, "unchecked limit: this report has no figure {key}"),
+        }
+    }
 }
 
 /// The radio's traffic during load.
@@ -113,17 +130,44 @@ impl Report {
         json
     }
 
+    /// Writes [`Self::to_json`] to `path`.
+    pub fn write_file(&self, path: &Path) -> Result<()> {
+        fs::write(path, format!("{:#}\n", self.to_json())).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Returns whether no promise was violated and, if `is_strict`, [`Self::list_failures`] is empty.
+    pub fn is_passing(&self, is_strict: bool) -> bool {
+        if is_strict { self.list_failures().is_empty() } else { self.findings.violations.is_empty() }
+    }
+
     /// Returns whether no promise was violated and every group converged.
     pub fn is_clean(&self) -> bool {
         self.findings.violations.is_empty() && self.is_converged
     }
 
-    pub(crate) fn list_missed_limits(&self, limits: &BTreeMap<String, f64>) -> Vec<MissedLimit> {
+    /// Returns the figure at the dotted path `key`, unless there is none or it is a percentile of no samples.
+    pub fn find_figure(&self, key: &str) -> Option<f64> {
         let json = self.to_json();
-        let entries = limits.iter().map(|(key, &limit)| {
-            let value = key.split('.').fold(&json, |parent, segment| &parent[segment]).as_f64();
-            MissedLimit { key: key.clone(), limit, value }
-        });
+        let (parent, figure) = key.split('.').fold((&json, &json), |(_, parent), segment| (parent, &parent[segment]));
+        figure.as_f64().filter(|_| parent["count"] != 0 || key.ends_with("count"))
+    }
+
+    /// Lists the reasons why the scenario does not hold. A limit on a figure that this backend does not measure is none.
+    pub fn list_failures(&self) -> Vec<String> {
+        let conditions = [
+            (!self.findings.violations.is_empty(), "a promise was violated"),
+            (!self.is_converged, "the run did not converge"),
+            (self.findings.is_fault_bound_exceeded, "a third or more of some roster was dishonest"),
+        ];
+        let failures = conditions.into_iter().filter(|&(is_met, _)| is_met).map(|(_, message)| message.to_owned());
+        let is_unmeasured = |missed: &MissedLimit| missed.value.is_none() && PROCESS_ONLY_KEYS.contains(&&*missed.key);
+        let missed_limits = self.missed_limits.iter().filter(|missed| !is_unmeasured(missed));
+        failures.chain(missed_limits.map(MissedLimit::to_string)).collect()
+    }
+
+    pub(crate) fn list_missed_limits(&self, limits: &BTreeMap<String, f64>) -> Vec<MissedLimit> {
+        let entries =
+            limits.iter().map(|(key, &limit)| MissedLimit { key: key.clone(), limit, value: self.find_figure(key) });
         entries.filter(|entry| entry.value.is_none_or(|value| value > entry.limit)).collect()
     }
 }
@@ -137,11 +181,8 @@ impl fmt::Display for Report {
         for note in &self.resources.notes {
             writeln!(formatter, "note: {note}")?;
         }
-        for MissedLimit { key, limit, value } in &self.missed_limits {
-            match value {
-                Some(value) => writeln!(formatter, "missed limit: {key} is {value}, above {limit}")?,
-                None => writeln!(formatter, "unchecked limit: this report has no figure {key}")?,
-            }
+        for missed_limit in &self.missed_limits {
+            writeln!(formatter, "{missed_limit}")?;
         }
         let ResourceUsage { rss_bytes_max, disk_bytes_max, cpu_cores_mean, backend, .. } = &self.resources;
         write!(formatter, "resources: disk_bytes_max={disk_bytes_max}")?;

@@ -58,6 +58,8 @@ fn generated_scenarios_replay_from_their_files_and_end_healed() {
             );
         }
     }
+    let large_count = scenarios.iter().filter(|scenario| scenario.group.members >= 30).count();
+    assert!((1150..1350).contains(&large_count), "{large_count} of 5000 scenarios have 30 members or more");
     let attacks = scenarios.iter().flat_map(|scenario| &scenario.byzantine);
     assert_eq!(
         BTreeSet::from_iter(attacks.map(|attack| attack.behavior as u8)).len(),
@@ -71,9 +73,18 @@ fn a_member_resumes_in_an_idle_group_with_one_broken_chain() {
 }
 
 #[test]
-fn a_permanent_loss_of_the_quorum_counts_as_a_stall() {
-    let text = "name = 'stall'\nduration_s = 2\ndrain_s = 5\ngroup.members = 4\nfault = [{at_s = 1, count = 2}]";
-    assert_eq!(run_trial(&Scenario::parse(text, &[]).unwrap()).failures[0].kind, FailureKind::Stall);
+fn a_run_is_slow_if_it_converges_late_and_stuck_if_it_never_does() {
+    let cases = [
+        ("fault = [{at_s = 1, kind = 'pause', count = 2, duration_s = 60}]", None),
+        ("fault = [{at_s = 1, kind = 'pause', count = 2, duration_s = 100}]", Some(FailureKind::Slow)),
+        ("fault = [{at_s = 1, count = 2}]", Some(FailureKind::Stuck)),
+        ("radio.loss = 1", Some(FailureKind::Stuck)),
+    ];
+    for (setting, expected) in cases {
+        let text = format!("name = 'test'\nduration_s = 2\ndrain_s = 200\ngroup.members = 4\n{setting}");
+        let summary = run_trial(&Scenario::parse(&text, &[]).unwrap());
+        assert_eq!(summary.failures.first().map(|failure| failure.kind), expected, "{setting}: {summary}");
+    }
 }
 
 #[test]
@@ -84,7 +95,10 @@ fn merged_results_equal_one_campaign_and_may_not_overlap() {
         command.current_dir(&directory).args(arguments.split(' ')).output().unwrap()
     };
     let whole = run_command("campaign --members 1 --seeds 0..4 --output whole");
-    assert!(String::from_utf8_lossy(&whole.stdout).ends_with("runs=4 violations=0 stalls=0 errors=0\n"), "{whole:?}");
+    assert!(
+        String::from_utf8_lossy(&whole.stdout).ends_with("runs=4 violations=0 stuck=0 slow=0 errors=0\n"),
+        "{whole:?}"
+    );
     run_command("campaign --members 1 --seeds 0..1 --output first");
     run_command("campaign --members 1 --seeds 1..4 --output second --threads 1");
     assert_eq!(run_command("merge-campaigns second/campaign.json first/campaign.json").stdout, whole.stdout);

@@ -66,7 +66,7 @@ impl Trial {
     }
 }
 
-fn parse_seed_range(text: &str) -> Result<Range<u64>> {
+pub(crate) fn parse_seed_range(text: &str) -> Result<Range<u64>> {
     let (start, end) = text.split_once("..").context("expected START..END")?;
     let range = start.parse()?..end.parse()?;
     ensure!(!range.is_empty(), "END must be above START");

@@ -15,8 +15,8 @@ use rand::{RngExt, SeedableRng};
 use crate::scenario::{Behavior, Byzantine, Churn, Fault, FaultKind, Group, Load, LoadPhase, Scenario, Scheduler};
 
 /// Member counts and their weights. The cost of a run grows faster than the square of its member count.
-const MEMBER_COUNTS: [(RangeInclusive<usize>, u32); 6] =
-    [(1..=3, 80), (4..=7, 620), (8..=13, 240), (14..=24, 48), (25..=45, 9), (46..=80, 3)];
+const MEMBER_COUNTS: [(RangeInclusive<usize>, u32); 5] =
+    [(1..=3, 60), (4..=7, 440), (8..=13, 180), (14..=29, 70), (30..=80, 250)];
 /// The faults from which any number of members recover with their voter ids.
 const TRANSIENT_KINDS: [FaultKind; 8] = [
     FaultKind::Sleep,
@@ -30,8 +30,8 @@ const TRANSIENT_KINDS: [FaultKind; 8] = [
 ];
 /// The load continues for at least this long after the last fault has ended.
 const HEALED_S: f64 = 1.0;
-const DRAIN_S: f64 = 90.0;
-const FORMATION_TIMEOUT_S: f64 = 180.0;
+/// A run that has not formed, or has not converged, after this long is stuck.
+const STUCK_TIMEOUT_S: f64 = 900.0;
 
 /// Returns the scenario of `seed`, with `member_count` members or else a random number of them.
 pub fn generate_scenario(seed: u64, member_count: Option<usize>) -> Scenario {
@@ -50,8 +50,8 @@ pub fn generate_scenario(seed: u64, member_count: Option<usize>) -> Scenario {
         name: format!("campaign-{seed}"),
         seed,
         duration_s,
-        drain_s: DRAIN_S,
-        formation_timeout_s: FORMATION_TIMEOUT_S,
+        drain_s: STUCK_TIMEOUT_S,
+        formation_timeout_s: STUCK_TIMEOUT_S,
         group: generator.generate_group(),
         radio,
         load: generator.generate_load(),

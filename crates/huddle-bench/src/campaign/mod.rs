@@ -11,17 +11,24 @@ use serde::Serialize;
 
 pub use self::generator::generate_scenario;
 pub use self::summary::{Failure, FailureKind, Summary};
+use crate::driver::FormationError;
 use crate::report::Report;
 use crate::scenario::Scenario;
 use crate::sim::create_driver;
+
+/// A run that takes longer to form is slow.
+const MAX_FORMATION_MS: f64 = 180_000.0;
+/// A run that takes longer to converge after its load is slow.
+const MAX_DRAIN_MS: f64 = 90_000.0;
 
 /// Simulates `scenario` on the calling thread, and returns the summary of that one run.
 pub fn run_trial(scenario: &Scenario) -> Summary {
     let seed = scenario.seed;
     let result = catch_unwind(|| simulate_scenario(scenario)).unwrap_or_else(|_| Err(anyhow!("the harness panicked")));
-    let mut summary = result.unwrap_or_else(|error| Summary {
-        failures: vec![Failure { kind: FailureKind::Error, seed, message: format!("{error:#}") }],
-        ..Summary::default()
+    let mut summary = result.unwrap_or_else(|error| {
+        let is_timeout = |error: &FormationError| error.elapsed.as_secs_f64() >= scenario.formation_timeout_s;
+        let kind = if error.downcast_ref().is_some_and(is_timeout) { FailureKind::Stuck } else { FailureKind::Error };
+        Summary { failures: vec![Failure { kind, seed, message: format!("{error:#}") }], ..Summary::default() }
     });
     summary.seeds.push(seed..seed + 1);
     summary
@@ -34,10 +41,7 @@ fn simulate_scenario(scenario: &Scenario) -> Result<Summary> {
     summary.failures.extend(find_failure(&report));
     summary.add_count("virtual_time_s", driver.get_time().0 / 1_000_000);
     summary.add_count("formation_ms", report.formation_ms as u64);
-    summary.add_count(
-        "drain_ms",
-        (driver.get_time().0 / 1000).saturating_sub((report.formation_ms + scenario.duration_s * 1000.0) as u64),
-    );
+    summary.add_count("drain_ms", report.drain_ms as u64);
     summary.add_count(format!("members.up_to_{:03}", scenario.group.members.next_power_of_two()), 1);
     summary.add_count(format_name("medium", scenario.radio.medium), 1);
     summary.add_count("scheduler", scenario.scheduler.is_some().into());
@@ -86,7 +90,9 @@ fn find_failure(report: &Report) -> Option<Failure> {
         (FailureKind::Violation, format!("{:?} on {}: {}", violation.promise, violation.node, violation.message))
     } else if !report.is_converged || findings.transfers.pending > 0 {
         let notes = report.resources.notes.join("; ");
-        (FailureKind::Stall, format!("{} transfers are pending; {notes}", findings.transfers.pending))
+        (FailureKind::Stuck, format!("{} transfers are pending; {notes}", findings.transfers.pending))
+    } else if report.formation_ms > MAX_FORMATION_MS || report.drain_ms > MAX_DRAIN_MS {
+        (FailureKind::Slow, format!("formation_ms={:.0} drain_ms={:.0}", report.formation_ms, report.drain_ms))
     } else {
         return None;
     };

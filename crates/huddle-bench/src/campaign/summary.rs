@@ -13,8 +13,10 @@ use serde::{Deserialize, Serialize};
 pub enum FailureKind {
     /// A promise was violated.
     Violation,
-    /// The group did not converge after the heal, or a transfer stayed pending.
-    Stall,
+    /// The group did not form or converge within the scenario's timeouts, or a transfer stayed pending.
+    Stuck,
+    /// The group took over 180 s to form, or converged over 90 s after its load.
+    Slow,
     /// The run could not be completed or judged.
     Error,
 }
@@ -86,11 +88,12 @@ impl fmt::Display for Summary {
         let count_failures = |kind| self.failures.iter().filter(|failure| failure.kind == kind).count();
         write!(
             formatter,
-            "counts:{}\ncampaign: runs={} violations={} stalls={} errors={}",
+            "counts:{}\ncampaign: runs={} violations={} stuck={} slow={} errors={}",
             String::from_iter(counts),
             self.count_runs(),
             count_failures(FailureKind::Violation),
-            count_failures(FailureKind::Stall),
+            count_failures(FailureKind::Stuck),
+            count_failures(FailureKind::Slow),
             count_failures(FailureKind::Error)
         )
     }

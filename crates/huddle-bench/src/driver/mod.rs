@@ -33,6 +33,16 @@ const STEP: Duration = Duration::from_millis(50);
 /// The longest wait for the next answer during the final audit.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A group did not form within `formation_timeout_s`, or one of its members crashed first.
+#[derive(Debug, thiserror::Error)]
+#[error("group {index} has not formed after {elapsed:?}: {member_states}")]
+pub struct FormationError {
+    index: usize,
+    /// The time since the start of the run.
+    pub elapsed: Duration,
+    member_states: String,
+}
+
 /// Runs groups on a backend.
 ///
 /// [`run_scenario`](Self::run_scenario) does a whole run. A scripted test calls [`form_groups`](Self::form_groups),
@@ -114,7 +124,7 @@ impl<B: Backend> Driver<B> {
         })?;
         for (index, group) in self.groups.iter_mut().enumerate() {
             let elapsed = self.now - Instant(0);
-            ensure!(group.is_formed(), "group {index} has not formed after {elapsed:?}: {}", group.describe_members());
+            ensure!(group.is_formed(), FormationError { index, elapsed, member_states: group.describe_members() });
             group.start_load();
         }
         self.load_start = self.now;
@@ -143,10 +153,12 @@ impl<B: Backend> Driver<B> {
     /// Stops the load, waits up to `drain_s` for the groups to converge, audits their logs, and reports.
     pub fn finish_run(&mut self) -> Result<Report> {
         let radio_at_load_end = self.backend.get_radio_statistics();
+        let load_end = self.now;
         self.groups.iter_mut().for_each(Group::stop_load);
         self.run_step()?;
         let drain_timeout = Duration::from_secs_f64(self.scenario.drain_s);
         let is_converged = self.run_until(drain_timeout, |driver| driver.groups.iter().all(Group::is_converged))?;
+        let drain_ms = (self.now - load_end).as_secs_f64() * 1000.0;
 
         self.groups.iter_mut().for_each(Group::start_audit);
         self.run_until(Duration::MAX, |driver| {
@@ -164,6 +176,7 @@ impl<B: Backend> Driver<B> {
             findings: Findings::from_groups(&Vec::from_iter(self.groups.iter().map(Group::analysis))),
             is_converged,
             formation_ms: self.load_start.0 as f64 / 1000.0,
+            drain_ms,
             airtime_ratio: radio_at_load_end.compute_airtime_ratio(&self.radio_at_load_start),
             radio: RadioFigures::from_interval(&self.radio_at_load_start, &radio_at_load_end),
             resources,

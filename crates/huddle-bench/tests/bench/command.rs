@@ -67,6 +67,42 @@ fn a_missed_limit_is_printed_and_does_not_change_the_exit_status() {
 }
 
 #[test]
+fn strict_fails_on_a_missed_limit_or_no_convergence_and_not_on_a_figure_that_only_processes_have() {
+    let cases: [(&[&str], i32); 5] = [
+        (&["limits.latency_ms.p99=5000", "limits.rss_bytes_max=1"], 0),
+        (&["limits.latency_ms.p99=1"], 1),
+        (&["limits.latency.p99=5000"], 1),
+        (&["limits.recovery_ms.max=5000"], 1),
+        (&["fault=[{at_s=1,count=3}]", "drain_s=5"], 1),
+    ];
+    for (overrides, expected) in cases {
+        for command in ["sim", "suite"] {
+            let arguments = [command, "test.toml", "--output", "output", "--strict"];
+            let output = run_command(&create_directory(), &arguments, overrides);
+            assert_eq!(output.status.code(), Some(expected), "{command} {overrides:?}: {output:?}");
+        }
+    }
+}
+
+#[test]
+fn suite_prints_the_worst_figure_of_each_variant() {
+    let directory = create_directory();
+    let arguments =
+        "suite test.toml --output output --seeds 4..6 --variant radio.latency_ms=10 --variant radio.latency_ms=900";
+    let output = run_command(&directory, &Vec::from_iter(arguments.split(' ')), &["limits.latency_ms.p99=1500"]);
+    assert!(output.status.success(), "{output:?}");
+    let read_p99 = |seed: u64| {
+        let text = read_output_file(&directory, &format!("test radio.latency_ms=900-{seed}/report.json"));
+        serde_json::from_str::<Report>(&text).unwrap().findings.latency_ms.p99
+    };
+    let table = String::from_utf8(output.stdout).unwrap();
+    let rows = Vec::from_iter(table.lines().skip(2));
+    assert!(rows[0].ends_with("| 2 of 2 |") && !rows[0].contains('*'), "{table}");
+    let expected = format!("| **{:.0}** |", read_p99(4).max(read_p99(5)));
+    assert!(rows[1].ends_with("| 0 of 2 |") && rows[1].contains(&expected), "{table}");
+}
+
+#[test]
 fn check_accepts_a_recorded_history_and_refuses_an_altered_one() {
     let directory = create_directory();
     assert!(run_command(&directory, &["sim", "test.toml", "--output", "output"], &[]).status.success());
