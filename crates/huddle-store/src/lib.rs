@@ -6,6 +6,7 @@
 mod checkpoint;
 mod commit;
 mod container;
+mod counter;
 mod database;
 mod epochs;
 mod error;
@@ -22,6 +23,7 @@ mod wal;
 
 pub use checkpoint::{CertifiedState, CheckpointState};
 pub use commit::Commit;
+pub use counter::{CounterOrder, MAX_COUNTER_BYTES};
 pub use epochs::EpochRun;
 pub use error::{Result, StoreError};
 pub use journal::JournalReader;

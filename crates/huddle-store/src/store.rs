@@ -12,11 +12,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Checkpoints;
+use crate::counter::Counter;
 use crate::database::Database;
 use crate::epochs::Epochs;
 use crate::journal::Journal;
 use crate::log::Log;
-use crate::{Commit, Direction, Key, MemoryDisk, Result, StoreError, Table};
+use crate::{Commit, CounterOrder, Direction, Key, MAX_COUNTER_BYTES, MemoryDisk, Result, StoreError, Table};
 
 const OWNER: Table<(), Owner> = Table::new("store.owner");
 
@@ -45,24 +46,30 @@ pub struct Store {
     pub(crate) log: Log,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) epochs: Epochs,
+    counter: Option<Counter>,
+}
+
+/// Opens and locks `path`, or creates an empty file that only its owner can read.
+fn open_locked_file(path: &Path) -> Result<Arc<dyn StorageBackend>> {
+    let mut options = File::options();
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    let file = options.read(true).write(true).create(true).truncate(false).open(path)?;
+    file.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => StoreError::Locked,
+        TryLockError::Error(error) => error.into(),
+    })?;
+    // Syncing a new file does not make its directory entry durable.
+    #[cfg(unix)]
+    File::open(path.with_file_name("."))?.sync_all()?;
+    Ok(Arc::new(FileBackend::new(file)))
 }
 
 impl Store {
     /// Opens and locks the store at `path`, or creates an empty one that only its owner can read. It verifies the
     /// checksum of every page.
     pub fn open_file(path: &Path) -> Result<Self> {
-        let mut options = File::options();
-        #[cfg(unix)]
-        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-        let file = options.read(true).write(true).create(true).truncate(false).open(path)?;
-        file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => StoreError::Locked,
-            TryLockError::Error(error) => error.into(),
-        })?;
-        // Syncing a new file does not make its directory entry durable.
-        #[cfg(unix)]
-        File::open(path.with_file_name("."))?.sync_all()?;
-        Self::open_disk(Arc::new(FileBackend::new(file)))
+        Self::open_disk(open_locked_file(path)?)
     }
 
     /// Opens the store on `disk`, or creates an empty one. A store that had `disk` open can no longer change it.
@@ -78,8 +85,35 @@ impl Store {
             log: Log::load(&database)?,
             checkpoints: Checkpoints::load(&database)?,
             epochs: Epochs::load(&database)?,
+            counter: None,
             database,
         })
+    }
+
+    /// Adds the rollback counter at `path`, which is locked, and created if necessary. Keep it out of the store's
+    /// backups. Without a counter, the engine treats the store as a restored one each time it is opened.
+    pub fn with_counter_file(mut self, path: &Path) -> Result<Self> {
+        self.counter = Some(Counter::open(open_locked_file(path)?, true)?);
+        Ok(self)
+    }
+
+    /// Like [`Self::with_counter_file`], with the counter on `disk`.
+    pub fn with_counter_disk(mut self, disk: &MemoryDisk) -> Result<Self> {
+        self.counter = Some(Counter::open(disk.open_connection(), false)?);
+        Ok(self)
+    }
+
+    /// Returns the value that the counter had when it was opened.
+    pub fn get_initial_counter(&self) -> Option<&[u8]> {
+        self.counter.as_ref()?.initial_value.as_deref()
+    }
+
+    /// Makes the next commit write `value`, of at most [`MAX_COUNTER_BYTES`], to the counter. No commit may be running.
+    pub fn set_counter(&mut self, value: Vec<u8>, order: CounterOrder) {
+        assert!(value.len() <= MAX_COUNTER_BYTES, "the counter's value has {} bytes", value.len());
+        if let Some(counter) = &mut self.counter {
+            counter.unwritten = Some((value, order));
+        }
     }
 
     /// Assigns an empty store to the member with the account key `key` in the group of `genesis`.
@@ -106,12 +140,16 @@ impl Store {
     /// read and written while another thread runs the result.
     pub fn start_commit(&mut self) -> Result<Option<Commit>> {
         self.journal.flush_events(&mut self.database);
-        self.database.start_commit()
+        let Some(counter) = &mut self.counter else { return self.database.start_commit() };
+        // Its caller has seen an earlier failure, or sees it from the database. The counter's write is repeated.
+        let _ = counter.finish_commit();
+        Ok(counter.join_commit(self.database.start_commit()?))
     }
 
     /// Returns the result of the last commit, after running it or waiting for it if necessary.
     pub fn finish_commit(&mut self) -> Result<()> {
-        self.database.finish_commit()
+        let counter_result = self.counter.as_mut().map_or(Ok(()), Counter::finish_commit);
+        self.database.finish_commit().and(counter_result)
     }
 
     /// Returns whether [`Self::commit`] has anything to write.

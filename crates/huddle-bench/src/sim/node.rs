@@ -55,6 +55,8 @@ struct Process {
 pub(super) struct Node {
     pub spec: NodeSpec,
     pub disk: MemoryDisk,
+    /// Holds the rollback counter, which neither a wipe nor a restore of `disk` affects.
+    pub counter_disk: MemoryDisk,
     pub disk_bytes_max: u64,
     pub radio_actions: Vec<(Instant, RadioAction)>,
     pub observations: Vec<Observation>,
@@ -78,6 +80,7 @@ impl Node {
         Self {
             spec,
             disk: MemoryDisk::new(),
+            counter_disk: MemoryDisk::new(),
             disk_bytes_max: 0,
             radio_actions: Vec::new(),
             observations: Vec::new(),
@@ -220,7 +223,7 @@ impl Node {
             Command::Kill { is_power_loss } => self.kill_process(is_power_loss),
             Command::Remove => {
                 self.kill_process(true);
-                self.disk = MemoryDisk::new();
+                (self.disk, self.counter_disk) = Default::default();
                 self.radio_actions.push((self.now, RadioAction::Remove));
             }
             Command::Pause => {
@@ -263,7 +266,7 @@ impl Node {
         if !matches!(command, Command::Restart) {
             self.disk = MemoryDisk::new();
         }
-        let store = Store::open_memory(&self.disk)?;
+        let store = Store::open_memory(&self.disk)?.with_counter_disk(&self.counter_disk)?;
         Ok(match command {
             Command::Create(settings) => {
                 let group = NewGroup::new(&config, *settings)?;
@@ -276,10 +279,8 @@ impl Node {
 
     /// Detaches the disk first, so that no destructor can write to it.
     fn kill_process(&mut self, is_power_loss: bool) {
-        if is_power_loss {
-            self.disk.cut_power()
-        } else {
-            self.disk.detach_store()
+        for disk in [&self.disk, &self.counter_disk] {
+            if is_power_loss { disk.cut_power() } else { disk.detach_store() }
         }
         for (id, request) in self.process.take().into_iter().flat_map(|process| process.open_submissions) {
             self.report_failure(Command::Submit(id, request), "unreachable");

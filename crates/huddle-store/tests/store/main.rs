@@ -1,5 +1,6 @@
 //! Tests of the store through its public interface.
 
+mod counter;
 mod durability;
 mod epochs;
 mod journal;

@@ -1,0 +1,102 @@
+//! The rollback counter: one small value in a file that is kept apart from the store, and out of backups.
+
+use std::sync::Arc;
+
+use huddle_types::{Hash, codec};
+use redb::StorageBackend;
+use serde_bytes::Bytes;
+
+use crate::container::sync_disk;
+use crate::layout::read_padded;
+use crate::{Commit, Result, StoreError};
+
+/// Writes alternate between two slots, so that a torn one leaves the previous value intact.
+const SLOT_BYTES: usize = 12 * 1024;
+/// The longest value of a counter.
+pub const MAX_COUNTER_BYTES: usize = SLOT_BYTES - 64;
+
+/// When a counter's value is written, relative to the commit that it belongs to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CounterOrder {
+    /// Once the commit is durable.
+    AfterStore,
+    /// At the same time, so that both syncs take as long as one. A crash can leave either of them undone.
+    Concurrent,
+}
+
+pub(crate) struct Counter {
+    disk: Arc<dyn StorageBackend>,
+    /// Whether a sync of `disk` waits for a device.
+    is_blocking: bool,
+    /// The number of durable writes.
+    write_count: u64,
+    /// The value at opening.
+    pub initial_value: Option<Vec<u8>>,
+    /// The value that no commit has made durable yet.
+    pub unwritten: Option<(Vec<u8>, CounterOrder)>,
+    running: Option<Commit>,
+}
+
+fn compute_checksum(write_count: u64, value: &[u8]) -> [u8; 16] {
+    Hash::compute("huddle/counter", &(write_count, Bytes::new(value))).truncate()
+}
+
+fn decode_slot(mut slot: &[u8]) -> Option<(u64, Vec<u8>)> {
+    let (checksum, write_count, value): ([u8; 16], u64, &Bytes) = codec::decode_prefix(&mut slot).ok()?;
+    (checksum == compute_checksum(write_count, value)).then(|| (write_count, value.to_vec()))
+}
+
+impl Counter {
+    pub fn open(disk: Arc<dyn StorageBackend>, is_blocking: bool) -> Result<Self> {
+        let (mut slots, length) = (vec![0; 2 * SLOT_BYTES], disk.len()?);
+        read_padded(&*disk, length, 0, &mut slots)?;
+        if length < slots.len() as u64 {
+            // Later writes then allocate no space, and their syncs write no metadata.
+            disk.write(length, &slots[length as usize..])?;
+        }
+        let (write_count, initial_value) = slots.chunks(SLOT_BYTES).filter_map(decode_slot).max().unzip();
+        // A killed process may have left that value in the page cache only.
+        sync_disk(&*disk)?;
+        let write_count = write_count.unwrap_or(0);
+        Ok(Self { disk, is_blocking, write_count, initial_value, unwritten: None, running: None })
+    }
+
+    /// Returns `store_commit` together with the write of the unwritten value.
+    pub fn join_commit(&mut self, store_commit: Option<Commit>) -> Option<Commit> {
+        let Some((value, order)) = &self.unwritten else { return store_commit };
+        let (disk, order, is_blocking, write_count) =
+            (self.disk.clone(), *order, self.is_blocking, self.write_count + 1);
+        let slot = codec::encode(&(compute_checksum(write_count, value), write_count, Bytes::new(value)));
+        let write_counter = move || {
+            let result = disk.write(write_count % 2 * SLOT_BYTES as u64, &slot).and_then(|()| disk.sync_data());
+            // `DiskFull` would tell the caller that the store's commit did not happen.
+            result.map_err(|error| StoreError::Io(format!("cannot write the rollback counter: {error}")))
+        };
+        let write_store = move || store_commit.map_or(Ok(()), |commit| commit.run());
+        self.running = Some(Commit::new(move || match order {
+            CounterOrder::AfterStore => write_store().and_then(|()| write_counter()),
+            CounterOrder::Concurrent if is_blocking => std::thread::scope(|scope| {
+                let counter_thread = std::thread::Builder::new().spawn_scoped(scope, write_counter)?;
+                write_store().and(counter_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            }),
+            CounterOrder::Concurrent => write_store().and(write_counter()),
+        }));
+        self.running.clone()
+    }
+
+    /// Runs the result of [`Self::join_commit`] or waits for it. After a failure the next commit writes the value again.
+    pub fn finish_commit(&mut self) -> Result<()> {
+        if let Some(commit) = self.running.take() {
+            commit.run()?;
+            (self.write_count, self.unwritten) = (self.write_count + 1, None);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Counter {
+    /// Waits for the running commit, which holds the file open.
+    fn drop(&mut self) {
+        let _ = self.finish_commit();
+    }
+}
