@@ -17,14 +17,14 @@ use crate::error::{Error, Result};
 const DEFAULT_MULTICAST_GROUP: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(239, 255, 72, 85), 7285);
 const DEFAULT_UNICAST_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 7286));
 
-/// Selects a built-in transport. The default is multicast on the default interface.
+/// Selects a built-in transport. The default is multicast on every LAN.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TransportConfig {
     /// UDP multicast on a LAN: `multicast[:GROUP:PORT[@INTERFACE]]`.
     Multicast {
         /// The multicast address and port.
         group: SocketAddrV4,
-        /// An address of the interface to use; unspecified leaves the choice to the routing table.
+        /// An address of the interface to use; unspecified selects every LAN.
         interface: Ipv4Addr,
     },
     /// UDP unicast, with peers found from the invite and the group: `unicast[:IP:PORT]`.

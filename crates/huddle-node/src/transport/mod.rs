@@ -2,6 +2,7 @@
 
 mod config;
 mod host;
+mod interface;
 mod multicast;
 mod radio;
 mod socket;
@@ -82,6 +83,12 @@ pub trait Transport: Send + Sync {
 
     /// Makes the present or a later call to [`Self::receive_frames`] return.
     fn close(&self);
+
+    /// Returns whether the device is known to have no network. After a change, [`Self::receive_frames`] must call its
+    /// handler, if need be with no frames.
+    fn is_offline(&self) -> bool {
+        false
+    }
 
     /// Starts finding the members of a group or, if it has started already, adds `discovery.addresses`.
     fn start_discovery(&self, _discovery: Discovery<'_>) {}

@@ -1,47 +1,157 @@
-//! UDP multicast on one LAN.
+//! UDP multicast on every LAN that the host is attached to, whatever its routing table prefers.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::sync::Arc;
+use std::time::Instant;
 
 use huddle_types::{GroupId, Medium, Transmit};
+use nix::errno::Errno;
 use parking_lot::Mutex;
 
-use super::socket::{Socket, create_udp_socket};
+use super::interface::{Interface, REFRESH_INTERVAL, list_interfaces};
+use super::socket::{Socket, compute_peer_id, create_udp_socket};
 use super::{FrameHandler, NextRead, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
 
-/// Nodes on one host share the receiving port. Each sends from a port of its own, which tells them apart.
-pub(super) struct MulticastTransport {
+/// Nodes on one host share the receiving port. Each sends from ports of its own, which tell them apart.
+pub(super) struct MulticastTransport(Mutex<Sockets>);
+
+struct Sockets {
     group: SocketAddrV4,
-    interface: Ipv4Addr,
-    receiver: Socket,
-    sender: Mutex<Sender>,
+    selection: Selection,
+    /// It is replaced whenever `senders` changes, because a membership cannot be dropped portably once its interface
+    /// has lost its address.
+    receiver: Arc<Socket>,
+    is_receiver_stale: bool,
+    senders: Vec<Sender>,
+}
+
+/// The interfaces to use.
+#[derive(Debug, PartialEq, Eq)]
+enum Selection {
+    /// Every LAN or, without one, loopback, on which the nodes of one host still reach each other.
+    Automatic,
+    /// The interface with this address, which has not appeared yet.
+    Address(Ipv4Addr),
+    /// The interface that had the configured address, whichever it has now.
+    Name(String),
+}
+
+impl Selection {
+    /// Returns one IPv4 address of each selected interface.
+    fn select_interfaces(&mut self, mut interfaces: Vec<Interface>) -> Vec<Interface> {
+        interfaces.retain(|interface| interface.address.is_ipv4());
+        if let Self::Address(address) = *self
+            && let Some(interface) = interfaces.iter().find(|interface| {
+                interface.address == address || interface.address.is_loopback() && address.is_loopback()
+            })
+        {
+            *self = Self::Name(interface.name.clone());
+        }
+        let has_lan = interfaces.iter().any(Interface::is_lan);
+        interfaces.retain(|interface| match self {
+            Self::Automatic if has_lan => interface.is_lan(),
+            Self::Automatic => interface.address.is_loopback(),
+            Self::Address(_) => false,
+            Self::Name(name) => interface.name == *name,
+        });
+        interfaces.dedup_by(|next, previous| next.name == previous.name);
+        interfaces
+    }
 }
 
 struct Sender {
+    interface: Interface,
     socket: UdpSocket,
     /// The source address by which the node recognizes its own looped-back frames.
-    local_address: SocketAddr,
+    local_address: SocketAddrV4,
+    has_failed: bool,
 }
 
 impl Sender {
-    fn connect(group: SocketAddrV4, interface: Ipv4Addr) -> io::Result<Self> {
+    fn connect(group: SocketAddrV4, interface: Interface) -> io::Result<Self> {
+        let IpAddr::V4(address) = interface.address else { return Err(io::ErrorKind::Unsupported.into()) };
         let socket = create_udp_socket(group.into())?;
-        socket.set_multicast_if_v4(&interface)?;
+        socket.bind(&SocketAddrV4::new(address, 0).into())?;
+        socket.set_multicast_if_v4(&address)?;
         socket.set_multicast_ttl_v4(1)?;
-        socket.set_multicast_loop_v4(true)?;
         socket.connect(&group.into())?;
         let socket = UdpSocket::from(socket);
-        Ok(Self { local_address: socket.local_addr()?, socket })
+        let local_address = SocketAddrV4::new(address, socket.local_addr()?.port());
+        Ok(Self { interface, socket, local_address, has_failed: false })
+    }
+
+    fn send_datagram(&mut self, datagram: &[u8]) -> io::Result<()> {
+        self.socket.send(datagram).map(drop).inspect_err(|error| {
+            let is_queue_full =
+                error.kind() == io::ErrorKind::WouldBlock || error.raw_os_error() == Some(Errno::ENOBUFS as i32);
+            self.has_failed |= !is_queue_full;
+        })
+    }
+}
+
+fn open_receiver(group: SocketAddrV4, senders: &[Sender]) -> io::Result<Arc<Socket>> {
+    let socket = create_udp_socket(group.into())?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&group.into())?;
+    for sender in senders {
+        // Linux allows 20 memberships per socket, so a host with many virtual interfaces must not fail as a whole.
+        if let Err(error) = socket.join_multicast_v4(group.ip(), sender.local_address.ip()) {
+            tracing::warn!(interface = sender.interface.name, %error, "failed to join the multicast group");
+        }
+    }
+    Socket::new(socket).map(Arc::new)
+}
+
+impl Sockets {
+    /// Makes the sockets match the host's present interfaces. Senders that still work keep their ports.
+    fn refresh(&mut self) -> io::Result<()> {
+        let mut interfaces = self.selection.select_interfaces(list_interfaces()?);
+        let is_obsolete = |sender: &mut Sender| sender.has_failed || !interfaces.contains(&sender.interface);
+        self.is_receiver_stale |= self.senders.extract_if(.., is_obsolete).count() > 0;
+        interfaces.retain(|interface| self.senders.iter().all(|sender| sender.interface != *interface));
+        for interface in interfaces {
+            match Sender::connect(self.group, interface.clone()) {
+                Ok(sender) => {
+                    self.senders.push(sender);
+                    self.is_receiver_stale = true;
+                }
+                Err(error) => tracing::debug!(interface = interface.name, %error, "failed to use an interface"),
+            }
+        }
+        if self.is_receiver_stale && self.receiver.is_open() {
+            for (index, sender) in self.senders.iter().enumerate() {
+                // The other nodes of this host get one copy.
+                sender.socket.set_multicast_loop_v4(index == 0)?;
+            }
+            self.receiver = open_receiver(self.group, &self.senders)?;
+            self.is_receiver_stale = false;
+            let addresses: Vec<_> = self.senders.iter().map(|sender| sender.local_address.ip()).collect();
+            tracing::info!(?addresses, "selected the multicast interfaces");
+        }
+        Ok(())
+    }
+
+    fn is_own_address(&self, address: SocketAddr) -> bool {
+        self.senders.iter().any(|sender| address == sender.local_address.into())
     }
 }
 
 impl MulticastTransport {
+    /// Succeeds without a network. An unspecified `interface` selects every LAN.
     pub fn open(group: SocketAddrV4, interface: Ipv4Addr) -> io::Result<Self> {
-        let socket = create_udp_socket(group.into())?;
-        socket.set_reuse_address(true)?;
-        socket.bind(&group.into())?;
-        socket.join_multicast_v4(group.ip(), &interface)?;
-        Ok(Self { group, interface, receiver: Socket::new(socket)?, sender: Sender::connect(group, interface)?.into() })
+        let selection = if interface.is_unspecified() { Selection::Automatic } else { Selection::Address(interface) };
+        let receiver = open_receiver(group, &[])?;
+        let mut sockets = Sockets { group, selection, receiver, is_receiver_stale: true, senders: Vec::new() };
+        sockets.refresh()?;
+        if matches!(sockets.selection, Selection::Address(_)) {
+            tracing::warn!(%interface, "no interface has this address yet");
+        }
+        Ok(Self(Mutex::new(sockets)))
+    }
+
+    fn get_open_receiver(&self) -> Option<Arc<Socket>> {
+        Some(self.0.lock().receiver.clone()).filter(|receiver| receiver.is_open())
     }
 }
 
@@ -51,27 +161,40 @@ impl Transport for MulticastTransport {
     }
 
     fn send_frame(&self, _: GroupId, transmit: &Transmit) -> io::Result<()> {
-        let mut sender = self.sender.lock();
-        let Err(error) = sender.socket.send(&transmit.payload) else { return Ok(()) };
-        if error.kind() != io::ErrorKind::WouldBlock {
-            // A connected socket fails permanently once the interface has another address.
-            *sender = Sender::connect(self.group, self.interface)?;
+        let mut result = Err(io::ErrorKind::NetworkDown.into());
+        for sender in &mut self.0.lock().senders {
+            result = result.or(sender.send_datagram(&transmit.payload));
         }
-        Err(error)
+        result
     }
 
     fn receive_frames(&self, handle_frames: &mut FrameHandler) {
         let mut next_read = NextRead::Blocking;
-        while let Some(datagrams) = self.receiver.receive_datagrams(next_read, None) {
-            let own_address = self.sender.lock().local_address;
-            let foreign = datagrams.iter().filter(|datagram| datagram.source != own_address);
-            let frames = foreign
-                .map(|datagram| datagram.create_frame(self.receiver.compute_peer_id(datagram.source), &datagram.bytes));
-            next_read = handle_frames(&frames.collect::<Vec<_>>());
+        while let Some(receiver) = self.get_open_receiver() {
+            let deadline = Instant::now() + REFRESH_INTERVAL;
+            while let Some(mut datagrams) = receiver.receive_datagrams(next_read, Some(deadline)) {
+                let sockets = self.0.lock();
+                datagrams.retain(|datagram| !sockets.is_own_address(datagram.source));
+                drop(sockets);
+                let frames = datagrams
+                    .iter()
+                    .map(|datagram| datagram.create_frame(compute_peer_id(datagram.source), &datagram.bytes));
+                next_read = handle_frames(&frames.collect::<Vec<_>>());
+            }
+            if let Err(error) = self.0.lock().refresh() {
+                tracing::warn!(%error, "failed to follow a change of network");
+            }
+            next_read = handle_frames(&[]);
         }
     }
 
     fn close(&self) {
-        self.receiver.close();
+        self.0.lock().receiver.close();
+    }
+
+    fn is_offline(&self) -> bool {
+        let sockets = self.0.lock();
+        let is_selected = |sender: &Sender| sender.interface.is_lan() || sockets.selection != Selection::Automatic;
+        !sockets.senders.iter().any(is_selected)
     }
 }

@@ -4,6 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -39,7 +40,6 @@ pub(super) struct Socket {
     reader: Mutex<Reader>,
     waker: Waker,
     is_closed: AtomicBool,
-    address_hasher: RandomState,
 }
 
 struct Reader {
@@ -55,6 +55,18 @@ pub(super) fn create_udp_socket(address: SocketAddr) -> io::Result<socket2::Sock
     let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     socket.set_nonblocking(true)?;
     Ok(socket)
+}
+
+/// Returns the id of the peer at `address`. The hash is keyed, so a peer cannot choose to collide with another.
+pub(super) fn compute_peer_id(address: SocketAddr) -> PeerId {
+    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    PeerId(HASHER.hash_one(address))
+}
+
+/// Returns `address` if it is an IP address.
+pub(super) fn convert_address(address: SockaddrStorage) -> Option<SocketAddr> {
+    let ipv4 = address.as_sockaddr_in().map(|&ipv4| SocketAddr::from(ipv4));
+    ipv4.or_else(|| address.as_sockaddr_in6().map(|&ipv6| ipv6.into()))
 }
 
 impl Socket {
@@ -80,17 +92,15 @@ impl Socket {
                 is_drained: false,
             }),
             is_closed: AtomicBool::new(false),
-            address_hasher: RandomState::new(),
         })
+    }
+
+    pub fn set_broadcast(&self, is_allowed: bool) -> io::Result<()> {
+        self.socket.set_broadcast(is_allowed)
     }
 
     pub fn get_local_address(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
-    }
-
-    /// Returns the id of the peer at `address`. The hash is keyed, so a peer cannot choose to collide with another.
-    pub fn compute_peer_id(&self, address: SocketAddr) -> PeerId {
-        PeerId(self.address_hasher.hash_one(address))
     }
 
     pub fn send_datagram(&self, address: SocketAddr, datagram: &[u8]) -> io::Result<()> {
@@ -144,10 +154,7 @@ impl Socket {
         let (mut slices, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeVal));
         let message =
             recvmsg::<SockaddrStorage>(self.socket.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
-        let source = message.address.and_then(|address| {
-            let ipv4 = address.as_sockaddr_in().map(|&ipv4| SocketAddr::from(ipv4));
-            ipv4.or_else(|| address.as_sockaddr_in6().map(|&ipv6| ipv6.into()))
-        });
+        let source = message.address.and_then(convert_address);
         let age = message.cmsgs()?.find_map(|control| match control {
             ControlMessageOwned::ScmTimestamp(time) => {
                 (UNIX_EPOCH + Duration::from_micros(time.num_microseconds().try_into().ok()?)).elapsed().ok()

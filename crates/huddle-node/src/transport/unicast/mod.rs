@@ -14,7 +14,8 @@ use rand::seq::IteratorRandom;
 
 use self::network::Network;
 use self::peers::PROBE_INTERVAL;
-use super::socket::{Datagram, Socket};
+use super::interface::{Interface, REFRESH_INTERVAL, list_interfaces};
+use super::socket::{Datagram, Socket, compute_peer_id};
 use super::{Discovery, FrameHandler, NextRead, ReceivedFrame, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
 
 /// First byte of a datagram that carries a frame.
@@ -27,22 +28,54 @@ const MAX_INVITE_ADDRESSES: usize = 4;
 pub(super) struct UnicastTransport {
     socket: Socket,
     networks: Mutex<BTreeMap<GroupId, Network>>,
+    local_address: SocketAddr,
+    /// The external interfaces on which the socket is reachable, if `local_address` is unspecified.
+    interfaces: Mutex<Vec<Interface>>,
 }
 
 impl UnicastTransport {
     pub fn open(address: SocketAddr) -> io::Result<Self> {
-        Ok(Self { socket: Socket::bind(address)?, networks: Mutex::default() })
+        let socket = Socket::bind(address)?;
+        let (local_address, networks, interfaces) = (socket.get_local_address()?, Mutex::default(), Mutex::default());
+        let transport = Self { socket, networks, local_address, interfaces };
+        transport.refresh_interfaces()?;
+        Ok(transport)
+    }
+
+    /// Reads the host's interfaces, and returns whether they have changed.
+    fn refresh_interfaces(&self) -> io::Result<bool> {
+        if !self.local_address.ip().is_unspecified() {
+            return Ok(false);
+        }
+        let mut interfaces = list_interfaces()?;
+        interfaces.retain(|interface| {
+            !interface.address.is_loopback() && interface.address.is_ipv4() == self.local_address.is_ipv4()
+        });
+        Ok(std::mem::replace(&mut *self.interfaces.lock(), interfaces.clone()) != interfaces)
     }
 
     /// Lists the bound address or, if that is unspecified, the addresses of the host's external interfaces.
-    fn list_local_addresses(&self) -> io::Result<Vec<SocketAddr>> {
-        let bound = self.socket.get_local_address()?;
-        if !bound.ip().is_unspecified() {
-            return Ok(vec![bound]);
+    fn list_local_addresses(&self) -> Vec<SocketAddr> {
+        if !self.local_address.ip().is_unspecified() {
+            return vec![self.local_address];
         }
-        let interfaces = if_addrs::get_if_addrs()?.into_iter().filter(|interface| !interface.is_loopback());
-        let addresses = interfaces.map(|interface| SocketAddr::new(interface.ip(), bound.port()));
-        Ok(addresses.filter(|address| address.is_ipv4() == bound.is_ipv4()).collect())
+        let interfaces = self.interfaces.lock();
+        interfaces.iter().map(|interface| SocketAddr::new(interface.address, self.local_address.port())).collect()
+    }
+
+    /// Sends the probes that are due. Call it once per [`PROBE_INTERVAL`].
+    fn handle_tick(&self, has_network_changed: bool) {
+        let subnets: Vec<_> =
+            self.interfaces.lock().iter().filter_map(|interface| interface.broadcast_address).collect();
+        self.update_networks(|network| {
+            if has_network_changed {
+                network.peers.handle_network_change();
+            }
+            network.peers.handle_tick(Instant::now());
+            network.send_messages(&self.socket);
+            network.broadcast_probes(&self.socket, &subnets);
+            network.update_cache();
+        });
     }
 
     /// Updates the peer tables, and returns the frame that `datagram` carries, if any.
@@ -51,7 +84,7 @@ impl UnicastTransport {
         match &datagram.bytes[..] {
             [FRAME_PREFIX, frame @ ..] => {
                 self.update_networks(|network| network.peers.record_frame(Instant::now(), source));
-                return Some(datagram.create_frame(self.socket.compute_peer_id(source), frame));
+                return Some(datagram.create_frame(compute_peer_id(source), frame));
             }
             [DISCOVERY_PREFIX, message @ ..] => {
                 self.update_networks(|network| network.handle_discovery(&self.socket, source, message));
@@ -77,7 +110,7 @@ impl Transport for UnicastTransport {
         let network = networks.get(&group_id).ok_or(io::ErrorKind::NotConnected)?;
         let mut result = Ok(());
         for address in network.peers.list_links() {
-            let peer = Destination::Peer(self.socket.compute_peer_id(address));
+            let peer = Destination::Peer(compute_peer_id(address));
             if transmit.destination == Destination::Broadcast || transmit.destination == peer {
                 result = self.socket.send_datagram(address, &datagram).and(result);
             }
@@ -86,19 +119,30 @@ impl Transport for UnicastTransport {
     }
 
     fn receive_frames(&self, handle_frames: &mut FrameHandler) {
-        let mut next_read = NextRead::Blocking;
+        let (mut next_read, mut next_refresh) = (NextRead::Blocking, Instant::now());
         while self.socket.is_open() {
             let deadline = Instant::now() + PROBE_INTERVAL;
             while let Some(datagrams) = self.socket.receive_datagrams(next_read, Some(deadline)) {
                 let frames = datagrams.iter().filter_map(|datagram| self.handle_datagram(datagram));
                 next_read = handle_frames(&frames.collect::<Vec<_>>());
             }
-            self.update_networks(|network| {
-                network.peers.handle_tick(Instant::now());
-                network.send_messages(&self.socket);
-                network.update_cache();
-            });
+            let mut has_network_changed = false;
+            if deadline >= next_refresh {
+                next_refresh = deadline + REFRESH_INTERVAL;
+                let result = self.refresh_interfaces();
+                has_network_changed = result
+                    .inspect_err(|error| tracing::warn!(%error, "failed to list the interfaces"))
+                    .unwrap_or(false);
+            }
+            self.handle_tick(has_network_changed);
+            if has_network_changed {
+                next_read = handle_frames(&[]);
+            }
         }
+    }
+
+    fn is_offline(&self) -> bool {
+        self.list_local_addresses().is_empty()
     }
 
     fn close(&self) {
@@ -121,10 +165,7 @@ impl Transport for UnicastTransport {
 
     /// Includes other members' addresses, so that the invite outlives this node's presence.
     fn list_invite_addresses(&self, group_id: GroupId) -> Vec<SocketAddr> {
-        let mut addresses = self.list_local_addresses().unwrap_or_else(|error| {
-            tracing::warn!(%error, "failed to list the local addresses");
-            Vec::new()
-        });
+        let mut addresses = self.list_local_addresses();
         if let Some(network) = self.networks.lock().get(&group_id) {
             addresses.extend(network.peers.list_links().sample(&mut rand::rng(), MAX_INVITE_ADDRESSES));
         }

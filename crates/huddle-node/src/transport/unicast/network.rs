@@ -1,6 +1,6 @@
 //! One group's peers, with the encryption of discovery messages and the address cache.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Instant;
 
@@ -42,13 +42,32 @@ impl Network {
 
     pub fn send_messages(&mut self, socket: &Socket) {
         for (address, message) in self.peers.take_messages() {
-            let nonce: [u8; NONCE_BYTES] = rand::random();
-            let ciphertext = self.cipher.encrypt(&nonce.into(), &*codec::encode(&message));
-            let ciphertext = ciphertext.expect("a discovery message is below the cipher's length limit");
-            if let Err(error) = socket.send_datagram(address, &[&[DISCOVERY_PREFIX], &nonce[..], &ciphertext].concat())
-            {
-                tracing::debug!(%address, %error, "failed to send a discovery message");
+            self.send_message(socket, address, &message);
+        }
+    }
+
+    /// Sends the broadcast probe, if one is due, to each of the broadcast addresses `subnets`.
+    pub fn broadcast_probes(&mut self, socket: &Socket, subnets: &[Ipv4Addr]) {
+        let Some((ports, message)) = self.peers.poll_broadcast().filter(|_| !subnets.is_empty()) else { return };
+        // Only for these datagrams, so that the kernel refuses a broadcast address that a member lists as a peer.
+        let allow_broadcast = |is_allowed| {
+            if let Err(error) = socket.set_broadcast(is_allowed) {
+                tracing::warn!(%error, is_allowed, "failed to set SO_BROADCAST");
             }
+        };
+        allow_broadcast(true);
+        for &subnet in subnets {
+            ports.iter().for_each(|&port| self.send_message(socket, (subnet, port).into(), &message));
+        }
+        allow_broadcast(false);
+    }
+
+    fn send_message(&self, socket: &Socket, address: SocketAddr, message: &Message) {
+        let nonce: [u8; NONCE_BYTES] = rand::random();
+        let ciphertext = self.cipher.encrypt(&nonce.into(), &*codec::encode(message));
+        let ciphertext = ciphertext.expect("a discovery message is below the cipher's length limit");
+        if let Err(error) = socket.send_datagram(address, &[&[DISCOVERY_PREFIX], &nonce[..], &ciphertext].concat()) {
+            tracing::debug!(%address, %error, "failed to send a discovery message");
         }
     }
 

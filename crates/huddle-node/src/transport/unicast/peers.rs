@@ -3,7 +3,7 @@
 //! An address becomes a *link*, and gets the group's frames, only after it has echoed a random cookie. So neither a
 //! replayed message nor a member that lists a third party's address can direct the group's traffic elsewhere.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -23,6 +23,8 @@ const MAX_PEERS: usize = 256;
 const MAX_REFERRALS_PER_PEER: usize = 32;
 /// Limit on the addresses in one reply.
 const MAX_LISTED_PEERS: usize = 16;
+/// Limit on the ports to which one broadcast probe is sent.
+const MAX_BROADCAST_PORTS: usize = 4;
 
 /// A discovery message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,8 @@ pub(super) struct PeerTable {
     next_dormant_probe: Instant,
     /// A random link is asked for its peers whenever this is a power of two, which introduces simultaneous joiners.
     ticks_since_new_link: u64,
+    /// A probe is broadcast whenever this is a power of two, which finds members whose addresses have all changed.
+    ticks_since_network_change: u64,
     outbox: Vec<(SocketAddr, Message)>,
     has_new_addresses: bool,
 }
@@ -61,6 +65,7 @@ impl PeerTable {
             peers: BTreeMap::new(),
             next_dormant_probe: now,
             ticks_since_new_link: 0,
+            ticks_since_network_change: 0,
             outbox: Vec::new(),
             has_new_addresses: false,
         }
@@ -139,6 +144,26 @@ impl PeerTable {
         if self.ticks_since_new_link.is_power_of_two() {
             self.probe_random_peer(|peer| peer.is_linked);
         }
+    }
+
+    /// Probes every link, so that members learn this node's new address and unreachable links become dormant.
+    pub fn handle_network_change(&mut self) {
+        self.ticks_since_network_change = 0;
+        self.peers
+            .values_mut()
+            .filter(|peer| peer.is_linked)
+            .for_each(|peer| peer.remaining_probes = Some(PROBE_COUNT));
+    }
+
+    /// Returns a probe to broadcast, if one is due, and some of the ports that members use. Call it once per tick. A
+    /// member that hears it probes the sender in turn, so its cookie is not needed.
+    pub fn poll_broadcast(&mut self) -> Option<(Vec<u16>, Message)> {
+        self.ticks_since_network_change += 1;
+        self.ticks_since_network_change.is_power_of_two().then(|| {
+            let ports: BTreeSet<_> = self.peers.keys().map(SocketAddr::port).collect();
+            let probe = Message::Probe { instance: self.instance, cookie: rand::random() };
+            (ports.into_iter().sample(&mut rand::rng(), MAX_BROADCAST_PORTS), probe)
+        })
     }
 
     pub fn take_messages(&mut self) -> Vec<(SocketAddr, Message)> {
