@@ -149,9 +149,12 @@ async fn node_starts_without_a_network_and_says_so() {
         ben.namespace.run_ip("link set wlan0 down").await;
         ben.start_node(transports[1]).await;
         assert_eq!(ben.run_json("balance").await["final"], -100);
-        //OFFLINE
+        let output = ben.run_command("pay Ann 1 --no-wait").await.expect_text(0);
+        assert!(output.starts_with("Pending"), "{output}");
+        wait_until(async || ben.run_command("status").await.stdout.contains("no network")).await;
         ben.namespace.run_ip("link set wlan0 up").await;
         ben.pay_ann().await;
+        assert_eq!(ben.run_json("status").await["is_offline"], false);
         ben.set_address("wlan0", "192.0.2.77").await;
         ben.pay_ann().await;
     }

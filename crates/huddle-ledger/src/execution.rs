@@ -165,7 +165,9 @@ impl Ledger {
 
     /// The last block's time alone would date the first payment after an idle period at the start of that period.
     pub(crate) fn set_record_time(&mut self, timestamp_ms: TimestampMs) {
-        let elapsed_ms = timestamp_ms.max(self.state.ordering.block_time_ms).saturating_sub(self.genesis.created_ms);
-        self.elapsed_s = (elapsed_ms / 1000).try_into().unwrap_or(u32::MAX);
+        // A sole voter's last block time is only an older reading of the same clock, which may have been corrected.
+        let is_sole_clock = self.genesis.is_v3() && self.roster.voters.len() == 1;
+        let time_ms = if is_sole_clock { timestamp_ms } else { timestamp_ms.max(self.state.ordering.block_time_ms) };
+        self.elapsed_s = LogRecord::encode_time(&self.genesis, time_ms);
     }
 }

@@ -75,7 +75,8 @@ impl Group {
 
     /// Returns a summary of this node and the group.
     pub fn get_status(&self) -> Result<Status> {
-        self.read(|engine, now| Ok(engine.get_status(now)))
+        let is_offline = self.0.runtime.transport.is_offline();
+        self.read(|engine, now| Ok(Status { is_offline, ..engine.get_status(now) }))
     }
 
     /// Stores `request` durably and queues it for ordering. Repeating a call with the same `id` never pays twice.
@@ -243,6 +244,10 @@ impl Group {
     fn remove_engine(&self, state: &mut Result<Engine, String>, reason: &str) {
         *state = Err(reason.to_owned());
         self.0.runtime.transport.stop_discovery(self.0.id);
+        self.notify_watchers();
+    }
+
+    pub(crate) fn notify_watchers(&self) {
         self.0.changes.send_replace(());
         self.0.own_changes.send_replace(());
     }

@@ -243,6 +243,7 @@ impl Device {
     fn receive_datagrams(&self) {
         let Runtime { transport, counters, timer, clock, .. } = &*self.runtime;
         let (mut poll_until, mut next_read) = (Instant::default(), NextRead::Blocking);
+        let mut is_offline = transport.is_offline();
         transport.receive_frames(&mut |frames| {
             if let Some(oldest) = frames.first() {
                 // An engine detects a pause of the process by its overdue timer, and must do so before it reads the
@@ -253,6 +254,9 @@ impl Device {
                 frames.iter().for_each(|frame| counters.record_reception(frame.payload));
                 // An engine measures the airtime that other groups use from their frames.
                 self.groups.read().values().for_each(|group| group.handle_frames(frames));
+            } else if is_offline != transport.is_offline() {
+                is_offline = !is_offline;
+                self.groups.read().values().for_each(Group::notify_watchers);
             }
             if next_read == NextRead::Immediate {
                 self.handle_timeout();

@@ -42,6 +42,9 @@ pub fn describe_wait_reason(status: &Status) -> Option<String> {
         (Phase::Halted, _) => format!("The node has halted this group: {}", status.fault.as_ref()?.message),
         (Phase::Left | Phase::Expelled | Phase::Dissolved, _) => return None,
         (Phase::Asleep, _) => "This node is asleep until `huddle wake`.".into(),
+        (phase, needed_count) if status.is_offline && (phase != Phase::Voting || needed_count > 0) => {
+            "This device has no network. Connect it to the same Wi-Fi or hotspot as the other members.".into()
+        }
         (Phase::Joining, _) => "The group has not admitted this node yet; its members must be in range.".into(),
         (Phase::CatchingUp, 0) => "This node is catching up with the group.".into(),
         (_, 0) => return None,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use huddle_types::{
     AccountId, AccountStatus, Admission, ArchivedAccount, Credential, EventId, Instant, Invite, InviteSecret, Join,
-    KeySeed, MAX_VOTERS, Operation, Rejection, RosterPin,
+    KeySeed, MAX_VOTERS, Name, Operation, Rejection, RosterPin,
 };
 use rand::RngExt;
 
@@ -130,7 +130,7 @@ impl Engine {
         if self.lifecycle.phase != Phase::Left {
             return Ok(());
         }
-        let join = Join { name: name.parse().map_err(Error::for_parameter("name"))?, admission };
+        let join = Join { name: Name::parse_typed(name).map_err(Error::for_parameter("name"))?, admission };
         let previous = self.local.clone();
         (self.local.join, self.local.is_leaving) = (Some(join), false);
         self.save_local_state();

@@ -54,6 +54,7 @@ impl Engine {
             tolerated_fault_count: roster.voters.len().saturating_sub(1) as u32 / 3,
             needed_voter_count: self.count_needed_voters(now) as u32,
             missing_voters: missing_voters.into_iter().map(build_label).collect(),
+            is_offline: false,
             pending_count: (self.outbox.get_request_count() + self.iter_unreported_results().count()) as u32,
         }
     }

@@ -90,6 +90,9 @@ pub struct Status {
     pub needed_voter_count: u32,
     /// Voters that this node has not heard from recently.
     pub missing_voters: Vec<crate::AccountLabel>,
+    /// Whether the device has no network, so that it can reach no other device. The node sets it, not the engine.
+    #[serde(default)]
+    pub is_offline: bool,
     /// Number of this node's submissions that are pending.
     pub pending_count: u32,
 }
