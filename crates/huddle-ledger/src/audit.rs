@@ -44,18 +44,22 @@ impl Ledger {
     }
 }
 
-/// Checks that no signature counts twice among `accounts`, and that their net transfers sum to `expected_net`.
+/// Checks that no signature counts twice among `accounts`.
+pub(crate) fn check_uniqueness<'a>(accounts: impl IntoIterator<Item = &'a Account>) -> Result<(), AuditError> {
+    let (mut keys, mut tickets) = (BTreeSet::new(), BTreeSet::new());
+    accounts.into_iter().try_for_each(|account| {
+        let is_unique = keys.insert(account.key) && account.draws.iter().all(|drawn| tickets.insert(drawn.ticket.key));
+        ensure(is_unique, AuditError::Duplicate(account.id))
+    })
+}
+
+/// Runs [`check_uniqueness`], and checks that the net transfers of `accounts` sum to `expected_net`.
 pub(crate) fn check_conservation<'a>(
-    accounts: impl IntoIterator<Item = &'a Account>,
+    accounts: impl IntoIterator<Item = &'a Account> + Clone,
     expected_net: i128,
 ) -> Result<(), AuditError> {
-    let (mut keys, mut tickets) = (BTreeSet::new(), BTreeSet::new());
-    let mut net_transfers = 0;
-    for account in accounts {
-        let is_unique = keys.insert(account.key) && account.draws.iter().all(|drawn| tickets.insert(drawn.ticket.key));
-        ensure(is_unique, AuditError::Duplicate(account.id))?;
-        net_transfers += account.get_net_transfers();
-    }
+    check_uniqueness(accounts.clone())?;
+    let net_transfers: i128 = accounts.into_iter().map(Account::get_net_transfers).sum();
     ensure(net_transfers == expected_net, AuditError::Conservation)
 }
 

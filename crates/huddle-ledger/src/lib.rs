@@ -9,6 +9,7 @@ mod archive;
 mod audit;
 mod block;
 mod chain;
+mod clearing;
 mod draw_index;
 mod execution;
 mod identity;
@@ -26,12 +27,14 @@ mod snapshot;
 mod stall;
 mod state;
 mod statement;
+mod tail;
 #[cfg(feature = "testing")]
 pub mod testing;
 
 pub use audit::AuditError;
 pub use block::BlockOutcome;
 pub use chain::{ChainError, select_chain, verify_chain};
+pub use clearing::{ClearedAccount, Clearing, Payment};
 pub use draw_index::DrawIndex;
 pub use identity::Identity;
 pub use ledger::Ledger;
@@ -42,3 +45,4 @@ pub use receipt::Receipt;
 pub use requests::OpenRequest;
 pub use snapshot::{Snapshot, SnapshotError};
 pub use statement::{Statement, VerifiedStatement};
+pub use tail::Tail;

@@ -2,14 +2,15 @@
 
 use std::fmt;
 
-use huddle_types::{CertificateConflict, DoubleDrawProof, ForkProof, GroupId, Purpose, Verifier};
+use huddle_types::{CertificateConflict, DoubleDrawProof, ForkProof, GroupId, InvalidEvent, Purpose, Verifier};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::execution::ensure;
 use crate::{AuditError, ChainError, Identity, Receipt, SnapshotError, Statement, VerifiedStatement};
 
-const VERSION: u32 = 1;
+/// Version 1 lacks the events of a statement and the statement of a receipt.
+const VERSION: u32 = 2;
 
 /// The content of a proof file. `S` is [`Statement`] before verification and [`VerifiedStatement`] after it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +23,7 @@ pub enum Proof<S = Statement> {
     /// Keys signed two conflicting checkpoints.
     CertificateConflict(Box<CertificateConflict>),
     /// A record is final.
-    Receipt(Box<Receipt>),
+    Receipt(Box<Receipt<S>>),
     /// A group had these balances.
     Statement(Box<S>),
 }
@@ -43,7 +44,7 @@ pub enum ProofError {
     #[error("not a Huddle proof file: {}", .0.to_string().escape_debug())]
     Malformed(serde_json::Error),
     /// The file has an unknown format version.
-    #[error("proof file version {0} is not supported; this build reads version {VERSION}")]
+    #[error("proof file version {0} is not supported; this build reads versions 1 to {VERSION}")]
     Version(u32),
     /// The proof is about another group than the caller expects.
     #[error("the proof is not about group {0}")]
@@ -57,6 +58,9 @@ pub enum ProofError {
     /// The certified state breaks a rule about money.
     #[error(transparent)]
     Audit(#[from] AuditError),
+    /// An event after the checkpoint is forged or malformed.
+    #[error("an event after the checkpoint is invalid: {0}")]
+    Event(#[from] InvalidEvent),
     /// The proof does not show what it claims.
     #[error("{0}")]
     Invalid(&'static str),
@@ -79,12 +83,12 @@ pub fn verify_proof_file(
     verifier: &dyn Verifier,
 ) -> Result<VerifiedProof, ProofError> {
     let envelope: Envelope<&RawValue> = serde_json::from_slice(content).map_err(ProofError::Malformed)?;
-    ensure(envelope.version == VERSION, ProofError::Version(envelope.version))?;
+    ensure((1..=VERSION).contains(&envelope.version), ProofError::Version(envelope.version))?;
     let verified = match serde_json::from_str::<Proof>(envelope.proof.get()).map_err(ProofError::Malformed)? {
         Proof::Fork(proof) if proof.verify(verifier) => Proof::Fork(proof),
         Proof::DoubleDraw(proof) if proof.verify(verifier) => Proof::DoubleDraw(proof),
         Proof::CertificateConflict(conflict) if conflict.verify(verifier) => Proof::CertificateConflict(conflict),
-        Proof::Receipt(receipt) => receipt.verify(verifier).map(|()| Proof::Receipt(receipt))?,
+        Proof::Receipt(receipt) => Proof::Receipt(Box::new(receipt.verify(verifier)?)),
         Proof::Statement(statement) => Proof::Statement(Box::new(statement.verify(verifier)?)),
         _ => return Err(ProofError::Invalid("the two signed values do not conflict, or a signature does not verify")),
     };
@@ -107,7 +111,7 @@ impl VerifiedProof {
     }
 }
 
-fn describe_record(receipt: &Receipt) -> String {
+fn describe_record(receipt: &Receipt<VerifiedStatement>) -> String {
     let Some((entry, transfer)) =
         receipt.record.as_entry().and_then(|entry| Some((entry, entry.operation.as_transfer()?)))
     else {
@@ -128,14 +132,14 @@ fn describe_record(receipt: &Receipt) -> String {
 
 fn describe_statement(statement: &VerifiedStatement) -> String {
     let account_count = statement.list_accounts().len();
-    let mut text = format!("{account_count} accounts after {} records", statement.certificate().checkpoint.log_length);
+    let mut text = format!("{account_count} accounts after {} records", statement.log().length());
     if let missing_count @ 1.. = statement.get_missing_account_count() {
         text += &format!(", INCOMPLETE ({missing_count} archived accounts are missing)");
     }
-    if statement.is_closed() {
-        text + ", closed"
-    } else {
-        text + &format!(", NOT CLOSED ({} later records are not certified)", statement.uncertified_records().len())
+    match statement.uncertified_records().len() {
+        _ if statement.is_closed() => text + ", closed",
+        0 => text + ", NOT CLOSED",
+        count => text + &format!(", NOT CLOSED ({count} later records are not proven)"),
     }
 }
 

@@ -6,49 +6,71 @@ use serde::{Deserialize, Serialize};
 use crate::chain::verify_chain_from_genesis;
 use crate::execution::ensure;
 use crate::identity::IdentityProof;
-use crate::state::State;
-use crate::{Identity, ProofError, merkle};
+use crate::{Identity, ProofError, Statement, VerifiedStatement, merkle};
 
-/// A log record with the proof that a certified checkpoint covers it, and the keys of the accounts that it involves.
+/// A log record with the proof that it is final, and the keys of the accounts that it involves. `S` is
+/// [`VerifiedStatement`] after verification.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Receipt {
+pub struct Receipt<S = Statement> {
     /// The record's position.
     pub position: Position,
     /// The record, which for an entry includes its result.
     pub record: LogRecord,
-    /// One for each of [`LogRecord::get_involved_accounts`].
+    /// One for each of [`LogRecord::get_involved_accounts`], unless `chain` is empty.
     parties: Vec<IdentityProof>,
     /// The preimage of the group id.
     pub genesis: Genesis,
     proof: InclusionProof,
+    /// Empty if no checkpoint covers the record, which the tail of `statement` then decides.
     chain: Vec<Certificate>,
+    /// A state that includes the record, with the signatures that settlement needs to pay it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub statement: Option<S>,
 }
 
 impl Receipt {
-    /// Assembles the receipt for `record` at `position`. `chain` starts from [`Genesis::get_initial_roster`], and
-    /// `snapshot_bytes` and `proof` belong to its last certificate. Returns `None` if an involved account is archived
-    /// in that snapshot and is not among `archived_accounts`.
-    pub fn new(
-        genesis: Genesis,
-        chain: Vec<Certificate>,
-        snapshot_bytes: &[u8],
-        archived_accounts: &[ArchivedAccount],
+    /// Assembles the receipt for `record`, which has `proof` against the checkpoint of `statement`. Returns `None` if
+    /// an involved account is archived at that checkpoint and is not in `statement`.
+    pub fn from_checkpoint(
+        statement: Statement,
         (position, record, proof): (Position, LogRecord, InclusionProof),
     ) -> Option<Self> {
-        let state = State::decode(snapshot_bytes).ok()?;
-        let accounts = record.get_involved_accounts().into_iter();
-        let parties = accounts.map(|id| state.prove_identity(id, archived_accounts)).collect::<Option<_>>()?;
-        Some(Self { position, record, parties, genesis, proof, chain })
+        let archived_accounts: Vec<ArchivedAccount> = statement.archived.values().cloned().collect();
+        let (state, accounts) = (statement.state.as_ref()?, record.get_involved_accounts().into_iter());
+        let parties = accounts.map(|id| state.prove_identity(id, &archived_accounts)).collect::<Option<_>>()?;
+        let chain = statement.chain.clone();
+        Some(Self { parties, proof, chain, ..Self::from_tail(statement, position, record) })
     }
 
-    /// Returns the holder of account `id`, if the record involves that account.
-    pub fn find_party(&self, id: AccountId) -> Option<Identity> {
-        self.parties.iter().map(IdentityProof::get_identity).find(|identity| identity.id == id)
+    /// Assembles the receipt for `record`, which the tail of `statement` decides.
+    pub fn from_tail(statement: Statement, position: Position, record: LogRecord) -> Self {
+        let (genesis, proof) = (statement.genesis.clone(), InclusionProof::default());
+        Self { position, record, parties: Vec::new(), genesis, proof, chain: Vec::new(), statement: Some(statement) }
+    }
+
+    /// Returns the receipt without `statement`, so that it shows no account but its parties, and cannot be settled.
+    /// Returns `None` if no checkpoint covers the record.
+    pub fn remove_statement<S>(receipt: Receipt<S>) -> Option<Self> {
+        (!receipt.chain.is_empty()).then(|| receipt.replace_statement(None))
     }
 
     /// Checks that `record` is at `position` in the log of the group of `genesis`, and the identity of each party.
-    pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
+    pub fn verify(mut self, verifier: &dyn Verifier) -> Result<Receipt<VerifiedStatement>, ProofError> {
+        let statement = self.statement.take().map(|statement| statement.verify(verifier)).transpose()?;
+        let is_same_group = statement.as_ref().is_none_or(|statement| *statement.genesis() == self.genesis);
+        ensure(is_same_group, ProofError::Invalid("the receipt's statement belongs to another group"))?;
+        match statement.as_ref().filter(|_| self.chain.is_empty() && self.parties.is_empty()) {
+            Some(statement) => ensure(
+                statement.find_tail_record(self.position) == Some(&self.record),
+                ProofError::Invalid("the events do not decide that record at that position"),
+            )?,
+            None => self.verify_inclusion(verifier)?,
+        }
+        Ok(self.replace_statement(statement))
+    }
+
+    fn verify_inclusion(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
         let checkpoint = &verify_chain_from_genesis(&self.genesis, &self.chain, verifier)?.checkpoint;
         let leaf = merkle::hash_record(&self.record);
         let is_included =
@@ -57,5 +79,22 @@ impl Receipt {
         let are_parties_proven = self.parties.iter().all(|party| party.verify(&checkpoint.identity_root))
             && self.parties.iter().map(|party| party.get_identity().id).eq(self.record.get_involved_accounts());
         ensure(are_parties_proven, ProofError::Invalid("the parties are not the certified holders of the accounts"))
+    }
+}
+
+impl<S> Receipt<S> {
+    fn replace_statement<T>(self, statement: Option<T>) -> Receipt<T> {
+        let Self { position, record, parties, genesis, proof, chain, .. } = self;
+        Receipt { position, record, parties, genesis, proof, chain, statement }
+    }
+}
+
+impl Receipt<VerifiedStatement> {
+    /// Returns the holder of account `id`, if the receipt proves it.
+    pub fn find_party(&self, id: AccountId) -> Option<Identity> {
+        match self.statement.as_ref().filter(|_| self.chain.is_empty()) {
+            Some(statement) => statement.list_accounts().into_iter().find(|each| each.id == id).map(Identity::from),
+            None => self.parties.iter().map(IdentityProof::get_identity).find(|identity| identity.id == id),
+        }
     }
 }

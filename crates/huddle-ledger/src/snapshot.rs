@@ -101,10 +101,21 @@ impl Ledger {
         ensure(Snapshot::compute_hash(bytes) == checkpoint.snapshot_hash, SnapshotError::HashMismatch)?;
         let state = State::decode(bytes)?;
         state.check_consistency(checkpoint)?;
-        let mut ledger = Self::from_state(genesis, checkpoint.roster.clone(), state, verifier);
+        let ledger = Self::from_checkpoint(genesis, checkpoint, state, verifier);
         ledger.get_auditor().audit_active_accounts(&ledger.state)?;
+        Ok(ledger)
+    }
+
+    /// Like [`Self::from_snapshot`], for a `state` that the caller checks.
+    pub(crate) fn from_checkpoint(
+        genesis: Genesis,
+        checkpoint: &Checkpoint,
+        state: State,
+        verifier: Arc<dyn Verifier>,
+    ) -> Self {
+        let mut ledger = Self::from_state(genesis, checkpoint.roster.clone(), state, verifier);
         let slot = if checkpoint.is_closing { &mut ledger.completed } else { &mut ledger.pending };
         *slot = Some(Certificate::new_unsigned(checkpoint.clone()));
-        Ok(ledger)
+        ledger
     }
 }

@@ -1,106 +1,141 @@
-//! A group's certified balances, in a form that verifies offline.
+//! A group's final balances, in a form that verifies offline.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use huddle_types::codec::DecodeError;
-use huddle_types::{Account, AccountId, ArchivedAccount, Certificate, Genesis, GroupId, LogRecord, Verifier};
+use huddle_types::{
+    Account, AccountId, ArchivedAccount, Certificate, DirectVerifier, Genesis, GroupId, LogRecord, Position,
+    TimestampMs, Verifier,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::audit::{Auditor, check_conservation};
+use crate::audit::{Auditor, check_conservation, check_uniqueness};
 use crate::chain::verify_chain_from_genesis;
 use crate::execution::ensure;
 use crate::state::State;
-use crate::{AuditError, ProofError, SnapshotError};
+use crate::{AuditError, Ledger, ProofError, SnapshotError, Tail};
 
-/// The state at a certified checkpoint. It is a *closing statement* if that checkpoint is the closing one.
+type ArchivedAccounts = BTreeMap<AccountId, ArchivedAccount>;
+
+/// A certified checkpoint or genesis, and the signed events that decide the records after it. It is a *closing
+/// statement* if the group is dissolved after those records.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Statement {
-    /// Repeats the checkpoint's `is_closing` at the top of the file, for people who read it.
+    /// Repeats a result of verification at the top of the file, for people who read it.
     is_closed: bool,
-    genesis: Genesis,
-    state: State,
+    pub(crate) genesis: Genesis,
+    /// The state at the last certificate of `chain`, or `None` if `chain` is empty.
+    pub(crate) state: Option<State>,
+    /// Accounts that are archived after `events`.
     #[serde(with = "serde_with::rust::maps_duplicate_key_is_error")]
-    archived: BTreeMap<AccountId, ArchivedAccount>,
-    uncertified_records: Vec<LogRecord>,
-    chain: Vec<Certificate>,
+    pub(crate) archived: ArchivedAccounts,
+    /// What a file of version 1 has instead of `events`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) uncertified_records: Vec<LogRecord>,
+    pub(crate) chain: Vec<Certificate>,
+    #[serde(default, skip_serializing_if = "Tail::is_empty")]
+    events: Tail,
 }
 
-fn list_accounts<'a>(state: &'a State, archived: &'a BTreeMap<AccountId, ArchivedAccount>) -> Vec<&'a Account> {
+fn select_archived<'a>(state: &State, candidates: impl IntoIterator<Item = &'a ArchivedAccount>) -> ArchivedAccounts {
+    let current = candidates.into_iter().filter(|archived| state.archive.find_segment(archived).is_some());
+    current.map(|archived| (archived.account.id, archived.clone())).collect()
+}
+
+fn list_accounts<'a>(state: &'a State, archived: &'a ArchivedAccounts) -> Vec<&'a Account> {
     let mut accounts: Vec<_> = state.accounts.values().chain(archived.values().map(|each| &each.account)).collect();
     accounts.sort_by_key(|account| account.id);
     accounts
 }
 
-fn count_missing_accounts(state: &State, archived: &BTreeMap<AccountId, ArchivedAccount>) -> usize {
+fn count_missing_accounts(state: &State, archived: &ArchivedAccounts) -> usize {
     (state.account_count as usize).saturating_sub(state.accounts.len() + archived.len())
 }
 
 impl Statement {
+    /// Assembles the statement before the first block.
+    pub fn from_genesis(genesis: Genesis) -> Self {
+        Self {
+            is_closed: false,
+            genesis,
+            state: None,
+            archived: BTreeMap::new(),
+            uncertified_records: Vec::new(),
+            chain: Vec::new(),
+            events: Tail::default(),
+        }
+    }
+
     /// Assembles the statement at the last certificate of `chain`, which starts from [`Genesis::get_initial_roster`].
     ///
     /// `snapshot_bytes` belong to that certificate. `archived_accounts` should include every one that the node holds;
-    /// superseded ones are skipped. `uncertified_records` are the final records from the checkpoint's `log_length` on.
+    /// superseded ones are skipped.
     pub fn new(
         genesis: Genesis,
         chain: Vec<Certificate>,
         snapshot_bytes: &[u8],
         archived_accounts: &[ArchivedAccount],
-        uncertified_records: Vec<LogRecord>,
     ) -> Result<Self, DecodeError> {
         let state = State::decode(snapshot_bytes)?;
-        let archived = (archived_accounts.iter())
-            .filter(|archived| state.archive.find_segment(archived).is_some())
-            .map(|archived| (archived.account.id, archived.clone()))
-            .collect();
-        Ok(Self { is_closed: state.is_dissolved, genesis, state, archived, uncertified_records, chain })
+        let (is_closed, archived) = (state.is_dissolved, select_archived(&state, archived_accounts));
+        Ok(Self { is_closed, state: Some(state), archived, chain, ..Self::from_genesis(genesis) })
     }
 
-    /// Returns the active and the included archived accounts, by increasing id.
-    pub fn list_accounts(&self) -> Vec<&Account> {
-        list_accounts(&self.state, &self.archived)
+    /// Extends the statement by the `events` that lead from its checkpoint to `ledger`.
+    pub fn with_tail(self, events: Tail, ledger: &Ledger, archived_accounts: &[ArchivedAccount]) -> Self {
+        let archived = select_archived(&ledger.state, archived_accounts);
+        Self { is_closed: ledger.is_dissolved(), archived, events, ..self }
     }
 
-    /// Returns the number of archived accounts that are not included.
-    pub fn get_missing_account_count(&self) -> usize {
-        count_missing_accounts(&self.state, &self.archived)
+    /// Returns the active and the included archived accounts by increasing id, and the number of other accounts.
+    /// `ledger` must have the statement's log.
+    pub fn list_accounts<'a>(&'a self, ledger: &'a Ledger) -> (Vec<&'a Account>, usize) {
+        (list_accounts(&ledger.state, &self.archived), count_missing_accounts(&ledger.state, &self.archived))
     }
 
-    /// Checks the chain, the snapshot, and the signature behind every credit and debit.
+    /// Checks the chain, the snapshot, the events, and the signature behind every credit and debit.
     pub fn verify(self, verifier: &dyn Verifier) -> Result<VerifiedStatement, ProofError> {
-        let Self { is_closed, genesis, state, archived, uncertified_records, chain } = self;
-        genesis.check_limits().map_err(SnapshotError::from)?;
-        let certificate = verify_chain_from_genesis(&genesis, &chain, verifier)?.clone();
-        state.check_consistency(&certificate.checkpoint)?;
-        ensure(is_closed == state.is_dissolved, ProofError::Invalid("is_closed contradicts the checkpoint"))?;
+        self.genesis.check_limits().map_err(SnapshotError::from)?;
+        let group = self.genesis.compute_group_id();
+        let auditor = Auditor { genesis: &self.genesis, group, verifier };
+        let ledger_verifier = Arc::new(DirectVerifier);
+        let mut ledger = if self.state.is_none() && self.chain.is_empty() {
+            Ledger::from_genesis(self.genesis.clone(), ledger_verifier).map_err(SnapshotError::from)?
+        } else {
+            let checkpoint = &verify_chain_from_genesis(&self.genesis, &self.chain, verifier)?.checkpoint;
+            let state = self.state.clone().ok_or(SnapshotError::HashMismatch)?;
+            state.check_consistency(checkpoint)?;
+            auditor.audit_active_accounts(&state)?;
+            Ledger::from_checkpoint(self.genesis.clone(), checkpoint, state, ledger_verifier)
+        };
+        let tail_records = self.events.replay(&mut ledger, verifier)?;
+        let state = ledger.state;
+        ensure(self.is_closed == state.is_dissolved, ProofError::Invalid("is_closed contradicts the log"))?;
         ensure(
-            !is_closed || uncertified_records.is_empty(),
-            ProofError::Invalid("a closed group has no later records"),
+            self.uncertified_records.is_empty() || !self.is_closed && self.events.is_empty(),
+            ProofError::Invalid("uncertified_records follow a dissolution or events"),
         )?;
-
-        let group = genesis.compute_group_id();
-        let auditor = Auditor { genesis: &genesis, group, verifier };
-        auditor.audit_active_accounts(&state)?;
-        for (&id, archived) in &archived {
+        for (&id, archived) in &self.archived {
             let is_current = id == archived.account.id && state.archive.find_segment(archived).is_some();
             ensure(is_current, ProofError::Invalid("an archived account does not match the snapshot"))?;
             auditor.audit_account(&archived.account)?;
         }
-        let verified = VerifiedStatement { group, genesis, certificate, state, archived, uncertified_records };
+        let verified = VerifiedStatement { group, source: self, state, tail_records };
         verified.check_conservation()?;
         Ok(verified)
     }
 }
 
-/// A [`Statement`] that passed [`Statement::verify`].
+/// A [`Statement`] that passed [`Statement::verify`], with the state after its events.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct VerifiedStatement {
     group: GroupId,
-    genesis: Genesis,
-    certificate: Certificate,
-    state: State,
-    archived: BTreeMap<AccountId, ArchivedAccount>,
-    uncertified_records: Vec<LogRecord>,
+    pub(crate) source: Statement,
+    pub(crate) state: State,
+    /// The last records of the log, which the events decide.
+    pub(crate) tail_records: Vec<LogRecord>,
 }
 
 impl VerifiedStatement {
@@ -111,17 +146,27 @@ impl VerifiedStatement {
 
     /// The group's parameters.
     pub fn genesis(&self) -> &Genesis {
-        &self.genesis
+        &self.source.genesis
     }
 
-    /// The certificate of the stated checkpoint. All closing statements of a group have the same checkpoint.
-    pub fn certificate(&self) -> &Certificate {
-        &self.certificate
+    /// The certificate of the checkpoint from which the events start, or `None` if they start from genesis.
+    pub fn certificate(&self) -> Option<&Certificate> {
+        self.source.chain.last()
     }
 
-    /// The records after the checkpoint. Only the exporting device vouches for them.
+    /// The log that the statement proves to be final.
+    pub fn log(&self) -> &crate::merkle::Accumulator {
+        &self.state.log
+    }
+
+    /// Returns the time of the last complete block, or of genesis.
+    pub fn get_time_ms(&self) -> TimestampMs {
+        self.state.ordering.block_time_ms.max(self.genesis().created_ms)
+    }
+
+    /// The records after [`Self::log`] in a file of version 1. Only the exporting device vouches for them.
     pub fn uncertified_records(&self) -> &[LogRecord] {
-        &self.uncertified_records
+        &self.source.uncertified_records
     }
 
     /// Returns whether this is a closing statement.
@@ -131,12 +176,17 @@ impl VerifiedStatement {
 
     /// Returns the active and the included archived accounts, by increasing id.
     pub fn list_accounts(&self) -> Vec<&Account> {
-        list_accounts(&self.state, &self.archived)
+        list_accounts(&self.state, &self.source.archived)
     }
 
     /// Returns the number of archived accounts whose records the exporting device had not fetched.
     pub fn get_missing_account_count(&self) -> usize {
-        count_missing_accounts(&self.state, &self.archived)
+        count_missing_accounts(&self.state, &self.source.archived)
+    }
+
+    pub(crate) fn find_tail_record(&self, position: Position) -> Option<&LogRecord> {
+        let start = self.log().length() - self.tail_records.len() as u64;
+        self.tail_records.get(usize::try_from(position.checked_sub(start)?).ok()?)
     }
 
     /// Takes missing archived accounts from `other`, which may be at any checkpoint of the same group.
@@ -144,17 +194,14 @@ impl VerifiedStatement {
         if self.group != other.group || self.get_missing_account_count() == 0 {
             return Ok(self);
         }
-        for (&id, archived) in &other.archived {
-            if self.state.archive.find_segment(archived).is_some() {
-                self.archived.insert(id, archived.clone());
-            }
-        }
+        self.source.archived.extend(select_archived(&self.state, other.source.archived.values()));
         self.check_conservation().map(|()| self)
     }
 
     /// The snapshot only asserts the archive's net transfers. With every account present they can be recomputed.
     fn check_conservation(&self) -> Result<(), AuditError> {
-        if self.get_missing_account_count() == 0 { check_conservation(self.list_accounts(), 0) } else { Ok(()) }
+        let accounts = self.list_accounts();
+        if self.get_missing_account_count() == 0 { check_conservation(accounts, 0) } else { check_uniqueness(accounts) }
     }
 }
 

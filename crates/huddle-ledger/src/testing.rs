@@ -267,13 +267,20 @@ impl TestGroup {
             .collect()
     }
 
-    /// Returns the statement at the latest certificate.
-    pub fn export_statement(&self) -> Statement {
+    fn export_checkpoint(&self) -> Statement {
         let genesis = self.ledger.genesis().clone();
-        let snapshot = &self.snapshots[self.certificates.len() - 1];
-        let later = self.log[snapshot.checkpoint.log_length as usize..].to_vec();
         let chain = self.select_chain(&genesis.get_initial_roster());
-        Statement::new(genesis, chain, &snapshot.bytes, &self.list_archived_accounts(), later).unwrap()
+        let snapshot = &self.snapshots[self.certificates.len() - 1];
+        Statement::new(genesis, chain, &snapshot.bytes, &self.list_archived_accounts()).unwrap()
+    }
+
+    /// Returns the statement at the latest certificate. Scripted events elect nothing, so it lists the later records
+    /// without proof, as a file of version 1 does.
+    pub fn export_statement(&self) -> Statement {
+        let mut statement = self.export_checkpoint();
+        let log_length = self.certificates.last().unwrap().checkpoint.log_length;
+        statement.uncertified_records = self.log[log_length as usize..].to_vec();
+        statement
     }
 
     /// Returns the proof for `position` in the first `length` records, if they include it.
@@ -284,11 +291,8 @@ impl TestGroup {
 
     /// Returns the receipt for `position`, which the latest certificate must cover.
     pub fn export_receipt(&self, position: u64) -> Receipt {
-        let genesis = self.ledger.genesis().clone();
-        let snapshot = &self.snapshots[self.certificates.len() - 1];
-        let chain = self.select_chain(&genesis.get_initial_roster());
-        let proof = self.build_proof(position, snapshot.checkpoint.log_length).unwrap();
+        let proof = self.build_proof(position, self.certificates.last().unwrap().checkpoint.log_length).unwrap();
         let proven_record = (position, self.log[position as usize].clone(), proof);
-        Receipt::new(genesis, chain, &snapshot.bytes, &self.list_archived_accounts(), proven_record).unwrap()
+        Receipt::from_checkpoint(self.export_checkpoint(), proven_record).unwrap()
     }
 }

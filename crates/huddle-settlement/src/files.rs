@@ -1,4 +1,4 @@
-//! Reads and verifies statement files on all cores.
+//! Reads and verifies statements and receipts on all cores.
 
 use std::path::{Path, PathBuf};
 
@@ -16,8 +16,11 @@ pub enum FileError {
     #[error(transparent)]
     Proof(#[from] ProofError),
     /// The file is another kind of proof.
-    #[error("the file is a valid proof but not a statement")]
+    #[error("the file is a valid proof but neither a statement nor a receipt")]
     NotStatement,
+    /// The file is a receipt that proves only its record.
+    #[error("the receipt holds no balances; export it again without --parties-only, or export a statement")]
+    NoBalances,
 }
 
 /// A file that [`read_statements`] left out.
@@ -32,6 +35,7 @@ pub struct RefusedFile {
 fn read_statement(path: &Path) -> Result<VerifiedStatement, FileError> {
     match verify_proof_file(&std::fs::read(path)?, None, &DirectVerifier)? {
         Proof::Statement(statement) => Ok(*statement),
+        Proof::Receipt(receipt) => receipt.statement.ok_or(FileError::NoBalances),
         _ => Err(FileError::NotStatement),
     }
 }

@@ -1,7 +1,7 @@
 //! Turns the statements collected from devices into what everyone is owed.
 //!
 //! [`read_statements`] verifies files, and [`settle`] computes the [`Settlement`]. Amounts are minor units. Only
-//! certified state is paid out, and the result does not depend on the order or the repetition of statements.
+//! final state is paid out, and the result does not depend on the order or the repetition of statements.
 
 mod files;
 mod group;
@@ -15,7 +15,8 @@ use huddle_types::{GroupId, Name, PublicKey, Ticket};
 use serde::Serialize;
 
 pub use files::{FileError, RefusedFile, read_statements};
-pub use group::{AccountSettlement, GroupSettlement, Payment};
+pub use group::{AccountSettlement, GroupSettlement};
+pub use huddle_ledger::Payment;
 pub use issuer::{IssuerSettlement, Payout, TicketAmounts, TicketSettlement, Totals};
 pub use selection::{WithheldGroup, WithholdingReason};
 
@@ -24,8 +25,9 @@ pub use selection::{WithheldGroup, WithholdingReason};
 pub struct Terms {
     /// The operator's key. Anyone can be an issuer, so only the groups that name this one get payouts.
     pub issuer: Option<PublicKey>,
-    /// The operator's own stalls, which are paid for ticket value that was drawn twice. Anyone can found a group and
-    /// draw a spent ticket again there, so in every other group that value is disputed and not paid.
+    /// The operator's own stalls, which are paid even for ticket value that was drawn twice. Anyone can found a group
+    /// under a stall's name, so any other group that drew the operator's tickets is withheld. If the set is empty,
+    /// every group is paid except for the value that was drawn twice, which is disputed.
     pub registered_groups: BTreeSet<GroupId>,
     /// Tickets that may appear in no statement, so that their whole value is listed as leftover.
     pub issued_tickets: Vec<Ticket>,
@@ -38,7 +40,7 @@ pub struct Settlement {
     pub currencies: Vec<IssuerSettlement>,
     /// The settled groups, by id.
     pub groups: Vec<GroupSettlement>,
-    /// The groups whose statements do not determine the balances. Nothing is paid for them.
+    /// The groups that are not paid, or only in part.
     pub withheld_groups: Vec<WithheldGroup>,
 }
 
@@ -59,10 +61,9 @@ pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
         });
     }
     for copies in copies_by_group.into_values() {
-        match selection::select_statement(copies) {
-            Ok(statement) => selected.push(statement),
-            Err(withheld) => settlement.withheld_groups.push(withheld),
-        }
+        let (statement, withheld) = selection::select_statement(copies, terms);
+        selected.extend(statement);
+        settlement.withheld_groups.extend(withheld);
     }
     selected.iter().for_each(|statement| books.add_settled_draws(statement));
     let double_drawn = books.sum_double_drawn();

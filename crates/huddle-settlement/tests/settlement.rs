@@ -1,7 +1,7 @@
 //! Settlements of scripted groups against totals computed in the test.
 
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, issue_ticket};
-use huddle_ledger::{Proof, Statement, VerifiedStatement};
+use huddle_ledger::{Proof, Receipt, Statement, VerifiedStatement};
 use huddle_settlement::{Payment, Terms, TicketAmounts, WithholdingReason, read_statements, settle};
 use huddle_types::{AccountId, BearerTicket, DirectVerifier, Genesis, Operation, TopUp};
 use proptest::prelude::*;
@@ -102,11 +102,17 @@ fn colluders_gain_nothing_by_drawing_one_ticket_in_groups_of_their_own() {
         group.pay_from_ticket(customer, &cheat, 0..1000, 600).unwrap();
         statements.push(close_group(&mut group));
     }
-    let book = &settle(statements, &terms).currencies[0];
-    assert_eq!((book.totals.owed, book.totals.disputed, book.totals.tickets.drawn), (1035, 5000, 6000));
+    let settlement = settle(statements.clone(), &terms);
+    let totals = settlement.currencies[0].totals;
+    assert_eq!((totals.owed, totals.disputed, totals.tickets.drawn), (1000, 0, 1000));
+    let reasons: Vec<_> = settlement.withheld_groups.into_iter().map(|group| group.reason).collect();
+    assert_eq!(reasons, vec![WithholdingReason::Unregistered("10.00 EUR".to_owned()); 5]);
+
+    let book = &settle(statements, &create_terms()).currencies[0];
+    assert_eq!((book.totals.owed, book.totals.disputed, book.totals.tickets.drawn), (35, 6000, 6000));
     let mut payouts: Vec<_> = book.payouts.iter().map(|payout| (payout.amount, payout.disputed)).collect();
     payouts.sort();
-    assert_eq!(payouts, [(0, 2000), (35, 0), (1000, 3000)]);
+    assert_eq!(payouts, [(0, 2000), (0, 4000), (35, 0)]);
 }
 
 #[test]
@@ -123,6 +129,18 @@ fn withholds_a_group_with_two_histories_and_reserves_its_draws() {
         (settlement.groups.len(), totals.owed, totals.tickets.reserved, totals.tickets.leftover),
         (0, 0, 60, 40)
     );
+}
+
+#[test]
+fn withholds_a_look_alike_stall_and_reserves_its_draws() {
+    let [mut genuine, mut look_alike] = [0, 1].map(|index| TestGroup::new(create_genesis(index)));
+    serve_customer(&mut genuine, &issue_ticket(0, 100), 0..60);
+    serve_customer(&mut look_alike, &issue_ticket(1, 100), 0..30);
+    let terms = Terms { registered_groups: [*genuine.ledger.group()].into(), ..create_terms() };
+    let settlement = settle(vec![close_group(&mut genuine), close_group(&mut look_alike)], &terms);
+    assert_eq!(Vec::from_iter(settlement.withheld_groups.iter().map(|each| each.group)), [*look_alike.ledger.group()]);
+    let totals = settlement.currencies[0].totals;
+    assert_eq!((totals.owed, totals.tickets.reserved, totals.tickets.leftover), (60, 30, 110));
 }
 
 #[test]
@@ -143,12 +161,11 @@ fn copies_with_partial_archives_complete_each_other() {
         let (genesis, bytes) = (stall.ledger.genesis(), &stall.snapshots.last().unwrap().bytes);
         let archived: Vec<_> = stall.list_archived_accounts().into_iter().skip(parity).step_by(2).collect();
         let chain = stall.select_chain(&genesis.get_initial_roster());
-        Statement::new(genesis.clone(), chain, bytes, &archived, Vec::new()).unwrap().verify(&DirectVerifier).unwrap()
+        Statement::new(genesis.clone(), chain, bytes, &archived).unwrap().verify(&DirectVerifier).unwrap()
     });
-    assert_eq!(
-        settle(vec![even.clone()], &create_terms()).withheld_groups[0].reason,
-        WithholdingReason::MissingAccounts(16)
-    );
+    let partial = settle(vec![even.clone()], &create_terms());
+    assert_eq!(partial.withheld_groups[0].reason, WithholdingReason::MissingAccounts(16));
+    assert_eq!(partial.currencies[0].totals.owed, 1300 - 160);
     assert_eq!(settle(vec![even, odd], &create_terms()).currencies[0].totals.owed, 1300);
 }
 
@@ -168,7 +185,7 @@ fn reports_each_unusable_file_and_keeps_the_rest() {
     let mut kitty = create_kitty(&[]);
     close_group(&mut kitty);
     let statement = Proof::Statement(Box::new(kitty.export_statement())).to_json();
-    let receipt = Proof::Receipt(Box::new(kitty.export_receipt(0))).to_json();
+    let receipt = Proof::Receipt(Box::new(Receipt::remove_statement(kitty.export_receipt(0)).unwrap())).to_json();
     let directory = tempfile::tempdir().unwrap();
     let paths = ["valid", "truncated", "receipt", "missing"].map(|name| directory.path().join(name));
     for (path, content) in paths.iter().zip([&statement, &statement[..100], &receipt]) {

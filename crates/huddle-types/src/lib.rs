@@ -11,6 +11,7 @@ mod crypto;
 mod deposit;
 mod entry_chain;
 mod event;
+mod event_codec;
 pub mod extension;
 mod genesis;
 mod invite;
@@ -38,6 +39,7 @@ pub use crypto::{DirectVerifier, GroupId, GroupKey, Hash, PublicKey, SecretKey, 
 pub use deposit::{Deposit, DepositTotal, TopUp};
 pub use entry_chain::{EntryDigest, EntryTag};
 pub use event::{Event, EventBody, EventHeader, EventId, EventRef, ForkProof, InvalidEvent, SignedHeader};
+pub use event_codec::EventCodec;
 pub use genesis::{Genesis, GenesisExtension, GroupVersion, InvalidGenesis};
 pub use invite::{Admission, Credential, Invite, InviteGrant, InviteSecret, KeySeed, RosterPin};
 pub use name::{are_names_confusable, fold_name};

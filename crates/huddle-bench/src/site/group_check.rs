@@ -100,7 +100,7 @@ impl<'a> GroupCheck<'a> {
 
     /// Compares the members with the closing `statement`, and returns how many balances match it.
     fn check_balances(&mut self, statement: &VerifiedStatement) -> usize {
-        let (accounts, checkpoint) = (statement.list_accounts(), &statement.certificate().checkpoint);
+        let (accounts, log) = (statement.list_accounts(), statement.log());
         let mut reconciled_count = 0;
         for member in self.members {
             let key = self.plan.derive_device_key(member.device).get_public_key();
@@ -111,9 +111,9 @@ impl<'a> GroupCheck<'a> {
             let certified_balance = account.map_or(0, |account| account.balance);
             reconciled_count += usize::from(account.is_some() && member.balance == certified_balance);
             let Some(audit) = &member.audit else { continue };
-            let has_closing_log = (audit.head.length, audit.head.root) == (checkpoint.log_length, checkpoint.log_root);
-            if audit.head.length >= checkpoint.log_length && !has_closing_log {
-                self.add_violation(member, "P2: its log differs from the closing checkpoint's");
+            let has_closing_log = (audit.head.length, audit.head.root) == (log.length(), log.compute_root());
+            if audit.head.length >= log.length() && !has_closing_log {
+                self.add_violation(member, "P2: its log differs from the closing statement's");
             }
             if (has_closing_log || audit.phase == Phase::Left) && !audit.has_gap && member.balance != certified_balance
             {

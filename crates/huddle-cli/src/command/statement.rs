@@ -6,12 +6,15 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use huddle_api::{ExportFormat, ExportQuery, Scope};
-use huddle_engine::{Phase, Request, StatementView};
+use huddle_engine::{Request, StatementView};
+use huddle_ledger::{Proof, Receipt, verify_proof_file};
+use huddle_types::DirectVerifier;
 use serde_json::json;
 
 use super::context::{Context, GroupContext};
 use super::files::{OutputFile, write_file};
 use super::format::{format_label, format_table};
+use super::output::build_error;
 use super::submission::{SubmitOptions, TimeoutOption};
 
 pub async fn dissolve_group(context: &Context, submit: SubmitOptions) -> Result<()> {
@@ -22,7 +25,7 @@ pub async fn dissolve_group(context: &Context, submit: SubmitOptions) -> Result<
     submit.submit_request(&group, &Request::Dissolve {}, &format!("{action} \"{}\"", group.status.settings.name)).await
 }
 
-/// Show the certified balances, and save the statement for `huddle settle`
+/// Show the final balances and who pays whom, and save the statement for `huddle settle`
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  huddle dissolve\n  huddle statement --output statements/tacos.json")]
 pub struct StatementCommand {
@@ -36,10 +39,7 @@ pub struct StatementCommand {
 impl StatementCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
-        // A missing quorum is no reason to stop waiting: it is an estimate, and a closing certificate may be moments away.
-        let is_offline = matches!(group.status.phase, Phase::Asleep | Phase::Left | Phase::Expelled | Phase::Halted);
-        let is_complete = |view: &StatementView| is_offline || view.log_length >= group.status.log_head.length;
-        let view = self.timeout.poll_request(async || group.client.export_statement().await, is_complete).await?;
+        let view = self.timeout.poll_request(async || group.client.export_statement().await, |_| true).await?;
         if let Some(path) = &self.output_file {
             write_file(path, &view.file)?;
         }
@@ -49,22 +49,29 @@ impl StatementCommand {
 
 fn describe_statement(group: &GroupContext, view: &StatementView) -> String {
     let name = &group.status.settings.name;
-    let title = if view.is_closed {
-        format!("Closing statement of \"{name}\" after {} entries.", view.log_length)
-    } else {
-        let later = format!("{} later final entries are not certified", view.uncertified_entry_count);
-        format!("NOT CLOSED: statement of \"{name}\" after {} entries; {later}.", view.log_length)
-    };
-    let rows =
-        view.balances.iter().map(|line| [format_label(&line.account), group.currency.format_money(line.balance)]);
-    let mut lines = vec![title, format_table(&["ACCOUNT", "BALANCE"], rows)];
+    let title = if view.is_closed { "Closing statement" } else { "NOT CLOSED: statement" };
+    let format_money = |amount: i64| group.currency.format_money(amount);
+    let rows = view.balances.iter().map(|line| [format_label(&line.account), format_money(line.balance)]);
+    let mut lines = vec![
+        format!("{title} of \"{name}\" after {} entries.", view.log_length),
+        format_table(&["ACCOUNT", "BALANCE"], rows),
+    ];
+    for line in view.balances.iter().filter(|line| line.cash_held > 0) {
+        lines.push(format!("{} holds {} in cash.", format_label(&line.account), format_money(line.cash_held)));
+    }
+    if !view.payments.is_empty() {
+        let rows = view.payments.iter().map(|payment| {
+            [format_label(&payment.payer), format_label(&payment.payee), group.currency.format_money(payment.amount)]
+        });
+        lines.push(format!("\n{}", format_table(&["PAYER", "PAYS TO", "AMOUNT"], rows)));
+    }
     if view.missing_account_count > 0 {
         lines.push(format!("INCOMPLETE: this node has not fetched {} archived accounts.", view.missing_account_count));
     }
     lines.join("\n")
 }
 
-/// Save the proof that an entry is final, for `huddle verify`
+/// Save the proof that an entry is final, for `huddle verify` and `huddle settle`
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  huddle receipt 42 --output receipt.json\n  huddle verify receipt.json --group GROUP_ID"
@@ -75,15 +82,28 @@ pub struct ReceiptCommand {
     /// The file to write
     #[arg(long = "output", value_name = "FILE")]
     output_file: PathBuf,
+    /// Omit the group's balances, to show the receipt to an outsider; it then needs a checkpoint and cannot be settled
+    #[arg(long)]
+    parties_only: bool,
     #[command(flatten)]
     timeout: TimeoutOption,
+}
+
+/// Returns the receipt `file` without its statement, or `None` if no checkpoint covers its record.
+fn remove_statement(file: &str) -> Option<String> {
+    let Ok(Proof::Receipt(receipt)) = verify_proof_file(file.as_bytes(), None, &DirectVerifier) else { return None };
+    Some(Proof::Receipt(Box::new(Receipt::remove_statement(*receipt)?)).to_json())
 }
 
 impl ReceiptCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
-        let receipt =
-            self.timeout.poll_request(async || group.client.export_receipt(self.position).await, |_| true).await?;
+        let export_receipt = async || {
+            let file = group.client.export_receipt(self.position).await?;
+            Ok(if self.parties_only { remove_statement(&file) } else { Some(file) })
+        };
+        let receipt = (self.timeout.poll_request(export_receipt, Option::is_some).await?)
+            .ok_or_else(|| build_error("not_certified", "no checkpoint covers the entry yet; try again later"))?;
         write_file(&self.output_file, receipt)?;
         let (path, group_id) = (self.output_file.display(), group.status.group_id);
         let text = format!("Saved. Check it with `huddle verify {path} --group {group_id}`.");

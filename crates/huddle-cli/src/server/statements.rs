@@ -33,18 +33,18 @@ async fn list_payment_requests(SelectedGroup(group): SelectedGroup) -> ApiResult
     Ok(Json(group.read(|engine, _| engine.list_payment_requests())?))
 }
 
-/// Get the statement at the latest certified checkpoint
+/// Get the final balances, who pays whom, and the file that proves them
 ///
-/// It needs no quorum. If later entries exist, the node requests a checkpoint, so that a repeated request covers them.
+/// It covers every entry that this node has reported as final, and needs no contact with the group.
 #[utoipa::path(get, path = "/v1/groups/{group_id}/statement", tag = "log", params(GroupPath),
     responses((status = OK, body = StatementView)))]
 async fn export_statement(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<StatementView>> {
     Ok(Json(group.update(Engine::export_statement)?))
 }
 
-/// Get the receipt of a final entry as a file for `huddle verify`
+/// Get the receipt of a final entry as a file for `huddle verify` and `huddle settle`
 ///
-/// Until a checkpoint covers the entry, the node requests one and answers with the retryable error `not_certified`.
+/// The file includes the balances of the group's active accounts.
 #[utoipa::path(get, path = "/v1/groups/{group_id}/receipts/{position}", tag = "log", params(GroupPath, PositionPath),
     responses((status = OK, body = Object)))]
 async fn export_receipt(

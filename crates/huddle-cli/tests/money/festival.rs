@@ -18,7 +18,7 @@ mod paid {
     pub const ADA_TACOS_FROM_REFUND: i64 = 100;
     pub const ADA_BEER: i64 = 800;
     pub const ADA_CREPES: i64 = 600;
-    pub const ADA_CREPES_UNCERTIFIED: i64 = 175;
+    pub const ADA_CREPES_LAST: i64 = 175;
     pub const BO_TOP_UP: i64 = 2000;
     pub const BO_TACOS: i64 = 2500;
     pub const CY_TACOS: i64 = 3500;
@@ -50,7 +50,7 @@ async fn festival_settles_to_the_amounts_paid() {
     assert_eq!(payments, [["Ann", "Ben", "33.34"], ["Cleo", "Ben", "28.33"]]);
 
     let genuine = std::fs::read_to_string(operator.get_path("statements/Beer.json")).unwrap();
-    operator.write_file("statements/forged.json", genuine.replace("\"balance\":3800", "\"balance\":9800"));
+    operator.write_file("statements/forged.json", genuine.replace("\"draw_limit\":4000", "\"draw_limit\":9000"));
     let unregistered = operator.run_command(format!("{command} --json")).await.expect_json(3);
     assert_eq!(unregistered["refused_files"][0]["path"], "statements/forged.json");
     assert_eq!(unregistered["currencies"][0]["totals"]["disputed"], 2 * paid::CY_BEER);
@@ -96,13 +96,11 @@ async fn run_stalls(operator: &Operator, network: &Network, tickets: &[CsvRow]) 
     }
     save_statement(operator, &bo, "Tacos", "duplicate").await;
 
-    save_statement(operator, &crepes.vendor, "Crepes", "before-quorum-loss").await;
+    save_statement(operator, &crepes.vendor, "Crepes", "before-last-sale").await;
     crepes.serve_customer(&ada, "1.75").await;
     ada.process.kill().await.unwrap();
-    crepes.vendor.run_command(&["dissolve", "--timeout", "1"]).await.expect_text(4);
-    let path = operator.get_path("statements/Crepes.json");
-    let text = crepes.vendor.run_text(&["statement", "--timeout", "0", "--output", path.to_str().unwrap()]).await;
-    assert!(text.starts_with("NOT CLOSED") && text.contains("2 later final entries"), "{text}");
+    let text = save_statement(operator, &crepes.vendor, "Crepes", "Crepes").await;
+    assert!(text.starts_with("NOT CLOSED") && text.contains("7.75 EUR"), "{text}");
 }
 
 async fn has_blocked_ticket(member: &Phone) -> bool {
@@ -118,6 +116,14 @@ async fn check_receipt(operator: &Operator, stall: &Stall, customer: &Phone, pos
     let expected = format!("12.50 EUR from {} (\"Ada\") to {} (\"Tia\"), applied", members[1].key, members[0].key);
     assert!(finding.contains(&expected), "{finding}");
     operator.run_command(format!("verify receipt.json --group {}", operator.issuer)).await.expect_text(1);
+    let settle_receipt =
+        async || operator.run_command(format!("settle receipt.json --issuer {} --json", operator.issuer)).await;
+    assert_eq!(settle_receipt().await.expect_json(0)["currencies"][0]["totals"]["owed"], paid::ADA_TACOS);
+
+    stall.vendor.run_line(format!("receipt {position} --parties-only --output {}", path.display())).await;
+    assert_eq!(operator.run_text("verify receipt.json").await, finding);
+    assert!(!std::fs::read_to_string(path).unwrap().contains("balance"));
+    settle_receipt().await.expect_json(3);
 }
 
 /// Ann holds her own deposit of 100. Ben pays 100 for all three, and Cleo pays 5 for Ben.
@@ -139,7 +145,9 @@ async fn run_kitty(operator: &Operator, network: &Network) {
     cleo.wait_for_balance(1200 - 3333).await;
     cleo.run_line(format!("refund {position} 7 --memo =1+1")).await;
     ann.run_line("dissolve").await;
-    save_statement(operator, &ann, "Camp", "Camp").await;
+    let text = save_statement(operator, &ann, "Camp", "Camp").await;
+    let words = text.split_whitespace().filter(|word| !word.starts_with('@')).collect::<Vec<_>>().join(" ");
+    assert!(words.contains("Ann holds 100.00 EUR in cash") && words.contains("Ann Ben 33.34 EUR"), "{text}");
 
     operator.write_file("history.csv", cleo.run_text(&["export"]).await);
     let history = operator.read_csv("history.csv");
@@ -167,7 +175,7 @@ fn check_payouts(operator: &Operator) {
     let expected = BTreeMap::from([
         ("Tia", [ADA_TACOS - ADA_REFUND + ADA_TACOS_FROM_REFUND + BO_TACOS + CY_TACOS, 0, 0]),
         ("'=SUM(A1)", [ADA_BEER + CY_BEER, 0, 0]),
-        ("Cal", [ADA_CREPES, ADA_CREPES, 0]),
+        ("Cal", [ADA_CREPES + ADA_CREPES_LAST, ADA_CREPES + ADA_CREPES_LAST, 0]),
         ("Ada", [ADA_REFUND - ADA_TACOS_FROM_REFUND, 0, 0]),
     ]);
     assert_eq!(payouts, expected);
@@ -183,9 +191,9 @@ fn check_payouts(operator: &Operator) {
 
 async fn check_tickets(operator: &Operator, issued: &[CsvRow]) {
     use paid::*;
-    let ada_drawn = ADA_TACOS + ADA_BEER + ADA_CREPES;
+    let ada_drawn = ADA_TACOS + ADA_BEER + ADA_CREPES + ADA_CREPES_LAST;
     let expected = [
-        [ada_drawn, ADA_CREPES_UNCERTIFIED, 5000 - ada_drawn - ADA_CREPES_UNCERTIFIED, 0],
+        [ada_drawn, 0, 5000 - ada_drawn, 0],
         [BO_TACOS - BO_TOP_UP, 0, 3000 + BO_TOP_UP - BO_TACOS, 0],
         [CY_TACOS + CY_BEER, 0, 0, CY_TACOS + CY_BEER - 4000],
         [0, 0, 8640, 0],

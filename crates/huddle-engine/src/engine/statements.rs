@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use huddle_ledger::{Proof, Receipt, Statement};
-use huddle_store::{CertifiedState, Direction};
-use huddle_types::{Account, Certificate, Instant, Item, LogRecord, Position, RecordBody};
+use huddle_ledger::{Clearing, Payment, Proof, Receipt, Statement};
+use huddle_store::Result as StoreResult;
+use huddle_types::{AccountId, ArchivedAccount, Instant, Item, LogRecord, Position, RecordBody};
 
 use super::Engine;
-use crate::{AccountBalance, AccountLabel, Error, Result, StatementView};
+use crate::{AccountBalance, AccountLabel, Error, PaymentView, Result, StatementView};
 
 /// Settlement pays only what a checkpoint covers, and an idle group starts none by itself. So the first voter requests
 /// one this long after a payment. A busy group's periodic checkpoint comes earlier.
@@ -24,55 +24,93 @@ pub(super) struct Certification {
 }
 
 impl Engine {
-    /// Returns the statement at the latest certified checkpoint, with the later final entries. It needs no quorum. If
-    /// there are such entries, it also requests a checkpoint, so that a later call covers them.
+    /// Returns the statement of every entry that this node knows to be final. It needs no contact with the group.
     pub fn export_statement(&mut self, now: Instant) -> Result<StatementView> {
         self.begin_call(now);
-        let head_length = self.report.head.length;
-        self.request_checkpoint(head_length.saturating_sub(1));
-        let (certified, chain) = self.read_certified_chain()?;
-        let checkpoint = &certified.certificate.checkpoint;
-        let uncertified_entry_count = head_length.saturating_sub(checkpoint.log_length);
-        let later =
-            self.store.read_log(checkpoint.log_length, Direction::Ascending, uncertified_entry_count as usize)?;
-        let later = later.into_iter().map(|(_, record)| record).collect();
-        let (genesis, archived_accounts) = (self.ledger.genesis().clone(), self.store.list_archived_accounts()?);
-        let statement = Statement::new(genesis, chain, &certified.state.snapshot, &archived_accounts, later)
-            .map_err(|error| Error::Storage(error.to_string()))?;
-        let build_balance = |account: &Account| AccountBalance {
-            account: AccountLabel { id: account.id.0, key: Some(account.key), name: account.name.to_string() },
-            balance: account.balance,
+        let log_length = self.ledger.log().length();
+        self.request_checkpoint(log_length.saturating_sub(1));
+        let statement = self.build_statement(&self.store.list_archived_accounts()?)?;
+        let (accounts, missing_account_count) = statement.list_accounts(&self.ledger);
+        let clearing = Clearing::new(&accounts, Some(self.ledger.genesis().issuer));
+        let build_label = |id: AccountId| {
+            let account = accounts[accounts.partition_point(|account| account.id < id)];
+            AccountLabel { id: id.0, key: Some(account.key), name: account.name.to_string() }
         };
+        let saturate = |amount: i128| amount.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+        let balances = accounts.iter().zip(clearing.accounts).map(|(account, cleared)| AccountBalance {
+            account: build_label(account.id),
+            balance: account.balance,
+            owed_by_issuer: cleared.owed_by_issuer,
+            cash_held: saturate(cleared.cash_held),
+            net: saturate(cleared.net),
+        });
+        let payments = clearing.payments.into_iter().map(|Payment { payer, payee, amount }| PaymentView {
+            payer: build_label(payer),
+            payee: build_label(payee),
+            amount,
+        });
         Ok(StatementView {
-            is_closed: checkpoint.is_closing,
-            log_length: checkpoint.log_length,
-            uncertified_entry_count,
-            missing_account_count: statement.get_missing_account_count() as u64,
-            balances: statement.list_accounts().into_iter().map(build_balance).collect(),
+            is_closed: self.ledger.is_dissolved(),
+            log_length,
+            uncertified_entry_count: log_length - self.get_certified_length(),
+            missing_account_count: missing_account_count as u64,
+            balances: balances.collect(),
+            payments: payments.collect(),
             file: Proof::Statement(Box::new(statement)).to_json(),
         })
     }
 
-    /// Returns the proof file that shows the entry at `position` to be final. If no certified checkpoint covers the
-    /// entry yet, it requests one and fails with [`Error::NotCertified`].
+    /// Returns the proof file that shows the entry at `position` to be final, and that settlement accepts as a
+    /// statement. If no checkpoint covers the entry yet, it also requests one, which makes a later receipt shorter.
     pub fn export_receipt(&mut self, now: Instant, position: Position) -> Result<String> {
         self.begin_call(now);
         let record = self.get_final_record(position)?;
         self.request_checkpoint(position);
-        if self.order.own_account.is_some_and(|own| record.get_involved_accounts().contains(&own)) {
-            self.catch_up.request_inclusion_proof(self.now, position);
-        }
         let mut archived_accounts = Vec::new();
         for account in record.get_involved_accounts() {
             archived_accounts.extend(self.store.get_archived_account(account)?);
         }
-        let (certified, chain) = self.read_certified_chain()?;
-        let log_length = Some(certified.certificate.checkpoint.log_length).filter(|&length| position < length);
-        let proof = self.store.build_inclusion_proof(position, log_length.ok_or(Error::NotCertified)?)?;
-        let (genesis, snapshot) = (self.ledger.genesis().clone(), &certified.state.snapshot);
-        let receipt = proof
-            .and_then(|proof| Receipt::new(genesis, chain, snapshot, &archived_accounts, (position, record, proof)));
-        Ok(Proof::Receipt(Box::new(receipt.ok_or(Error::LogUnavailable { position })?)).to_json())
+        let certified_length = self.get_certified_length();
+        let receipt = if position < certified_length {
+            if self.order.own_account.is_some_and(|own| record.get_involved_accounts().contains(&own)) {
+                self.catch_up.request_inclusion_proof(self.now, position);
+            }
+            let statement = self.read_certified_statement(&archived_accounts)?;
+            (self.store.build_inclusion_proof(position, certified_length)?)
+                .and_then(|proof| Receipt::from_checkpoint(statement, (position, record, proof)))
+                .ok_or(Error::LogUnavailable { position })?
+        } else {
+            Receipt::from_tail(self.build_statement(&archived_accounts)?, position, record)
+        };
+        Ok(Proof::Receipt(Box::new(receipt)).to_json())
+    }
+
+    fn get_certified_length(&self) -> u64 {
+        self.store.get_certified_state().map_or(0, |certified| certified.certificate.checkpoint.log_length)
+    }
+
+    /// Returns the statement of the ledger's whole log.
+    fn build_statement(&mut self, archived_accounts: &[ArchivedAccount]) -> Result<Statement> {
+        // An exported event is a sent one: if a crash lost it, the node would sign its sequence number again.
+        if self.commits.last_synced_event != self.local.last_event {
+            self.sync_for_client(|_| {})?;
+        }
+        let statement = self.read_certified_statement(archived_accounts)?;
+        if self.ledger.log().length() == self.get_certified_length() {
+            return Ok(statement);
+        }
+        let events = self.store.read_journal()?.collect::<StoreResult<_>>()?;
+        Ok(statement.with_tail(events, &self.ledger, archived_accounts))
+    }
+
+    fn read_certified_statement(&self, archived_accounts: &[ArchivedAccount]) -> Result<Statement> {
+        let genesis = self.ledger.genesis().clone();
+        let Some(certified) = self.store.get_certified_state() else {
+            return self.has_ledger().then(|| Statement::from_genesis(genesis)).ok_or(Error::NotCertified);
+        };
+        let chain = self.store.read_chain(&genesis.get_initial_roster())?.ok_or(Error::ChainUnavailable)?;
+        Statement::new(genesis, chain, &certified.state.snapshot, archived_accounts)
+            .map_err(|error| Error::Storage(error.to_string()))
     }
 
     pub(super) fn get_final_record(&self, position: Position) -> Result<LogRecord> {
@@ -84,12 +122,6 @@ impl Engine {
             false if position >= self.report.head.length => Err(Error::NotCaughtUp),
             _ => self.store.get_record(position)?.ok_or(Error::LogUnavailable { position }),
         }
-    }
-
-    fn read_certified_chain(&self) -> Result<(&CertifiedState, Vec<Certificate>)> {
-        let certified = self.store.get_certified_state().ok_or(Error::NotCertified)?;
-        let chain = self.store.read_chain(&self.ledger.genesis().get_initial_roster())?;
-        Ok((certified, chain.ok_or(Error::ChainUnavailable)?))
     }
 
     /// Asks for a checkpoint, unless one that covers `position` has started or was requested.

@@ -60,32 +60,54 @@ pub struct ShareView {
     pub amount: u64,
 }
 
-/// The balances at a certified checkpoint, and the file that proves them.
+/// The final balances, who pays whom to clear them, and the file that proves them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct StatementView {
     /// Whether this is the closing statement of a dissolved group.
     pub is_closed: bool,
-    /// Number of entries that the checkpoint covers.
+    /// Number of final entries that the statement covers.
     pub log_length: u64,
-    /// Number of later final entries. The file lists them, and `balances` does not include them.
+    /// Number of those entries that follow the last checkpoint. The file proves them by the events that decided them.
     pub uncertified_entry_count: u64,
-    /// Number of archived accounts that this node has not fetched. Settlement then needs another member's copy too.
+    /// Number of archived accounts that this node has not fetched. To pay their funds too, settlement needs another
+    /// member's copy.
     pub missing_account_count: u64,
     /// By account id.
     pub balances: Vec<AccountBalance>,
+    /// The payments outside the ledger that clear every `net`, as `huddle settle` lists them.
+    pub payments: Vec<PaymentView>,
     /// The text to save for `huddle verify` and `huddle settle`.
     pub file: String,
 }
 
-/// One line of a statement.
+/// One line of a statement. Amounts are in minor units.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct AccountBalance {
     /// The account.
     pub account: AccountLabel,
-    /// Its certified balance in minor units.
+    /// Its final balance, which is `owed_by_issuer + cash_held + net`.
     pub balance: i64,
+    /// What an issuer outside the group, such as the festival's operator, pays to this account.
+    pub owed_by_issuer: u64,
+    /// The group's deposits, if this account is their issuer and so holds the cash.
+    pub cash_held: i64,
+    /// What other members owe to this account, or what it owes to them if negative.
+    pub net: i64,
+}
+
+/// A debt between two members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct PaymentView {
+    /// The member who owes.
+    pub payer: AccountLabel,
+    /// The member who is owed.
+    pub payee: AccountLabel,
+    /// In minor units.
+    pub amount: u64,
 }

@@ -2,6 +2,7 @@
 
 mod fixture;
 mod network;
+mod settlement;
 
 use std::time::Duration;
 

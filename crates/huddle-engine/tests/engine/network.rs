@@ -21,7 +21,7 @@ pub struct Network {
     pub devices: Vec<Device>,
 }
 
-fn derive_key(index: usize) -> SecretKey {
+pub fn derive_key(index: usize) -> SecretKey {
     SecretKey::from_seed(Hash::compute("key", &index).0)
 }
 
@@ -56,9 +56,13 @@ impl Network {
         self.devices.push(Device { engine, disk });
     }
 
-    pub fn add_member(&mut self) -> usize {
+    pub fn start_member(&mut self) {
         let invite = self.devices[0].engine.create_invite(self.now).unwrap();
         self.add_device(MemoryDisk::new(), |config, store, now| Engine::join(config, store, &invite, "", now));
+    }
+
+    pub fn add_member(&mut self) -> usize {
+        self.start_member();
         let index = self.devices.len() - 1;
         self.wait_for_phase(index, Phase::Voting);
         index

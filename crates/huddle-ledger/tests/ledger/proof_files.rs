@@ -1,7 +1,7 @@
 //! Offline verification of every kind of proof file, also against a captured roster.
 
 use huddle_ledger::testing::{TestGroup, create_genesis, derive_key, issue_ticket};
-use huddle_ledger::{AuditError, Proof, ProofError, Snapshot, Statement, VerifiedProof, verify_proof_file};
+use huddle_ledger::{AuditError, Proof, ProofError, Receipt, Snapshot, Statement, VerifiedProof, verify_proof_file};
 use huddle_types::{
     Account, AccountId, AccountStatus, BearerTicket, CertificateConflict, Checkpoint, DirectVerifier, Hash, Operation,
     codec,
@@ -63,7 +63,7 @@ fn each_kind_verifies_states_its_claim_and_fails_when_edited() {
 
 #[test]
 fn refuses_unknown_versions_and_escapes_quoted_input() {
-    assert!(matches!(verify_json(r#"{"version":2,"proof":{"new_kind":1}}"#), Err(ProofError::Version(2))));
+    assert!(matches!(verify_json(r#"{"version":3,"proof":{"new_kind":1}}"#), Err(ProofError::Version(3))));
     let message = verify_json(r#"{"version":1,"proof":{"\u001b[2J":1}}"#).unwrap_err().to_string();
     assert!(message.contains("[2J") && !message.contains('\u{1b}'), "{message}");
 }
@@ -96,7 +96,7 @@ fn audit_forgery(edit_accounts: impl Fn(&mut [Account])) -> AuditError {
     snapshot.checkpoint.snapshot_hash = Snapshot::compute_hash(&snapshot.bytes);
 
     let chain = vec![sign_with_roster(group.ledger.group(), snapshot.checkpoint.clone())];
-    let statement = Statement::new(group.ledger.genesis().clone(), chain, &snapshot.bytes, &[], Vec::new()).unwrap();
+    let statement = Statement::new(group.ledger.genesis().clone(), chain, &snapshot.bytes, &[]).unwrap();
     let Err(ProofError::Audit(error)) = statement.verify(&DirectVerifier) else { panic!("expected an audit error") };
     assert_eq!(restore_ledger(&group, &snapshot).err(), Some(error.into()));
     error
@@ -176,7 +176,7 @@ fn receipt_proves_the_keys_of_active_and_archived_parties() {
     serve_customers(&mut group, 170);
     group.certify_checkpoint();
     assert!(group.ledger.is_archived(ALICE));
-    let json = Proof::Receipt(Box::new(group.export_receipt(1))).to_json();
+    let json = Proof::Receipt(Box::new(Receipt::remove_statement(group.export_receipt(1)).unwrap())).to_json();
     let [payee, payer, other] = [0, 1, 2].map(|id| derive_key(AccountId(id)).get_public_key());
     let claim = verify_json(&json).unwrap().to_string();
     assert!(claim.contains(&format!("3.00 EUR from {payer} (\"member-1\") to {payee} (\"\"), applied")), "{claim}");

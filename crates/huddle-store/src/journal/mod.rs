@@ -2,16 +2,13 @@
 //!
 //! It is a sequence of *segments*. Each is one [`EventCodec`] stream over consecutive rows, and is deleted whole.
 
-mod codec;
-
 use std::ops::Range;
 use std::sync::Arc;
 
-use huddle_types::{Event, EventId, Frontier, GroupId, VoterId};
+use huddle_types::{Event, EventCodec, EventId, Frontier, GroupId, VoterId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use self::codec::EventCodec;
 use crate::database::Database;
 use crate::{Direction, Result, Store, Table};
 

@@ -32,14 +32,14 @@ const MAX_PRINTED_PAYMENTS: usize = 80;
     huddle settle statements/ --issuer KEY --stalls stalls.csv --tickets tickets.csv --output settlement\n\n\
     The exit status is 3 if a file was refused or a group withheld; everything else is still settled.")]
 pub struct SettleCommand {
-    /// Files from `huddle statement`, or directories to search for *.json
+    /// Files from `huddle statement` or `huddle receipt`, or directories to search for *.json
     #[arg(required = true)]
     statements: Vec<PathBuf>,
     /// The operator's public key; only groups that name it as their issuer get payouts
     #[arg(long, value_name = "KEY")]
     issuer: Option<PublicKey>,
-    /// A CSV file with the id of each of the operator's stalls in a column named "group"; only they are paid for ticket
-    /// value that was spent twice
+    /// A CSV file with the id of each of the operator's stalls in a column named "group"; any other group that took
+    /// tickets is withheld
     #[arg(long, value_name = "FILE", requires = "issuer")]
     stalls: Option<PathBuf>,
     /// A file from `huddle issuer ticket --csv`, so that unused tickets are listed too; may be repeated
@@ -178,7 +178,7 @@ fn describe_totals(settlement: &IssuerSettlement) -> String {
         ("Owed to vendors and members", totals.owed),
         ("Disputed: drawn twice, in groups not listed in --stalls", totals.disputed),
         ("Value of tickets", tickets.value),
-        ("Reserved for uncertified draws", tickets.reserved),
+        ("Reserved for draws in withheld groups or unproven entries", tickets.reserved),
         ("Leftover on tickets", tickets.leftover),
         ("Overdrawn", tickets.overdraft),
     ];

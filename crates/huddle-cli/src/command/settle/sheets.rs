@@ -130,12 +130,9 @@ fn encode_accounts(settlement: &Settlement) -> Vec<u8> {
 pub fn iter_payments(
     groups: &[GroupSettlement],
 ) -> impl Iterator<Item = (&GroupSettlement, [&AccountSettlement; 2], Amount)> {
-    groups.iter().flat_map(|group| {
-        let payments = group.payments.iter();
-        payments.map(move |payment| {
-            (group, [payment.payer, payment.payee].map(|id| &group.accounts[id.0 as usize]), payment.amount)
-        })
-    })
+    groups
+        .iter()
+        .flat_map(|group| group.payments.iter().map(move |payment| (group, group.get_parties(payment), payment.amount)))
 }
 
 fn encode_payments(settlement: &Settlement) -> Vec<u8> {

@@ -1,7 +1,7 @@
 //! A stream encoding of events in which a parent usually takes one byte instead of 35.
 
-use huddle_types::codec::{self, DecodeError};
-use huddle_types::{Event, EventBody, EventId, EventRef, GroupId, Hash, MAX_VOTERS, Sequence, Signature, VoterId};
+use crate::codec::{self, DecodeError};
+use crate::{Event, EventBody, EventId, EventRef, GroupId, Hash, MAX_VOTERS, Sequence, Signature, VoterId};
 
 /// The number of references that the dictionary retains per voter.
 const SLOT_COUNT: usize = 8;
@@ -12,7 +12,7 @@ const MAX_ROW_COUNT: usize = 4 * MAX_VOTERS;
 
 /// The encoder or the decoder of one stream of events. Both build the same dictionary of the references so far.
 #[derive(Debug, Default)]
-pub(super) struct EventCodec {
+pub struct EventCodec {
     /// In increasing order.
     voters: Vec<VoterId>,
     /// For each of `voters`, its recent events by sequence modulo [`SLOT_COUNT`].
@@ -38,7 +38,7 @@ impl EventCodec {
         self.insert_reference(&event.to_ref());
     }
 
-    /// Removes the next event of the stream from the start of `input`.
+    /// Removes the next event of the stream from the start of `input`. It checks neither structure nor signature.
     pub fn decode_event(&mut self, group: &GroupId, input: &mut &[u8]) -> Result<Event, DecodeError> {
         let (id, timestamp_ms, coin, payload, parent_count): (_, _, _, _, usize) = codec::decode_prefix(input)?;
         let signature: Signature = codec::decode_prefix(input)?;
