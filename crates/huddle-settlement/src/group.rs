@@ -20,6 +20,8 @@ pub struct GroupSettlement {
     pub name: Name,
     /// The key that owes `deposited + drawn`.
     pub issuer: PublicKey,
+    /// The key that is paid for account 0, if the issuer signed a vendor identity for this stall.
+    pub vendor: Option<PublicKey>,
     /// The unit of the amounts.
     pub currency: Currency,
     /// False if the group may have ordered more since.
@@ -68,7 +70,12 @@ impl GroupSettlement {
         [payment.payer, payment.payee].map(|id| &self.accounts[self.accounts.partition_point(|each| each.account < id)])
     }
 
-    pub(crate) fn new(statement: &VerifiedStatement, double_drawn: &DoubleDrawn, terms: &Terms) -> Self {
+    pub(crate) fn new(
+        statement: &VerifiedStatement,
+        double_drawn: &DoubleDrawn,
+        disputed: &DoubleDrawn,
+        terms: &Terms,
+    ) -> Self {
         let (genesis, certified) = (statement.genesis(), statement.list_accounts());
         let changes = sum_balance_changes(statement.uncertified_records());
         let clearing = Clearing::new(&certified, Some(genesis.issuer).filter(|&key| terms.issuer != Some(key)));
@@ -84,16 +91,16 @@ impl GroupSettlement {
                 uncertified_change: changes.get(&account.id).copied().unwrap_or(0),
             })
             .collect();
-        let get_double_drawn =
-            |account: &&Account| double_drawn.get(&(*statement.group(), account.key)).copied().unwrap_or(0);
-        let double_drawn: Vec<i128> = certified.iter().map(get_double_drawn).collect();
-        if !terms.registered_groups.contains(statement.group()) {
-            dispute_double_draws(&mut accounts, &certified, &double_drawn);
-        }
+        let [double_drawn, disputed] = [double_drawn, disputed].map(|sums| {
+            let get_sum = |account: &&Account| sums.get(&(*statement.group(), account.key)).copied().unwrap_or(0);
+            certified.iter().map(get_sum).collect::<Vec<i128>>()
+        });
+        dispute_double_draws(&mut accounts, &certified, &disputed);
         Self {
             group: *statement.group(),
             name: genesis.name.clone(),
             issuer: genesis.issuer,
+            vendor: genesis.extension.vendor.as_ref().map(|proof| proof.key),
             currency: genesis.currency.clone(),
             is_closed: statement.is_closed(),
             certified_at_ms: statement.get_time_ms(),

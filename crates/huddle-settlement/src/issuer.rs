@@ -34,7 +34,7 @@ pub struct IssuerSettlement {
 pub struct Totals {
     /// The sum of the payouts.
     pub owed: i128,
-    /// The value that was drawn twice in groups that are not registered.
+    /// The value that was drawn twice in groups that are not registered, or in two stalls of one vendor.
     pub disputed: i128,
     /// The sum of the deposits and top-ups that groups credited.
     pub deposited: i128,
@@ -47,8 +47,10 @@ pub struct Totals {
 pub struct Payout {
     /// The payee's key.
     pub key: PublicKey,
-    /// The name that the payee chose in one of its groups.
+    /// A vendor's name, or the name that any other payee chose in one of its groups.
     pub name: Name,
+    /// Whether the issuer signed `key` and `name` as a vendor identity.
+    pub is_vendor: bool,
     /// The amount owed.
     pub amount: i128,
     /// The part of `amount` that comes from groups that are not closed.
@@ -115,7 +117,7 @@ pub(crate) struct IssuerBooks {
 #[derive(Default)]
 struct IssuerBook {
     totals: Totals,
-    payouts: BTreeMap<PublicKey, Payout>,
+    payouts: BTreeMap<(PublicKey, bool), Payout>,
     tickets: Vec<TicketSettlement>,
 }
 
@@ -125,9 +127,9 @@ fn sum_draws(index: &DrawIndex) -> BTreeMap<&Ticket, i128> {
 }
 
 /// Returns how much of `draw` the conflicting elements of `draws`, which is sorted by start, cover together.
-fn measure_conflict(draw: &GroupDraw, draws: &[GroupDraw]) -> Amount {
+fn measure_conflict<'a>(draw: &GroupDraw, draws: impl Iterator<Item = &'a GroupDraw>) -> Amount {
     let (mut covered, mut cursor) = (0, draw.range.start);
-    for other in draws.iter().filter(|other| draw.conflicts_with(other)) {
+    for other in draws.filter(|other| draw.conflicts_with(other)) {
         let end = other.range.end.min(draw.range.end);
         covered += end.saturating_sub(cursor.max(other.range.start));
         cursor = cursor.max(end);
@@ -167,9 +169,10 @@ impl IssuerBooks {
         book.totals.deposited += group.deposited;
         for account in group.accounts.iter().filter(|account| account.owed_by_issuer + account.disputed > 0) {
             let amount = i128::from(account.owed_by_issuer);
-            let new_payout =
-                || Payout { key: account.key, name: account.name.clone(), amount: 0, unclosed_amount: 0, disputed: 0 };
-            let payout = book.payouts.entry(account.key).or_insert_with(new_payout);
+            let vendor = group.vendor.filter(|_| account.account == AccountId(0));
+            let (key, name, is_vendor) = (vendor.unwrap_or(account.key), account.name.clone(), vendor.is_some());
+            let new_payout = Payout { key, name, is_vendor, amount: 0, unclosed_amount: 0, disputed: 0 };
+            let payout = book.payouts.entry((key, is_vendor)).or_insert(new_payout);
             payout.amount += amount;
             payout.unclosed_amount += if group.is_closed { 0 } else { amount };
             payout.disputed += i128::from(account.disputed);
@@ -178,11 +181,13 @@ impl IssuerBooks {
         }
     }
 
-    pub fn sum_double_drawn(&self) -> DoubleDrawn {
+    /// Counts a conflict against a draw if `is_counted(its group, the other draw's group)`.
+    pub fn sum_double_drawn(&self, is_counted: impl Fn(&GroupId, &GroupId) -> bool) -> DoubleDrawn {
         let mut sums = DoubleDrawn::new();
         for (_, draws) in self.settled_draws.iter_tickets() {
             for draw in draws {
-                *sums.entry((draw.group, draw.account_key)).or_default() += i128::from(measure_conflict(draw, draws));
+                let others = draws.iter().filter(|other| is_counted(&draw.group, &other.group));
+                *sums.entry((draw.group, draw.account_key)).or_default() += i128::from(measure_conflict(draw, others));
             }
         }
         sums

@@ -7,6 +7,7 @@ mod files;
 mod group;
 mod issuer;
 mod selection;
+mod vendors;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,16 +20,20 @@ pub use group::{AccountSettlement, GroupSettlement};
 pub use huddle_ledger::Payment;
 pub use issuer::{IssuerSettlement, Payout, TicketAmounts, TicketSettlement, Totals};
 pub use selection::{WithheldGroup, WithholdingReason};
+pub use vendors::Vendor;
 
 /// What the operator contributes to a settlement. Friends who settle a kitty use the default.
 #[derive(Debug, Clone, Default)]
 pub struct Terms {
     /// The operator's key. Anyone can be an issuer, so only the groups that name this one get payouts.
     pub issuer: Option<PublicKey>,
-    /// The operator's own stalls, which are paid even for ticket value that was drawn twice. Anyone can found a group
-    /// under a stall's name, so any other group that drew the operator's tickets is withheld. If the set is empty,
-    /// every group is paid except for the value that was drawn twice, which is disputed.
+    /// The operator's own stalls, which are paid even for ticket value that was drawn twice. A stall with a vendor
+    /// identity from the operator needs no entry. Anyone can found a group under a stall's name, so any other group
+    /// that drew the operator's tickets is withheld. If there is no stall of either kind, every group is paid except
+    /// for the value that was drawn twice, which is disputed.
     pub registered_groups: BTreeSet<GroupId>,
+    /// The vendors that got an identity, so that those with no statement are reported.
+    pub vendors: Vec<Vendor>,
     /// Tickets that may appear in no statement, so that their whole value is listed as leftover.
     pub issued_tickets: Vec<Ticket>,
 }
@@ -42,33 +47,45 @@ pub struct Settlement {
     pub groups: Vec<GroupSettlement>,
     /// The groups that are not paid, or only in part.
     pub withheld_groups: Vec<WithheldGroup>,
+    /// The [`Terms::vendors`] of which no statement was collected.
+    pub missing_vendors: Vec<Vendor>,
 }
 
 /// Settles each group at its latest statement.
 pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
     let mut books = issuer::IssuerBooks::default();
+    let stalls = vendors::VendorStalls::new(&statements, terms);
     let mut copies_by_group: BTreeMap<GroupId, Vec<VerifiedStatement>> = BTreeMap::new();
     for statement in statements {
         books.add_signed_draws(&statement);
         copies_by_group.entry(*statement.group()).or_default().push(statement);
     }
     let (mut settlement, mut selected) = (Settlement::default(), Vec::new());
-    for &group in terms.registered_groups.iter().filter(|group| !copies_by_group.contains_key(group)) {
-        settlement.withheld_groups.push(WithheldGroup {
-            group,
-            name: Name::default(),
-            reason: WithholdingReason::NoStatement,
-        });
+    let mut expected_groups: BTreeMap<_, _> =
+        terms.registered_groups.iter().map(|&group| (group, Name::default())).collect();
+    expected_groups.extend(stalls.iter_replaced_groups());
+    for (group, name) in expected_groups.into_iter().filter(|(group, _)| !copies_by_group.contains_key(group)) {
+        settlement.withheld_groups.push(WithheldGroup { group, name, reason: WithholdingReason::NoStatement });
     }
+    settlement.missing_vendors =
+        terms.vendors.iter().filter(|vendor| !stalls.has_vendor(&vendor.key)).cloned().collect();
+    let selection_terms = Terms {
+        issuer: terms.issuer,
+        registered_groups: terms.registered_groups.iter().copied().chain(stalls.iter_groups()).collect(),
+        ..Terms::default()
+    };
     for copies in copies_by_group.into_values() {
-        let (statement, withheld) = selection::select_statement(copies, terms);
+        let (statement, withheld) = selection::select_statement(copies, &selection_terms);
         selected.extend(statement);
         settlement.withheld_groups.extend(withheld);
     }
     selected.iter().for_each(|statement| books.add_settled_draws(statement));
-    let double_drawn = books.sum_double_drawn();
+    let double_drawn = books.sum_double_drawn(|_, _| true);
+    let disputed = books.sum_double_drawn(|group, other| {
+        !terms.registered_groups.contains(group) && stalls.is_conflict_disputed(group, other)
+    });
     settlement.groups =
-        selected.iter().map(|statement| GroupSettlement::new(statement, &double_drawn, terms)).collect();
+        selected.iter().map(|statement| GroupSettlement::new(statement, &double_drawn, &disputed, terms)).collect();
     settlement.groups.iter().for_each(|group| books.add_payouts(group));
     settlement.currencies = books.into_settlements(terms);
     settlement

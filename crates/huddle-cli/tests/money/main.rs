@@ -7,3 +7,4 @@ mod festival;
 mod issuing;
 mod support;
 mod tickets;
+mod vendors;

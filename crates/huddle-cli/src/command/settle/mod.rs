@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result};
 use huddle_ledger::Proof;
 use huddle_settlement::{
-    GroupSettlement, IssuerSettlement, Settlement, Terms, WithholdingReason, read_statements, settle,
+    GroupSettlement, IssuerSettlement, Settlement, Terms, Vendor, WithholdingReason, read_statements, settle,
 };
+use huddle_types::extension::vendor::VendorIdentity;
 use huddle_types::{BearerTicket, PublicKey};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
@@ -23,14 +24,14 @@ use super::ticket::get_proof_file_name;
 use super::verify::write_proof;
 
 const PROOF_DIRECTORY_NAME: &str = "proofs";
-/// Longer lists are only in `payments.csv`.
+/// Longer lists are only in `payments.csv` and `payouts.csv`.
 const MAX_PRINTED_PAYMENTS: usize = 80;
 
 /// Verify statements, and write what vendors are owed, what is left of each ticket, and who pays whom in each kitty
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  huddle settle kitty.json\n  \
-    huddle settle statements/ --issuer KEY --stalls stalls.csv --tickets tickets.csv --output settlement\n\n\
-    The exit status is 3 if a file was refused or a group withheld; everything else is still settled.")]
+    huddle settle statements/ --issuer KEY --vendors vendors.csv --tickets tickets.csv --output settlement\n\n\
+    The exit status is 3 if a file was refused, a group withheld or a vendor missing; everything else is still settled.")]
 pub struct SettleCommand {
     /// Files from `huddle statement` or `huddle receipt`, or directories to search for *.json
     #[arg(required = true)]
@@ -38,8 +39,11 @@ pub struct SettleCommand {
     /// The operator's public key; only groups that name it as their issuer get payouts
     #[arg(long, value_name = "KEY")]
     issuer: Option<PublicKey>,
-    /// A CSV file with the id of each of the operator's stalls in a column named "group"; any other group that took
-    /// tickets is withheld
+    /// A file from `huddle issuer vendor --csv`, so that vendors with no statement are reported; may be repeated
+    #[arg(long, value_name = "FILE", requires = "issuer")]
+    vendors: Vec<PathBuf>,
+    /// A CSV file with the id of each stall that has no vendor identity, in a column named "group"; any other such
+    /// group that took tickets is withheld
     #[arg(long, value_name = "FILE", requires = "issuer")]
     stalls: Option<PathBuf>,
     /// A file from `huddle issuer ticket --csv`, so that unused tickets are listed too; may be repeated
@@ -79,7 +83,8 @@ impl SettleCommand {
         }
         progress_bar.finish_and_clear();
         context.output.print_value(&report, report.describe())?;
-        let is_complete = report.refused_files.is_empty() && report.settlement.withheld_groups.is_empty();
+        let Settlement { withheld_groups, missing_vendors, .. } = &report.settlement;
+        let is_complete = report.refused_files.is_empty() && withheld_groups.is_empty() && missing_vendors.is_empty();
         if is_complete { Ok(()) } else { Err(Unsuccessful::Rejected.into()) }
     }
 
@@ -89,6 +94,18 @@ impl SettleCommand {
             terms.registered_groups.extend(read_sheet(path, "group", |sheet| {
                 sheet.parse_column("group", parse_id::<huddle_types::GroupId>)
             })?);
+        }
+        let parse_vendor = |text: &str| {
+            let identity = text.parse::<VendorIdentity>()?;
+            anyhow::ensure!(
+                Some(identity.issuer) == self.issuer,
+                "its issuer {} differs from --issuer",
+                identity.issuer
+            );
+            Ok(Vendor { key: identity.get_key(), name: identity.name })
+        };
+        for path in &self.vendors {
+            terms.vendors.extend(read_sheet(path, "vendor", |sheet| sheet.parse_column("vendor", parse_vendor))?);
         }
         let parse_ticket = |text: &str| {
             let ticket = text.parse::<BearerTicket>()?.ticket;
@@ -149,10 +166,11 @@ impl Report {
     }
 
     fn describe(&self) -> String {
-        let Settlement { currencies, groups, withheld_groups } = &self.settlement;
+        let Settlement { currencies, groups, withheld_groups, missing_vendors } = &self.settlement;
         let unclosed_count = groups.iter().filter(|group| !group.is_closed).count();
         let mut sections = vec![format!("Settled groups: {}, of which NOT CLOSED: {unclosed_count}.", groups.len())];
         sections.extend(currencies.iter().map(describe_totals));
+        sections.extend(describe_vendor_payouts(currencies));
         let is_unpaid = |group: &&GroupSettlement| {
             currencies.iter().all(|operator| operator.issuer != group.issuer)
                 && group.accounts.iter().any(|account| account.owed_by_issuer > 0)
@@ -165,7 +183,9 @@ impl Report {
         let withheld = withheld_groups
             .iter()
             .map(|group| format!("WITHHELD \"{}\" ({}): {}", group.name, group.group, group.reason));
-        sections.extend(refusals.chain(withheld).reduce(|lines, line| lines + "\n" + &line));
+        let missing =
+            missing_vendors.iter().map(|vendor| format!("MISSING \"{}\": no statement of this vendor", vendor.name));
+        sections.extend(refusals.chain(withheld).chain(missing).reduce(|lines, line| lines + "\n" + &line));
         sections.join("\n\n")
     }
 }
@@ -176,13 +196,23 @@ fn describe_totals(settlement: &IssuerSettlement) -> String {
         ("Deposits and top-ups", totals.deposited),
         ("Drawn from tickets", tickets.drawn),
         ("Owed to vendors and members", totals.owed),
-        ("Disputed: drawn twice, in groups not listed in --stalls", totals.disputed),
+        ("Disputed: drawn twice, and not paid", totals.disputed),
         ("Value of tickets", tickets.value),
         ("Reserved for draws in withheld groups or unproven entries", tickets.reserved),
         ("Leftover on tickets", tickets.leftover),
         ("Overdrawn", tickets.overdraft),
     ];
     format_table(&[], rows.map(|(label, amount)| [label.to_owned(), settlement.currency.format_money(amount)]))
+}
+
+fn describe_vendor_payouts(currencies: &[IssuerSettlement]) -> Option<String> {
+    let mut rows = Vec::new();
+    for book in currencies {
+        let payouts = book.payouts.iter().filter(|payout| payout.is_vendor);
+        rows.extend(payouts.map(|payout| [payout.name.to_string(), book.currency.format_money(payout.amount)]));
+    }
+    rows.sort();
+    (1..=MAX_PRINTED_PAYMENTS).contains(&rows.len()).then(|| format_table(&["VENDOR", "OWED"], rows))
 }
 
 fn describe_payments(groups: &[GroupSettlement]) -> Option<String> {

@@ -32,10 +32,11 @@ fn encode_payouts(settlement: &Settlement) -> Vec<u8> {
     let rows = settlement.currencies.iter().flat_map(|book| {
         book.payouts.iter().map(|payout| {
             let amounts = format_amounts(&book.currency, &[payout.amount, payout.unclosed_amount, payout.disputed]);
-            [format_party(&payout.name, payout.key), amounts].concat()
+            let kind = if payout.is_vendor { "vendor" } else { "member" };
+            [format_party(&payout.name, payout.key), amounts, vec![kind.to_owned()]].concat()
         })
     });
-    encode_sheet(&["name", "key", "currency", "owed", "owed_from_unclosed_groups", "disputed"], rows)
+    encode_sheet(&["name", "key", "currency", "owed", "owed_from_unclosed_groups", "disputed", "kind"], rows)
 }
 
 fn encode_tickets(settlement: &Settlement) -> Vec<u8> {
@@ -69,6 +70,7 @@ fn encode_groups(settlement: &Settlement) -> Vec<u8> {
             format_party(&group.name, group.group),
             details,
             format_amounts(&group.currency, &[group.deposited, group.drawn, group.double_drawn]),
+            vec![group.vendor.map(|key| key.to_string()).unwrap_or_default()],
         ]
         .concat()
     });
@@ -83,6 +85,7 @@ fn encode_groups(settlement: &Settlement) -> Vec<u8> {
         "deposited",
         "drawn",
         "drawn_twice",
+        "vendor_key",
     ];
     let withheld = settlement.withheld_groups.iter().map(|group| {
         let mut row = format_party(&group.name, group.group);

@@ -1,0 +1,55 @@
+//! A stall with a vendor identity, from the operator's list of vendors to the payout.
+
+use crate::common::{Network, wait_until};
+use crate::support::{Operator, start_customer};
+
+#[tokio::test]
+async fn staff_refund_and_reopen_and_the_vendor_is_paid_for_both_stalls() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    operator.write_file("applications.csv", "Name;Contact\nTacos;Tia\nCrepes;Cal\n");
+    operator.run_text("issuer vendor --csv applications.csv --output vendors.csv --key issuer.key").await;
+    let vendor = operator.read_csv("vendors.csv").swap_remove(0);
+    let customer = start_customer(&network, "Ada", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
+    let (till, staff) = (network.start_phone("Till").await, network.start_phone("Sam").await);
+    let opened = till.run_line(format!("stall open {}", vendor["vendor"])).await;
+    assert_eq!(till.run_line(format!("stall open {}", vendor["vendor"])).await["group_id"], opened["group_id"]);
+    staff.run_line(format!("join {} --name Sam", till.run_text(&["invite"]).await)).await;
+
+    let price = staff.run_line("stall price 12,50").await;
+    let code = price["code"].as_str().unwrap();
+    assert_eq!(customer.expect_rejection(format!("buy {code} 1")).await, "invalid_argument");
+    let position = customer.run_line(format!("buy {code} 12.50")).await["position"].take();
+    wait_until(async || staff.run_line("stall sales").await["entries"][0]["position"] == position).await;
+    staff.run_line(format!("refund {position} 2.50")).await;
+    let sales = staff.run_line("stall sales").await["entries"].take();
+    let order_number = format!("{:03}", position.as_u64().unwrap());
+    assert!(sales[0]["order_number"] == order_number && sales[1]["order_number"] == order_number, "{sales}");
+    assert_eq!(sales[1]["reference"], price["reference"]);
+    assert_eq!(customer.expect_rejection("stall reopen").await, "permission_denied");
+
+    drop(till);
+    let reopened = staff.run_line("stall reopen").await;
+    assert_eq!(reopened["stall"]["previous_group"], opened["group_id"]);
+    customer.run_line(format!("buy {} 4", staff.run_text(&["invite", "--stall"]).await)).await;
+    staff.run_line("dissolve").await;
+    for (status, file_name) in [(opened, "first.json"), (reopened, "second.json")] {
+        let (group_id, path) = (status["group_id"].as_str().unwrap(), operator.get_path(file_name));
+        staff.run_line(format!("statement --group {group_id} --output {}", path.display())).await;
+    }
+    let line = format!("settle first.json second.json --issuer {} --vendors vendors.csv --output out", operator.issuer);
+    assert!(operator.run_command(line).await.expect_text(3).contains("MISSING \"Crepes\""));
+    let payouts = operator.read_csv("out/payouts.csv");
+    let payouts: Vec<_> = payouts.iter().filter(|row| row["kind"] == "vendor").collect();
+    let rows: Vec<_> = payouts.iter().map(|row| [&row["name"], &row["key"], &row["owed"]]).collect();
+    assert_eq!(rows, [["Tacos", &vendor["vendor_key"], "14.00"]]);
+}
+
+#[tokio::test]
+async fn a_list_with_two_vendors_of_one_name_issues_nothing() {
+    let operator = Operator::create().await;
+    operator.write_file("applications.csv", "name\nTacos\nTACOS \n");
+    let output =
+        operator.run_command("issuer vendor --csv applications.csv --output out.csv --key issuer.key --json").await;
+    assert_eq!(output.expect_json(1)["error"]["code"], "invalid_csv");
+    assert!(!operator.get_path("out.csv").exists());
+}

@@ -1,0 +1,62 @@
+//! The stalls that were opened with the operator's vendor identities.
+
+use std::collections::BTreeMap;
+
+use huddle_ledger::VerifiedStatement;
+use huddle_types::{GroupId, Name, PublicKey, TimestampMs};
+use serde::Serialize;
+
+use crate::Terms;
+
+/// The public part of a vendor identity.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Vendor {
+    /// The key that is paid the takings of its stalls.
+    pub key: PublicKey,
+    /// The name of its stalls.
+    pub name: Name,
+}
+
+struct Stall {
+    vendor: Vendor,
+    created_ms: TimestampMs,
+    previous_group: Option<GroupId>,
+}
+
+pub(crate) struct VendorStalls(BTreeMap<GroupId, Stall>);
+
+impl VendorStalls {
+    /// The verification of a statement covers its vendor proof.
+    pub fn new(statements: &[VerifiedStatement], terms: &Terms) -> Self {
+        let stalls = statements.iter().filter_map(|statement| {
+            let genesis = statement.genesis();
+            let proof = genesis.extension.vendor.as_ref().filter(|_| terms.issuer == Some(genesis.issuer))?;
+            let vendor = Vendor { key: proof.key, name: genesis.name.clone() };
+            let stall = Stall { vendor, created_ms: genesis.created_ms, previous_group: proof.previous_group };
+            Some((*statement.group(), stall))
+        });
+        Self(stalls.collect())
+    }
+
+    pub fn iter_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.0.keys().copied()
+    }
+
+    /// Iterates over the id and the name of each stall that another one replaces.
+    pub fn iter_replaced_groups(&self) -> impl Iterator<Item = (GroupId, Name)> {
+        self.0.values().filter_map(|stall| Some((stall.previous_group?, stall.vendor.name.clone())))
+    }
+
+    pub fn has_vendor(&self, key: &PublicKey) -> bool {
+        self.0.values().any(|stall| stall.vendor.key == *key)
+    }
+
+    /// Returns whether ticket value is disputed in `group` because `other` drew it too. A vendor can open any number
+    /// of stalls, so it is paid for the same value once, in the earliest of them.
+    pub fn is_conflict_disputed(&self, group: &GroupId, other: &GroupId) -> bool {
+        let Some(stall) = self.0.get(group) else { return true };
+        self.0.get(other).is_some_and(|earlier| {
+            earlier.vendor.key == stall.vendor.key && (earlier.created_ms, other) < (stall.created_ms, group)
+        })
+    }
+}
