@@ -92,6 +92,36 @@ pub enum Priority {
     Urgent,
 }
 
+/// What a datagram is for. The scheduler guarantees each class a share of the group's airtime.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum TrafficClass {
+    /// A voter's turn. Turns go first, and their period keeps them to their share.
+    Turn,
+    /// Requests for recent events, and their answers.
+    Repair,
+    /// Control messages.
+    Message,
+    /// Checkpoints and journals for members that are behind.
+    Sync,
+    /// Answers to a requester that has used up its own share.
+    Excess,
+    /// Old records.
+    Backfill,
+}
+
+impl TrafficClass {
+    pub(crate) const COUNT: usize = Self::Backfill as usize + 1;
+}
+
+impl From<Priority> for TrafficClass {
+    fn from(priority: Priority) -> Self {
+        match priority {
+            Priority::Spare => Self::Backfill,
+            Priority::Urgent => Self::Sync,
+        }
+    }
+}
+
 /// Why a fetch ended without its blob.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum FetchError {
@@ -160,7 +190,7 @@ pub struct DropCounts {
     pub wrong_key: u64,
     /// Datagrams that are truncated, or authentic but invalid.
     pub malformed: u64,
-    /// Messages, fragments and blob requests beyond their sender's limit.
+    /// Fragments and blob requests beyond their sender's limit.
     pub rate_limited: u64,
 }
 
@@ -177,6 +207,8 @@ pub struct LinkStatistics {
     pub received_count: u64,
     /// Their total length.
     pub received_bytes: u64,
+    /// Outgoing messages that were replaced or timed out while they waited for a grant.
+    pub unsent_message_count: u64,
     /// Input that was dropped.
     pub drops: DropCounts,
 }

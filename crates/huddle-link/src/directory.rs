@@ -12,7 +12,6 @@ use crate::api::{MemberId, Recipient};
 use crate::channel::Topology;
 use crate::peer_table::PeerTable;
 use crate::router::MessageHeader;
-use crate::token_bucket::{RateLimit, TokenBucket};
 
 /// Up to this many non-voters get every request, since they may be the only members in range that can answer it.
 const MAX_ASKED_NON_VOTER_COUNT: usize = 8;
@@ -26,22 +25,9 @@ const MAX_RELAY_DELAY: Duration = Duration::from_millis(500);
 const MAX_SERVED_COUNTS: (usize, usize) = (24, 4);
 const SERVICE_TIMEOUT: Duration = Duration::from_millis(200);
 const BYPASS_PROBABILITY: f64 = 0.1;
-/// How long a neighbor that sent a request shares the airtime for requests.
-const REQUESTER_TIMEOUT: Duration = Duration::from_secs(8);
 /// A request entitles its sender to this many replies from one node, within this time.
 const REPLIES_PER_REQUEST: u8 = 2;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
-/// In seconds of airtime. Replies get twice as much.
-const MESSAGE_LIMIT: RateLimit = RateLimit { tokens_per_s: 0.1, burst_tokens: 0.25 };
-/// A new joiner's request costs at most the larger of these.
-const MAX_FIRST_REQUEST_S: f64 = 0.5;
-const FIRST_REQUEST_S_PER_LINK: f64 = 0.04;
-/// A crowd's requests count this many times, because the few voters that answer them also feed the crowd.
-const CROWD_COST_FACTOR: usize = 2;
-/// On a shared channel the factor grows with the crowd, because so does the checkpoint that each request leads to.
-const NON_VOTERS_PER_COST_FACTOR: usize = 12;
-/// A flood counts this many times. The relays have limits of their own.
-const FLOOD_COST_FACTOR: usize = 2;
 
 /// What a node says about itself.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -82,13 +68,11 @@ pub(crate) struct Directory {
     medium: Medium,
     pub is_voter: bool,
     neighbors: PeerTable<Neighbor>,
-    /// For messages to one member, for requests, and for replies to requesters.
-    buckets: [TokenBucket; 3],
 }
 
 impl Directory {
     pub fn new(medium: Medium) -> Self {
-        Self { medium, is_voter: false, neighbors: PeerTable::default(), buckets: Default::default() }
+        Self { medium, is_voter: false, neighbors: PeerTable::default() }
     }
 
     pub fn record_datagram(&mut self, now: Instant, peer: PeerId) {
@@ -192,52 +176,6 @@ impl Directory {
     fn is_crowded(&self) -> bool {
         let voter_count = self.count_by_role(true);
         (voter_count > 0 || self.is_voter) && self.count_non_voters() > MAX_ASKED_NON_VOTER_COUNT.max(voter_count)
-    }
-
-    /// Returns whether a message to `recipient` may be sent, each copy of which takes `airtime`. All requesters together
-    /// take a bounded part of a shared channel, or of each responder's link, and so do all non-voters' other messages.
-    pub fn admit_message(&mut self, now: Instant, recipient: Recipient, airtime: Duration, topology: Topology) -> bool {
-        let (link_count, non_voter_count) = (self.neighbors.len(), self.count_non_voters());
-        let is_recent = |neighbor: &&Neighbor| neighbor.requested_at.is_some_and(|at| now - at < REQUESTER_TIMEOUT);
-        let (copy_count, other_count) = match recipient {
-            Recipient::Requesters if self.medium == Medium::Unicast => return true,
-            Recipient::Requesters => {
-                let responder_count = if self.is_crowded() { self.count_by_role(true) } else { link_count };
-                (self.neighbors.values().filter(|neighbor| neighbor.has_open_request(now)).count(), responder_count / 2)
-            }
-            Recipient::Member(_) if self.is_voter => return true,
-            Recipient::Member(member) if self.neighbors.values().any(|neighbor| neighbor.member == Some(member)) => {
-                (1, non_voter_count)
-            }
-            Recipient::Member(_) => (link_count, non_voter_count),
-            _ if self.is_crowded() => {
-                let factor =
-                    if self.medium == Medium::Unicast { 0 } else { non_voter_count / NON_VOTERS_PER_COST_FACTOR };
-                (self.count_by_role(true), CROWD_COST_FACTOR.max(factor) * non_voter_count)
-            }
-            _ => (link_count, self.neighbors.values().filter(is_recent).count()),
-        };
-        let frame_count = if self.medium == Medium::Unicast {
-            copy_count.max(other_count / self.count_receivers(recipient))
-        } else if recipient == Recipient::All && !self.has_all_voters(now, topology) && topology.has_hidden_voters() {
-            FLOOD_COST_FACTOR * copy_count * (other_count + 1)
-        } else {
-            copy_count * (other_count + 1)
-        };
-        // Until it knows the roster, a joiner has no estimate of the channel either.
-        let max_cost_s = if topology.voter_count <= 1 && !self.is_voter {
-            MAX_FIRST_REQUEST_S.max(FIRST_REQUEST_S_PER_LINK * link_count as f64)
-        } else {
-            f64::MAX
-        };
-        let bucket =
-            &mut self.buckets[if recipient == Recipient::Requesters { 2 } else { usize::from(recipient.is_request()) }];
-        bucket.try_consume(now, MESSAGE_LIMIT, max_cost_s.min(airtime.as_secs_f64() * frame_count as f64))
-    }
-
-    /// Returns over how many neighbors' links all members' messages of the kind of `recipient` are spread.
-    fn count_receivers(&self, recipient: Recipient) -> usize {
-        if recipient.is_request() { 1 } else { self.count_by_role(true).max(1) }
     }
 
     /// Returns whether to serve a blob to `peer`. Shared by a whole crowd, the symbols would come so slowly that

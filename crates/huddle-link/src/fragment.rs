@@ -6,8 +6,7 @@ use std::time::Duration;
 use huddle_types::Instant;
 use serde::{Deserialize, Serialize};
 
-use crate::api::MAX_GOSSIP_BYTES;
-use crate::channel::TrafficClass;
+use crate::api::{MAX_GOSSIP_BYTES, TrafficClass};
 use crate::fountain::{self, Encoder, Layout, MAX_EXTRA_SYMBOL_COUNT};
 use crate::packet::{Header, MAX_HEADER_BYTES, Rejection, encode_packet};
 
@@ -23,19 +22,10 @@ const REASSEMBLY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct FragmentHeader {
-    pub is_gossip: bool,
+    pub class: TrafficClass,
     packet_id: u8,
     packet_length: u16,
     index: u16,
-}
-
-/// Returns how many datagrams a packet of `packet_bytes` takes.
-pub(crate) fn count_datagrams(packet_bytes: usize, max_plaintext_bytes: usize, delivery_ratio: f64) -> usize {
-    if packet_bytes <= max_plaintext_bytes {
-        return 1;
-    }
-    let layout = Layout::from_limit(packet_bytes, max_plaintext_bytes - FRAGMENT_HEADER_BYTES);
-    fountain::compute_send_count(layout.symbol_count, delivery_ratio, MARGIN_SIGMAS)
 }
 
 /// Returns the fragments of `packet`, each at most `max_plaintext_bytes` long.
@@ -48,11 +38,10 @@ pub(crate) fn split_packet(
 ) -> impl Iterator<Item = Vec<u8>> + use<> {
     let layout = Layout::from_limit(packet.len(), max_plaintext_bytes - FRAGMENT_HEADER_BYTES);
     let mut encoder = Encoder::new(packet, layout);
-    let is_gossip = class == TrafficClass::Gossip;
     let packet_length = packet.len() as u16;
-    (0..count_datagrams(packet.len(), max_plaintext_bytes, delivery_ratio) as u16).map(move |index| {
+    (0..fountain::compute_send_count(layout.symbol_count, delivery_ratio, MARGIN_SIGMAS) as u16).map(move |index| {
         encode_packet(
-            Header::Fragment(FragmentHeader { is_gossip, packet_id, packet_length, index }),
+            Header::Fragment(FragmentHeader { class, packet_id, packet_length, index }),
             &encoder.encode_symbol(index),
         )
     })

@@ -2,7 +2,7 @@
 
 use huddle_types::GroupKey;
 
-use crate::channel::TrafficClass;
+use crate::api::TrafficClass;
 use crate::packet::decode_packet;
 use crate::seal::{Cipher, Content};
 
@@ -19,6 +19,6 @@ impl Inspector {
     pub fn is_control_traffic(&self, datagram: &[u8]) -> bool {
         let Ok((Content::Packet, packet)) = self.0.open_datagram(datagram) else { return false };
         decode_packet(&packet)
-            .is_ok_and(|(header, _)| matches!(header.get_class(), TrafficClass::Message | TrafficClass::Urgent))
+            .is_ok_and(|(header, _)| matches!(header.get_class(), TrafficClass::Message | TrafficClass::Sync))
     }
 }

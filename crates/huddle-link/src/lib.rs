@@ -1,6 +1,6 @@
 //! One group's link layer, with no I/O.
 //!
-//! [`Link`] encrypts datagrams, estimates the channel and multiplexes three services:
+//! [`Link`] encrypts datagrams, estimates the channel and schedules the airtime of three services:
 //!
 //! | Service | Reach | Reliability |
 //! | --- | --- | --- |
@@ -15,6 +15,7 @@ mod api;
 mod blob;
 mod channel;
 mod directory;
+mod fair_queue;
 mod fountain;
 mod fragment;
 mod inspector;
@@ -22,6 +23,7 @@ mod link;
 mod packet;
 mod peer_table;
 mod router;
+mod scheduler;
 mod seal;
 mod token_bucket;
 

@@ -9,8 +9,9 @@ use rand::{RngExt, SeedableRng};
 
 use crate::api::*;
 use crate::blob::{BlobClient, BlobServer};
-use crate::channel::{ChannelEstimator, ProbeHeader, Topology, TrafficClass};
+use crate::channel::{ChannelEstimator, ProbeHeader, Topology};
 use crate::directory::{Directory, Identity};
+use crate::fair_queue::FairQueue;
 use crate::fragment::{self, Reassembler};
 use crate::packet::{Header, REPORT_HEADER_BYTES, Rejection, decode_packet, encode_packet};
 use crate::peer_table::PeerTable;
@@ -23,6 +24,24 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_IDENTIFIED_FRAME_BYTES: usize = 12;
 /// One in this many longer frames does too.
 const FRAMES_PER_IDENTITY: u32 = 32;
+/// How many messages for one recipient, or relayed for one peer, wait for a grant.
+const MAX_QUEUED_MESSAGES: usize = 8;
+/// By this time the sender of a waiting message has retried.
+const MESSAGE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Whose share of this node's message airtime a packet uses.
+#[derive(PartialEq)]
+enum Requester {
+    Recipient(Recipient),
+    /// The previous hop of a relayed message.
+    Peer(PeerId),
+}
+
+/// The copies of one message, each with its encoded packet.
+struct QueuedMessage {
+    queued_at: Instant,
+    packets: Vec<(Destination, Vec<u8>)>,
+}
 
 /// One group's link layer.
 ///
@@ -42,6 +61,9 @@ pub struct Link {
     blob_client: BlobClient,
     reassemblers: PeerTable<Reassembler>,
     next_packet_id: u8,
+    messages: FairQueue<Requester, QueuedMessage>,
+    /// The remaining datagrams of the message that is being sent.
+    message_datagrams: VecDeque<(Destination, Vec<u8>)>,
     /// The time of the latest call.
     now: Instant,
     maintenance_time: Instant,
@@ -62,13 +84,15 @@ impl Link {
             medium: config.medium,
             max_payload_bytes: config.max_payload_bytes,
             cipher: Cipher::new(&config.group_key),
-            channel: ChannelEstimator::new(config.medium, Xoshiro256PlusPlus::from_rng(&mut rng)),
+            channel: ChannelEstimator::new(now, config.medium, Xoshiro256PlusPlus::from_rng(&mut rng)),
             router: Router::new(config.member, Xoshiro256PlusPlus::from_rng(&mut rng)),
             directory: (config.medium != Medium::Broadcast).then(|| Directory::new(config.medium)),
             blob_server: BlobServer::default(),
             blob_client: BlobClient::default(),
             reassemblers: PeerTable::default(),
             next_packet_id: rng.random(),
+            messages: FairQueue::new(MAX_QUEUED_MESSAGES),
+            message_datagrams: VecDeque::new(),
             rng,
             now,
             maintenance_time: now,
@@ -104,7 +128,7 @@ impl Link {
                 }
             }
             Err(error) => {
-                self.channel.record_received(now, peer, TrafficClass::Foreign, datagram.len());
+                self.channel.record_foreign(now, peer, datagram.len());
                 match error {
                     OpenError::Truncated => self.statistics.drops.malformed += 1,
                     OpenError::UnknownVersion => self.statistics.drops.unknown_version += 1,
@@ -116,7 +140,7 @@ impl Link {
 
     /// Accounts for a datagram that the caller drops because of its sender. Gossip does not yield to such traffic.
     pub fn record_ignored_datagram(&mut self, now: Instant, peer: PeerId, datagram_bytes: usize) {
-        self.channel.record_received(now, peer, TrafficClass::Spare, datagram_bytes);
+        self.channel.record_received(now, peer, TrafficClass::Excess, datagram_bytes);
     }
 
     /// Sends what is due at `now`.
@@ -124,12 +148,17 @@ impl Link {
         self.run_maintenance(now);
         self.blob_client.handle_timeout(now, &mut self.events);
         while let Some((peer, request)) = self.blob_client.poll_request(now, self.channel.get_delivery_ratio()) {
-            self.send_packet(Destination::Peer(peer), Header::SymbolRequest(request), &[]);
+            let packet = encode_packet(Header::SymbolRequest(request), &[]);
+            self.queue_message(Requester::Peer(peer), vec![(Destination::Peer(peer), packet)]);
         }
+        self.send_granted_messages();
         for priority in [Priority::Urgent, Priority::Spare] {
-            while let Some((destination, header, symbol)) = self.blob_server.poll_symbol(now, priority, &self.channel) {
+            while self.is_granted(priority.into())
+                && let Some((destination, header, symbol)) = self.blob_server.poll_symbol(now, priority)
+            {
                 let previous_bytes = self.statistics.sent_bytes;
-                self.send_packet(destination, Header::Symbol(header), &symbol);
+                let packet = encode_packet(Header::Symbol(header), &symbol);
+                self.send_plaintext(destination, priority.into(), Content::Packet, &packet);
                 if priority == Priority::Urgent {
                     if let (Some(directory), Destination::Peer(peer)) = (&mut self.directory, destination) {
                         directory.record_service(now, peer);
@@ -140,38 +169,33 @@ impl Link {
         }
     }
 
-    /// Queues a gossip frame for immediate transmission. A frame longer than [`Self::get_max_frame_bytes`] takes
-    /// several datagrams.
-    pub fn send_gossip(&mut self, now: Instant, destination: Destination, frame: &[u8]) -> Result<(), LinkError> {
+    /// Returns when the scheduler lets this node send its next datagram of `class`. Later traffic can postpone that.
+    pub fn get_grant_time(&self, class: TrafficClass) -> Instant {
+        self.channel.scheduler.get_grant_time(self.now, class)
+    }
+
+    /// Sends a gossip frame at once and charges it to `class`, so build it only at [`Self::get_grant_time`]. A frame
+    /// longer than [`Self::get_max_frame_bytes`] takes several datagrams.
+    pub fn send_gossip(
+        &mut self,
+        now: Instant,
+        class: TrafficClass,
+        destination: Destination,
+        frame: &[u8],
+    ) -> Result<(), LinkError> {
         check_length(frame, MAX_GOSSIP_BYTES)?;
         self.run_maintenance(now);
         let destination = self.resolve_destination(destination);
-        self.channel.record_gossip_frame(frame.len() + SEAL_OVERHEAD_BYTES, self.max_payload_bytes);
-        // A report must not be the cause of fragmentation.
-        let free_bytes = self.get_max_frame_bytes().checked_sub(frame.len());
-        let has_room = free_bytes.is_none_or(|free_bytes| free_bytes >= REPORT_HEADER_BYTES);
-        if let Some(identity) = self.poll_identity(frame.len()) {
-            self.send_packet(destination, Header::Identity(identity), frame);
-        } else {
-            match has_room.then(|| self.channel.poll_report(now, destination)).flatten() {
-                None if free_bytes.is_some() => {
-                    self.send_plaintext(destination, TrafficClass::Gossip, Content::Gossip, frame)
-                }
-                report => self.send_packet(destination, Header::Gossip(report), frame),
-            }
+        let (content, plaintexts) = match self.select_frame_header(class, destination, frame.len()) {
+            Some(header) => (Content::Packet, self.split_packet(class, encode_packet(header, frame))),
+            None => (Content::Gossip, vec![frame.to_vec()]),
+        };
+        plaintexts.iter().for_each(|plaintext| self.send_plaintext(destination, class, content, plaintext));
+        if class == TrafficClass::Turn {
+            self.channel.record_turn(frame.len(), &plaintexts);
+            self.send_train_if_due(destination, class);
         }
-        self.send_train_if_due(destination, TrafficClass::Gossip);
         Ok(())
-    }
-
-    /// Returns whether a message of `byte_count` bytes to `recipient` is within the airtime for messages, which only
-    /// unicast media limit. Treat a refused message as lost.
-    pub fn admit_message(&mut self, now: Instant, recipient: Recipient, byte_count: usize) -> bool {
-        let (max_bytes, topology) = (self.get_max_frame_bytes(), self.get_routing_topology());
-        let Some(directory) = &mut self.directory else { return true };
-        let datagram_count = fragment::count_datagrams(byte_count, max_bytes, self.channel.get_delivery_ratio());
-        let airtime = self.channel.get_airtime(byte_count.min(max_bytes) + SEAL_OVERHEAD_BYTES) * datagram_count as u32;
-        directory.admit_message(now, recipient, airtime, topology)
     }
 
     /// Records that `member` was in range as `peer` at `heard_at`, so that a message to it is not flooded.
@@ -179,23 +203,30 @@ impl Link {
         self.router.record_neighbor(heard_at, member, peer);
     }
 
-    /// Sends a control message once. It is lost about as often as one datagram.
+    /// Sends a control message once, when the scheduler grants it. It is lost about as often as one datagram, and also
+    /// if later messages to `recipient` replace it while it waits.
     pub fn send_message(&mut self, now: Instant, recipient: Recipient, payload: &[u8]) -> Result<(), LinkError> {
-        check_length(payload, MAX_MESSAGE_BYTES)?;
-        self.run_maintenance(now);
-        let (topology, directory) = (self.get_routing_topology(), self.directory.as_mut());
-        let forwardings = match directory
-            .and_then(|directory| directory.select_receivers(now, recipient, topology, &mut self.rng))
-        {
-            Some(destinations) => {
-                let header = self.router.create_header(recipient);
-                destinations.into_iter().map(|destination| Forwarding { header, destination, copy_count: 1 }).collect()
+        let packets = self.route_message(now, recipient, payload)?;
+        let probed =
+            packets.last().map(|&(destination, _)| destination).filter(|_| self.is_granted(TrafficClass::Excess));
+        self.queue_message(Requester::Recipient(recipient), packets);
+        self.send_granted_messages();
+        probed.into_iter().for_each(|destination| self.send_train_if_due(destination, TrafficClass::Message));
+        Ok(())
+    }
+
+    /// Sends a control message without a grant, as a dishonest member would.
+    pub fn send_unscheduled_message(
+        &mut self,
+        now: Instant,
+        recipient: Recipient,
+        payload: &[u8],
+    ) -> Result<(), LinkError> {
+        for (destination, packet) in self.route_message(now, recipient, payload)? {
+            for plaintext in self.split_packet(TrafficClass::Message, packet) {
+                self.send_plaintext(destination, TrafficClass::Message, Content::Packet, &plaintext);
             }
-            None => vec![self.router.originate_message(now, recipient, topology)],
-        };
-        let last_destination = forwardings.last().map(|forwarding| forwarding.destination);
-        forwardings.into_iter().for_each(|forwarding| self.forward_message(forwarding, payload));
-        last_destination.into_iter().for_each(|destination| self.send_train_if_due(destination, TrafficClass::Message));
+        }
         Ok(())
     }
 
@@ -227,12 +258,12 @@ impl Link {
 
     /// Returns whether a neighbor has requested symbols that this node has yet to send.
     pub fn is_sending_blob(&self) -> bool {
-        self.blob_server.poll_timeout(self.now, &self.channel).is_some()
+        self.blob_server.has_symbol(Priority::Urgent) || self.blob_server.has_symbol(Priority::Spare)
     }
 
     /// Sends no symbol during `interval`, so that none is queued ahead of the gossip frame that follows it.
     pub fn reserve_interval(&mut self, interval: std::ops::Range<Instant>) {
-        self.blob_server.reserved = interval;
+        self.channel.scheduler.reserved = interval;
     }
 
     /// Ends the fetch of `id`, if there is one, without an event.
@@ -258,7 +289,14 @@ impl Link {
 
     /// Returns the time of the next [`Self::handle_timeout`] call. An idle link has none.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.blob_client.poll_timeout().into_iter().chain(self.blob_server.poll_timeout(self.now, &self.channel)).min()
+        let waiting_classes = [
+            (TrafficClass::Message, !self.messages.is_empty() || !self.message_datagrams.is_empty()),
+            (TrafficClass::Sync, self.blob_server.has_symbol(Priority::Urgent)),
+            (TrafficClass::Backfill, self.blob_server.has_symbol(Priority::Spare)),
+        ];
+        let waiting_classes = waiting_classes.into_iter().filter(|&(_, is_waiting)| is_waiting);
+        let grant_times = waiting_classes.map(|(class, _)| self.get_grant_time(class).max(self.now));
+        grant_times.chain(self.blob_client.poll_timeout()).min()
     }
 
     /// Returns the length of the largest gossip frame that takes one datagram.
@@ -289,6 +327,30 @@ impl Link {
     /// On a broadcast medium every neighbor hears every datagram.
     fn resolve_destination(&self, destination: Destination) -> Destination {
         if self.medium == Medium::Broadcast { Destination::Broadcast } else { destination }
+    }
+
+    fn is_granted(&self, class: TrafficClass) -> bool {
+        self.get_grant_time(class) <= self.now
+    }
+
+    /// Returns the header for a gossip frame of `frame_bytes`, unless the frame goes out bare.
+    fn select_frame_header(
+        &mut self,
+        class: TrafficClass,
+        destination: Destination,
+        frame_bytes: usize,
+    ) -> Option<Header> {
+        if let Some(identity) = self.poll_identity(frame_bytes) {
+            return Some(Header::Identity(identity));
+        }
+        if class != TrafficClass::Turn {
+            return Some(Header::Frame(class));
+        }
+        // A report must not be the cause of fragmentation.
+        let free_bytes = self.get_max_frame_bytes().checked_sub(frame_bytes);
+        let has_room = free_bytes.is_none_or(|free_bytes| free_bytes >= REPORT_HEADER_BYTES);
+        let report = has_room.then(|| self.channel.poll_report(self.now, destination)).flatten();
+        (report.is_some() || free_bytes.is_none()).then_some(Header::Gossip(report))
     }
 
     /// Returns the identity to send with a gossip frame of `frame_bytes`, if one is due.
@@ -323,7 +385,7 @@ impl Link {
     ) -> Result<(), Rejection> {
         let datagram_bytes = plaintext.len() + SEAL_OVERHEAD_BYTES;
         if content == Content::Gossip {
-            self.channel.record_received(now, peer, TrafficClass::Gossip, datagram_bytes);
+            self.channel.record_received(now, peer, TrafficClass::Turn, datagram_bytes);
             self.events.push_back(LinkEvent::Gossip { peer, frame: plaintext });
             return Ok(());
         }
@@ -386,6 +448,7 @@ impl Link {
                 self.events.push_back(LinkEvent::Gossip { peer, frame: frame.to_vec() });
                 Ok(())
             }
+            (Header::Frame(_), frame) => self.handle_whole_packet(now, peer, (Header::Gossip(None), frame)),
             (Header::Message(header), payload) => self.handle_message(now, peer, header, payload),
             _ => Err(Rejection::Malformed),
         }
@@ -398,46 +461,80 @@ impl Link {
         header: MessageHeader,
         payload: &[u8],
     ) -> Result<(), Rejection> {
-        let (topology, estimate) = (self.get_routing_topology(), self.channel.get_estimate());
-        let disposition = self.router.handle_message(now, peer, (header, payload), topology, estimate)?;
+        let disposition = self.router.handle_message(now, peer, (header, payload), self.get_routing_topology())?;
         self.directory.iter_mut().for_each(|directory| directory.record_message(now, peer, &header));
         if disposition.is_delivered {
             let sender = Sender { member: header.origin, peer };
             self.events.push_back(LinkEvent::Message { sender, payload: payload.to_vec() });
         }
         if let Some(forwarding) = disposition.forwarding {
-            self.forward_message(forwarding, payload);
+            self.queue_message(Requester::Peer(peer), encode_copies([forwarding], payload));
+            self.send_granted_messages();
         }
         Ok(())
     }
 
-    fn forward_message(&mut self, forwarding: Forwarding, payload: &[u8]) {
-        for _ in 0..forwarding.copy_count {
-            self.send_packet(forwarding.destination, Header::Message(forwarding.header), payload);
+    fn route_message(
+        &mut self,
+        now: Instant,
+        recipient: Recipient,
+        payload: &[u8],
+    ) -> Result<Vec<(Destination, Vec<u8>)>, LinkError> {
+        check_length(payload, MAX_MESSAGE_BYTES)?;
+        self.run_maintenance(now);
+        let (topology, directory) = (self.get_routing_topology(), self.directory.as_mut());
+        Ok(match directory.and_then(|directory| directory.select_receivers(now, recipient, topology, &mut self.rng)) {
+            Some(destinations) => {
+                let header = self.router.create_header(recipient);
+                let forward = |destination| Forwarding { header, destination, copy_count: 1 };
+                encode_copies(destinations.into_iter().map(forward), payload)
+            }
+            None => encode_copies([self.router.originate_message(now, recipient, topology)], payload),
+        })
+    }
+
+    fn queue_message(&mut self, requester: Requester, packets: Vec<(Destination, Vec<u8>)>) {
+        let has_dropped = self.messages.push_item(requester, QueuedMessage { queued_at: self.now, packets });
+        self.statistics.unsent_message_count += u64::from(has_dropped);
+    }
+
+    fn send_granted_messages(&mut self) {
+        while self.is_granted(TrafficClass::Message) {
+            if let Some((destination, plaintext)) = self.message_datagrams.pop_front() {
+                self.send_plaintext(destination, TrafficClass::Message, Content::Packet, &plaintext);
+                continue;
+            }
+            let Some(QueuedMessage { queued_at, packets }) = self.messages.pop_item() else { return };
+            if self.now - queued_at > MESSAGE_TIMEOUT {
+                self.statistics.unsent_message_count += 1;
+                continue;
+            }
+            for (destination, packet) in packets {
+                let plaintexts = self.split_packet(TrafficClass::Message, packet);
+                self.message_datagrams.extend(plaintexts.into_iter().map(|plaintext| (destination, plaintext)));
+            }
         }
     }
 
     fn send_train_if_due(&mut self, destination: Destination, class: TrafficClass) {
+        let destination = self.resolve_destination(destination);
         let Some(plan) = self.channel.poll_train(destination, class, self.max_payload_bytes) else { return };
         for index in 0..plan.probe_count {
             let mut packet = encode_packet(Header::Probe(ProbeHeader { train_id: plan.train_id, index }), &[]);
             packet.resize(plan.datagram_bytes.saturating_sub(SEAL_OVERHEAD_BYTES).max(packet.len()), 0);
-            self.send_plaintext(destination, TrafficClass::Spare, Content::Packet, &packet);
+            self.send_plaintext(destination, TrafficClass::Excess, Content::Packet, &packet);
         }
     }
 
-    fn send_packet(&mut self, destination: Destination, header: Header, body: &[u8]) {
-        let (packet, class) = (encode_packet(header, body), header.get_class());
+    /// Returns `packet`, or its fragments if it exceeds one datagram.
+    fn split_packet(&mut self, class: TrafficClass, packet: Vec<u8>) -> Vec<Vec<u8>> {
         let max_bytes = self.get_max_frame_bytes();
         if packet.len() <= max_bytes {
-            return self.send_plaintext(destination, class, Content::Packet, &packet);
+            return vec![packet];
         }
         self.next_packet_id = self.next_packet_id.wrapping_add(1);
-        for fragment in
-            fragment::split_packet(&packet, class, self.next_packet_id, max_bytes, self.channel.get_delivery_ratio())
-        {
-            self.send_plaintext(destination, class, Content::Packet, &fragment);
-        }
+        fragment::split_packet(&packet, class, self.next_packet_id, max_bytes, self.channel.get_delivery_ratio())
+            .collect()
     }
 
     fn send_plaintext(&mut self, destination: Destination, class: TrafficClass, content: Content, plaintext: &[u8]) {
@@ -449,6 +546,13 @@ impl Link {
         self.statistics.sent_bytes += payload.len() as u64;
         self.transmits.push_back(Transmit { destination, payload });
     }
+}
+
+fn encode_copies(forwardings: impl IntoIterator<Item = Forwarding>, payload: &[u8]) -> Vec<(Destination, Vec<u8>)> {
+    let encode = |Forwarding { header, destination, copy_count }| {
+        std::iter::repeat_n((destination, encode_packet(Header::Message(header), payload)), copy_count)
+    };
+    forwardings.into_iter().flat_map(encode).collect()
 }
 
 fn check_length(bytes: &[u8], limit: usize) -> Result<(), LinkError> {

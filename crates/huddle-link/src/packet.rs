@@ -3,9 +3,9 @@
 use huddle_types::codec;
 use serde::{Deserialize, Serialize};
 
-use crate::api::Priority;
+use crate::api::TrafficClass;
 use crate::blob::{SymbolHeader, SymbolRequest};
-use crate::channel::{ProbeHeader, Report, TrafficClass};
+use crate::channel::{ProbeHeader, Report};
 use crate::directory::Identity;
 use crate::fragment::FragmentHeader;
 use crate::router::MessageHeader;
@@ -18,7 +18,7 @@ pub(crate) const REPORT_HEADER_BYTES: usize = 10;
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Header {
-    /// The body is a gossip frame.
+    /// The body is the gossip frame of a turn.
     Gossip(Option<Report>),
     /// The body is a control message.
     Message(MessageHeader),
@@ -32,17 +32,18 @@ pub(crate) enum Header {
     Probe(ProbeHeader),
     /// The body is a gossip frame. Only unicast media use it.
     Identity(Identity),
+    /// The body is a gossip frame that is not a turn.
+    Frame(TrafficClass),
 }
 
 impl Header {
     pub fn get_class(&self) -> TrafficClass {
-        match self {
-            Self::Gossip(_) | Self::Identity(_) | Self::Fragment(FragmentHeader { is_gossip: true, .. }) => {
-                TrafficClass::Gossip
-            }
-            Self::Probe(_) | Self::Symbol(SymbolHeader { priority: Priority::Spare, .. }) => TrafficClass::Spare,
-            Self::Symbol(_) | Self::SymbolRequest(_) => TrafficClass::Urgent,
-            _ => TrafficClass::Message,
+        match *self {
+            Self::Gossip(_) | Self::Identity(_) => TrafficClass::Turn,
+            Self::Probe(_) => TrafficClass::Excess,
+            Self::Frame(class) | Self::Fragment(FragmentHeader { class, .. }) => class,
+            Self::Symbol(header) => header.priority.into(),
+            Self::Message(_) | Self::SymbolRequest(_) => TrafficClass::Message,
         }
     }
 }

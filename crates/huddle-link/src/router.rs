@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use huddle_types::{ChannelEstimate, Destination, Hash, Instant, Medium, PeerId};
+use huddle_types::{Destination, Hash, Instant, Medium, PeerId};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
@@ -14,8 +14,6 @@ use serde::{Deserialize, Serialize};
 use crate::api::{MAX_MESSAGE_BYTES, MemberId, Recipient};
 use crate::channel::Topology;
 use crate::packet::Rejection;
-use crate::peer_table::PeerTable;
-use crate::token_bucket::{RateLimit, TokenBucket};
 
 const MAX_HOP_COUNT: u8 = 10;
 /// The mean number of a sender's neighbors that relay a flooded message.
@@ -32,11 +30,6 @@ const ALWAYS_FLOODED_VOTER_COUNT: f64 = 12.0;
 const ROUTE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_ROUTE_COUNT: usize = 512;
 const MAX_SEEN_COUNT: usize = 4096;
-const MESSAGES_PER_PEER: RateLimit = RateLimit { tokens_per_s: 100.0, burst_tokens: 400.0 };
-/// The fraction of the channel that the whole group may use to relay floods, and again to relay along paths.
-const RELAY_AIRTIME_SHARE: f64 = 0.1;
-/// For floods and for paths. The replies to one request converge on a few paths, so these need the larger burst.
-const RELAY_BURST_BYTES: [f64; 2] = [4096.0, 32_768.0];
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct MessageHeader {
@@ -84,12 +77,6 @@ struct Route {
     update_time: Instant,
 }
 
-#[derive(Default)]
-struct PeerLimits {
-    messages: TokenBucket,
-    relayed_bytes: [TokenBucket; 2],
-}
-
 pub(crate) struct Router {
     member: MemberId,
     rng: Xoshiro256PlusPlus,
@@ -97,8 +84,6 @@ pub(crate) struct Router {
     routes: BTreeMap<MemberId, Route>,
     seen: BTreeSet<u64>,
     seen_order: VecDeque<u64>,
-    limits: PeerTable<PeerLimits>,
-    relayed_bytes: [TokenBucket; 2],
 }
 
 /// A message to all members follows several to neighbors that failed, and in a small group a flood costs little.
@@ -119,8 +104,6 @@ impl Router {
             routes: BTreeMap::new(),
             seen: BTreeSet::new(),
             seen_order: VecDeque::new(),
-            limits: PeerTable::default(),
-            relayed_bytes: Default::default(),
         }
     }
 
@@ -156,7 +139,6 @@ impl Router {
         peer: PeerId,
         (header, payload): (MessageHeader, &[u8]),
         topology: Topology,
-        estimate: ChannelEstimate,
     ) -> Result<Disposition, Rejection> {
         if payload.len() > MAX_MESSAGE_BYTES {
             return Err(Rejection::Malformed);
@@ -169,20 +151,11 @@ impl Router {
         if header.origin == self.member || (!is_delivered && relay.is_none()) {
             return Ok(Disposition::default());
         }
-        if !self.limits.get_or_insert(now, peer).messages.try_consume(now, MESSAGES_PER_PEER, 1.0) {
-            return Err(Rejection::RateLimited);
-        }
         if !self.insert_seen(&header, payload) {
             return Ok(Disposition::default());
         }
         self.insert_route(header.origin, Route { next_hop: header.get_last_hop(), peer, update_time: now });
-        let forwarding = relay.and_then(|relay| self.select_hop(now, header, relay, topology)).filter(|forwarding| {
-            let frame_count = forwarding.copy_count * topology.count_copies(forwarding.destination);
-            let cost_bytes = frame_count as f64 * (payload.len() as f64 + estimate.frame_overhead_bytes);
-            let bytes_per_s = RELAY_AIRTIME_SHARE * estimate.bytes_per_s / topology.count_channel_users() as f64;
-            let has_path = forwarding.destination != Destination::Broadcast;
-            self.try_charge_relay(now, peer, has_path, cost_bytes, bytes_per_s)
-        });
+        let forwarding = relay.and_then(|relay| self.select_hop(now, header, relay, topology));
         Ok(Disposition { is_delivered, forwarding })
     }
 
@@ -191,7 +164,6 @@ impl Router {
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
-        self.limits.remove_expired(now);
         self.routes.retain(|_, route| now - route.update_time < ROUTE_TIMEOUT);
     }
 
@@ -223,21 +195,6 @@ impl Router {
             }
             None => Forwarding { header, destination: Destination::Broadcast, copy_count: 1 },
         }
-    }
-
-    /// Charges a relayed message to this node's budget, of which one peer may use half.
-    fn try_charge_relay(
-        &mut self,
-        now: Instant,
-        peer: PeerId,
-        has_path: bool,
-        cost_bytes: f64,
-        bytes_per_s: f64,
-    ) -> bool {
-        let index = usize::from(has_path);
-        let limit = RateLimit { tokens_per_s: bytes_per_s, burst_tokens: RELAY_BURST_BYTES[index] + bytes_per_s };
-        self.limits.get_or_insert(now, peer).relayed_bytes[index].try_consume(now, limit, 2.0 * cost_bytes)
-            && self.relayed_bytes[index].try_consume(now, limit, cost_bytes)
     }
 
     fn find_route(&self, now: Instant, recipient: Recipient) -> Option<Route> {

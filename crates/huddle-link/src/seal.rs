@@ -6,7 +6,7 @@
 use huddle_types::GroupKey;
 
 /// Covers the ordering rules too, so that builds which order differently do not form a group.
-const WIRE_VERSION: u8 = 2;
+const WIRE_VERSION: u8 = 3;
 const VERSION_SHIFT: u8 = 6;
 const PACKET_FLAG: u8 = 0b10_0000;
 const GROUP_HINT_MASK: u8 = 0b1_1111;

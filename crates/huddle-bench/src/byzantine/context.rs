@@ -3,7 +3,7 @@
 use huddle_engine::HookContext;
 use huddle_engine::message::{CarryRequest, Message};
 use huddle_gossip::wire::{Detail, ExplicitEvent, Frame, Section};
-use huddle_link::{MemberId, Recipient};
+use huddle_link::{MemberId, Recipient, TrafficClass};
 use huddle_types::{Account, Destination, Event, EventBody, SignedEntries, Voter, codec};
 use rand::seq::IteratorRandom;
 
@@ -76,11 +76,12 @@ impl AttackContext for HookContext<'_> {
     }
 
     fn send_frame(&mut self, destination: Destination, frame: &Frame) {
-        let _ = self.link.send_gossip(self.now, destination, &frame.encode(self.gossip.get_epochs()));
+        let _ =
+            self.link.send_gossip(self.now, TrafficClass::Turn, destination, &frame.encode(self.gossip.get_epochs()));
     }
 
     fn send_message(&mut self, recipient: Recipient, message: &Message) {
-        let _ = self.link.send_message(self.now, recipient, &codec::encode(message));
+        let _ = self.link.send_unscheduled_message(self.now, recipient, &codec::encode(message));
     }
 
     fn request_carrier(&mut self, entries: SignedEntries) {

@@ -4,7 +4,7 @@ use huddle_catchup::wire::{self, Query, Responders};
 use huddle_engine::message::{Challenge, Claim, Message};
 use huddle_engine::{Hook, HookContext};
 use huddle_gossip::wire::{Detail, Frame, Request, RequestedRange, Section};
-use huddle_link::Recipient;
+use huddle_link::{Recipient, TrafficClass};
 use huddle_store::SliceQuery;
 use huddle_types::{
     Destination, Entries, EventBody, EventId, EventRef, Hash, Instant, Item, Nonce, Operation, Payload, SignedEntries,
@@ -141,8 +141,8 @@ fn send_orphan_event(context: &mut HookContext, victim: Voter) {
 
 fn send_random_bytes(context: &mut HookContext, _: Voter) {
     let bytes: [u8; 64] = context.rng.random();
-    let _ = context.link.send_gossip(context.now, Destination::Broadcast, &bytes);
-    let _ = context.link.send_message(context.now, Recipient::All, &bytes);
+    let _ = context.link.send_gossip(context.now, TrafficClass::Turn, Destination::Broadcast, &bytes);
+    let _ = context.link.send_unscheduled_message(context.now, Recipient::All, &bytes);
 }
 
 fn request_events(context: &mut HookContext, relay: Voter) {

@@ -166,7 +166,10 @@ fn flooding_peer_gets_bounded_service_and_does_not_block_others() {
         let query = Query::Slice(SliceQuery { range: start..6000, filter: Some((AccountId(1), u64::MAX)) });
         for message in [request, Message::Query(responders, query)] {
             let now = network.now;
-            network.nodes[flooder].link.send_message(now, Recipient::Neighbors, &codec::encode(&message)).unwrap();
+            network.nodes[flooder]
+                .link
+                .send_unscheduled_message(now, Recipient::Neighbors, &codec::encode(&message))
+                .unwrap();
         }
         network.run_for(0.025);
     }

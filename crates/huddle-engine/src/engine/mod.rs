@@ -34,7 +34,7 @@ use huddle_catchup::CatchUp;
 use huddle_consensus::Consensus;
 use huddle_gossip::Gossip;
 use huddle_ledger::Ledger;
-use huddle_link::{Link, LinkEvent, Recipient, Sender};
+use huddle_link::{Link, LinkEvent, Recipient, Sender, TrafficClass};
 use huddle_store::{Result as StoreResult, Store};
 use huddle_types::{Account, Instant, Medium, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
 use rand::rngs::ChaCha20Rng;
@@ -279,7 +279,6 @@ impl Engine {
         if is_catch_up_reply(message) && !self.admit_reply(payload.len()) {
             self.increment_counter("dropped_replies");
         } else if self.call_hook(|hook, _| hook.filter_message(message)).unwrap_or(true)
-            && self.link.admit_message(self.now, recipient, payload.len())
             && let Err(error) = self.link.send_message(self.now, recipient, &payload)
         {
             tracing::warn!(%error, "dropped an outgoing message");
@@ -300,7 +299,7 @@ impl Engine {
         }
         while let Some((destination, frame)) = self.gossip.poll_frame(self.now) {
             if self.call_hook(|hook, context| hook.filter_frame(context, destination, &frame)).unwrap_or(true)
-                && let Err(error) = self.link.send_gossip(self.now, destination, &frame)
+                && let Err(error) = self.link.send_gossip(self.now, TrafficClass::Turn, destination, &frame)
             {
                 tracing::warn!(%error, "dropped an outgoing frame");
             }

@@ -1,7 +1,6 @@
 //! The sending side of blob transfers.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
 use huddle_types::{Destination, Instant, PeerId};
@@ -20,10 +19,6 @@ const MAX_TOTAL_BYTES: usize = 2 * MAX_BLOB_BYTES;
 const MAX_GRANT_FACTOR: usize = 6;
 /// Lets a blob of very few symbols be requested several times.
 const EXTRA_GRANT_COUNT: usize = 16;
-/// Beyond this backlog the channel is congested. The guaranteed rate would then put more members behind than it helps.
-const MAX_BURST_BACKLOG: Duration = Duration::from_millis(200);
-/// The most that congestion delays an urgent symbol, so that a flood cannot stop a transfer.
-const MAX_CONGESTION_DELAY: Duration = Duration::from_millis(200);
 /// An overheard stream counts as ended after this many symbol intervals of silence.
 const STREAM_TIMEOUT_INTERVALS: u32 = 4;
 
@@ -57,10 +52,6 @@ impl Stream {
 #[derive(Default)]
 struct SendQueue {
     streams: VecDeque<Stream>,
-    /// When the guaranteed rate allows the next symbol.
-    next_send_time: Instant,
-    /// The limit to which other senders' symbols can postpone `next_send_time`.
-    max_send_time: Instant,
     /// When the last overheard stream counts as ended.
     free_time: Instant,
 }
@@ -70,8 +61,6 @@ pub(crate) struct BlobServer {
     blobs: BTreeMap<BlobTag, PublishedBlob>,
     /// Indexed by priority.
     queues: [SendQueue; 2],
-    /// No symbol is sent in this interval.
-    pub reserved: Range<Instant>,
 }
 
 impl BlobServer {
@@ -137,7 +126,7 @@ impl BlobServer {
         Ok(())
     }
 
-    /// Postpones the next own symbol for one from another sender, so that all senders together keep to the rate.
+    /// Records a symbol from another sender.
     pub fn handle_overheard_symbol(
         &mut self,
         now: Instant,
@@ -148,28 +137,16 @@ impl BlobServer {
         let queue = &mut self.queues[header.priority as usize];
         let interval = channel.get_symbol_interval(header.priority, symbol_bytes).div_f64(channel.get_delivery_ratio());
         queue.free_time = now + interval * (u32::from(header.remaining_count) + 1).min(STREAM_TIMEOUT_INTERVALS);
-        let delay =
-            channel.get_guaranteed_interval(header.priority, symbol_bytes).div_f64(channel.get_delivery_ratio());
-        queue.next_send_time = (queue.next_send_time + delay).min(queue.max_send_time);
         // The receivers of an own stream of the same blob hear this symbol too. They ask again if it does not help.
         let stream = queue.streams.iter_mut().find(|stream| stream.tag == header.tag);
         stream.filter(|stream| stream.get_remaining_count() > 1).into_iter().for_each(Stream::count_symbol);
     }
 
     pub fn get_free_time(&self, priority: Priority) -> Instant {
-        let queue = &self.queues[priority as usize];
-        if queue.streams.is_empty() { queue.free_time } else { queue.free_time.max(queue.next_send_time) }
+        self.queues[priority as usize].free_time
     }
 
-    pub fn poll_symbol(
-        &mut self,
-        now: Instant,
-        priority: Priority,
-        channel: &ChannelEstimator,
-    ) -> Option<(Destination, SymbolHeader, Vec<u8>)> {
-        if now < self.get_send_time(now, priority, channel)? {
-            return None;
-        }
+    pub fn poll_symbol(&mut self, now: Instant, priority: Priority) -> Option<(Destination, SymbolHeader, Vec<u8>)> {
         let queue = &mut self.queues[priority as usize];
         let mut stream @ Stream { tag, destination, .. } = queue.streams.pop_front()?;
         stream.count_symbol();
@@ -182,30 +159,11 @@ impl BlobServer {
         if remaining_count > 0 {
             queue.streams.push_back(stream);
         }
-        let interval = channel.get_guaranteed_interval(priority, symbol.len());
-        // A timer that fires late must not lower the rate.
-        let send_time = if now - queue.next_send_time < interval { queue.next_send_time.min(now) } else { now };
-        queue.next_send_time = send_time + interval;
-        queue.max_send_time = send_time + interval * get_max_slowdown(priority);
         Some((destination, header, symbol))
     }
 
-    /// Returns when the next symbol of `priority` is due, if there is one.
-    fn get_send_time(&self, now: Instant, priority: Priority, channel: &ChannelEstimator) -> Option<Instant> {
-        let queue = Some(&self.queues[priority as usize]).filter(|queue| !queue.streams.is_empty())?;
-        let time = match priority {
-            Priority::Urgent => {
-                let idle_time = channel.get_idle_time();
-                let drained_time = idle_time.saturating_sub(MAX_BURST_BACKLOG);
-                drained_time.clamp(queue.next_send_time, queue.next_send_time + MAX_CONGESTION_DELAY).min(idle_time)
-            }
-            Priority::Spare => queue.next_send_time,
-        };
-        Some(if self.reserved.contains(&time.max(now)) { self.reserved.end } else { time })
-    }
-
-    pub fn poll_timeout(&self, now: Instant, channel: &ChannelEstimator) -> Option<Instant> {
-        [Priority::Urgent, Priority::Spare].into_iter().filter_map(|each| self.get_send_time(now, each, channel)).min()
+    pub fn has_symbol(&self, priority: Priority) -> bool {
+        !self.queues[priority as usize].streams.is_empty()
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
@@ -213,13 +171,5 @@ impl BlobServer {
         for queue in &mut self.queues {
             queue.streams.retain(|stream| self.blobs.contains_key(&stream.tag));
         }
-    }
-}
-
-/// Returns the factor by which other senders, dishonest ones included, can slow this node's symbols.
-fn get_max_slowdown(priority: Priority) -> u32 {
-    match priority {
-        Priority::Urgent => 4,
-        Priority::Spare => 12,
     }
 }

@@ -3,7 +3,6 @@
 //! Each node fits an airtime model to the probe trains that it hears, and reports it. The estimate is the median of the
 //! reported models, which averages out each receiver's jitter and ignores a minority of false reports.
 
-mod backlog;
 mod congestion;
 mod fit;
 mod load;
@@ -18,9 +17,7 @@ use huddle_types::{ChannelEstimate, Destination, Instant, Medium, PeerId};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
-use backlog::Backlog;
 use fit::SampleWindow;
-pub(crate) use load::TrafficClass;
 use load::{LoadMeter, Shares};
 pub(crate) use report::Report;
 use report::ReportHistory;
@@ -29,9 +26,9 @@ use traffic::{AirtimeModel, Traffic};
 pub(crate) use train::ProbeHeader;
 use train::{MAX_PROBE_COUNT, MIN_PROBE_COUNT, TrainReceiver, TrainSample};
 
-use crate::api::Priority;
-
+use crate::api::{Priority, TrafficClass};
 use crate::peer_table::PeerTable;
+use crate::scheduler::Scheduler;
 use crate::seal::SEAL_OVERHEAD_BYTES;
 
 /// The mean number of gossip frames per train, indexed by the number of samples held.
@@ -48,7 +45,7 @@ const LARGE_PROBE_AIRTIME_S: f64 = 0.007;
 const FRAMES_PER_REPORT: [u32; 7] = [1, 2, 4, 4, 8, 16, 32];
 /// Congestion control needs recent delays.
 const MAX_SHARED_UNICAST_REPORT_INTERVAL: u32 = 4;
-/// The fraction of its share that gossip uses while standing queues drain.
+/// The fraction of its share that the group uses while standing queues drain.
 const DRAIN_FRACTION: f64 = 0.4;
 const INITIAL_DELIVERY_RATIO: f64 = 0.8;
 const MIN_DELIVERY_RATIO: f64 = 0.25;
@@ -105,7 +102,7 @@ pub(crate) struct ChannelEstimator {
     neighbors: PeerTable<Neighbor>,
     samples: SampleWindow,
     load: LoadMeter,
-    backlog: Backlog,
+    pub scheduler: Scheduler,
     /// Every datagram heard so far.
     heard: Traffic,
     /// Datagrams sent to all neighbors, modulo 2^16. It starts at random so that receivers notice a restart.
@@ -132,10 +129,12 @@ pub(crate) struct ChannelEstimator {
 }
 
 impl ChannelEstimator {
-    pub fn new(medium: Medium, mut rng: Xoshiro256PlusPlus) -> Self {
+    pub fn new(now: Instant, medium: Medium, mut rng: Xoshiro256PlusPlus) -> Self {
         let load = LoadMeter::default();
         let slowdown = if medium == Medium::SharedUnicast { INITIAL_SHARED_UNICAST_SLOWDOWN } else { 1.0 };
         let model = AirtimeModel { byte_time_s: slowdown * AirtimeModel::INITIAL.byte_time_s, ..AirtimeModel::INITIAL };
+        let shares =
+            load.compute_shares(model, Topology { medium, voter_count: 0, neighbor_count: 0 }, INITIAL_DELIVERY_RATIO);
         Self {
             medium,
             voter_count: 0,
@@ -144,13 +143,9 @@ impl ChannelEstimator {
             rng,
             neighbors: PeerTable::default(),
             samples: SampleWindow::default(),
-            shares: load.compute_shares(
-                model,
-                Topology { medium, voter_count: 0, neighbor_count: 0 },
-                Traffic::default(),
-            ),
+            shares,
             load,
-            backlog: Backlog::default(),
+            scheduler: Scheduler::new(now, shares.service),
             heard: Traffic::default(),
             // The ratio of their airtimes must be defined even if peers report no overhead.
             gossip_frames: Traffic::from_datagram(1),
@@ -174,7 +169,7 @@ impl ChannelEstimator {
         // The snapshots of a group that is still forming do not predict its later control traffic.
         if voter_count > self.max_voter_count {
             self.max_voter_count = voter_count;
-            self.load.reset_control_utilization();
+            self.load.forget_borrowed_airtime();
             // Nothing revealed the traffic of the joiners out of range, so the samples so far are too slow.
             if self.is_multi_hop() {
                 self.samples.retain_latest(RETAINED_SAMPLE_COUNT);
@@ -182,44 +177,55 @@ impl ChannelEstimator {
         }
     }
 
-    /// Accounts for a received datagram. Call it before [`Self::handle_probe`] and [`Self::handle_report`].
+    /// Accounts for a datagram of this group. Call it before [`Self::handle_probe`] and [`Self::handle_report`].
     pub fn record_received(&mut self, now: Instant, peer: PeerId, class: TrafficClass, datagram_bytes: usize) {
         let traffic = Traffic::from_datagram(datagram_bytes);
         self.heard += traffic;
-        if class != TrafficClass::Foreign {
-            self.neighbors.get_or_insert(now, peer).reports.record_datagram();
-        }
-        // A device's own link has a capacity in each direction. Its other groups send about as much as they receive.
-        if self.medium != Medium::Unicast || class == TrafficClass::Foreign {
-            self.load.record_sender(now, peer, class, traffic * self.delivery_ratio.recip());
-            let airtime_s = self.pooled_model.compute_airtime_s(traffic) / self.delivery_ratio;
-            let class = self.load.limit_messages(now, peer, class, airtime_s, self.voter_count);
-            self.record_load(now, class, traffic * (self.get_topology().get_hidden_factor() / self.delivery_ratio));
+        self.neighbors.get_or_insert(now, peer).reports.record_datagram();
+        // A device's own link has a capacity in each direction.
+        if self.medium != Medium::Unicast {
+            self.load.record_traffic(class, traffic * self.shares.service.senders_per_heard);
+            self.scheduler.record_airtime(now, Some(peer), class, self.compute_airtime_s(traffic));
+            if class == TrafficClass::Message {
+                self.load.message_senders.get_or_insert(now, peer);
+            }
         }
     }
 
-    fn record_load(&mut self, now: Instant, class: TrafficClass, traffic: Traffic) {
-        self.load.record_traffic(class, traffic);
-        self.backlog.record_airtime(now, self.slowdown * self.pooled_model.compute_airtime_s(traffic));
+    /// Accounts for a datagram that the group key does not open. On its own link, a device's other groups send about as
+    /// much as they receive.
+    pub fn record_foreign(&mut self, now: Instant, peer: PeerId, datagram_bytes: usize) {
+        let traffic = Traffic::from_datagram(datagram_bytes);
+        self.heard += traffic;
+        let hidden_factor = self.get_topology().get_hidden_factor();
+        self.load.record_foreign_traffic(now, peer, traffic * self.delivery_ratio.recip(), hidden_factor);
     }
 
-    /// Accounts for a gossip frame that would take `datagram_bytes` without a report or fragmentation.
-    pub fn record_gossip_frame(&mut self, datagram_bytes: usize, max_datagram_bytes: usize) {
-        self.mean_gossip_bytes +=
-            GOSSIP_BYTES_GAIN * (datagram_bytes.min(max_datagram_bytes) as f64 - self.mean_gossip_bytes);
-        self.gossip_frames += Traffic::from_datagram(datagram_bytes);
+    fn compute_airtime_s(&self, traffic: Traffic) -> f64 {
+        self.slowdown * self.pooled_model.compute_airtime_s(traffic)
+    }
+
+    /// Accounts for a turn's frame of `frame_bytes`, which with its report and fragmentation took the `plaintexts`.
+    pub fn record_turn(&mut self, frame_bytes: usize, plaintexts: &[Vec<u8>]) {
+        let datagram_bytes = frame_bytes.min(plaintexts[0].len()) + SEAL_OVERHEAD_BYTES;
+        self.mean_gossip_bytes += GOSSIP_BYTES_GAIN * (datagram_bytes as f64 - self.mean_gossip_bytes);
+        self.gossip_frames += Traffic::from_datagram(frame_bytes + SEAL_OVERHEAD_BYTES);
+        for plaintext in plaintexts {
+            self.gossip_datagrams += Traffic::from_datagram(plaintext.len() + SEAL_OVERHEAD_BYTES);
+        }
     }
 
     pub fn record_sent(&mut self, now: Instant, destination: Destination, class: TrafficClass, datagram_bytes: usize) {
         let copy_count = self.get_topology().count_copies(destination);
-        self.record_load(now, class, Traffic::from_datagram(datagram_bytes) * copy_count as f64);
+        let traffic = Traffic::from_datagram(datagram_bytes) * copy_count as f64;
+        let airtime_s = self.compute_airtime_s(traffic);
+        self.load.record_traffic(class, traffic);
+        self.scheduler.record_queued(now, Duration::from_secs_f64(airtime_s));
+        self.scheduler.record_airtime(now, None, class, airtime_s);
         if self.medium == Medium::Broadcast {
             // Own datagrams are cross traffic too. The weight cancels the later correction for loss and range.
             self.heard += Traffic::from_datagram(datagram_bytes)
                 * (self.delivery_ratio / self.get_topology().get_hidden_factor());
-        }
-        if class == TrafficClass::Gossip {
-            self.gossip_datagrams += Traffic::from_datagram(datagram_bytes);
         }
         match destination {
             Destination::Broadcast => self.broadcast_count = self.broadcast_count.wrapping_add(1),
@@ -273,12 +279,12 @@ impl ChannelEstimator {
     ) -> Option<TrainPlan> {
         let frames_per_train = FRAMES_PER_TRAIN[self.pooled_sample_count];
         let may_overlap = self.medium == Medium::SharedUnicast
-            && (self.pooled_sample_count > 0 || class != TrafficClass::Gossip)
+            && (self.pooled_sample_count > 0 || class != TrafficClass::Turn)
             || self.neighbors.values().any(|peer| peer.train.is_some());
         let frames_per_train = frames_per_train.max(u32::from(may_overlap) * OVERLAP_BACKOFF * FRAMES_PER_TRAIN[0]);
         // A crowd of joiners paces its messages by the estimate before there is any gossip.
         let weight = match class {
-            TrafficClass::Gossip => 1,
+            TrafficClass::Turn => 1,
             _ => MESSAGE_TRAIN_WEIGHT.saturating_sub(self.pooled_sample_count as u32),
         };
         let is_copied = destination == Destination::Broadcast && self.medium != Medium::Broadcast;
@@ -297,7 +303,7 @@ impl ChannelEstimator {
 
     /// Recomputes the estimate from the observations of the last `elapsed`, which must be positive.
     pub fn update_estimate(&mut self, now: Instant, elapsed: Duration) {
-        self.load.update_rates(now, elapsed.as_secs_f64(), self.pooled_model, self.voter_count);
+        self.load.update_rates(now, elapsed.as_secs_f64(), self.pooled_model, self.shares);
         if let Some(ratio) =
             compute_median(self.neighbors.values().filter_map(|peer| peer.reports.get_delivery_ratio()))
         {
@@ -323,20 +329,20 @@ impl ChannelEstimator {
             self.limit_slowdown(elapsed);
         }
 
-        let copy_count = self.get_topology().count_copies(Destination::Broadcast) as f64;
-        self.shares =
-            self.load.compute_shares(self.pooled_model, self.get_topology(), self.get_mean_frame() * copy_count);
-        self.shares.gossip /= 1.0 + self.compute_relative_cost();
+        self.shares = self.load.compute_shares(self.pooled_model, self.get_topology(), self.delivery_ratio);
+        self.shares.turns /= 1.0 + self.compute_relative_cost();
         if self.is_draining {
-            self.shares.gossip *= DRAIN_FRACTION;
+            self.shares.turns *= DRAIN_FRACTION;
+            self.shares.service.total *= DRAIN_FRACTION;
         }
+        self.scheduler.set_rates(now, self.shares.service);
     }
 
     pub fn get_estimate(&self) -> ChannelEstimate {
         ChannelEstimate {
             bytes_per_s: (self.slowdown * self.pooled_model.byte_time_s).recip(),
             frame_overhead_bytes: self.pooled_model.overhead_bytes + SEAL_OVERHEAD_BYTES as f64,
-            airtime_share: self.shares.gossip,
+            airtime_share: self.shares.turns,
         }
     }
 
@@ -350,26 +356,18 @@ impl ChannelEstimator {
     }
 
     pub fn get_airtime(&self, datagram_bytes: usize) -> Duration {
-        Duration::from_secs_f64(
-            self.slowdown * self.pooled_model.compute_airtime_s(Traffic::from_datagram(datagram_bytes)),
-        )
+        Duration::from_secs_f64(self.compute_airtime_s(Traffic::from_datagram(datagram_bytes)))
     }
 
     /// Returns the interval at which symbols of `symbol_bytes` use the share of `priority`.
     pub fn get_symbol_interval(&self, priority: Priority, symbol_bytes: usize) -> Duration {
-        let share = if priority == Priority::Urgent { self.shares.urgent } else { self.shares.spare };
+        let share = match (priority, self.shares.service) {
+            (Priority::Spare, service) => service.backfill,
+            (Priority::Urgent, service) => {
+                (service.total - self.compute_airtime_s(self.load.get_rate(TrafficClass::Turn))).max(service.guaranteed)
+            }
+        };
         self.get_airtime(symbol_bytes).div_f64(share)
-    }
-
-    /// Returns the interval at which symbols of `symbol_bytes` are sent even if no airtime is idle.
-    pub fn get_guaranteed_interval(&self, priority: Priority, symbol_bytes: usize) -> Duration {
-        let share = if priority == Priority::Urgent { self.shares.min_urgent } else { self.shares.spare };
-        self.get_airtime(symbol_bytes).div_f64(share)
-    }
-
-    /// Returns from when an urgent symbol takes only idle airtime.
-    pub fn get_idle_time(&self) -> Instant {
-        self.backlog.get_drain_time()
     }
 
     fn compute_probe_count(&self, probe: Traffic) -> u8 {
@@ -390,7 +388,7 @@ impl ChannelEstimator {
 
     /// Turns finished trains into samples, and returns whether there was one.
     fn collect_samples(&mut self, now: Instant) -> bool {
-        let rate_in_range = (self.load.get_rate(TrafficClass::Gossip) + self.load.get_rate(TrafficClass::Message))
+        let rate_in_range = (self.load.get_rate(TrafficClass::Turn) + self.load.get_rate(TrafficClass::Message))
             * self.get_topology().get_hidden_factor().recip();
         let hidden_factor = self.get_topology().get_hidden_factor();
         let mut has_new_sample = false;

@@ -31,15 +31,6 @@ impl Topology {
         }
     }
 
-    /// Returns how many voters divide the capacity that this node sends on.
-    pub fn count_channel_users(self) -> usize {
-        match self.medium {
-            Medium::Unicast => 1,
-            Medium::Broadcast => self.voter_count.max(1),
-            Medium::SharedUnicast => self.voter_count.max(self.neighbor_count + 1),
-        }
-    }
-
     /// Returns how many times a datagram to `destination` is transmitted.
     pub fn count_copies(self, destination: Destination) -> usize {
         let is_copied = destination == Destination::Broadcast && self.medium != Medium::Broadcast;

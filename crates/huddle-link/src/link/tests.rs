@@ -65,7 +65,7 @@ proptest! {
             now += Duration::from_micros(delay_us);
             let datagram = link.cipher.seal_datagram(Content::Packet, &[&[kind], &bytes[..]].concat());
             link.handle_datagram(now, PeerId(peer), &datagram);
-            link.send_gossip(now, Destination::Broadcast, &bytes).unwrap();
+            link.send_gossip(now, TrafficClass::Turn, Destination::Broadcast, &bytes).unwrap();
             prop_assert!(!link.get_channel_estimate().get_frame_interval(100.0).is_zero());
         }
     }

@@ -1,5 +1,6 @@
 use std::ops::RangeInclusive;
 
+use huddle_link::TrafficClass;
 use huddle_radio::RadioConfig;
 use huddle_types::{Destination, Medium};
 
@@ -123,7 +124,11 @@ fn flooding_members_and_outsiders_do_not_starve_gossip() {
     let outsider = network.add_node(1, 0.5);
     for _ in 0..600 {
         for flooder in [0, 1, 2, outsider] {
-            network.call_link(flooder, |link, now| link.send_gossip(now, Destination::Broadcast, &[0; 1300])).unwrap();
+            network
+                .call_link(flooder, |link, now| {
+                    link.send_gossip(now, TrafficClass::Turn, Destination::Broadcast, &[0; 1300])
+                })
+                .unwrap();
         }
         network.run_for(0.05);
     }

@@ -1,4 +1,6 @@
-use huddle_link::{DropCounts, Link, LinkConfig, LinkError, LinkEvent, MAX_GOSSIP_BYTES, MIN_PAYLOAD_BYTES};
+use huddle_link::{
+    DropCounts, Link, LinkConfig, LinkError, LinkEvent, MAX_GOSSIP_BYTES, MIN_PAYLOAD_BYTES, TrafficClass,
+};
 use huddle_radio::RadioConfig;
 use huddle_types::{Destination, GroupKey, Instant, Medium, PeerId};
 use proptest::prelude::*;
@@ -11,7 +13,7 @@ fn create_pair(max_payload_bytes: usize) -> (Link, Link) {
 }
 
 fn seal_frame(link: &mut Link, frame: &[u8]) -> Vec<Vec<u8>> {
-    link.send_gossip(Instant(0), Destination::Broadcast, frame).unwrap();
+    link.send_gossip(Instant(0), TrafficClass::Turn, Destination::Broadcast, frame).unwrap();
     std::iter::from_fn(|| link.poll_transmit()).map(|transmit| transmit.payload).collect()
 }
 
@@ -58,7 +60,8 @@ fn other_group_keys_do_not_open_a_frame() {
 #[test]
 fn arguments_beyond_the_limits_are_refused() {
     let length = MAX_GOSSIP_BYTES + 1;
-    let result = create_pair(1400).0.send_gossip(Instant(0), Destination::Broadcast, &vec![0; length]);
+    let result =
+        create_pair(1400).0.send_gossip(Instant(0), TrafficClass::Turn, Destination::Broadcast, &vec![0; length]);
     assert_eq!(result, Err(LinkError::TooLarge { length, limit: MAX_GOSSIP_BYTES }));
     let (group_key, member) = (GroupKey([0; 32]), get_sender(0).member);
     let config = LinkConfig { group_key, member, medium: Medium::Broadcast, max_payload_bytes: 20, seed: 0 };

@@ -1,4 +1,4 @@
-use huddle_link::{LinkEvent, Recipient};
+use huddle_link::{LinkEvent, Recipient, TrafficClass};
 use huddle_radio::RadioConfig;
 use huddle_types::{Destination, Instant, Medium, PeerId};
 
@@ -71,27 +71,28 @@ fn request_and_replies_cross_a_mesh_with_small_frames() {
 }
 
 #[test]
-fn replayed_message_is_delivered_once_and_a_flood_is_limited_per_peer() {
+fn replayed_message_is_delivered_once_and_a_flood_under_a_members_address_does_not_silence_it() {
     let config = RadioConfig::default();
     let (mut sender, mut receiver) = (create_link(0, 0, &config, 1), create_link(1, 0, &config, 1));
     let mut deliver_messages = |peer, message_count, copy_count| {
         for _ in 0..message_count {
-            sender.send_message(Instant(0), Recipient::Neighbors, b"retry").unwrap();
+            sender.send_unscheduled_message(Instant(0), Recipient::Neighbors, b"retry").unwrap();
             let datagram = sender.poll_transmit().unwrap().payload;
             (0..copy_count).for_each(|_| receiver.handle_datagram(Instant(0), PeerId(peer), &datagram));
         }
         std::iter::from_fn(|| receiver.poll_event()).count()
     };
     assert_eq!(deliver_messages(0, 2, 5), 2);
-    assert_eq!(deliver_messages(7, 1000, 1), 400);
+    assert_eq!(deliver_messages(0, 1000, 1), 1000);
     assert_eq!(deliver_messages(0, 1, 1), 1);
-    assert_eq!(receiver.get_statistics().drops.rate_limited, 600);
 }
 
 fn create_unicast_network(medium: Medium, member_count: usize) -> Network {
     let mut network = create_network(RadioConfig { medium, loss: 0.0, ..RadioConfig::default() }, member_count);
     for index in 0..member_count {
-        network.call_link(index, |link, now| link.send_gossip(now, Destination::Broadcast, &[0])).unwrap();
+        network
+            .call_link(index, |link, now| link.send_gossip(now, TrafficClass::Turn, Destination::Broadcast, &[0]))
+            .unwrap();
     }
     network.run_for(2.0);
     network
@@ -118,9 +119,7 @@ fn requests_of_all_members_take_a_bounded_part_of_a_shared_unicast_channel() {
     let mut run_requests = |duration_s: usize| {
         let start = network.get_statistics();
         for index in (0..12).cycle().take(duration_s * 50) {
-            if network.call_link(index, |link, now| link.admit_message(now, Recipient::Neighbors, 40)) {
-                send_message(&mut network, index, Recipient::Neighbors, &[0; 40]);
-            }
+            send_message(&mut network, index, Recipient::Neighbors, &[0; 40]);
             network.run_for(0.02);
         }
         network.get_statistics().compute_airtime_ratio(&start)
@@ -128,4 +127,23 @@ fn requests_of_all_members_take_a_bounded_part_of_a_shared_unicast_channel() {
     run_requests(5);
     let airtime_ratio = run_requests(20);
     assert!((0.05..0.2).contains(&airtime_ratio), "airtime is {airtime_ratio}, and would be 0.7 without a limit");
+}
+
+#[test]
+fn messages_of_all_members_together_keep_to_the_idle_airtime() {
+    let mut network = create_network(RadioConfig::default(), 40);
+    network.start_gossip(0);
+    network.run_for(15.0);
+    let mut offer_messages = |message_count| {
+        let start = network.get_statistics();
+        for index in (0..40).cycle().take(message_count) {
+            send_message(&mut network, index, Recipient::Neighbors, &[0; 600]);
+            network.run_for(0.002);
+        }
+        network.get_statistics().compute_airtime_ratio(&start)
+    };
+    offer_messages(1500);
+    let airtime_ratio = offer_messages(2500);
+    assert!((0.75..0.96).contains(&airtime_ratio), "airtime is {airtime_ratio}, and the offered load is 3.5");
+    assert_eq!(network.get_statistics().overflow_count, 0);
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use huddle_link::{Link, LinkConfig, LinkEvent, MemberId, Sender};
+use huddle_link::{Link, LinkConfig, LinkEvent, MemberId, Sender, TrafficClass};
 use huddle_radio::{Placement, Radio, RadioConfig, RadioStatistics};
 use huddle_types::{Destination, GroupKey, Instant, Medium, PeerId};
 
@@ -150,7 +150,8 @@ impl Network {
         let links = self.radio.list_links(get_sender(index).peer);
         let link_index = (turn / members.len() + index).checked_rem(links.len());
         let destination = link_index.map_or(Destination::Broadcast, |link_index| Destination::Peer(links[link_index]));
-        self.call_link(index, |link, now| link.send_gossip(now, destination, &[0; GOSSIP_BYTES])).unwrap();
+        self.call_link(index, |link, now| link.send_gossip(now, TrafficClass::Turn, destination, &[0; GOSSIP_BYTES]))
+            .unwrap();
         self.nodes[index].sent_gossip_count += 1;
 
         let estimates = members.iter().map(|&index| self.nodes[index].link.get_channel_estimate());

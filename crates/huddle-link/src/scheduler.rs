@@ -1,0 +1,242 @@
+//! Decides when this node may send a datagram of each traffic class.
+//!
+//! Every node in range simulates the same fluid server from the datagrams that it overhears. The server works off turns
+//! first, divides the remainder among the classes by weight, and within a class equally among the senders. A node may
+//! send once the server has worked off its previous datagram of that class. So all honest senders together keep to the
+//! server's rate, each gets at least an equal part of its class, and one that ignores the rule still counts as one.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use huddle_types::{Instant, PeerId};
+
+use crate::api::TrafficClass;
+
+/// The classes that share what turns leave, and their weights.
+const WEIGHTS: [(TrafficClass, f64); 4] = [
+    (TrafficClass::Repair, 2.0),
+    (TrafficClass::Message, 2.0),
+    (TrafficClass::Sync, 4.0),
+    (TrafficClass::Excess, 0.25),
+];
+/// Turns beyond this backlog are forgotten, so that a flood of them has no lasting effect.
+const MAX_TURN_BACKLOG_S: f64 = 0.3;
+/// Another sender's backlog is at most this many of its datagrams, which ends the effect of a flood.
+const MAX_DATAGRAMS_PER_SENDER: f64 = 4.0;
+/// How much of its own airtime a node keeps queued in the transport.
+const MAX_TRANSPORT_BACKLOG: Duration = Duration::from_millis(20);
+const MAX_SENDER_COUNT: usize = 512;
+
+/// The rates of the fluid server, as fractions of the channel's capacity.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct ServiceRates {
+    /// For turns and the weighted classes together.
+    pub total: f64,
+    /// The part of `total` that turns cannot take.
+    pub guaranteed: f64,
+    /// For backfill, which never borrows idle airtime.
+    pub backfill: f64,
+    /// The most for this node's messages. Any member can start to send some, and a saturated channel hides how many wait.
+    pub max_own_messages: f64,
+    /// How many senders each overheard one stands for, because of loss and range.
+    pub senders_per_heard: f64,
+}
+
+/// The airtime, in seconds, that the server has yet to work off for each sender of one class. `None` is this node.
+#[derive(Default)]
+struct ClassBacklog(BTreeMap<Option<PeerId>, f64>);
+
+impl ClassBacklog {
+    fn add_datagram(&mut self, sender: Option<PeerId>, airtime_s: f64) {
+        if sender.is_none() || self.0.len() < MAX_SENDER_COUNT {
+            let backlog_s = self.0.entry(sender).or_default();
+            *backlog_s = match sender {
+                Some(_) => (*backlog_s + airtime_s).min(MAX_DATAGRAMS_PER_SENDER * airtime_s),
+                None => *backlog_s + airtime_s,
+            };
+        }
+    }
+
+    /// Iterates over each entry's number of senders and their backlog.
+    fn iter_senders(&self, rates: &ServiceRates) -> impl Iterator<Item = (f64, f64)> {
+        self.0.iter().map(|(sender, &backlog_s)| (sender.map_or(1.0, |_| rates.senders_per_heard), backlog_s))
+    }
+
+    /// Divides `work_s` equally among the senders, and returns what is left of it.
+    fn serve_senders(&mut self, mut work_s: f64, rates: &ServiceRates) -> f64 {
+        while let Some(shortest_s) = self.0.values().copied().reduce(f64::min) {
+            let sender_count: f64 = self.iter_senders(rates).map(|(count, _)| count).sum();
+            let served_s = shortest_s.min(work_s / sender_count);
+            self.0.retain(|_, backlog_s| {
+                *backlog_s -= served_s;
+                *backlog_s > 0.0
+            });
+            if served_s < shortest_s {
+                return 0.0;
+            }
+            work_s -= served_s * sender_count;
+        }
+        work_s
+    }
+
+    /// Returns the work after which each sender has been served `limit_s`, or all of its backlog.
+    fn sum_backlogs(&self, limit_s: f64, rates: &ServiceRates) -> f64 {
+        self.iter_senders(rates).map(|(count, backlog_s)| count * backlog_s.min(limit_s)).sum()
+    }
+}
+
+pub(crate) struct Scheduler {
+    rates: ServiceRates,
+    updated_at: Instant,
+    turn_backlog_s: f64,
+    backlogs: BTreeMap<TrafficClass, ClassBacklog>,
+    message_allowed_at: Instant,
+    /// When the transport has sent all own datagrams.
+    transport_idle_at: Instant,
+    /// Bulk classes get no grant in this interval, so that none of their long datagrams delays the own turn.
+    pub reserved: Range<Instant>,
+}
+
+impl Scheduler {
+    pub fn new(now: Instant, rates: ServiceRates) -> Self {
+        let (backlogs, message_allowed_at) = Default::default();
+        Self {
+            rates,
+            updated_at: now,
+            turn_backlog_s: 0.0,
+            backlogs,
+            message_allowed_at,
+            transport_idle_at: now,
+            reserved: now..now,
+        }
+    }
+
+    pub fn set_rates(&mut self, now: Instant, rates: ServiceRates) {
+        self.run_server(now);
+        self.rates = rates;
+    }
+
+    /// Records that `sender`, or with `None` this node, has used `airtime_s` of the channel.
+    pub fn record_airtime(&mut self, now: Instant, sender: Option<PeerId>, class: TrafficClass, airtime_s: f64) {
+        self.run_server(now);
+        if class == TrafficClass::Turn {
+            let sender_count = sender.map_or(1.0, |_| self.rates.senders_per_heard);
+            self.turn_backlog_s = (self.turn_backlog_s + sender_count * airtime_s).min(MAX_TURN_BACKLOG_S);
+            return;
+        }
+        if (sender, class) == (None, TrafficClass::Message) {
+            self.message_allowed_at = now + Duration::from_secs_f64(airtime_s / self.rates.max_own_messages);
+        }
+        self.backlogs.entry(class).or_default().add_datagram(sender, airtime_s);
+    }
+
+    /// Records that the transport needs `airtime` for an own datagram.
+    pub fn record_queued(&mut self, now: Instant, airtime: Duration) {
+        self.transport_idle_at = self.transport_idle_at.max(now) + airtime;
+    }
+
+    /// Returns the earliest time for an own datagram of `class`. Further traffic can postpone it.
+    pub fn get_grant_time(&self, now: Instant, class: TrafficClass) -> Instant {
+        if class == TrafficClass::Turn {
+            return self.transport_idle_at.saturating_sub(MAX_TRANSPORT_BACKLOG);
+        }
+        let served_at = self.compute_wait_s(class).map(|wait_s| self.updated_at + Duration::from_secs_f64(wait_s));
+        let time = served_at.unwrap_or_default().max(self.get_grant_time(now, TrafficClass::Turn));
+        match class {
+            TrafficClass::Message => time.max(self.message_allowed_at),
+            TrafficClass::Repair => time,
+            _ if self.reserved.contains(&time.max(now)) => self.reserved.end,
+            _ => time,
+        }
+    }
+
+    /// Returns how long the server takes for this node's backlog in `class`, if it has one.
+    fn compute_wait_s(&self, class: TrafficClass) -> Option<f64> {
+        let backlog = self.backlogs.get(&class)?;
+        let class_work_s = backlog.sum_backlogs(*backlog.0.get(&None)?, &self.rates);
+        let Some(&(_, own_weight)) = WEIGHTS.iter().find(|&&(weighted, _)| weighted == class) else {
+            return Some(class_work_s / self.rates.backfill);
+        };
+        let get_work_s = |&(other, weight): &(TrafficClass, f64)| {
+            Some(self.backlogs.get(&other)?.sum_backlogs(f64::MAX, &self.rates).min(class_work_s * weight / own_weight))
+        };
+        let work_s: f64 = WEIGHTS.iter().filter_map(get_work_s).sum();
+        let ServiceRates { total, guaranteed, .. } = self.rates;
+        Some((work_s / guaranteed).min((work_s + self.turn_backlog_s) / total))
+    }
+
+    fn run_server(&mut self, now: Instant) {
+        let elapsed_s = (now - self.updated_at).as_secs_f64();
+        self.updated_at = self.updated_at.max(now);
+        let turn_work_s = self.turn_backlog_s.min(elapsed_s * (self.rates.total - self.rates.guaranteed));
+        self.turn_backlog_s -= turn_work_s;
+        if let Some(backlog) = self.backlogs.get_mut(&TrafficClass::Backfill) {
+            backlog.serve_senders(elapsed_s * self.rates.backfill, &self.rates);
+        }
+        let mut work_s = elapsed_s * self.rates.total - turn_work_s;
+        // Each pass either uses all the work or empties a class.
+        while work_s > 0.0 {
+            self.backlogs.retain(|_, backlog| !backlog.0.is_empty());
+            let waiting = WEIGHTS.iter().filter(|(class, _)| self.backlogs.contains_key(class));
+            let work_per_weight_s = work_s / waiting.map(|(_, weight)| weight).sum::<f64>();
+            let serve_class = |(class, weight): &(TrafficClass, f64)| {
+                Some(self.backlogs.get_mut(class)?.serve_senders(weight * work_per_weight_s, &self.rates))
+            };
+            work_s = WEIGHTS.iter().filter_map(serve_class).sum();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RATES: ServiceRates =
+        ServiceRates { total: 0.9, guaranteed: 0.2, backfill: 0.05, max_own_messages: 1.0, senders_per_heard: 1.0 };
+    const AIRTIME_S: f64 = 0.004;
+
+    /// Returns the fraction of the channel that this node gets in `class`, while each of `others` sends a datagram of its
+    /// class every so many milliseconds.
+    fn measure_share(class: TrafficClass, others: &[(TrafficClass, u64)]) -> f64 {
+        let (mut scheduler, mut sent_count) = (Scheduler::new(Instant(0), RATES), 0);
+        for time_us in (0..20_000_000).step_by(100) {
+            let now = Instant(time_us);
+            for (&(other_class, interval_ms), peer) in others.iter().zip(0..) {
+                if time_us % (1000 * interval_ms) == 0 {
+                    scheduler.record_airtime(now, Some(PeerId(peer)), other_class, AIRTIME_S);
+                }
+            }
+            if scheduler.get_grant_time(now, class) <= now {
+                scheduler.record_airtime(now, None, class, AIRTIME_S);
+                sent_count += 1;
+            }
+        }
+        f64::from(sent_count) * AIRTIME_S / 20.0
+    }
+
+    #[track_caller]
+    fn assert_share(share: f64, expected: f64) {
+        assert!((share / expected - 1.0).abs() < 0.05, "share is {share}, expected {expected}");
+    }
+
+    #[test]
+    fn a_lone_sender_gets_what_turns_leave_and_at_least_the_guarantee() {
+        assert_share(measure_share(TrafficClass::Sync, &[]), RATES.total);
+        assert_share(measure_share(TrafficClass::Sync, &[(TrafficClass::Turn, 10)]), RATES.total - 0.4);
+        assert_share(measure_share(TrafficClass::Sync, &[(TrafficClass::Turn, 2)]), RATES.guaranteed);
+        assert_share(measure_share(TrafficClass::Backfill, &[]), RATES.backfill);
+    }
+
+    #[test]
+    fn a_flooder_counts_as_one_sender_of_its_class() {
+        let flooders = [(TrafficClass::Repair, 1); 2];
+        assert_share(measure_share(TrafficClass::Repair, &flooders), RATES.total / 3.0);
+        assert_share(measure_share(TrafficClass::Sync, &flooders), RATES.total * 2.0 / 3.0);
+    }
+
+    #[test]
+    fn a_light_sender_leaves_its_part_to_the_others() {
+        assert_share(measure_share(TrafficClass::Sync, &[(TrafficClass::Sync, 40)]), RATES.total - 0.1);
+    }
+}
