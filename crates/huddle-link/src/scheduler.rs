@@ -91,7 +91,8 @@ pub(crate) struct Scheduler {
     updated_at: Instant,
     turn_backlog_s: f64,
     backlogs: BTreeMap<TrafficClass, ClassBacklog>,
-    message_allowed_at: Instant,
+    /// When this node last sent a message, and its airtime.
+    last_message: (Instant, Duration),
     /// When the transport has sent all own datagrams.
     transport_idle_at: Instant,
     /// Bulk classes get no grant in this interval, so that none of their long datagrams delays the own turn.
@@ -100,13 +101,13 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     pub fn new(now: Instant, rates: ServiceRates) -> Self {
-        let (backlogs, message_allowed_at) = Default::default();
+        let (backlogs, last_message) = Default::default();
         Self {
             rates,
             updated_at: now,
             turn_backlog_s: 0.0,
             backlogs,
-            message_allowed_at,
+            last_message,
             transport_idle_at: now,
             reserved: now..now,
         }
@@ -126,7 +127,7 @@ impl Scheduler {
             return;
         }
         if (sender, class) == (None, TrafficClass::Message) {
-            self.message_allowed_at = now + Duration::from_secs_f64(airtime_s / self.rates.max_own_messages);
+            self.last_message = (now, Duration::from_secs_f64(airtime_s));
         }
         self.backlogs.entry(class).or_default().add_datagram(sender, airtime_s);
     }
@@ -144,7 +145,9 @@ impl Scheduler {
         let served_at = self.compute_wait_s(class).map(|wait_s| self.updated_at + Duration::from_secs_f64(wait_s));
         let time = served_at.unwrap_or_default().max(self.get_grant_time(now, TrafficClass::Turn));
         match class {
-            TrafficClass::Message => time.max(self.message_allowed_at),
+            TrafficClass::Message => {
+                time.max(self.last_message.0 + self.last_message.1.div_f64(self.rates.max_own_messages))
+            }
             TrafficClass::Repair => time,
             _ if self.reserved.contains(&time.max(now)) => self.reserved.end,
             _ => time,

@@ -26,7 +26,7 @@ const BACKFILL_MARGIN: f64 = 0.1;
 /// The least fraction of the target that a group claims, however many other senders it hears.
 const MIN_FAIR_FRACTION: f64 = 0.03;
 /// How long the sender of a message counts as a contender.
-const CONTENTION_WINDOW: Duration = Duration::from_secs(1);
+const CONTENTION_WINDOW: Duration = Duration::from_millis(1500);
 const TIME_CONSTANT_S: f64 = 1.0;
 /// Long enough that one sender's burst does not lower the effective number of senders.
 const SENDER_TIME_CONSTANT_S: f64 = 8.0;

@@ -187,7 +187,11 @@ impl ChannelEstimator {
             self.load.record_traffic(class, traffic * self.shares.service.senders_per_heard);
             self.scheduler.record_airtime(now, Some(peer), class, self.compute_airtime_s(traffic));
             if class == TrafficClass::Message {
+                let sender_count = self.load.message_senders.len();
                 self.load.message_senders.get_or_insert(now, peer);
+                if self.load.message_senders.len() > sender_count {
+                    self.update_shares(now);
+                }
             }
         }
     }
@@ -329,6 +333,10 @@ impl ChannelEstimator {
             self.limit_slowdown(elapsed);
         }
 
+        self.update_shares(now);
+    }
+
+    fn update_shares(&mut self, now: Instant) {
         self.shares = self.load.compute_shares(self.pooled_model, self.get_topology(), self.delivery_ratio);
         self.shares.turns /= 1.0 + self.compute_relative_cost();
         if self.is_draining {
