@@ -10,7 +10,7 @@ use huddle_engine::{
     SubmissionView,
 };
 use huddle_radio::{Placement, RadioFault, RadioStatistics};
-use huddle_types::{ForkProof, Instant, Invite, PeerId, SecretKey};
+use huddle_types::{BearerTicket, ForkProof, Instant, Invite, PeerId, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::Behavior;
@@ -86,6 +86,8 @@ pub struct NodeSpec {
     pub placement: Placement,
     /// What the node does after [`Command::StartAttack`]; `None` for an honest node.
     pub behavior: Option<Behavior>,
+    /// The ticket with which a customer joins and pays. [`Command::Join`] stores it again, with its whole value.
+    pub ticket: Option<BearerTicket>,
 }
 
 /// An operation on one node. A client call that fails gives [`Outcome::Failed`].

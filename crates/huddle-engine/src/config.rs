@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use huddle_types::extension::vendor::VendorIdentity;
-use huddle_types::{Currency, Genesis, GroupId, GroupKey, Hash, Medium, Name, PublicKey, SecretKey, Verifier};
+use huddle_types::{
+    Currency, Genesis, GenesisExtension, GroupId, GroupKey, Hash, Medium, Name, PublicKey, SecretKey, Verifier,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -49,6 +51,10 @@ pub struct GroupSettings {
     pub min_voters: u8,
     /// The most that one prepaid ticket may draw in this group, in minor units.
     pub draw_limit: u64,
+    /// Whether members who join with a ticket vote. Off by default, so that customers who walk off cannot stop a stall.
+    /// Turn it on where ticket holders stay for long and should not have to trust the staff.
+    #[cfg_attr(feature = "uniffi", uniffi(default = false))]
+    pub can_ticket_holders_vote: bool,
 }
 
 impl Default for GroupSettings {
@@ -62,6 +68,7 @@ impl Default for GroupSettings {
             credit_limit: 0,
             min_voters: Genesis::DEFAULT_MIN_VOTERS,
             draw_limit: Genesis::DEFAULT_DRAW_LIMIT,
+            can_ticket_holders_vote: false,
         }
     }
 }
@@ -93,6 +100,10 @@ impl NewGroup {
             credit_limit: settings.credit_limit,
             draw_limit: settings.draw_limit,
             min_voters: settings.min_voters,
+            extension: GenesisExtension {
+                can_ticket_holders_vote: settings.can_ticket_holders_vote,
+                ..GenesisExtension::default()
+            },
             ..Genesis::new(founder, salt.truncate(), config.unix_time_ms)
         };
         genesis.check_limits().map_err(Error::for_parameter("settings"))?;
@@ -124,6 +135,7 @@ impl From<&Genesis> for GroupSettings {
             credit_limit: genesis.credit_limit,
             min_voters: genesis.min_voters,
             draw_limit: genesis.draw_limit,
+            can_ticket_holders_vote: genesis.extension.can_ticket_holders_vote || !genesis.is_v3(),
         }
     }
 }

@@ -52,6 +52,7 @@ impl Ledger {
         let id = AccountId(self.state.account_count);
         let mut account = Account::new(id, key, join.name.clone());
         account.credentials.push(self.compute_fingerprint(join.admission.credential.get_key()));
+        account.extension.is_customer = self.genesis.admits_as_customer(&join.admission.credential);
         self.state.account_count += 1;
         self.state.accounts.insert(id, account);
         if self.is_staff_credential(&join.admission.credential) && self.state.hosts.len() < MAX_HOSTS {

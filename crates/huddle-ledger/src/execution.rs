@@ -104,7 +104,7 @@ impl Ledger {
             Operation::Join(join) => self.check_join(&account.key, &join.admission),
             Operation::Deposit(deposit) => is_open.and_then(|()| self.check_deposit(account, deposit)),
             Operation::Resume { checkpoint, .. } => is_open.and(self.check_resume(sender, checkpoint)),
-            Operation::Suspend | Operation::Leave => is_open,
+            Operation::Suspend | Operation::Leave | Operation::Barrier { .. } => is_open,
             Operation::AppointHost(host) => is_open.and(self.check_appointment(sender, *host)),
             Operation::Request(request) => is_open.and(self.check_request(sender, request)),
             Operation::CancelRequest(position) => {
@@ -132,6 +132,7 @@ impl Ledger {
             Operation::Request(request) => self.state.requests.insert(self.state.log.length() - 1, sender, request),
             Operation::CancelRequest(position) => self.state.requests.remove_party(*position, sender),
             Operation::Dissolve => self.count_dissolve_vote(sender),
+            Operation::Barrier { .. } => {}
         }
     }
 

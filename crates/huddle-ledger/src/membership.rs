@@ -39,6 +39,7 @@ impl Ledger {
     }
 
     pub(crate) fn check_resume(&self, account: AccountId, checkpoint: &Fingerprint) -> Result<(), Rejection> {
+        ensure(!self.is_customer(account), Rejection::NotHost)?;
         let is_recent =
             self.state.recent_checkpoints.contains(checkpoint) || *checkpoint == self.get_latest_fingerprint();
         ensure(is_recent, Rejection::StaleResume)?;

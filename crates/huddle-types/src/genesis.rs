@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::extension::{self, Extensible, define_extensible_encoding, vendor::VendorProof};
 use crate::{
-    AccountId, Amount, Currency, DirectVerifier, GroupId, Hash, MAX_AMOUNT, MAX_VOTERS, Name, PublicKey, Roster,
-    Ticket, TimestampMs, Voter, VoterId,
+    AccountId, Amount, Credential, Currency, DirectVerifier, GroupId, Hash, MAX_AMOUNT, MAX_VOTERS, Name, PublicKey,
+    Roster, Ticket, TimestampMs, Voter, VoterId,
 };
 
 /// A group's immutable parameters. Its hash is the [`GroupId`].
@@ -55,6 +55,9 @@ pub enum GroupVersion {
 pub struct GenesisExtension {
     /// Present in a stall that was opened with a [`crate::VendorIdentity`].
     pub vendor: Option<Box<VendorProof>>,
+    /// Whether an account that a ticket opened may vote. Off by default, because customers who walk off would take the
+    /// quorum with them; it suits places where people stay, and spreads trust beyond the staff: journal/who-votes.md.
+    pub can_ticket_holders_vote: bool,
 }
 
 /// The marker is a `min_voters` of 0.
@@ -141,6 +144,11 @@ impl Genesis {
             return Err(InvalidGenesis::Vendor);
         }
         if (1..=MAX_VOTERS).contains(&self.min_voters.into()) { Ok(()) } else { Err(InvalidGenesis::MinVoters) }
+    }
+
+    /// Returns whether an account that `credential` opens is a customer, which pays without a vote.
+    pub fn admits_as_customer(&self, credential: &Credential) -> bool {
+        matches!(credential, Credential::Ticket(_)) && self.is_v3() && !self.extension.can_ticket_holders_vote
     }
 
     /// Returns whether `ticket` names this group's issuer and currency. It checks no signature.

@@ -44,7 +44,8 @@ impl Group {
     }
 
     fn exclude_residents(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
-        let last_resident = self.members.keys().take(self.scenario.churn.resident_count).next_back();
+        let resident_count = self.scenario.churn.resident_count.max(self.scenario.group.staff_count);
+        let last_resident = self.members.keys().take(resident_count).next_back();
         nodes.retain(|node| Some(node) > last_resident);
         nodes
     }

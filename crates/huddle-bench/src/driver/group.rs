@@ -153,7 +153,7 @@ impl Group {
     /// Stops load and churn, and wakes the members that churn put to sleep. Scheduled faults still end on time.
     pub fn stop_load(&mut self) {
         self.stage = Stage::Draining;
-        self.joining.waiting_count = 0;
+        (self.joining.waiting_count, self.joining.customer_count) = (0, 0);
         self.agenda.remove_actions(|action| !matches!(action, Action::EndFault { .. }));
         for action in self.agenda.remove_actions(|action| matches!(action, Action::EndFault { is_churn: true, .. })) {
             self.agenda.insert_action(self.now, action);
@@ -162,12 +162,12 @@ impl Group {
     }
 
     /// Returns whether, after [`Self::stop_load`], every transfer has settled, no member has crashed, and every
-    /// honest member that is present votes, has nothing pending and has reached the others.
+    /// honest member that is present participates, has nothing pending and has reached the others.
     pub fn is_converged(&self) -> bool {
         let Some(length) = self.settled_length else { return false };
         self.members.values().filter(|member| member.is_honest()).all(|member| match member.presence {
             Presence::Present => member.status.as_ref().is_some_and(|status| {
-                matches!(status.phase, Phase::Voting | Phase::Dissolved)
+                (member.is_participating() || status.phase == Phase::Dissolved)
                     && status.pending_count == 0
                     && status.log_head.length >= length
             }),
@@ -216,6 +216,7 @@ impl Group {
         self.sample_heads();
         self.retry_submissions();
         self.request_invites();
+        self.admit_customers();
         self.appoint_hosts();
         while let Some((time, action)) = self.agenda.pop_action(deadline) {
             self.now = self.now.max(time);

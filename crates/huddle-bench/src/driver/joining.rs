@@ -5,9 +5,9 @@ use std::iter;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use huddle_engine::{GroupSettings, Phase, Request};
+use huddle_engine::{GroupSettings, Request};
 use huddle_radio::Placement;
-use huddle_types::{Instant, Invite, SecretKey};
+use huddle_types::{BearerTicket, Currency, Instant, Invite, KeySeed, SecretKey};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
@@ -27,6 +27,8 @@ const APPOINTMENT_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) struct Joining {
     /// Newcomers that wait for an invite.
     pub waiting_count: usize,
+    /// Newcomers that wait for a stall's staff to join.
+    pub customer_count: usize,
     /// Unanswered requests for invites.
     pub request_count: usize,
     /// The attack, if any, of each initial member that has yet to join, from the back.
@@ -41,35 +43,69 @@ impl Joining {
         let mut initial_attacks = Vec::from_iter(attacks.chain(iter::repeat(None)).take(scenario.group.members - 1));
         initial_attacks.shuffle(&mut rng);
         // The founder gets an invite too, in case it loses its disk.
-        let waiting_count = scenario.group.members;
-        Self { waiting_count, request_count: 0, initial_attacks, next_appointment_time: Instant(0), rng }
+        let waiting_count = count_invited_members(scenario);
+        let customer_count = scenario.group.members - waiting_count;
+        Self {
+            waiting_count,
+            customer_count,
+            request_count: 0,
+            initial_attacks,
+            next_appointment_time: Instant(0),
+            rng,
+        }
     }
 }
 
+fn count_invited_members(scenario: &Scenario) -> usize {
+    if scenario.group.staff_count > 0 { scenario.group.staff_count } else { scenario.group.members }
+}
+
 impl Group {
-    /// Returns whether all initial members are funded and see each other in the roster.
+    /// Returns whether all initial members are funded and see the invited ones in the roster.
     pub fn is_formed(&self) -> bool {
-        let member_count = self.scenario.group.members;
+        let (member_count, voter_count) = (self.scenario.group.members, count_invited_members(&self.scenario));
         let is_ready = |member: &Member| {
             member.funding == Funding::Final
-                && member.get_phase() == Some(Phase::Voting)
-                && member.status.as_ref().is_some_and(|status| status.voter_count as usize == member_count)
+                && member.is_participating()
+                && member.status.as_ref().is_some_and(|status| status.voter_count as usize == voter_count)
         };
         self.get_invite().is_some() && self.members.len() == member_count && self.members.values().all(is_ready)
     }
 
-    /// Lets a new member join as soon as a host has made its invite.
+    /// Lets a new member join as soon as a host has made its invite. At a stall it is a customer.
     pub fn add_newcomer(&mut self) {
-        self.joining.waiting_count += 1;
+        if self.is_stall() {
+            self.joining.customer_count += 1;
+            self.admit_customers();
+        } else {
+            self.joining.waiting_count += 1;
+        }
+    }
+
+    pub(super) fn is_stall(&self) -> bool {
+        self.scenario.group.staff_count > 0
+    }
+
+    /// Lets the waiting customers join, all with the code that the founder displayed when it opened the stall.
+    pub(super) fn admit_customers(&mut self) {
+        while self.joining.customer_count > 0
+            && self.members.len() >= self.scenario.group.staff_count
+            && let Some(invite) = self.get_invite()
+        {
+            let code = Invite { secret: None, ..invite.clone() };
+            self.joining.customer_count -= 1;
+            self.agenda.insert_action(self.now, Action::Join(Box::new(code)));
+        }
     }
 
     pub(super) fn create_group(&mut self) {
-        let node = self.add_member(None);
+        let node = self.add_member(None, false);
         let settings = GroupSettings {
             name: format!("g{}", self.index),
             founder_name: node.to_string(),
             issuer: Some(self.issuer.get_public_key()),
             min_voters: self.scenario.group.min_voters,
+            draw_limit: self.scenario.group.initial_balance,
             ..GroupSettings::default()
         };
         self.get_member_mut(node).is_host = true;
@@ -99,7 +135,7 @@ impl Group {
 
     pub(super) fn join_group(&mut self, invite: Box<Invite>) {
         let attack = self.joining.initial_attacks.pop().flatten();
-        let node = self.add_member(attack);
+        let node = self.add_member(attack, invite.secret.is_none());
         self.get_member_mut(node).invite = Some(invite.clone());
         self.send_command(node, Command::Join(invite));
         self.submit_top_up(node);
@@ -131,7 +167,7 @@ impl Group {
         self.select_nodes(|member| member.is_host && member.is_connected_voter())
     }
 
-    fn add_member(&mut self, attack: Option<Byzantine>) -> NodeId {
+    fn add_member(&mut self, attack: Option<Byzantine>, is_customer: bool) -> NodeId {
         let id = NodeId(self.id_counters.node.fetch_add(1, Ordering::Relaxed));
         let secret_key = SecretKey::from_seed(self.joining.rng.random());
         let key = secret_key.get_public_key();
@@ -143,10 +179,13 @@ impl Group {
         let slot = (0..used_slots.len()).find(|slot| !used_slots.contains(slot)).unwrap_or(used_slots.len());
         let placement = Placement::spread_evenly(self.index as u32, slot, self.scenario.group.members);
 
-        self.members.insert(id, Member::new(key, slot, attack));
+        self.members.insert(id, Member { is_customer, ..Member::new(key, slot, attack) });
         self.nodes_by_key.insert(key, id);
         self.load.insert_node(id, &mut self.joining.rng);
-        self.new_nodes.push(NodeSpec { id, secret_key, placement, behavior: attack.map(|section| section.behavior) });
+        let (behavior, value) = (attack.map(|section| section.behavior), self.scenario.group.initial_balance);
+        let ticket = is_customer
+            .then(|| BearerTicket::issue(Currency::default(), value, KeySeed(self.joining.rng.random()), &self.issuer));
+        self.new_nodes.push(NodeSpec { id, secret_key, placement, behavior, ticket });
         self.add_record(self.now, id, Content::Join { key, is_honest: attack.is_none() });
         id
     }

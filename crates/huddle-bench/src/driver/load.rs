@@ -66,15 +66,15 @@ impl Group {
 
     pub(super) fn submit_random_transfer(&mut self) {
         self.plan_random_transfer();
-        let payers = self.load.payer_ranking.iter().filter(|node| self.members[node].is_active());
-        let payer = draw_zipf(payers, self.scenario.load.payer_zipf, &mut self.load.rng);
+        let payers = Vec::from_iter(self.load.payer_ranking.iter().copied().filter(|&node| self.can_pay(node)));
+        let payer = draw_zipf(payers.iter(), self.scenario.load.payer_zipf, &mut self.load.rng);
         if let Some(payment) = payer.and_then(|payer| self.draw_payment(payer)) {
             self.submit_transfer(payment);
         }
     }
 
     pub(super) fn submit_first_transfer(&mut self, payer: NodeId) {
-        if self.members[&payer].is_active()
+        if self.can_pay(payer)
             && let Some(payment) = self.draw_payment(payer)
         {
             self.start_transfer(payment, true);
@@ -86,11 +86,16 @@ impl Group {
         self.agenda.insert_arrival(self.now, *transfers_per_s, rng, Action::SubmitRandomTransfer);
     }
 
+    fn can_pay(&self, node: NodeId) -> bool {
+        self.members[&node].is_active() && (self.members[&node].is_customer || !self.is_stall())
+    }
+
     fn draw_payment(&mut self, payer: NodeId) -> Option<Payment> {
         let settings = &self.scenario.load;
+        let stall = self.members.keys().next().filter(|_| self.is_stall());
         let payees = self.load.payee_ranking.iter().filter(|&node| {
             let member = &self.members[node];
-            *node != payer && member.is_active() && member.has_account
+            *node != payer && stall.is_none_or(|stall| stall == node) && member.is_active() && member.has_account
         });
         let payee = draw_zipf(payees, settings.payee_zipf, &mut self.load.rng)?;
         Some(Payment { payer, payee, amount: self.load.rng.random_range(settings.amount_min..=settings.amount_max) })

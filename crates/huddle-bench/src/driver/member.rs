@@ -41,6 +41,8 @@ pub(super) struct Member {
     /// Whether its join is final, so that others can pay it.
     pub has_account: bool,
     pub is_host: bool,
+    /// Whether it joined a stall with a ticket.
+    pub is_customer: bool,
     /// Whether it has returned and has not caught up since.
     pub is_returning: bool,
     pub funding: Funding,
@@ -66,6 +68,7 @@ impl Member {
             conditions: BTreeSet::new(),
             has_account: false,
             is_host: false,
+            is_customer: false,
             is_returning: false,
             funding: Funding::Submitted,
             status: None,
@@ -90,6 +93,11 @@ impl Member {
     /// Returns whether it is active, votes, and is not cut off by a partition.
     pub fn is_connected_voter(&self) -> bool {
         self.is_active() && self.get_phase() == Some(Phase::Voting) && !self.conditions.contains(&FaultKind::Partition)
+    }
+
+    /// Returns whether its phase is the one that it keeps while it is present and current.
+    pub fn is_participating(&self) -> bool {
+        self.get_phase() == Some(if self.is_customer { Phase::Following } else { Phase::Voting })
     }
 
     pub fn get_phase(&self) -> Option<Phase> {

@@ -88,7 +88,7 @@ impl Group {
         }
         let (phase, pending_count) = (status.phase, status.pending_count);
         let member = self.get_member_mut(node);
-        member.has_account |= matches!(phase, Phase::Resuming | Phase::Voting);
+        member.has_account |= matches!(phase, Phase::Following | Phase::Resuming | Phase::Voting);
         member.status = Some(status);
         match (member.presence, phase) {
             (Presence::Stopping { kind: kind @ FaultKind::Sleep, is_permanent }, Phase::Asleep)

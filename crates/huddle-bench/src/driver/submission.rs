@@ -57,7 +57,7 @@ impl Group {
 
     /// Submits the initial balance of `node`, unless it is final. Its transfers wait for the acknowledgement.
     pub(super) fn submit_top_up(&mut self, node: NodeId) {
-        let amount = self.scenario.group.initial_balance;
+        let amount = if self.is_stall() { 0 } else { self.scenario.group.initial_balance };
         let member = self.get_member_mut(node);
         if amount == 0 || member.funding == Funding::Final {
             member.funding = Funding::Final;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use huddle_api::{GroupClient, JoinRequest, NodeLaunch, NodeProcess};
+use huddle_api::{GroupClient, JoinRequest, NewTicket, NodeLaunch, NodeProcess};
 use huddle_node::{KEY_FILE_NAME, store_key};
 use huddle_types::{GroupId, Instant};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
@@ -142,6 +142,9 @@ impl Worker {
         match command {
             Command::Create(settings) => self.group_id = Some(client.create_group(&settings).await?.group_id),
             Command::Join(invite) => {
+                if let Some(bearer) = &self.spec.ticket {
+                    client.add_ticket(&NewTicket { ticket: bearer.to_string() }).await?;
+                }
                 let request = JoinRequest { invite: invite.to_string(), name: self.spec.id.to_string() };
                 self.group_id = Some(client.join_group(&request).await?.group_id);
             }

@@ -88,7 +88,11 @@ pub struct Group {
     /// The number of such groups.
     #[serde(default = "get_one")]
     pub count: usize,
-    /// Minor units credited to each member, joiners too.
+    /// Above 0 the group is a stall, and this many members are its staff. The others are customers, who pay the
+    /// founder from a ticket.
+    #[serde(default)]
+    pub staff_count: usize,
+    /// Minor units credited to each member, joiners too. In a stall, the value of each ticket and the draw limit.
     #[serde(default = "get_default_initial_balance")]
     pub initial_balance: u64,
     /// Suspension never reduces the roster below this size.

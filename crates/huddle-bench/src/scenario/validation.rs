@@ -29,6 +29,7 @@ impl Scenario {
             ("formation_timeout_s", self.formation_timeout_s, SECONDS),
             ("group.members", group.members as f64, 1.0..=MAX_VOTERS as f64),
             ("group.min_voters", group.min_voters.into(), 1.0..=MAX_VOTERS as f64),
+            ("group.staff_count", group.staff_count as f64, 0.0..=group.members as f64),
             ("group.count", group.count as f64, 1.0..=10_000.0),
             ("group.initial_balance", group.initial_balance as f64, 0.0..=MAX_AMOUNT),
             ("load.transfers_per_s", load.transfers_per_s, RATE),

@@ -6,6 +6,7 @@
 
 mod node;
 mod scheduler;
+mod tickets;
 mod verifier;
 
 use std::sync::Arc;

@@ -8,8 +8,9 @@ use std::time::Duration;
 use huddle_engine::{Config, Engine, EntryView, NewGroup, Notification, PageQuery, Request, SubmissionId};
 use huddle_radio::RadioFault;
 use huddle_store::{MemoryDisk, Store};
-use huddle_types::{Hash, Instant, Medium, PeerId, Transmit, Verifier};
+use huddle_types::{Admission, Hash, Instant, Medium, PeerId, Transmit, Verifier};
 
+use super::tickets::MemoryTickets;
 use crate::backend::{Command, NodeSpec, Observation, Outcome};
 use crate::byzantine::create_attack;
 
@@ -62,7 +63,8 @@ pub(super) struct Node {
     pub observations: Vec<Observation>,
     environment: Arc<Environment>,
     process: Option<Box<Process>>,
-    disk_copy: Option<MemoryDisk>,
+    tickets: Arc<MemoryTickets>,
+    disk_copy: Option<(MemoryDisk, MemoryTickets)>,
     inputs: VecDeque<(Instant, Input)>,
     now: Instant,
     timeout: Option<Instant>,
@@ -86,6 +88,7 @@ impl Node {
             observations: Vec::new(),
             environment,
             process: None,
+            tickets: Arc::new(MemoryTickets::new(None)),
             disk_copy: None,
             inputs: VecDeque::new(),
             now: Instant(0),
@@ -237,8 +240,11 @@ impl Node {
                     self.push_input(self.now, Input::Datagram(source, datagram));
                 }
             }
-            Command::CopyDisk => self.disk_copy = Some(self.disk.create_copy()),
-            Command::RestoreDisk => self.disk = self.disk_copy.take().expect("CopyDisk precedes RestoreDisk"),
+            Command::CopyDisk => self.disk_copy = Some((self.disk.create_copy(), self.tickets.create_copy())),
+            Command::RestoreDisk => {
+                let (disk, tickets) = self.disk_copy.take().expect("CopyDisk precedes RestoreDisk");
+                (self.disk, self.tickets) = (disk, Arc::new(tickets));
+            }
             Command::SetClockOffset(offset_ms) => {
                 self.clock_offset_ms = offset_ms;
                 let unix_time_ms = self.get_unix_time_ms();
@@ -267,14 +273,26 @@ impl Node {
             self.disk = MemoryDisk::new();
         }
         let store = Store::open_memory(&self.disk)?.with_counter_disk(&self.counter_disk)?;
-        Ok(match command {
+        let mut engine = match command {
             Command::Create(settings) => {
                 let group = NewGroup::new(&config, *settings)?;
                 Engine::create(config, store, group, self.now)?
             }
-            Command::Join(invite) => Engine::join(config, store, &invite, &self.spec.id.to_string(), self.now)?,
+            Command::Join(invite) => {
+                let (name, group) = (self.spec.id.to_string(), invite.genesis.compute_group_id());
+                self.tickets = Arc::new(MemoryTickets::new(self.spec.ticket.clone()));
+                match &self.spec.ticket {
+                    Some(bearer) => {
+                        let admission = Admission::from_ticket(&group, &config.secret_key.get_public_key(), bearer);
+                        Engine::join_with_admission(config, store, &invite, &name, admission, self.now)?
+                    }
+                    None => Engine::join(config, store, &invite, &name, self.now)?,
+                }
+            }
             _ => Engine::open(config, store, self.now)?,
-        })
+        };
+        engine.set_ticket_store(self.tickets.clone());
+        Ok(engine)
     }
 
     /// Detaches the disk first, so that no destructor can write to it.

@@ -99,7 +99,9 @@ fn one_invite_gives_one_vote_to_simultaneous_joiners() {
     let joiners = [5, 6, 7].map(NodeId);
     for id in joiners {
         let secret_key = SecretKey::from_seed([id.0 as u8; 32]);
-        simulation.add_node(NodeSpec { id, secret_key, placement: Default::default(), behavior: None }).unwrap();
+        simulation
+            .add_node(NodeSpec { id, secret_key, placement: Default::default(), behavior: None, ticket: None })
+            .unwrap();
         simulation.schedule_command(now, id, Command::Join(Box::new(invite.clone())));
     }
     simulation.advance_to(now + 3 * SETTLING_TIME).unwrap();

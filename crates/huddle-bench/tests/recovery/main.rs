@@ -1,5 +1,6 @@
 //! Tests of the engine's recovery from faults, on the simulator.
 
+mod customers;
 mod departures;
 mod quorum;
 mod restarts;
@@ -26,9 +27,14 @@ impl TestGroup {
     }
 
     fn form_with_slow_disks(member_count: usize, transfers_per_s: f64, seed: u64, sync_ms: u64) -> Self {
+        Self::from_settings(&format!("members = {member_count}, sync_ms = {sync_ms}"), transfers_per_s, seed)
+    }
+
+    /// Forms a group whose `[group]` section has the comma-separated `settings`.
+    fn from_settings(settings: &str, transfers_per_s: f64, seed: u64) -> Self {
         let text = format!(
-            "name = 'test'\nseed = {seed}\nduration_s = 100000\ngroup.members = {member_count}\n\
-             group.sync_ms = {sync_ms}\nload.transfers_per_s = {transfers_per_s}"
+            "name = 'test'\nseed = {seed}\nduration_s = 100000\ngroup = {{ {settings} }}\n\
+             load.transfers_per_s = {transfers_per_s}"
         );
         let mut driver = create_driver(&Scenario::parse(&text, &[]).unwrap()).unwrap();
         driver.form_groups().unwrap();

@@ -10,7 +10,7 @@ use crate::TestGroup;
 impl TestGroup {
     /// Asserts that a transfer from `payer` to node 0 is final within `timeout_s`.
     #[track_caller]
-    fn assert_payment_within(&mut self, timeout_s: f64, payer: u32) {
+    pub fn assert_payment_within(&mut self, timeout_s: f64, payer: u32) {
         let payment = Payment { payer: NodeId(payer), payee: NodeId(0), amount: 1 };
         let id = self.0.groups_mut()[0].submit_transfer(payment);
         self.run_for(0.05);

@@ -81,7 +81,9 @@ impl SplitCommand {
             let members = group.client.list_members().await?.into_iter();
             keys.extend(
                 members
-                    .filter(|member| matches!(member.state, MemberState::Voter | MemberState::Suspended))
+                    .filter(|member| {
+                        matches!(member.state, MemberState::Voter | MemberState::Suspended | MemberState::Customer)
+                    })
                     .map(|member| member.key),
             );
         }

@@ -42,6 +42,9 @@ pub struct CreateCommand {
     /// Suspension never takes the roster below this size
     #[arg(long, default_value_t = GroupSettings::default().min_voters, value_name = "COUNT")]
     min_voters: u8,
+    /// Let members who join with a ticket vote; payments then wait whenever a third of them vanish at once
+    #[arg(long)]
+    ticket_holders_vote: bool,
 }
 
 impl CreateCommand {
@@ -59,6 +62,7 @@ impl CreateCommand {
             credit_limit: parse_amount(&self.credit_limit)?,
             draw_limit: self.draw_limit.as_deref().map_or(Ok(GroupSettings::default().draw_limit), parse_amount)?,
             min_voters: self.min_voters,
+            can_ticket_holders_vote: self.ticket_holders_vote,
         };
         let status = context.connect_node()?.create_group(&settings).await?;
         let text =
@@ -140,7 +144,7 @@ impl AppointHostCommand {
 }
 
 fn is_participating(status: &Status) -> bool {
-    matches!(status.phase, Phase::Resuming | Phase::Voting)
+    matches!(status.phase, Phase::Following | Phase::Resuming | Phase::Voting)
 }
 
 pub async fn start_sleep(context: &Context, wait: WaitOptions) -> Result<()> {

@@ -95,7 +95,7 @@ impl Stall {
         let submission = customer.run_line(format!("buy {} {amount} --name {}", self.code, customer.name)).await;
         let position = submission["position"].as_u64().unwrap();
         let status =
-            run_with_timeout(self.connect_member(customer).wait_for_status(|status| status.phase == Phase::Voting))
+            run_with_timeout(self.connect_member(customer).wait_for_status(|status| status.phase == Phase::Following))
                 .await;
         let (length, vendor) = (status.unwrap().log_head.length, self.connect_member(&self.vendor));
         wait_until(async || vendor.get_status().await.unwrap().log_head.length >= length).await;

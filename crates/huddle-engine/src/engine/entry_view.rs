@@ -29,6 +29,7 @@ fn get_kind(body: &RecordBody) -> EntryKind {
             Operation::Request(_) => EntryKind::Request,
             Operation::CancelRequest(_) => EntryKind::CancelRequest,
             Operation::Dissolve => EntryKind::Dissolve,
+            Operation::Barrier { .. } => EntryKind::Barrier,
         },
         RecordBody::Funded { .. } => EntryKind::Funded,
         RecordBody::Left { .. } => EntryKind::Left,

@@ -192,6 +192,9 @@ impl Engine {
 
     /// Queues a `Resume` if this node is awake and neither has nor is about to get a voter id that it can use.
     pub(super) fn queue_resume(&mut self) {
+        if self.is_customer() {
+            return self.queue_barrier();
+        }
         // A `Leave` waits for earlier requests, and only a current node can fail one.
         let must_become_current = !self.recovery.is_fresh && self.outbox.iter_unassigned().next().is_some();
         if self.lifecycle.sleep_deadline.is_some() || self.local.is_leaving && !must_become_current {
@@ -250,7 +253,7 @@ impl Engine {
         self.outbox.iter_operations(self.get_final_nonce()).rfind(|operation| is_membership_operation(operation))
     }
 
-    fn queue_operation(&mut self, operation: Operation) {
+    pub(super) fn queue_operation(&mut self, operation: Operation) {
         tracing::debug!(?operation, "queueing a membership entry");
         let index = self.outbox.push_submission(None);
         self.outbox.assign_nonce(index, self.get_chain_head(), operation);
@@ -290,6 +293,7 @@ impl Engine {
             _ if self.local.join.is_some() => Phase::Joining,
             _ if !self.is_current() => Phase::CatchingUp,
             Some(_) => Phase::Voting,
+            None if self.is_customer() => Phase::Following,
             None => Phase::Resuming,
         }
     }

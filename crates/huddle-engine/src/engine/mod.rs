@@ -6,6 +6,7 @@ mod carrying;
 mod catch_up;
 mod commits;
 mod creation;
+mod customer;
 mod entry_view;
 mod evidence;
 mod handover;

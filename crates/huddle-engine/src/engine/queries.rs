@@ -42,6 +42,7 @@ impl Engine {
             settings: self.ledger.genesis().into(),
             stall: crate::StallView::from_genesis(self.ledger.genesis()),
             phase: self.lifecycle.phase,
+            is_customer: self.is_customer(),
             fault: self.fault.clone(),
             is_current: self.is_current(),
             epoch: roster.epoch.into(),

@@ -154,6 +154,7 @@ fn compute_head(ledger: &Ledger) -> LogHead {
 fn build_member_view(ledger: &Ledger, account: &Account) -> MemberView {
     let state = match account.status {
         AccountStatus::Open if ledger.get_membership(account.id).voter.is_some() => MemberState::Voter,
+        AccountStatus::Open if ledger.is_customer(account.id) => MemberState::Customer,
         AccountStatus::Open => MemberState::Suspended,
         AccountStatus::Left => MemberState::Left,
         AccountStatus::Expelled(_) => MemberState::Expelled,

@@ -53,6 +53,8 @@ pub enum EntryKind {
     RefundFunded,
     /// `account` is a host, because the last one left or was expelled.
     HostAppointed,
+    /// The customer `account` checks that its log is current.
+    Barrier,
 }
 
 /// The result of a final entry.

@@ -21,6 +21,8 @@ pub enum Phase {
     Resuming,
     /// It is current and in the roster.
     Voting,
+    /// It is a current customer: it can pay, and has no vote.
+    Following,
     /// It has given notice of sleep and waits for its suspension.
     Suspending,
     /// It sends nothing until it is woken. The host may stop the process.
@@ -65,6 +67,8 @@ pub struct Status {
     pub stall: Option<StallView>,
     /// What this node is doing.
     pub phase: Phase,
+    /// Whether this node joined, or is joining, with a ticket that gives it no vote.
+    pub is_customer: bool,
     /// Set when `phase` is `halted`.
     pub fault: Option<Fault>,
     /// Whether the node has caught up. While false, queries answer from a correct but possibly old prefix.
@@ -123,6 +127,8 @@ pub enum MemberState {
     Voter,
     /// Outside the roster: new, asleep or out of range. It can pay and be paid.
     Suspended,
+    /// Joined with a ticket. It can pay and be paid, and has no vote.
+    Customer,
     /// Closed by its owner.
     Left,
     /// Removed for signing a fork.

@@ -1,6 +1,6 @@
 //! Joining, roster changes, suspension, expulsion and dissolution.
 
-use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis};
+use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, issue_ticket};
 use huddle_types::{AccountId, Item, Join, Operation, RecordBody, Rejection, RemovalReason};
 
 use crate::support::{ALICE, BOB, CAROL, create_fork_proof, create_funded_group, list_balances};
@@ -49,6 +49,23 @@ fn invite_admits_one_key_and_outlives_its_host() {
     assert_eq!(group.join_with(overheard), Err(Rejection::InvalidInvite));
     let foreign = TestGroup::with_voters(create_genesis(1), 4).create_admission(FOUNDER, 102);
     assert_eq!(group.join_with(foreign), Err(Rejection::InvalidInvite));
+}
+
+#[test]
+fn ticket_gives_a_vote_only_if_the_genesis_record_or_a_host_says_so() {
+    for (can_ticket_holders_vote, is_appointed) in [(false, false), (false, true), (true, false)] {
+        let mut genesis = create_genesis(0);
+        genesis.extension.can_ticket_holders_vote = can_ticket_holders_vote;
+        let mut group = TestGroup::new(genesis);
+        let holder = group.join_by_ticket(&issue_ticket(0, 100)).unwrap();
+        if is_appointed {
+            group.submit_operation(FOUNDER, Operation::AppointHost(holder)).unwrap();
+        }
+        let is_resumed = group.submit_operation(holder, group.ledger.prepare_resume([0; 8])).is_ok();
+        group.run_until_idle();
+        let expected = can_ticket_holders_vote || is_appointed;
+        assert_eq!((is_resumed, group.ledger.get_membership(holder).voter.is_some()), (expected, expected));
+    }
 }
 
 #[test]

@@ -15,6 +15,8 @@ use crate::history::{Content, LogEntry, Payment, Record};
 pub(super) struct Audit {
     pub entry_count: u64,
     balances: BTreeMap<NodeId, i128>,
+    /// The latest transfer, while the draws that fund it may follow.
+    open_transfer: Option<LogEntry>,
     joined: BTreeSet<NodeId>,
     closed: BTreeSet<NodeId>,
     /// The number of submissions of each payment that no client saw as final, built on first use.
@@ -59,11 +61,14 @@ impl Audit {
                 let mut verdict = Ok(());
                 for entry in entries {
                     verdict = verdict.and(self.check_reports(entry, members, transfers, finality));
+                    if entry.kind != EntryKind::Funded {
+                        verdict = verdict.and(self.check_overdraft());
+                    }
                     verdict = verdict.and(self.replay_entry(entry));
                 }
                 return verdict;
             }
-            Content::End => self.check_membership()?,
+            Content::End => self.check_overdraft().and(self.check_membership())?,
             _ => {}
         }
         Ok(())
@@ -103,15 +108,25 @@ impl Audit {
                 self.closed.insert(account);
             }
             (EntryKind::Deposit, _) => *self.balances.entry(account).or_default() += amount,
+            (EntryKind::Funded, _) if self.open_transfer.is_some() => {
+                *self.balances.entry(account).or_default() += amount
+            }
             (EntryKind::Transfer, Some(payee)) => {
+                self.open_transfer = Some(*entry);
                 *self.balances.entry(account).or_default() -= amount;
                 *self.balances.entry(payee).or_default() += amount;
                 let is_open = |node| self.joined.contains(&node) && !self.closed.contains(&node);
                 require!(P3, is_open(account) && is_open(payee), "{entry:?} involves an account that is not open");
-                let balance = self.balances[&account];
-                require!(P1, balance >= 0, "{entry:?} overdraws the payer's account to {balance}");
             }
             _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_overdraft(&mut self) -> Verdict {
+        if let Some(entry @ LogEntry { account: Some(payer), .. }) = self.open_transfer.take() {
+            let balance = self.balances[&payer];
+            require!(P1, balance >= 0, "{entry:?} overdraws the payer's account to {balance}");
         }
         Ok(())
     }
