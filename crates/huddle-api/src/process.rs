@@ -17,7 +17,7 @@ use crate::{Client, Error, Result};
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The command line of a node: `PROGRAM ARGUMENTS --data-dir DATA_DIRECTORY --supervised`.
+/// The command line of a node: `PROGRAM ARGUMENTS --data-dir DATA_DIRECTORY --state-dir STATE_DIRECTORY --supervised`.
 #[derive(Clone, Debug)]
 pub struct NodeLaunch {
     /// The `huddle` binary, or another program that calls `huddle_cli::daemon::serve_node`.
@@ -26,17 +26,20 @@ pub struct NodeLaunch {
     pub arguments: Vec<String>,
     /// The node's data directory.
     pub data_directory: PathBuf,
+    /// The node's state directory.
+    pub state_directory: PathBuf,
     /// The file to which the node's standard error is appended. Its directory must exist.
     pub log_path: PathBuf,
 }
 
 impl NodeLaunch {
-    /// Describes `huddle node --transport TRANSPORT`, logging to `data_directory` with the extension `log`.
+    /// Describes `huddle node --transport TRANSPORT`, with its state directory and log beside `data_directory`.
     pub fn new(program: &Path, data_directory: &Path, transport: &str) -> Self {
         Self {
             program: program.into(),
             arguments: ["node", "--transport", transport].map(String::from).into(),
             data_directory: data_directory.into(),
+            state_directory: data_directory.with_added_extension("state"),
             log_path: data_directory.with_added_extension("log"),
         }
     }
@@ -55,6 +58,8 @@ impl NodeProcess {
             .args(&launch.arguments)
             .arg("--data-dir")
             .arg(&launch.data_directory)
+            .arg("--state-dir")
+            .arg(&launch.state_directory)
             .arg("--supervised")
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

@@ -6,7 +6,6 @@
 #[cfg(feature = "uniffi")]
 pub mod bindings;
 mod carry;
-mod challenge;
 mod clock;
 mod config;
 mod engine;
@@ -15,6 +14,7 @@ pub mod message;
 mod outbox;
 mod presence;
 mod request;
+mod signer;
 mod silence;
 mod solicitations;
 mod tables;

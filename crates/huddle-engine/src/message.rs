@@ -3,8 +3,6 @@
 use huddle_types::{ArchivedAccount, SignedEntries, VoterId};
 use serde::{Deserialize, Serialize};
 
-pub use crate::challenge::{Challenge, Claim, Reply};
-
 /// The payload of a link message. The order of the variants is part of the wire format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -12,10 +10,8 @@ pub enum Message {
     CatchUp(Box<huddle_catchup::Message>),
     /// Asks one voter to put items into its next event.
     Carry(CarryRequest),
-    /// Opens or repeats a restart challenge.
-    Challenge(Challenge),
-    /// Answers restart challenges.
-    Reply(Reply),
+    /// Has no effect.
+    Challenge(()),
     /// Asks this silent voter for a [`Message::Pong`].
     Ping(VoterId),
     /// Shows that the sender is present.

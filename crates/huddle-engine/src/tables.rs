@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Request;
 use crate::outbox::{Submission, SubmissionIndex};
+use crate::signer::Signer;
 
 pub(crate) const LOCAL_STATE: Table<(), LocalState> = Table::new("engine.local_state");
+pub(crate) const SIGNER: Table<(), Signer> = Table::new("engine.signer");
 pub(crate) const OUTBOX: Table<SubmissionIndex, Submission> = Table::new("engine.outbox");
 /// By submission id. A final submission's position has the id as its label in the store.
 pub(crate) const OUTCOMES: Table<String, Outcome> = Table::new("engine.outcomes");
@@ -32,8 +34,7 @@ pub(crate) struct LocalState {
     /// Present until the account is open.
     pub join: Option<Join>,
     pub is_leaving: bool,
-    /// A lost disk may have signed unknown events under any lower id, so the node never signs under one. `None` on an
-    /// empty disk until the node has caught up.
+    /// The lowest usable voter id of a store that has no [`SIGNER`] row yet. `None` for a joiner.
     pub min_voter_id: Option<VoterId>,
     /// The last event that this node signed, as of the latest certified checkpoint. The journal holds the later ones.
     pub last_event: Option<EventRef>,

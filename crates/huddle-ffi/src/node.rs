@@ -19,20 +19,31 @@ pub struct HuddleNode(Node);
 
 #[uniffi::export]
 impl HuddleNode {
-    /// Opens `data_directory` and restarts its groups on UDP. Exclude the directory from backups.
+    /// Opens `data_directory` and restarts its groups on UDP.
     ///
     /// `transport` is `multicast[:GROUP:PORT[@INTERFACE]]`, `unicast[:IP:PORT]` or `radio:HOST:PORT`. `quota_bytes`
-    /// limits the size of all groups' files, and defaults to 200 MB.
-    #[uniffi::constructor(default(quota_bytes = None))]
-    pub fn open_udp(data_directory: String, transport: &str, quota_bytes: Option<u64>) -> Result<Self> {
+    /// limits the size of all groups' files, and defaults to 200 MB. `state_directory` holds the counters that detect a
+    /// restored `data_directory`. On a phone it is required, and must be a location that backups leave out.
+    #[uniffi::constructor(default(quota_bytes = None, state_directory = None))]
+    pub fn open_udp(
+        data_directory: String,
+        transport: &str,
+        quota_bytes: Option<u64>,
+        state_directory: Option<String>,
+    ) -> Result<Self> {
         let transport = parse_argument::<TransportConfig>("transport", transport)?.open().map_err(convert_error)?;
-        open_node(data_directory, transport, quota_bytes)
+        open_node(data_directory, transport, quota_bytes, state_directory)
     }
 
     /// Like `openUdp`, but the app carries the frames. Each call needs a new `transport`.
-    #[uniffi::constructor(default(quota_bytes = None))]
-    pub fn open_hosted(data_directory: String, transport: &HostTransport, quota_bytes: Option<u64>) -> Result<Self> {
-        open_node(data_directory, transport.claim_transport()?, quota_bytes)
+    #[uniffi::constructor(default(quota_bytes = None, state_directory = None))]
+    pub fn open_hosted(
+        data_directory: String,
+        transport: &HostTransport,
+        quota_bytes: Option<u64>,
+        state_directory: Option<String>,
+    ) -> Result<Self> {
+        open_node(data_directory, transport.claim_transport()?, quota_bytes, state_directory)
     }
 
     /// Returns the key that identifies this device's account in every group.
@@ -118,8 +129,14 @@ impl HuddleNode {
     }
 }
 
-fn open_node(data_directory: String, transport: Arc<dyn Transport>, quota_bytes: Option<u64>) -> Result<HuddleNode> {
+fn open_node(
+    data_directory: String,
+    transport: Arc<dyn Transport>,
+    quota_bytes: Option<u64>,
+    state_directory: Option<String>,
+) -> Result<HuddleNode> {
     let quota_bytes = quota_bytes.unwrap_or(NodeConfig::DEFAULT_QUOTA_BYTES);
-    let config = NodeConfig { quota_bytes, ..NodeConfig::new(data_directory) };
+    let config =
+        NodeConfig { quota_bytes, state_directory: state_directory.map(Into::into), ..NodeConfig::new(data_directory) };
     Node::open(config, transport).map(HuddleNode).map_err(convert_error)
 }

@@ -1,26 +1,55 @@
 //! The node's monotonic and wall clocks.
 
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use huddle_types::{Instant, TimestampMs};
+use rustix::time::{ClockId, clock_gettime};
+
+/// The monotonic clock that keeps running while the device is suspended, which that of [`std::time::Instant`] does not.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const CONTINUOUS_CLOCK: ClockId = ClockId::Boottime;
+#[cfg(target_vendor = "apple")]
+const CONTINUOUS_CLOCK: ClockId = ClockId::Monotonic;
+
+fn read_continuous_clock() -> Duration {
+    clock_gettime(CONTINUOUS_CLOCK).try_into().expect("a monotonic clock is not negative")
+}
 
 pub(crate) struct Clock {
-    origin: std::time::Instant,
+    origin: Duration,
+    awake_origin: std::time::Instant,
     offset_ms: AtomicI64,
+    #[cfg(test)]
+    pub simulated_suspend: parking_lot::Mutex<Duration>,
 }
 
 impl Clock {
     pub fn new() -> Self {
-        Self { origin: std::time::Instant::now(), offset_ms: AtomicI64::new(0) }
+        Self {
+            awake_origin: std::time::Instant::now(),
+            origin: read_continuous_clock(),
+            offset_ms: AtomicI64::new(0),
+            #[cfg(test)]
+            simulated_suspend: Default::default(),
+        }
     }
 
     pub fn read_monotonic(&self) -> Instant {
-        self.convert_instant(std::time::Instant::now())
+        let elapsed = read_continuous_clock().saturating_sub(self.origin);
+        #[cfg(test)]
+        let elapsed = elapsed + *self.simulated_suspend.lock();
+        Instant::default() + elapsed
     }
 
+    /// Returns for how long the device had been suspended in all at `now`, a recent result of [`Self::read_monotonic`].
+    pub fn measure_suspend(&self, now: Instant) -> Duration {
+        (now - Instant::default()).saturating_sub(self.awake_origin.elapsed())
+    }
+
+    /// Converts a recent `instant`.
     pub fn convert_instant(&self, instant: std::time::Instant) -> Instant {
-        Instant::default() + instant.saturating_duration_since(self.origin)
+        self.read_monotonic().saturating_sub(instant.elapsed())
     }
 
     pub fn read_wall_clock(&self) -> TimestampMs {

@@ -1,11 +1,11 @@
-//! The data directory: its lock, the identity key and the files of each group.
+//! The data directory, with its lock, the identity key and the files of each group, and the state directory.
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use huddle_types::{GroupId, SecretKey};
+use huddle_types::{GroupId, PublicKey, SecretKey};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 
@@ -84,6 +84,28 @@ impl DataDirectory {
         let entries = fs::read_dir(&self.groups_path).with_path(&self.groups_path)?;
         // A file that is renamed during the scan is skipped.
         Ok(entries.filter_map(|entry| entry.ok()?.metadata().ok()).map(|metadata| metadata.len()).sum())
+    }
+}
+
+/// The part of the state directory that belongs to one key. A restore of the data directory leaves it unchanged.
+pub(crate) struct StateDirectory(PathBuf);
+
+impl StateDirectory {
+    /// Creates the directory of `key` in `root`, or in the platform's state directory.
+    pub fn open(root: Option<PathBuf>, key: &PublicKey) -> Result<Self> {
+        let default_root = || Some(dirs::state_dir().filter(|_| cfg!(target_os = "linux"))?.join("huddle"));
+        let path = root.or_else(default_root).ok_or(Error::NoStateDirectory)?.join(key.to_string());
+        let new_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        DirBuilder::new().recursive(true).mode(0o700).create(&path).with_path(&path)?;
+        // A counter that a power loss removed would make an intact store look restored.
+        for directory in path.ancestors().take(new_count) {
+            File::open(directory.join("..")).and_then(|parent| parent.sync_all()).with_path(directory)?;
+        }
+        Ok(Self(path))
+    }
+
+    pub fn get_counter_path(&self, group_id: GroupId) -> PathBuf {
+        self.0.join(format!("{group_id}.counter"))
     }
 }
 

@@ -17,6 +17,8 @@ pub enum Error {
     Engine(#[from] huddle_engine::Error),
     #[error("data directory {0} is already in use by another node")]
     DirectoryInUse(PathBuf),
+    #[error("there is no default state directory here; name one that backups leave out")]
+    NoStateDirectory,
     #[error("key file {path} is unusable: {reason}")]
     InvalidKeyFile { path: PathBuf, reason: &'static str },
     #[error("cannot access {path}: {cause}")]
@@ -39,6 +41,7 @@ impl Error {
         match self {
             Self::Engine(error) => error.get_code(),
             Self::DirectoryInUse(_) => "directory_in_use",
+            Self::NoStateDirectory => "no_state_directory",
             Self::InvalidKeyFile { .. } => "invalid_key_file",
             Self::File { .. } => "file_access_failed",
             Self::Transport { .. } => "transport_failed",

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use huddle_engine::{
     Engine, Notification, Phase, PriceCodeView, Request, Status, SubmissionId, SubmissionState, SubmissionView,
@@ -11,7 +12,7 @@ use huddle_engine::{
 use huddle_store::Commit;
 use huddle_types::extension::vendor::PaymentCode;
 use huddle_types::{GroupId, Instant, Invite};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
 use crate::directory::GroupFile;
@@ -19,6 +20,9 @@ use crate::error::{Error, Result};
 use crate::runtime::Runtime;
 use crate::subscription::{Feed, Subscription};
 use crate::transport::{Discovery, ReceivedFrame};
+
+/// A timer that is this late, or a suspend that is this long, means that the group may have ordered without this node.
+pub(crate) const MIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// One group that the node is, or was, a member of.
 ///
@@ -32,6 +36,8 @@ struct Shared {
     runtime: Arc<Runtime>,
     /// The engine, or the reason why there is none.
     engine: Mutex<Result<Engine, String>>,
+    /// The total time of the device's suspends that the engine knows of.
+    known_suspend: Mutex<Duration>,
     changes: watch::Sender<()>,
     /// Like `changes`, but leaves out other members' entries, which arrive many times per second.
     own_changes: watch::Sender<()>,
@@ -47,8 +53,9 @@ impl Group {
             engine.delegate_commits();
         }
         let (changes, own_changes, commit_sender) = Default::default();
-        let group =
-            Self(Arc::new(Shared { id, runtime, engine: Mutex::new(engine), changes, own_changes, commit_sender }));
+        let known_suspend = Mutex::new(runtime.clock.measure_suspend(runtime.clock.read_monotonic()));
+        let engine = Mutex::new(engine);
+        let group = Self(Arc::new(Shared { id, runtime, engine, known_suspend, changes, own_changes, commit_sender }));
         if let Err(error) = group.add_addresses(&[]) {
             tracing::error!(%error, "failed to start a group");
         }
@@ -62,7 +69,13 @@ impl Group {
 
     /// Runs `query` on the engine with the present time. `query` must not call into the node.
     pub fn read<T>(&self, query: impl FnOnce(&Engine, Instant) -> huddle_engine::Result<T>) -> Result<T> {
-        let state = self.0.engine.lock();
+        let mut state = self.0.engine.lock();
+        // After a pause or a suspend, a client can run before the timer thread does.
+        let now = self.0.runtime.clock.read_monotonic();
+        let is_late = |engine: &Engine| engine.poll_timeout().is_some_and(|deadline| now - deadline > MIN_PAUSE);
+        if state.as_ref().is_ok_and(is_late) || self.find_new_suspend(now).is_some() {
+            MutexGuard::unlocked(&mut state, || self.handle_timeout());
+        }
         let engine = state.as_ref().map_err(|reason| self.create_unavailable_error(reason))?;
         Ok(query(engine, self.0.runtime.clock.read_monotonic())?)
     }
@@ -192,7 +205,12 @@ impl Group {
         let mut state = self.0.engine.lock();
         let engine = state.as_mut().map_err(|reason| self.create_unavailable_error(reason))?;
         let outcome = catch_unwind(AssertUnwindSafe(|| {
-            let value = input(engine, self.0.runtime.clock.read_monotonic());
+            let now = self.0.runtime.clock.read_monotonic();
+            if let Some(suspend) = self.find_new_suspend(now) {
+                *self.0.known_suspend.lock() = suspend;
+                engine.handle_suspend(now);
+            }
+            let value = input(engine, now);
             self.drain_outputs(engine);
             value
         }));
@@ -201,6 +219,12 @@ impl Group {
             self.remove_engine(&mut state, reason);
             self.create_unavailable_error(reason)
         })
+    }
+
+    /// Returns the total time of the device's suspends, if the engine does not know of the last one.
+    fn find_new_suspend(&self, now: Instant) -> Option<Duration> {
+        Some(self.0.runtime.clock.measure_suspend(now))
+            .filter(|&total| total > *self.0.known_suspend.lock() + MIN_PAUSE)
     }
 
     fn drain_outputs(&self, engine: &mut Engine) {

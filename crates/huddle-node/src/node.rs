@@ -10,16 +10,16 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use huddle_engine::{Config, Engine, GroupSettings, Metrics, NewGroup, Phase};
-use huddle_store::Store;
+use huddle_store::{Store, StoreError};
 use huddle_types::{GroupId, Instant, Invite, PublicKey};
 use parking_lot::{Mutex, RwLock};
 
 use crate::clock::Clock;
 use crate::directory::{
-    DataDirectory, GroupFile, KEY_FILE_NAME, create_private_file, load_or_create_key, rename_durably,
+    DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, create_private_file, load_or_create_key, rename_durably,
 };
 use crate::error::{Error, PathContext, Result};
-use crate::group::Group;
+use crate::group::{Group, MIN_PAUSE};
 use crate::proof_carrier::ProofCarrier;
 use crate::quota::enforce_quota;
 use crate::runtime::Runtime;
@@ -36,15 +36,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const POLL_TIME_PER_FRAME: Duration = Duration::from_millis(15);
 /// Polling ends at most this long after the last frame.
 const MAX_POLL_TIME: Duration = Duration::from_millis(60);
-/// Frames that waited for longer suggest that the process was paused.
-const MIN_PAUSE: Duration = Duration::from_secs(1);
 const CLOSED_REASON: &str = "the node is closed";
 
 /// Parameters of [`Node::open`].
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
-    /// Holds the key and every group's store. It is created if necessary. Exclude it from backups.
+    /// Holds the key and every group's store. It is created if necessary.
     pub data_directory: PathBuf,
+    /// Holds the counters that show whether `data_directory` was restored from a backup, and so must not be backed up or
+    /// restored itself. It is created if necessary, and nodes can share it. With `None` it is `$XDG_STATE_HOME/huddle` or
+    /// `~/.local/state/huddle`; other platforms than Linux have no default.
+    pub state_directory: Option<PathBuf>,
     /// Limit on the size of all groups' files.
     pub quota_bytes: u64,
 }
@@ -55,7 +57,7 @@ impl NodeConfig {
 
     /// Returns the default parameters for `data_directory`.
     pub fn new(data_directory: impl Into<PathBuf>) -> Self {
-        Self { data_directory: data_directory.into(), quota_bytes: Self::DEFAULT_QUOTA_BYTES }
+        Self { data_directory: data_directory.into(), state_directory: None, quota_bytes: Self::DEFAULT_QUOTA_BYTES }
     }
 }
 
@@ -88,10 +90,19 @@ impl Node {
     pub fn open(config: NodeConfig, transport: Arc<dyn Transport>) -> Result<Self> {
         let directory = DataDirectory::open(&config.data_directory)?;
         let secret_key = load_or_create_key(&config.data_directory.join(KEY_FILE_NAME))?;
+        let state_directory = StateDirectory::open(config.state_directory, &secret_key.get_public_key())?;
         let (timer, counters) = Default::default();
         let tickets = Arc::new(TicketFile::open(&config.data_directory)?);
-        let runtime =
-            Arc::new(Runtime { secret_key, directory, tickets, transport, clock: Clock::new(), timer, counters });
+        let runtime = Arc::new(Runtime {
+            secret_key,
+            directory,
+            state_directory,
+            tickets,
+            transport,
+            clock: Clock::new(),
+            timer,
+            counters,
+        });
         let groups = runtime.directory.list_group_ids()?.into_iter().map(|id| (id, restart_group(&runtime, id)));
         let groups = RwLock::new(groups.collect());
         let (proof_carrier, next_quota_check) = Default::default();
@@ -208,11 +219,12 @@ impl Node {
         let [new_path, store_path, failed_path] = [GroupFile::NewStore, GroupFile::Store, GroupFile::FailedStore]
             .map(|file| runtime.directory.get_path(group_id, file));
         create_private_file(&new_path).with_path(&new_path)?;
-        let engine = open_store(&new_path)
+        // It holds the lock of the counter.
+        failed_group.iter().for_each(|group| group.stop("the group was joined again"));
+        let engine = open_store(runtime, group_id, &new_path)
             .and_then(|store| start_engine(config, store, runtime.clock.read_monotonic()))
             .inspect_err(|_| _ = std::fs::remove_file(&new_path))?;
-        if let Some(group) = failed_group {
-            group.stop("the group was joined again");
+        if failed_group.is_some() {
             rename_durably(&store_path, &failed_path)?;
         }
         rename_durably(&new_path, &store_path)?;
@@ -333,12 +345,18 @@ impl Drop for Workers {
     }
 }
 
-fn open_store(path: &Path) -> huddle_engine::Result<Store> {
-    Store::open_file(path).map_err(|error| huddle_engine::Error::Storage(error.to_string()))
+fn open_store(runtime: &Runtime, group_id: GroupId, path: &Path) -> huddle_engine::Result<Store> {
+    let counter_path = runtime.state_directory.get_counter_path(group_id);
+    Store::open_file(path)?.with_counter_file(&counter_path).map_err(|error| {
+        huddle_engine::Error::Storage(match error {
+            StoreError::Locked => "another node with this key is running the group; stop one of them".to_owned(),
+            error => format!("cannot open {}: {error}", counter_path.display()),
+        })
+    })
 }
 
 fn restart_group(runtime: &Arc<Runtime>, group_id: GroupId) -> Group {
-    let engine = open_store(&runtime.directory.get_path(group_id, GroupFile::Store))
+    let engine = open_store(runtime, group_id, &runtime.directory.get_path(group_id, GroupFile::Store))
         .and_then(|store| Engine::open(runtime.create_engine_config(), store, runtime.clock.read_monotonic()));
     let engine = engine.map_err(|error| format!("{error}; join the group again to recover from its other members"));
     Group::start(group_id, runtime.clone(), engine)

@@ -7,7 +7,7 @@ use huddle_engine::{Config, Metrics};
 use huddle_types::{DirectVerifier, GroupId, SecretKey, Transmit};
 
 use crate::clock::Clock;
-use crate::directory::DataDirectory;
+use crate::directory::{DataDirectory, StateDirectory};
 use crate::ticket_file::TicketFile;
 use crate::timer::Timer;
 use crate::transport::Transport;
@@ -43,6 +43,7 @@ impl Counters {
 pub(crate) struct Runtime {
     pub secret_key: SecretKey,
     pub directory: DataDirectory,
+    pub state_directory: StateDirectory,
     pub tickets: Arc<TicketFile>,
     pub transport: Arc<dyn Transport>,
     pub clock: Clock,

@@ -19,6 +19,8 @@ pub struct DishonestNode {
     transport: TransportConfig,
     #[arg(long = "data-dir")]
     data_directory: PathBuf,
+    #[arg(long = "state-dir")]
+    state_directory: Option<PathBuf>,
     #[command(flatten)]
     daemon: DaemonOptions,
 }
@@ -29,7 +31,8 @@ impl DishonestNode {
     pub async fn run_daemon(self) -> Result<()> {
         self.daemon.install_logger();
         let mut attack_signal = signal(SignalKind::user_defined1())?;
-        let node = Node::open(NodeConfig::new(&self.data_directory), self.transport.open()?)?;
+        let config = NodeConfig { state_directory: self.state_directory, ..NodeConfig::new(&self.data_directory) };
+        let node = Node::open(config, self.transport.open()?)?;
         let start_attacks = async {
             while attack_signal.recv().await.is_some() {
                 for group in node.list_groups() {

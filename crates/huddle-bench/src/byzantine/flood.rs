@@ -1,7 +1,7 @@
 //! An attempt to exhaust airtime, memory, disk and CPU.
 
 use huddle_catchup::wire::{self, Query, Responders};
-use huddle_engine::message::{Challenge, Claim, Message};
+use huddle_engine::message::Message;
 use huddle_engine::{Hook, HookContext};
 use huddle_gossip::wire::{Detail, Frame, Request, RequestedRange, Section};
 use huddle_link::{Recipient, TrafficClass};
@@ -179,10 +179,7 @@ fn request_log(context: &mut HookContext, victim: Voter) {
 }
 
 fn request_replies(context: &mut HookContext, victim: Voter) {
-    let claim = Claim { last_event: get_frontier(context, victim), salt: context.rng.random() };
-    let challenge = Challenge { is_relayed: true, claim, epoch: context.ledger.roster().epoch, replied: 0 };
-    context.send_message(Recipient::All, &Message::Challenge(challenge));
-    context.send_message(Recipient::All, &Message::Ping(huddle_types::VoterId(0)));
+    context.send_message(Recipient::All, &Message::Ping(victim.id));
 }
 
 fn request_carrying(context: &mut HookContext, payee: Voter) {

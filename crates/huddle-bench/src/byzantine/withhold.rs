@@ -44,7 +44,7 @@ impl Hook for Withholder {
     }
 
     fn filter_message(&mut self, message: &Message) -> bool {
-        !super::rewrite_history::is_catch_up_service(message) && !matches!(message, Message::Reply(_))
+        !super::rewrite_history::is_catch_up_service(message)
     }
 
     fn run_timers(&mut self, context: &mut HookContext) -> Option<Instant> {

@@ -137,8 +137,9 @@ fn prepare_directory(shard: &Shard, device: usize, launch: &NodeLaunch) -> Resul
         if group.members[0].device == device && shard.started_s < group.open_s {
             let radio = &plan.scenario.radio;
             let properties = TransportProperties { medium: radio.medium, max_payload_bytes: radio.max_payload_bytes };
-            let node =
-                Node::open(NodeConfig::new(&launch.data_directory), Arc::new(HostTransport::new(properties, |_| {})))?;
+            let state_directory = Some(launch.state_directory.clone());
+            let config = NodeConfig { state_directory, ..NodeConfig::new(&launch.data_directory) };
+            let node = Node::open(config, Arc::new(HostTransport::new(properties, |_| {})))?;
             node.found_group(plan.derive_new_group(member.group)?)?;
         }
     }

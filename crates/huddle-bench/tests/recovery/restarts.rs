@@ -18,18 +18,21 @@ impl TestGroup {
 }
 
 #[test]
-fn power_loss_at_each_write_causes_no_fork_and_no_vote_without_peers() {
+fn power_loss_at_each_write_causes_no_fork_and_keeps_the_voter_id() {
     let mut group = TestGroup::form(4, 10.0, 1);
+    let mut redone_count = 0;
     for operation_count in 0..40 {
         group.0.backend.get_disk(NodeId(1)).schedule_power_loss(operation_count);
         group.wait_for_phase(1, Phase::Halted);
         group.start_fault(FaultKind::Partition, 1.0, [1]);
         group.start_fault(FaultKind::PowerLoss, 0.0, [1]);
         group.run_for(0.8);
-        assert_eq!((group.get_status(1).is_current, group.get_counter(1, "gossip_sent_events")), (false, 0));
+        assert!(!group.get_status(1).is_current);
         group.wait_for_phase(1, Phase::Voting);
         assert_eq!(group.get_counter(1, "engine_abandoned_voter_ids"), 0, "an event was sent before it was synced");
+        redone_count += group.get_counter(1, "engine_redone_commits");
     }
+    assert!(redone_count > 0, "no power loss left the counter ahead of the store");
     group.assert_convergence();
 }
 
@@ -112,7 +115,6 @@ fn a_restarted_voter_repeats_its_unordered_events_unasked_and_only_once() {
     group.run_for(0.5);
     group.start_fault(FaultKind::PowerLoss, 0.0, [1]);
     group.run_for(2.0);
-    assert!(group.get_counter(1, "engine_sent_challenges") > 1);
     assert_eq!(group.get_counter(1, "gossip_retransmitted_events"), 3);
     group.wait_for_phase(1, Phase::Voting);
     group.assert_convergence();

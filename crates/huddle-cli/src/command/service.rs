@@ -1,6 +1,7 @@
 //! Commands that run until they are stopped.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use huddle_node::{Node, NodeConfig, TransportConfig};
@@ -19,6 +20,10 @@ pub struct NodeCommand {
     #[arg(long, env = "HUDDLE_TRANSPORT", default_value = "multicast")]
     #[arg(help = "multicast[:GROUP:PORT[@INTERFACE_IP]], unicast[:IP:PORT] or radio:HOST:PORT[#STATION]")]
     transport: TransportConfig,
+    /// Directory that backups leave out, for the counters that detect a restored data directory
+    /// [default: ~/.local/state/huddle]
+    #[arg(long = "state-dir", env = "HUDDLE_STATE_DIR", value_name = "DIRECTORY")]
+    state_directory: Option<PathBuf>,
     /// Limit on the size of all groups' files
     #[arg(long, default_value_t = NodeConfig::DEFAULT_QUOTA_BYTES, value_name = "BYTES")]
     quota_bytes: u64,
@@ -30,7 +35,11 @@ impl NodeCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         self.daemon.install_logger();
         let data_directory = context.get_data_directory()?;
-        let config = NodeConfig { quota_bytes: self.quota_bytes, ..NodeConfig::new(&data_directory) };
+        let config = NodeConfig {
+            quota_bytes: self.quota_bytes,
+            state_directory: self.state_directory,
+            ..NodeConfig::new(&data_directory)
+        };
         serve_node(Node::open(config, self.transport.open()?)?, &data_directory, &self.daemon).await
     }
 }

@@ -4,10 +4,11 @@
 //! event and sends nothing, so everything that it has signed is durable whenever a commit finishes.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_store::{Commit, Result as StoreResult, StoreError};
-use huddle_types::{EventRef, Instant, Transmit};
+use huddle_types::{Event, EventRef, Instant, Transmit};
 
 use super::Engine;
 use super::report::SYNC_DELAY;
@@ -51,6 +52,8 @@ pub(super) struct Commits {
     /// The datagrams that waited for the last commit. They do not wait for the next.
     pub released: VecDeque<Transmit>,
     pub last_synced_event: Option<EventRef>,
+    /// The own event that no commit covers yet.
+    pub unsynced_event: Option<Arc<Event>>,
     is_delegated: bool,
     /// When the running commit started.
     started_at: Option<Instant>,
@@ -120,6 +123,7 @@ impl Engine {
 
     fn start_sync(&mut self) -> StoreResult<Option<Commit>> {
         self.outbox.save_changes(&mut self.store);
+        self.save_signer();
         let commit = self.store.start_commit()?;
         if commit.is_some() {
             self.increment_counter("syncs");

@@ -97,7 +97,7 @@ impl Engine {
         };
         self.call_hook(|hook, context| hook.edit_event(context, &mut body));
         let event = Arc::new(Event::sign(self.ledger.group(), body, &self.secret_key));
-        self.local.last_event = Some(event.to_ref());
+        self.record_own_event(&event);
         self.store.append_event(&event);
         self.items.record_event(&event);
         // Frames leave gossip only after the sync that this requests has succeeded.

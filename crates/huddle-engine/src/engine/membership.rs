@@ -102,7 +102,7 @@ impl Engine {
             self.skip_buffered_datagrams();
             self.start_recovery();
             // Its nonces still hold, as after a pause, so a voter can carry its entries while it catches up.
-            self.recovery.is_ready = self.lifecycle.was_ready && self.creator.voter.is_none();
+            self.recovery.is_ready |= self.lifecycle.was_ready;
         }
         self.update_phase();
         self.check_not_halted()
@@ -204,14 +204,18 @@ impl Engine {
             Some(pending) => matches!(pending, Operation::Join(_) | Operation::Suspend),
             None => self.get_own_account().filter(|account| account.is_open()).is_some_and(|account| {
                 let membership = self.ledger.get_membership(account.id);
+                // The missed entries may show that the voter id was assigned after this store's `Resume`.
+                let may_own_id = !self.signer.is_verified() && !self.local.missed_ranges.is_empty();
                 if membership.is_resuming {
-                    // A full roster may never admit it, and a restarted node is current only after a new `Resume`.
-                    return self.ledger.roster().voters.len() == MAX_VOTERS && self.is_replacement_due();
+                    // A full roster may never admit it.
+                    let is_full = self.ledger.roster().voters.len() == MAX_VOTERS;
+                    return !self.signer.is_verified() && !self.signer.has_salted_entries()
+                        || is_full && self.needs_salted_entry();
                 }
-                self.creator.voter.is_none()
-                    || membership.is_retiring
-                    || self.is_replacement_due()
-                    || self.watchdog.is_chain_broken
+                if self.creator.voter.is_none() {
+                    return !(may_own_id && membership.voter.is_some() && self.signer.has_salted_entries());
+                }
+                membership.is_retiring || self.watchdog.is_chain_broken
             }),
         };
         // In an idle group, one voter's broken chain can pass for a backlog that never ends.
@@ -306,7 +310,10 @@ impl Engine {
         // A checkpoint that started before the `Leave` still adds the account, and the next quorum may need it.
         let is_voter = self.creator.voter.is_some() || self.ledger.get_membership(account.id).is_resuming;
         match account.status {
-            AccountStatus::Expelled(_) if self.recovery.is_ready => Some(Phase::Expelled),
+            // That phase turns the radio off, and the missed entries hold the results of pending submissions.
+            AccountStatus::Expelled(_) if self.is_current() && self.outbox.get_request_count() == 0 => {
+                Some(Phase::Expelled)
+            }
             AccountStatus::Left if self.local.join.is_none() && !is_voter => Some(Phase::Left),
             _ => None,
         }

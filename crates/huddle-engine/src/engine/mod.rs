@@ -18,10 +18,9 @@ mod monitor;
 mod ordering;
 mod queries;
 mod recovery;
-mod replacement;
 mod report;
 mod requests;
-mod sole_voter;
+mod signing;
 mod start;
 mod statements;
 mod submissions;
@@ -42,11 +41,11 @@ use rand::rngs::ChaCha20Rng;
 
 pub use self::hook::{Hook, HookContext};
 use crate::carry::{CarrySchedule, ItemQueue};
-use crate::challenge::ReplyQueue;
 use crate::clock::WallClock;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::presence::Progress;
+use crate::signer::Signer;
 use crate::solicitations::{SolicitationLimits, is_catch_up_reply};
 use crate::tables::{LOCAL_STATE, LocalState};
 use crate::{Fault, Notification, Phase, TicketStore};
@@ -62,6 +61,7 @@ use crate::{Fault, Notification, Phase, TicketStore};
 pub struct Engine {
     secret_key: SecretKey,
     key: PublicKey,
+    #[allow(dead_code)]
     verifier: Arc<dyn Verifier>,
     rng: ChaCha20Rng,
     /// The time of the present call.
@@ -81,7 +81,7 @@ pub struct Engine {
     outbox: Outbox,
     items: ItemQueue,
     carry_schedule: CarrySchedule,
-    replies: ReplyQueue,
+    signer: Signer,
     solicitations: SolicitationLimits,
     progress: Progress,
     certification: statements::Certification,
@@ -93,12 +93,9 @@ pub struct Engine {
     monitor: monitor::Monitor,
     order: ordering::OrderState,
     recovery: recovery::Recovery,
-    replacement: replacement::Replacement,
     report: report::Report,
     watchdog: watchdog::Watchdog,
 
-    /// When this process started as the only voter, until it has found no sign of a later roster.
-    sole_voter_since: Option<Instant>,
     fault: Option<Fault>,
     /// Whether an input has arrived since the last [`Self::advance`].
     has_input: bool,
@@ -167,6 +164,13 @@ impl Engine {
         self.wall_clock = WallClock { read_at: now, unix_time_ms };
     }
 
+    /// Records that the device was suspended since the last call, so that the group may have ordered without this node.
+    pub fn handle_suspend(&mut self, now: Instant) {
+        self.begin_call(now);
+        self.skip_buffered_datagrams();
+        self.expire_freshness();
+    }
+
     fn begin_call(&mut self, now: Instant) {
         let previous_call_at = self.now;
         self.now = self.now.max(now);
@@ -207,7 +211,6 @@ impl Engine {
         self.verify_own_sequence();
         self.run_catch_up()?;
         self.update_readiness();
-        self.update_replacement();
         self.watch_own_events();
         if !self.commits.is_running() {
             self.run_signing_steps()?;
@@ -237,7 +240,6 @@ impl Engine {
 
     fn send_due_frames(&mut self) {
         self.request_carrier();
-        self.answer_challenges();
         self.send_gossip_frames();
         let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));
         self.set_deadline(hook_deadline.flatten());
@@ -266,10 +268,8 @@ impl Engine {
                 self.call_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message))?
             }
             Ok(Message::Carry(request)) => self.handle_carry_request(sender.peer, request, payload.len()),
-            Ok(Message::Challenge(challenge)) => self.handle_challenge(sender.peer, &challenge),
-            Ok(Message::Reply(reply)) => self.handle_reply(sender, &reply),
             Ok(Message::Ping(voter)) => self.handle_ping(sender, voter),
-            Ok(Message::Pong) => {}
+            Ok(Message::Pong | Message::Challenge(())) => {}
             Err(_) => self.increment_counter("malformed_messages"),
         }
         Ok(())

@@ -8,12 +8,10 @@ use huddle_catchup::CatchUp;
 use huddle_consensus::{Insertion, Output};
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    AccountId, Checkpoint, Event, EventId, EventRef, Instant, LogRecord, OrderingState, Roster, Sequence, SignedHeader,
-    VoterId,
+    AccountId, Checkpoint, Event, EventId, EventRef, Instant, LogRecord, OrderingState, Roster, Sequence, VoterId,
 };
 
 use super::Engine;
-use super::start::create_consensus;
 
 const MISSING_EVENT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_EARLY_SEQUENCE: Sequence = 64;
@@ -26,8 +24,6 @@ pub(super) struct OrderState {
     pub own_account: Option<AccountId>,
     /// [`huddle_ledger::Ledger::needs_blocks`] after the last block.
     pub needs_blocks: bool,
-    /// The highest event held from each voter, with which restart challenges are answered.
-    pub latest_headers: BTreeMap<VoterId, SignedHeader>,
     pub recently_ordered: VecDeque<Arc<Event>>,
     /// Events of voters whose admission this node has not executed yet.
     early_events: BTreeMap<EventId, Arc<Event>>,
@@ -41,7 +37,7 @@ pub(super) struct OrderState {
 impl Engine {
     /// Restarts consensus and gossip from `self.ledger`, which is at a checkpoint, and orders the stored events.
     pub(super) fn replay_journal(&mut self) -> StoreResult<()> {
-        self.consensus = create_consensus(&self.ledger);
+        self.consensus = self.ledger.create_consensus();
         let anchors = self.store.get_certified_state().map_or(&[][..], |certified| &certified.state.anchors);
         let next_roster = self.find_next_roster();
         self.gossip.restore(
@@ -58,13 +54,16 @@ impl Engine {
         for event in self.store.read_journal()? {
             let event = event?;
             self.record_stored_event(&event);
-            self.record_latest_header(&event);
-            self.catch_up.handle_event(self.now, &event);
-            self.gossip.insert_stored_event(self.now, event.clone());
-            self.consensus.insert_trusted_event(event);
-            self.execute_ordered_events()?;
+            self.insert_stored_event(event)?;
         }
         Ok(())
+    }
+
+    pub(super) fn insert_stored_event(&mut self, event: Arc<Event>) -> StoreResult<()> {
+        self.catch_up.handle_event(self.now, &event);
+        self.gossip.insert_stored_event(self.now, event.clone());
+        self.consensus.insert_trusted_event(event);
+        self.execute_ordered_events()
     }
 
     pub(super) fn order_received_events(&mut self) -> StoreResult<()> {
@@ -77,7 +76,6 @@ impl Engine {
                 continue;
             }
             self.check_for_unknown_own_event(event.id());
-            self.record_latest_header(&event);
             let insertion = self.consensus.insert_event(event.clone());
             match insertion {
                 Insertion::Accepted => self.store.append_event(&event),
@@ -129,13 +127,6 @@ impl Engine {
     fn take_admitted_event(&mut self) -> Option<Arc<Event>> {
         let first = self.order.early_events.first_entry()?;
         (first.key().voter < self.ledger.next_voter_id()).then(|| first.remove())
-    }
-
-    fn record_latest_header(&mut self, event: &Event) {
-        let latest = self.order.latest_headers.entry(event.id().voter).or_insert(*event.signed_header());
-        if latest.header.id < event.id() {
-            *latest = *event.signed_header();
-        }
     }
 
     /// Executes whatever the events inserted so far decide.
@@ -212,7 +203,7 @@ impl Engine {
     /// Tells every layer the present roster and this node's part in it.
     pub(super) fn apply_roster(&mut self) {
         let roster = self.ledger.roster();
-        let is_usable = |id: &VoterId| self.local.min_voter_id.is_some_and(|min_id| *id >= min_id);
+        let is_usable = |id: &VoterId| self.signer.owns_voter_id(*id);
         let voter = roster.find_voter_by_key(&self.key).map(|voter| voter.id).filter(is_usable);
         tracing::debug!(epoch = roster.epoch, voter_count = roster.voters.len(), ?voter, "applying a roster");
         self.creator.set_voter(voter);
@@ -220,7 +211,6 @@ impl Engine {
         self.link.set_voter_count(roster.voters.len());
         self.link.set_voting(voter.is_some());
         self.monitor.set_roster(self.now, roster, voter);
-        self.order.latest_headers.retain(|&id, _| roster.find_index(id).is_some());
         self.lifecycle.is_outbox_stale = true;
     }
 

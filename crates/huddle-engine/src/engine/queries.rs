@@ -69,7 +69,8 @@ impl Engine {
         let unreported = self.iter_unreported_results().map(|view| view.request.get_debit());
         let pending_outgoing = assigned.chain(unassigned).chain(unreported).fold(0, Amount::saturating_add);
         let available = self.ledger.genesis().credit_limit.saturating_add_signed(final_balance);
-        let spendable = available.saturating_sub(pending_outgoing);
+        let can_pay = !self.is_account_closed() && !self.ledger.is_dissolved();
+        let spendable = if can_pay { available.saturating_sub(pending_outgoing) } else { 0 };
         Balance { final_balance, pending_outgoing, spendable, is_current: self.is_current() }
     }
 
@@ -165,7 +166,7 @@ impl Engine {
         flatten_counters("catch_up", &json!(self.catch_up.get_statistics()), &mut counters);
         let gauges = [
             ("live_events", self.consensus.get_live_event_count() as u64),
-            ("tracked_voters", (self.order.latest_headers.len() + self.gossip.count_tracked_voters()) as u64),
+            ("tracked_voters", self.gossip.count_tracked_voters() as u64),
             ("pending_submissions", self.outbox.get_request_count() as u64),
             ("period_ms", self.gossip.get_period().as_millis() as u64),
             ("round_trip_ms", self.gossip.get_round_trip().as_millis() as u64),

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use huddle_catchup::{CatchUp, CatchUpConfig};
-use huddle_consensus::Consensus;
 use huddle_gossip::{Gossip, GossipConfig};
 use huddle_ledger::Ledger;
 use huddle_link::{Link, LinkConfig};
@@ -18,7 +17,8 @@ use super::report::Report;
 use crate::clock::WallClock;
 use crate::outbox::Outbox;
 use crate::presence::Progress;
-use crate::tables::{LOCAL_STATE, LocalState};
+use crate::signer::Signer;
+use crate::tables::{LOCAL_STATE, LocalState, SIGNER};
 use crate::{Config, Error, NewGroup, Result};
 
 impl LocalState {
@@ -81,24 +81,21 @@ impl Engine {
         store.initialize(genesis, config.secret_key.get_public_key());
         store.put_row(&LOCAL_STATE, &(), local);
         store.commit()?;
-        Self::start(config, store, now, false)
+        Self::open(config, store, now)
     }
 
     /// Restarts on a `store` that [`create`](Self::create) or [`join`](Self::join) initialized. The engine starts awake.
     pub fn open(config: Config, store: Store, now: Instant) -> Result<Self> {
-        Self::start(config, store, now, true)
-    }
-
-    fn start(config: Config, store: Store, now: Instant, is_restart: bool) -> Result<Self> {
         let mut engine = Self::assemble(config, store, now)?;
         engine.load_evidence()?;
         if engine.has_ledger() {
             engine.replay_journal()?;
         }
         engine.report_stored_state();
+        engine.verify_store()?;
         engine.start_recovery();
-        if is_restart {
-            engine.start_sole_voter_check();
+        if let Some(voter) = engine.creator.voter {
+            engine.gossip.repeat_own_events(now, engine.get_last_event_id(voter));
         }
         engine.update_phase();
         engine.advance();
@@ -134,7 +131,7 @@ impl Engine {
         };
         Ok(Self {
             gossip: Gossip::new(gossip_config, verifier.clone(), link.get_channel_estimate(), now),
-            consensus: create_consensus(&ledger),
+            consensus: ledger.create_consensus(),
             catch_up: CatchUp::new(catch_up_config, now),
             outbox: Outbox::load(&store)?,
             wall_clock: WallClock { read_at: now, unix_time_ms },
@@ -142,7 +139,7 @@ impl Engine {
             report: Report::new(&ledger),
             items: Default::default(),
             carry_schedule: Default::default(),
-            replies: Default::default(),
+            signer: store.get_row(&SIGNER, &())?.unwrap_or_else(|| Signer::new(0, local.min_voter_id)),
             solicitations: Default::default(),
             certification: Default::default(),
             commits: Default::default(),
@@ -153,9 +150,7 @@ impl Engine {
             monitor: Default::default(),
             order: Default::default(),
             recovery: Default::default(),
-            replacement: Default::default(),
             watchdog: Default::default(),
-            sole_voter_since: None,
             fault: None,
             has_input: false,
             deadline: None,
@@ -186,10 +181,4 @@ fn load_ledger(store: &Store, genesis: Genesis, verifier: Arc<dyn Verifier>) -> 
         None => Ledger::from_genesis(genesis, verifier).map_err(Into::into),
     };
     result.map_err(|error| StoreError::Corrupt(error.to_string()))
-}
-
-/// Starts the election of the block that follows the last one that `ledger` finished.
-pub(super) fn create_consensus(ledger: &Ledger) -> Consensus {
-    Consensus::new(*ledger.group(), ledger.roster().clone(), ledger.next_voter_id(), ledger.ordering().clone())
-        .with_version(ledger.genesis().version)
 }

@@ -322,7 +322,7 @@ impl Engine {
         }
         let mut resolved = None;
         if let Some(entry) = record.as_entry().filter(|entry| Some(entry.account) == self.order.own_account) {
-            self.record_ordered_operation(&entry.operation);
+            self.record_ordered_operation(position, &entry.operation)?;
             match self.outbox.complete_entry(entry) {
                 Some(client) => resolved = Some(self.save_result(client, position, entry)?),
                 None => self.record_unclaimed_entry(position, entry),

@@ -44,7 +44,7 @@ fn write_fixture() {
     for (index, device) in network.devices.iter().enumerate() {
         let file = File::create_new(get_fixture_path(FORMAT_VERSION, index)).unwrap();
         let mut encoder = GzEncoder::new(file, Compression::best());
-        encoder.write_all(&device.disk.create_copy().to_bytes()).unwrap();
+        encoder.write_all(&device.disk.store.create_copy().to_bytes()).unwrap();
         encoder.finish().unwrap();
     }
 }

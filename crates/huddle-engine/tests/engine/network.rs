@@ -12,7 +12,26 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Device {
     pub engine: Engine,
-    pub disk: MemoryDisk,
+    pub disk: Disk,
+}
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub store: MemoryDisk,
+    pub counter: MemoryDisk,
+}
+
+impl Disk {
+    /// Clones the whole device, which the clone cannot notice.
+    pub fn create_copy(&self) -> Self {
+        Self { store: self.store.create_copy(), counter: self.counter.create_copy() }
+    }
+}
+
+impl From<MemoryDisk> for Disk {
+    fn from(store: MemoryDisk) -> Self {
+        Self { store, counter: MemoryDisk::new() }
+    }
 }
 
 #[derive(Default)]
@@ -41,7 +60,7 @@ impl Network {
     /// Starts the device with the next index, which determines its key.
     pub fn add_device(
         &mut self,
-        disk: MemoryDisk,
+        disk: impl Into<Disk>,
         start: impl FnOnce(Config, Store, Instant) -> huddle_engine::Result<Engine>,
     ) {
         let config = Config {
@@ -52,7 +71,9 @@ impl Network {
             unix_time_ms: 1_800_000_000_000 + self.now.0 / 1000,
             verifier: Arc::new(DirectVerifier),
         };
-        let engine = start(config, Store::open_memory(&disk).unwrap(), self.now).unwrap();
+        let disk: Disk = disk.into();
+        let store = Store::open_memory(&disk.store).unwrap().with_counter_disk(&disk.counter).unwrap();
+        let engine = start(config, store, self.now).unwrap();
         self.devices.push(Device { engine, disk });
     }
 

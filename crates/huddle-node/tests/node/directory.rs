@@ -9,12 +9,12 @@ use huddle_node::{Feed, KEY_FILE_NAME, Node, NodeConfig};
 use crate::support::*;
 
 fn get_open_error_code(device: &Device) -> &'static str {
-    Node::open(NodeConfig::new(device.directory.path()), open_transport(LOOPBACK_UNICAST)).unwrap_err().get_code()
+    Node::open(create_config(&device.directory), open_transport(LOOPBACK_UNICAST)).unwrap_err().get_code()
 }
 
 fn restart_with_quota(device: &mut Device, quota_bytes: u64) {
     device.node.close();
-    let config = NodeConfig { quota_bytes, ..NodeConfig::new(device.directory.path()) };
+    let config = NodeConfig { quota_bytes, ..create_config(&device.directory) };
     device.node = Node::open(config, open_transport(LOOPBACK_UNICAST)).unwrap();
 }
 
@@ -31,7 +31,7 @@ fn directory_is_locked_until_the_node_closes_and_keeps_its_key() {
 fn key_and_store_are_private() {
     let device = Device::open(open_transport(LOOPBACK_UNICAST));
     device.node.create_group(GroupSettings::default()).unwrap();
-    for path in [device.directory.path().join(KEY_FILE_NAME), device.get_store_path()] {
+    for path in [device.directory.path().join("data").join(KEY_FILE_NAME), device.get_store_path()] {
         assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o777, 0o600);
     }
 }
@@ -40,7 +40,7 @@ fn key_and_store_are_private() {
 fn exposed_or_damaged_key_file_is_refused_and_not_replaced() {
     let device = Device::open(open_transport(LOOPBACK_UNICAST));
     device.node.close();
-    let path = device.directory.path().join(KEY_FILE_NAME);
+    let path = device.directory.path().join("data").join(KEY_FILE_NAME);
     for (contents, mode) in [(fs::read(&path).unwrap(), 0o644), (b"abc".to_vec(), 0o600)] {
         fs::write(&path, &contents).unwrap();
         fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();

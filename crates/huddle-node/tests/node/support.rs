@@ -16,12 +16,12 @@ pub struct Device {
 impl Device {
     pub fn open(transport: Arc<dyn Transport>) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        Self { node: Node::open(NodeConfig::new(directory.path()), transport).unwrap(), directory }
+        Self { node: Node::open(create_config(&directory), transport).unwrap(), directory }
     }
 
     pub fn restart_node(&mut self, transport: &str) {
         self.node.close();
-        self.node = Node::open(NodeConfig::new(self.directory.path()), open_transport(transport)).unwrap();
+        self.node = Node::open(create_config(&self.directory), open_transport(transport)).unwrap();
     }
 
     /// Returns the device's only group.
@@ -31,13 +31,20 @@ impl Device {
     }
 
     pub fn get_store_path(&self) -> PathBuf {
-        self.directory.path().join(format!("groups/{}.redb", self.get_group().get_id()))
+        self.directory.path().join(format!("data/groups/{}.redb", self.get_group().get_id()))
     }
 }
 
 /// Bounds every wait, so that a hang fails the test. It is not a speed target.
 const TIMEOUT: Duration = Duration::from_secs(60);
 pub const LOOPBACK_UNICAST: &str = "unicast:127.0.0.1:0";
+
+pub fn create_config(directory: &TempDir) -> NodeConfig {
+    NodeConfig {
+        state_directory: Some(directory.path().join("state")),
+        ..NodeConfig::new(directory.path().join("data"))
+    }
+}
 
 pub fn open_transport(text: &str) -> Arc<dyn Transport> {
     text.parse::<TransportConfig>().unwrap().open().unwrap()

@@ -1,0 +1,159 @@
+//! Connects [`Signer`] to the store, its counter and the order.
+
+use std::sync::Arc;
+
+use huddle_store::{CounterOrder, Direction, MAX_COUNTER_BYTES, Result as StoreResult};
+use huddle_types::{Event, EventBody, EventId, Hash, Operation, Position, RecordBody, Signature, VoterId, codec};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use super::Engine;
+use crate::signer::{CounterMark, Opening, Signer};
+use crate::tables::SIGNER;
+
+/// The counter's file holds the newest ancestors of an own event as far as the write stays within one page. In a small
+/// group that is all that the store's commit adds, and no other voter in reach may hold them.
+const REDO_BYTES: usize = 4000;
+const HISTORY_PAGE_LENGTH: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+struct CounterValue {
+    mark: CounterMark,
+    /// With [`CounterMark::redo_from`], the own event and then other events, newest first.
+    events: Vec<(EventBody, Signature)>,
+}
+
+fn hash_entry(operation: &Operation) -> Hash {
+    Hash::compute("huddle/salted-entry", operation)
+}
+
+impl Engine {
+    /// Compares the store, whose journal has been replayed, with its counter, and makes the result durable.
+    pub(super) fn verify_store(&mut self) -> StoreResult<()> {
+        let mut counter: Option<CounterValue> =
+            self.store.get_initial_counter().and_then(|bytes| codec::decode(bytes).ok());
+        let has_row = self.store.get_row(&SIGNER, &())?.is_some();
+        if !has_row {
+            // The store is new or has format version 2. Its last event tells it from an older copy of itself.
+            let generation = Hash::compute("huddle/first-generation", &self.local.last_event).truncate();
+            self.signer = Signer::new(u64::from_le_bytes(generation), self.local.min_voter_id);
+            if counter.is_none() {
+                let value = counter.insert(CounterValue { mark: self.signer.get_mark(), events: Vec::new() });
+                self.store.set_counter(codec::encode(value), CounterOrder::AfterStore);
+                self.store.commit()?;
+            }
+            self.store.put_row(&SIGNER, &(), &self.signer);
+        }
+        match self.signer.compare_counter(counter.as_ref().map(|value| value.mark)) {
+            Opening::Intact => {}
+            Opening::Redo => self.redo_events(counter.map_or_else(Vec::new, |value| value.events))?,
+            Opening::RolledBack => {
+                tracing::warn!("the store does not match its rollback counter; it needs a new voter id");
+                self.increment_counter("abandoned_voter_ids");
+                self.apply_roster();
+            }
+        }
+        if self.signer.has_changes() || !has_row { self.sync_store() } else { Ok(()) }
+    }
+
+    fn redo_events(&mut self, events: Vec<(EventBody, Signature)>) -> StoreResult<()> {
+        self.increment_counter("redone_commits");
+        for (index, (body, signature)) in events.into_iter().enumerate().rev() {
+            let event = Arc::new(Event::from_trusted_parts(self.ledger.group(), body, signature));
+            if index == 0 {
+                self.local.last_event = Some(event.to_ref());
+                self.save_local_state();
+            }
+            self.store.append_event(&event);
+            self.insert_stored_event(event)?;
+        }
+        Ok(())
+    }
+
+    /// Records `event`, which this node has just signed.
+    pub(super) fn record_own_event(&mut self, event: &Arc<Event>) {
+        self.local.last_event = Some(event.to_ref());
+        let is_oversized = codec::get_encoded_size(event.body()) > MAX_COUNTER_BYTES - REDO_BYTES;
+        self.signer.record_event(event.id().sequence == 1 || is_oversized);
+        self.commits.unsynced_event = Some(event.clone());
+    }
+
+    /// Adds the signer's changes to the commit that is starting.
+    pub(super) fn save_signer(&mut self) {
+        let own_event = self.commits.unsynced_event.take();
+        let Some(mark) = self.signer.start_commit(self.rng.random()) else { return };
+        self.store.put_row(&SIGNER, &(), &self.signer);
+        let mut value = CounterValue { mark, events: Vec::new() };
+        if let Some(own_event) = own_event.filter(|_| mark.redo_from.is_some()) {
+            let others = self.consensus.iter_live_events().filter(|event| event.hash() != own_event.hash());
+            let mut byte_count = codec::get_encoded_size(&value);
+            for event in [&own_event].into_iter().chain(Vec::from_iter(others).into_iter().rev()) {
+                let parts = (event.body().clone(), event.signed_header().signature);
+                byte_count += codec::get_encoded_size(&parts);
+                if byte_count > REDO_BYTES && !value.events.is_empty() {
+                    break;
+                }
+                value.events.push(parts);
+            }
+        }
+        let order = if mark.redo_from.is_some() { CounterOrder::Concurrent } else { CounterOrder::AfterStore };
+        self.store.set_counter(codec::encode(&value), order);
+    }
+
+    /// Records that this run has created `operation` with a random salt. Whatever is ordered after it is newer than this
+    /// moment, and than any other run of this key.
+    pub(super) fn register_salted_entry(&mut self, operation: &Operation) {
+        self.signer.record_salted_entry(hash_entry(operation));
+        self.recovery.salted_entry = Some(operation.clone());
+    }
+
+    /// Records that this account's `operation` is ordered at `position`.
+    pub(super) fn record_ordered_operation(&mut self, position: Position, operation: &Operation) -> StoreResult<()> {
+        if matches!(operation, Operation::Transfer(_)) {
+            return Ok(());
+        }
+        self.recovery.has_ordered_entry |= self.recovery.salted_entry.as_ref() == Some(operation);
+        let is_missed = self.local.missed_ranges.iter().any(|range| range.contains(&position));
+        let entry = hash_entry(operation);
+        if self.signer.has_salted_entry(&entry) {
+            let is_grant = !self.signer.is_verified();
+            let next_voter =
+                if is_missed && is_grant { self.find_next_voter_id(position)? } else { self.ledger.next_voter_id() };
+            self.signer.record_ordered_entry(&entry, next_voter);
+            if is_grant {
+                self.apply_roster();
+            }
+        } else if matches!(operation, Operation::Resume { .. }) && !is_missed {
+            // `detect_unknown_entries` has accounted for the missed ones.
+            self.signer.record_foreign_request(self.ledger.next_voter_id());
+        }
+        Ok(())
+    }
+
+    /// Returns the successor of the last voter id that this account got before `position`.
+    fn find_next_voter_id(&self, mut position: Position) -> StoreResult<VoterId> {
+        loop {
+            let records = self.store.read_history(position, Direction::Descending, HISTORY_PAGE_LENGTH)?;
+            for (_, record) in &records {
+                if let RecordBody::VoterAdded { voter, .. } = record.body {
+                    return Ok(VoterId(voter.0.saturating_add(1)));
+                }
+            }
+            // The founder's id 0 has no record.
+            let Some(&(earliest, _)) = records.last() else { return Ok(VoterId(1)) };
+            position = earliest;
+        }
+    }
+
+    /// Gives up this node's voter id if the authentic event `id` shows that the counter was rolled back with the store.
+    pub(super) fn check_for_unknown_own_event(&mut self, id: EventId) {
+        if self.creator.voter == Some(id.voter) && id > self.get_last_event_id(id.voter) {
+            tracing::warn!(?id, "the store lacks an event that this key signed; it needs a new voter id");
+            self.increment_counter("abandoned_voter_ids");
+            self.signer.abandon_voter_ids();
+            self.report.request_sync(self.now);
+            self.apply_roster();
+            self.start_recovery();
+        }
+    }
+}
