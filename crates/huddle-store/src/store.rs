@@ -1,6 +1,7 @@
 //! Opening a store, committing, and the caller's tables.
 
-use std::fs::{File, TryLockError};
+use std::fs::File;
+use std::io;
 use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::Arc;
@@ -8,6 +9,8 @@ use std::sync::Arc;
 use huddle_types::{Genesis, PublicKey};
 use redb::StorageBackend;
 use redb::backends::FileBackend;
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -55,10 +58,9 @@ fn open_locked_file(path: &Path) -> Result<Arc<dyn StorageBackend>> {
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
     let file = options.read(true).write(true).create(true).truncate(false).open(path)?;
-    file.try_lock().map_err(|error| match error {
-        TryLockError::WouldBlock => StoreError::Locked,
-        TryLockError::Error(error) => error.into(),
-    })?;
+    // `File::try_lock` always fails on Android.
+    flock(&file, FlockOperation::NonBlockingLockExclusive)
+        .map_err(|errno| if errno == Errno::WOULDBLOCK { StoreError::Locked } else { io::Error::from(errno).into() })?;
     // Syncing a new file does not make its directory entry durable.
     #[cfg(unix)]
     File::open(path.with_file_name("."))?.sync_all()?;
