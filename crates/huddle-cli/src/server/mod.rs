@@ -22,7 +22,7 @@ use huddle_api::ErrorBody;
 use huddle_node::Node;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use self::error::{ApiError, ApiResult};
@@ -68,6 +68,14 @@ pub fn build_openapi_document() -> openapi::OpenApi {
         .build();
     for item in document.paths.paths.values_mut() {
         for operation in [&mut item.get, &mut item.put, &mut item.post, &mut item.delete].into_iter().flatten() {
+            for response in operation.responses.responses.values_mut() {
+                // The specification requires a description.
+                if let RefOr::T(response) = response
+                    && response.description.is_empty()
+                {
+                    response.description = "The request succeeded.".into();
+                }
+            }
             operation.responses.responses.insert("default".into(), error_response.clone().into());
         }
     }
