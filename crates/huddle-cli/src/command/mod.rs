@@ -122,6 +122,10 @@ enum Command {
     /// Print the OpenAPI document of the HTTP API
     #[command(after_help = "Example:\n  huddle openapi > openapi.json")]
     Openapi,
+    #[command(name = crate::qr_decoder::SUBCOMMAND, hide = true)]
+    DecodeQrCode {
+        width: u32,
+    },
     /// Print a shell completion script
     #[command(after_help = "Example:\n  source <(huddle completions bash)")]
     Completions {
@@ -183,6 +187,7 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::Proofs(command) => command.run(context).await,
         Command::Verify(command) => command.run(context),
         Command::Openapi => output::print_line(crate::server::build_openapi_document().to_pretty_json()?),
+        Command::DecodeQrCode { width } => crate::qr_decoder::run_decoder(width),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut CommandLine::command(), "huddle", &mut script);
@@ -198,7 +203,7 @@ mod tests {
     fn assert_examples(command: &clap::Command) {
         let examples = command.get_after_help().map(ToString::to_string).unwrap_or_default();
         assert!(command.has_subcommands() || examples.contains("huddle "), "{} has no example", command.get_name());
-        command.get_subcommands().for_each(assert_examples);
+        command.get_subcommands().filter(|command| !command.is_hide_set()).for_each(assert_examples);
     }
 
     #[test]

@@ -13,6 +13,7 @@ use utoipa_axum::routes;
 
 use super::error::{ApiError, ApiResult};
 use super::extract::{Json, Query};
+use crate::qr_decoder::decode_qr_code;
 
 /// Limit on the width and the height of an image to scan, in pixels.
 const MAX_IMAGE_SIDE: usize = 1280;
@@ -79,7 +80,7 @@ async fn render_qr_code(Json(request): Json<QrCodeText>) -> ApiResult<Json<QrCod
 
 /// Read the QR code in a grayscale image
 ///
-/// The body has one byte per pixel, row by row, and at most 1280 × 1280 pixels.
+/// The body has one byte per pixel, row by row, and at most 1280 × 1280 pixels. Decoding stops after 2 s.
 #[utoipa::path(post, path = "/v1/qr-code/scan", tag = "conversions", params(ImageQuery),
     request_body(content = Vec<u8>, content_type = "application/octet-stream"),
     responses((status = OK, body = QrCodeText)))]
@@ -89,15 +90,16 @@ async fn scan_qr_code(Query(ImageQuery { width }): Query<ImageQuery>, body: Body
     if pixels.is_empty() || !pixels.len().is_multiple_of(width) {
         return Err(ApiError::from_invalid_argument(format!("expected whole rows of {width} bytes")));
     }
-    // Detection is slow enough to delay other requests.
-    match tokio::task::spawn_blocking(move || decode_qr_code(&pixels, width)).await {
+    match decode_qr_code(&pixels, width).await {
         Ok(Some(text)) => Ok(Json(QrCodeText { text })),
-        _ => Err(ApiError::new(StatusCode::BAD_REQUEST, "unreadable_qr_code", "the image shows no readable QR code")),
+        Ok(None) => {
+            let message =
+                "the image shows no readable QR code; take a sharp photo of one whole code, or paste its text";
+            Err(ApiError::new(StatusCode::BAD_REQUEST, "unreadable_qr_code", message))
+        }
+        Err(error) => {
+            let message = format!("cannot run the QR decoder: {error}; restart the node, or paste the code's text");
+            Err(ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "decoder_failed", message))
+        }
     }
-}
-
-fn decode_qr_code(pixels: &[u8], width: usize) -> Option<String> {
-    let mut image =
-        rqrr::PreparedImage::prepare_from_greyscale(width, pixels.len() / width, |x, y| pixels[y * width + x]);
-    image.detect_grids().iter().find_map(|grid| Some(grid.decode().ok()?.1))
 }
