@@ -1,9 +1,11 @@
 //! The files through which a node tells its owner's programs where its API is.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
 use crate::{Error, Result};
@@ -29,13 +31,13 @@ impl Endpoint {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Error::NotRunning(data_directory.into()))?,
             result => result?,
         };
-        match token_file.try_lock_shared() {
+        match flock(&token_file, FlockOperation::NonBlockingLockShared) {
             Ok(()) => Err(Error::NotRunning(data_directory.into())),
-            Err(TryLockError::Error(error)) => Err(error.into()),
-            Err(TryLockError::WouldBlock) => Ok(Self {
+            Err(Errno::WOULDBLOCK) => Ok(Self {
                 token: io::read_to_string(token_file)?,
                 url: fs::read_to_string(data_directory.join(URL_FILE_NAME))?,
             }),
+            Err(errno) => Err(io::Error::from(errno).into()),
         }
     }
 
@@ -44,7 +46,7 @@ impl Endpoint {
         // The URL is written first and read last, so that no reader sends this token to an earlier run's port.
         create_private_file(data_directory, &self.url)?.persist(data_directory.join(URL_FILE_NAME))?;
         let token_file = create_private_file(data_directory, &self.token)?;
-        token_file.as_file().lock()?;
+        flock(&token_file, FlockOperation::LockExclusive)?;
         let locked_file = token_file.persist(data_directory.join(TOKEN_FILE_NAME))?;
         Ok(PublishedEndpoint { data_directory: data_directory.into(), _locked_file: locked_file })
     }
