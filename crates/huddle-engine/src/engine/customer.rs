@@ -21,7 +21,7 @@ impl Engine {
         drop(pending);
         if !self.recovery.is_fresh && !is_pending && !self.is_account_closed() {
             let barrier = Operation::Barrier { salt: self.rng.random() };
-            self.recovery.own_resume = Some(barrier.clone());
+            self.register_salted_entry(&barrier);
             self.queue_operation(barrier);
         }
     }
