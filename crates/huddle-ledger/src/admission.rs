@@ -10,7 +10,7 @@ use crate::execution::ensure;
 
 pub(crate) const MAX_ACTIVE_ACCOUNTS: usize = 1024;
 const MAX_ACCOUNTS: u32 = 65_536;
-const MAX_HOSTS: usize = MAX_VOTERS;
+pub(crate) const MAX_HOSTS: usize = MAX_VOTERS;
 
 impl Ledger {
     /// Returns the result of a `Join` by `key`. A refused newcomer has no account and therefore gets no log record, so

@@ -12,6 +12,7 @@ mod chain;
 mod clearing;
 mod draw_index;
 mod execution;
+mod hosts;
 mod identity;
 mod ledger;
 mod membership;

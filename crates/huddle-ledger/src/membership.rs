@@ -58,6 +58,9 @@ impl Ledger {
     pub(crate) fn close_account(&mut self, account: AccountId) {
         self.set_closed_status(account, AccountStatus::Left);
         self.append_record(RecordBody::Left { account, balance: self.state.accounts[&account].balance });
+        if self.is_host(account) {
+            self.replace_last_host();
+        }
     }
 
     pub(crate) fn can_expel(&self, proof: &ForkProof) -> bool {
@@ -70,8 +73,11 @@ impl Ledger {
         let Some(account) = self.find_account_id(&proof.key) else { return };
         let proof = Box::new(proof.clone());
         self.set_closed_status(account, AccountStatus::Expelled(proof.clone()));
-        self.state.hosts.remove(&account);
+        let was_host = self.state.hosts.remove(&account).is_some();
         self.append_record(RecordBody::Expelled { account, proof });
+        if was_host {
+            self.replace_last_host();
+        }
     }
 
     fn set_closed_status(&mut self, account: AccountId, status: AccountStatus) {
@@ -88,6 +94,11 @@ impl Ledger {
         if self.is_host(account) || self.has_dissolve_quorum() {
             self.dissolve_group();
         }
+    }
+
+    /// Returns whether the vote of `account` to dissolve the group counts.
+    pub fn has_dissolve_vote(&self, account: AccountId) -> bool {
+        self.state.dissolve_votes.contains(&account)
     }
 
     pub(crate) fn has_dissolve_quorum(&self) -> bool {

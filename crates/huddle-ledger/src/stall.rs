@@ -7,11 +7,6 @@ use crate::execution::ensure;
 use crate::money::check_credit;
 
 impl Ledger {
-    /// Returns whether the vote of `account` to dissolve the group counts.
-    pub fn has_dissolve_vote(&self, account: AccountId) -> bool {
-        self.state.dissolve_votes.contains(&account)
-    }
-
     /// Returns whether the balance of `account` belongs to a vendor, and not to the account's key.
     pub(crate) fn is_vendor_account(&self, account: AccountId) -> bool {
         self.genesis.extension.vendor.is_some() && self.genesis.get_takings_account() == Some(account)

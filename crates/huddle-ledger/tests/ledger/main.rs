@@ -2,6 +2,7 @@
 
 mod archive;
 mod certificates;
+mod hosts;
 mod membership;
 mod merkle;
 mod money;
