@@ -9,7 +9,8 @@ use reqwest::{Method, RequestBuilder};
 
 use crate::client::{fetch_json, send_request};
 use crate::{
-    Client, EntryQuery, ErrorDetail, HeadQuery, InviteView, Result, Scope, StreamQuery, Update, UpdateStream, WaitQuery,
+    Client, DeletionQuery, EntryQuery, ErrorDetail, HeadQuery, InviteView, Result, Scope, StreamQuery, Update,
+    UpdateStream, WaitQuery,
 };
 
 /// A [`Client`] bound to one group.
@@ -47,6 +48,11 @@ impl GroupClient {
             };
             return Err(ErrorDetail { code: code.into(), message, retryable: false }.into());
         }
+    }
+
+    /// Deletes the files of a group that the node is no longer in.
+    pub async fn delete_group(&self, query: DeletionQuery) -> Result<()> {
+        send_request(self.build_request(Method::DELETE, "").query(&query)).await.map(drop)
     }
 
     /// Returns the account's final and spendable balance.

@@ -165,3 +165,12 @@ pub enum Update {
     /// The last line of a stream that failed.
     Error(ErrorDetail),
 }
+
+/// Confirms the deletion of a group.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeletionQuery {
+    /// Whether the device's history, receipts and statement may be lost. Only a cancelled join is deleted without it.
+    pub discard_records: bool,
+}

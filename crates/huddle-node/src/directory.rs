@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use huddle_types::{GroupId, PublicKey, SecretKey};
@@ -79,11 +79,25 @@ impl DataDirectory {
         Ok(group_ids)
     }
 
-    /// Returns the total length of all groups' files.
+    /// Durably removes every file of a group. The store goes last, so that an interrupted call can be repeated.
+    pub fn remove_group_files(&self, group_id: GroupId) -> Result<()> {
+        for file in [GroupFile::NewStore, GroupFile::FailedStore, GroupFile::Peers, GroupFile::Store] {
+            let path = self.get_path(group_id, file);
+            if path.try_exists().with_path(&path)? {
+                fs::remove_file(&path).with_path(&path)?;
+            }
+        }
+        File::open(&self.groups_path).and_then(|directory| directory.sync_all()).with_path(&self.groups_path)
+    }
+
+    /// Returns the disk space of all groups' files. A small store is sparse, and takes a tenth of its length.
     pub fn measure_used_bytes(&self) -> Result<u64> {
         let entries = fs::read_dir(&self.groups_path).with_path(&self.groups_path)?;
         // A file that is renamed during the scan is skipped.
-        Ok(entries.filter_map(|entry| entry.ok()?.metadata().ok()).map(|metadata| metadata.len()).sum())
+        Ok(entries
+            .filter_map(|entry| entry.ok()?.metadata().ok())
+            .map(|metadata| metadata.len().min(metadata.blocks() * 512))
+            .sum())
     }
 }
 

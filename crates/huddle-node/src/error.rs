@@ -31,7 +31,16 @@ pub enum Error {
     UnknownGroup(GroupId),
     #[error("group {group_id} is not running: {reason}")]
     GroupUnavailable { group_id: GroupId, reason: String },
-    #[error("the groups on this device use {used_bytes} bytes, and quota_bytes is {quota_bytes}")]
+    #[error("this device is still a member of the group; leave or dissolve it before deleting it")]
+    GroupActive,
+    #[error(
+        "deleting the group discards this device's history, receipts and statement; save what you need, then confirm"
+    )]
+    GroupHasRecords,
+    #[error(
+        "the groups on this device use {:.1} MB of their {:.1} MB quota; delete a finished group",
+        *used_bytes as f64 / 1e6, *quota_bytes as f64 / 1e6
+    )]
     QuotaExceeded { used_bytes: u64, quota_bytes: u64 },
 }
 
@@ -48,6 +57,8 @@ impl Error {
             Self::Thread(_) => "thread_failed",
             Self::UnknownGroup(_) => "unknown_group",
             Self::GroupUnavailable { .. } => "group_unavailable",
+            Self::GroupActive => "group_active",
+            Self::GroupHasRecords => "group_has_records",
             Self::QuotaExceeded { .. } => "quota_exceeded",
         }
     }
@@ -57,7 +68,9 @@ impl Error {
         match self {
             Self::Engine(error) => error.get_class(),
             Self::UnknownGroup(_) => ErrorClass::NotFound,
-            Self::DirectoryInUse(_) | Self::QuotaExceeded { .. } => ErrorClass::Conflict,
+            Self::DirectoryInUse(_) | Self::GroupActive | Self::GroupHasRecords | Self::QuotaExceeded { .. } => {
+                ErrorClass::Conflict
+            }
             _ => ErrorClass::Internal,
         }
     }

@@ -2,19 +2,18 @@
 
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, OnceLock, mpsc};
-use std::thread;
+use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_engine::{
     Engine, Notification, Phase, PriceCodeView, Request, Status, SubmissionId, SubmissionState, SubmissionView,
 };
-use huddle_store::Commit;
 use huddle_types::extension::vendor::PaymentCode;
 use huddle_types::{GroupId, Instant, Invite};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
+use crate::commit_worker::CommitWorker;
 use crate::directory::GroupFile;
 use crate::error::{Error, Result};
 use crate::runtime::Runtime;
@@ -41,8 +40,7 @@ struct Shared {
     changes: watch::Sender<()>,
     /// Like `changes`, but leaves out other members' entries, which arrive many times per second.
     own_changes: watch::Sender<()>,
-    /// Leads to the thread that waits for the disk, which starts with the first commit and ends with the group.
-    commit_sender: OnceLock<mpsc::Sender<(Group, Commit)>>,
+    commit_worker: CommitWorker,
 }
 
 impl Group {
@@ -52,10 +50,10 @@ impl Group {
             engine.set_ticket_store(runtime.tickets.clone());
             engine.delegate_commits();
         }
-        let (changes, own_changes, commit_sender) = Default::default();
+        let (changes, own_changes, commit_worker) = Default::default();
         let known_suspend = Mutex::new(runtime.clock.measure_suspend(runtime.clock.read_monotonic()));
         let engine = Mutex::new(engine);
-        let group = Self(Arc::new(Shared { id, runtime, engine, known_suspend, changes, own_changes, commit_sender }));
+        let group = Self(Arc::new(Shared { id, runtime, engine, known_suspend, changes, own_changes, commit_worker }));
         if let Err(error) = group.add_addresses(&[]) {
             tracing::error!(%error, "failed to start a group");
         }
@@ -244,10 +242,15 @@ impl Group {
         if let Some(deadline) = engine.poll_timeout() {
             runtime.timer.schedule_deadline(deadline);
         }
-        if let Some(commit) = engine.poll_commit()
-            && self.0.commit_sender.get_or_init(spawn_commit_thread).send((self.clone(), commit)).is_err()
-        {
-            // Without its thread, the commit blocks this one.
+        let Some(commit) = engine.poll_commit() else { return };
+        let group = self.clone();
+        let result = self.0.commit_worker.submit_job(move || {
+            // The engine reads the result from its store, also after a panic. A stopped group needs none.
+            let _ = catch_unwind(AssertUnwindSafe(|| commit.run()));
+            let _ = group.drive_engine(Engine::handle_commit);
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "failed to start the commit thread, so the commit blocks this one");
             engine.handle_commit(runtime.clock.read_monotonic());
             self.drain_outputs(engine);
         }
@@ -279,21 +282,6 @@ impl Group {
     fn create_unavailable_error(&self, reason: &str) -> Error {
         Error::GroupUnavailable { group_id: self.0.id, reason: reason.to_owned() }
     }
-}
-
-fn spawn_commit_thread() -> mpsc::Sender<(Group, Commit)> {
-    let (sender, receiver) = mpsc::channel::<(Group, Commit)>();
-    let run_commits = move || {
-        for (group, commit) in receiver {
-            // The engine reads the result from its store, also after a panic. A stopped group needs none.
-            let _ = catch_unwind(AssertUnwindSafe(|| commit.run()));
-            let _ = group.drive_engine(Engine::handle_commit);
-        }
-    };
-    if let Err(error) = thread::Builder::new().name("huddle-commit".into()).spawn(run_commits) {
-        tracing::warn!(%error, "failed to start the commit thread");
-    }
-    sender
 }
 
 impl std::fmt::Debug for Group {

@@ -11,6 +11,7 @@
 //! ```
 
 mod clock;
+mod commit_worker;
 mod directory;
 mod error;
 mod group;

@@ -1,5 +1,6 @@
 //! One device: its groups and the threads that drive them.
 
+mod deletion;
 mod stall;
 mod tickets;
 
@@ -12,7 +13,7 @@ use std::time::Duration;
 use huddle_engine::{Config, Engine, GroupSettings, Metrics, NewGroup, Phase};
 use huddle_store::{Store, StoreError};
 use huddle_types::{GroupId, Instant, Invite, PublicKey};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::clock::Clock;
 use crate::directory::{
@@ -79,7 +80,7 @@ struct Device {
 
 struct Workers {
     device: Arc<Device>,
-    /// Empty once the node is closed. The lock also serializes additions of groups with each other and with closing.
+    /// Empty once the node is closed.
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -199,16 +200,20 @@ impl Node {
         self.list_groups().into_iter().filter(|group| group.update(command).is_ok()).collect()
     }
 
+    /// Serializes a change to the set of groups, which concerns `group_id`, with other changes and with closing.
+    fn lock_open_node(&self, group_id: GroupId) -> Result<MutexGuard<'_, Vec<JoinHandle<()>>>> {
+        Some(self.workers.threads.lock())
+            .filter(|threads| !threads.is_empty())
+            .ok_or_else(|| Error::GroupUnavailable { group_id, reason: CLOSED_REASON.to_owned() })
+    }
+
     fn add_group(
         &self,
         group_id: GroupId,
         config: Config,
         start_engine: impl FnOnce(Config, Store, Instant) -> huddle_engine::Result<Engine>,
     ) -> Result<Group> {
-        let threads = self.workers.threads.lock();
-        if threads.is_empty() {
-            return Err(Error::GroupUnavailable { group_id, reason: CLOSED_REASON.to_owned() });
-        }
+        let _threads = self.lock_open_node(group_id)?;
         let failed_group = match self.get_group(group_id) {
             Ok(group) if !has_failed(&group) => return Ok(group),
             result => result.ok(),

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 
 use anyhow::Result;
-use huddle_api::JoinRequest;
+use huddle_api::{DeletionQuery, JoinRequest};
 use huddle_engine::{GroupSettings, Phase, Request, Status};
 use huddle_types::{Currency, PublicKey};
 use qrcode::render::unicode::Dense1x2;
@@ -182,6 +182,38 @@ pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
 
 pub async fn leave_group(context: &Context, wait: WaitOptions) -> Result<()> {
     let group = context.connect_group().await?;
-    let text = format!("Left \"{}\".", group.client.leave().await?.settings.name);
+    let status = group.client.leave().await?;
+    let is_cancelled = (group.status.phase, status.phase) == (Phase::Joining, Phase::Left);
+    let text = format!("{} \"{}\".", if is_cancelled { "Cancelled the join of" } else { "Left" }, status.settings.name);
     wait.report_status(&group, |status| matches!(status.phase, Phase::Left | Phase::Dissolved), &text).await
+}
+
+/// Delete this device's files of a group that it has left, or that has ended
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  huddle statement --group Ride --output ride.json\n  \
+                        huddle delete --group Ride --discard-records")]
+pub struct DeleteCommand {
+    /// Confirm the loss of the history, the receipts, the statement and the results of pending submissions
+    #[arg(long)]
+    discard_records: bool,
+}
+
+impl DeleteCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        // A whole id also selects a group whose store does not open.
+        let group_id = match context.parse_group_id() {
+            Ok(Some(group_id)) => group_id,
+            _ => context.connect_group().await?.status.group_id,
+        };
+        let query = DeletionQuery { discard_records: self.discard_records };
+        match context.connect_node()?.select_group(group_id).delete_group(query).await {
+            Err(huddle_api::Error::Refused(detail)) if detail.code == "group_has_records" => {
+                Err(build_error("group_has_records", format!("{} with --discard-records", detail.message)))
+            }
+            Err(error) => Err(error.into()),
+            Ok(()) => context
+                .output
+                .print_value(&serde_json::json!({ "group_id": group_id }), format!("Deleted group {group_id}.")),
+        }
+    }
 }

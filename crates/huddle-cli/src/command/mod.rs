@@ -105,12 +105,13 @@ enum Command {
     /// Catch up and return to the roster
     #[command(after_help = "Example:\n  huddle wake --timeout 60")]
     Wake(submission::WaitOptions),
-    /// Close this node's account in the group
+    /// Close this node's account in the group, or cancel a join
     #[command(after_help = "Example:\n  huddle leave --group \"Camp kitty\"")]
     Leave(submission::WaitOptions),
     /// End the group for good, as a host; from another member, this is a vote that needs a quorum
     #[command(after_help = "Example:\n  huddle dissolve --group \"Camp kitty\"")]
     Dissolve(submission::SubmitOptions),
+    Delete(membership::DeleteCommand),
     Statement(statement::StatementCommand),
     Receipt(statement::ReceiptCommand),
     Export(statement::ExportCommand),
@@ -182,6 +183,7 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::PayRequest(options) => options.pay_request(context).await,
         Command::CancelRequest(options) => options.cancel_request(context).await,
         Command::Dissolve(submit) => statement::dissolve_group(context, submit).await,
+        Command::Delete(command) => command.run(context).await,
         Command::Issuer(command) => command.run(context),
         Command::Settle(command) => command.run(context),
         Command::Proofs(command) => command.run(context).await,

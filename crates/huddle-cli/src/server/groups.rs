@@ -1,8 +1,9 @@
 //! Routes for one group's state and membership.
 
+use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use huddle_api::InviteView;
+use huddle_api::{DeletionQuery, InviteView};
 use huddle_engine::{Balance, Engine, EventView, ForkProofView, MemberView, Status};
 use huddle_ledger::Proof;
 use huddle_node::Node;
@@ -13,7 +14,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::{ApiError, ApiResult};
-use super::extract::{GroupPath, Json, Path, SelectedGroup};
+use super::extract::{GroupPath, Json, Path, Query, SelectedGroup};
 
 const RECENT_EVENT_COUNT: usize = 400;
 
@@ -27,7 +28,7 @@ struct AccusedPath {
 
 pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new()
-        .routes(routes!(get_status))
+        .routes(routes!(get_status, delete_group))
         .routes(routes!(get_balance))
         .routes(routes!(list_members))
         .routes(routes!(list_fork_proofs))
@@ -112,10 +113,23 @@ async fn end_sleep(group: SelectedGroup) -> ApiResult<Json<Status>> {
 
 /// Close the account after its pending submissions
 ///
-/// Returns at once. The phase becomes `left` when the group has ordered the departure.
+/// Returns at once. The phase becomes `left` when the group has ordered the departure, or at once if this cancels a join
+/// that the group has not answered.
 #[utoipa::path(post, path = "/v1/groups/{group_id}/leave", tag = "group", params(GroupPath),
     responses((status = OK, body = Status)))]
 async fn leave_group(group: SelectedGroup) -> ApiResult<Json<Status>> {
     group.0.update(Engine::leave)?;
     get_status(group).await
+}
+
+/// Delete the files of a group that the node has left or is leaving, or that has ended, halted or failed to open
+#[utoipa::path(delete, path = "/v1/groups/{group_id}", tag = "group", params(GroupPath, DeletionQuery),
+    responses((status = NO_CONTENT)))]
+async fn delete_group(
+    State(node): State<Node>,
+    SelectedGroup(group): SelectedGroup,
+    Query(query): Query<DeletionQuery>,
+) -> ApiResult<StatusCode> {
+    node.delete_group(group.get_id(), query.discard_records)?;
+    Ok(StatusCode::NO_CONTENT)
 }

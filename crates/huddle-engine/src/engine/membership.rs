@@ -108,7 +108,8 @@ impl Engine {
         self.check_not_halted()
     }
 
-    /// Closes the account after its pending submissions. The phase ends at [`Phase::Left`].
+    /// Closes the account after its pending submissions. The phase ends at [`Phase::Left`], at once if this
+    /// cancels a join that the group has not answered.
     pub fn leave(&mut self, now: Instant) -> Result<()> {
         self.wake(now)?;
         if !self.local.is_leaving {
@@ -305,6 +306,10 @@ impl Engine {
     fn find_terminal_phase(&self) -> Option<Phase> {
         if self.ledger.is_closed() {
             return Some(Phase::Dissolved);
+        }
+        // Nothing is signed, so the group knows nothing of this join.
+        if self.local.is_leaving && !self.has_ledger() && self.outbox.list_indices().is_empty() {
+            return Some(Phase::Left);
         }
         let account = self.get_own_account()?;
         // A checkpoint that started before the `Leave` still adds the account, and the next quorum may need it.

@@ -76,6 +76,10 @@ impl Report {
     }
 
     pub fn mark_changed(&mut self, now: Instant, accounts: Vec<AccountId>) {
+        // The newcomer reports its join now, and a client may then select it, or a namesake, by name.
+        if accounts.iter().any(|account| !self.members.contains_key(account)) {
+            self.request_shared_sync(now);
+        }
         self.changed_accounts.extend(accounts);
         self.schedule_sync(now);
     }

@@ -1,7 +1,7 @@
 //! The data directory's lock, key and quota.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 use huddle_node::engine::{GroupSettings, Phase};
 use huddle_node::{Feed, KEY_FILE_NAME, Node, NodeConfig};
@@ -58,6 +58,15 @@ fn full_quota_refuses_a_new_group_and_keeps_the_old_one() {
     assert_eq!(device.get_group().get_status().unwrap().fault, None);
 }
 
+#[test]
+fn quota_counts_the_disk_space_of_a_small_store_and_not_its_length() {
+    let mut device = Device::open(open_transport(LOOPBACK_UNICAST));
+    device.node.create_group(GroupSettings::default()).unwrap();
+    let length = fs::metadata(device.get_store_path()).unwrap().len();
+    restart_with_quota(&mut device, length - 1);
+    device.node.create_group(GroupSettings::default()).unwrap();
+}
+
 #[tokio::test]
 async fn quota_discards_only_other_members_entries_of_a_group_that_was_left() {
     let mut devices = [(); 3].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
@@ -75,12 +84,14 @@ async fn quota_discards_only_other_members_entries_of_a_group_that_was_left() {
     let leaver = &mut devices[2];
     leaver.node.close();
     let (group_id, store_path) = (leaver.get_group().get_id(), leaver.get_store_path());
-    let size_before = fs::metadata(&store_path).unwrap().len();
+    let measure_size =
+        || fs::metadata(&store_path).map(|metadata| metadata.len().min(metadata.blocks() * 512)).unwrap();
+    let size_before = measure_size();
     restart_with_quota(leaver, size_before - 1);
     let group = leaver.node.get_group(group_id).unwrap();
     wait_for_phase(&group, Phase::Left).await;
     leaver.node.create_group(GroupSettings::default()).unwrap();
-    assert!(fs::metadata(&store_path).unwrap().len() < size_before);
+    assert!(measure_size() < size_before);
     let mut history = group.subscribe(Feed::History, 0);
     assert_eq!(read_next_transfer(&mut history).await.position, own_position);
 }

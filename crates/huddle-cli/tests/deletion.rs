@@ -1,0 +1,64 @@
+//! Cancelling a join, and deleting a group.
+
+mod common;
+
+use common::{Network, Phone};
+use huddle_engine::Phase;
+
+fn count_group_files(phone: &Phone) -> usize {
+    phone.data_directory.join("groups").read_dir().unwrap().count()
+}
+
+#[tokio::test]
+async fn leave_cancels_a_join_that_the_group_has_not_answered() {
+    let network = Network::start().await;
+    let [mut ann] = network.form_group(["Ann"]).await;
+    let invite = ann.run_text(&["invite"]).await;
+    ann.process.kill().await.unwrap();
+    let mut ben = network.start_phone("Ben").await;
+    ben.run_text(&["join", &invite, "--no-wait"]).await;
+    assert_eq!(ben.run_text(&["leave"]).await.trim(), "Cancelled the join of \"Camp\".");
+    ben.run_text(&["delete"]).await;
+    assert_eq!(count_group_files(&ben), 0);
+
+    ben.run_text(&["join", &invite, "--no-wait"]).await;
+    ben.run_text(&["leave"]).await;
+    ben.process.kill().await.unwrap();
+    let (ann, ben) = (network.start_phone("Ann").await, network.start_phone("Ben").await);
+    assert_eq!(ben.run_json(&["status"]).await["phase"], "left");
+    ann.run_json(&["deposit", "1"]).await;
+    assert_eq!(ann.run_json(&["members"]).await.as_array().unwrap().len(), 1);
+
+    ben.run_text(&["join", &invite, "--name", "Ben"]).await;
+    ben.wait_for_status(|status| status.phase == Phase::Voting).await;
+    ann.run_json(&["pay", "Ben", "1"]).await;
+}
+
+#[tokio::test]
+async fn only_a_finished_group_is_deleted_and_only_with_consent() {
+    let network = Network::start().await;
+    let [mut ann] = network.form_group(["Ann"]).await;
+    ann.expect_error(&["delete", "--discard-records"], "group_active").await;
+    ann.run_json(&["dissolve"]).await;
+    ann.wait_for_status(|status| status.phase == Phase::Dissolved).await;
+    assert!(ann.expect_error(&["delete"], "group_has_records").await.contains("--discard-records"));
+    assert_eq!(ann.run_json(&["balance"]).await["final"], 10_000);
+
+    ann.run_json(&["delete", "--discard-records"]).await;
+    ann.expect_error(&["balance"], "unknown_group").await;
+    assert_eq!(count_group_files(&ann), 0);
+    ann.process.kill().await.unwrap();
+    network.start_phone("Ann").await.expect_error(&["balance"], "unknown_group").await;
+}
+
+#[tokio::test]
+async fn group_whose_store_is_damaged_is_deleted_by_its_id() {
+    let network = Network::start().await;
+    let [mut ann] = network.form_group(["Ann"]).await;
+    let group_id = ann.run_json(&["status"]).await["group_id"].as_str().unwrap().to_owned();
+    ann.process.kill().await.unwrap();
+    std::fs::write(ann.data_directory.join(format!("groups/{group_id}.redb")), "damaged").unwrap();
+    let ann = network.start_phone("Ann").await;
+    ann.run_json(&["delete", "--discard-records", "--group", &group_id]).await;
+    assert_eq!(count_group_files(&ann), 0);
+}

@@ -1,0 +1,34 @@
+//! Removes a group from the device.
+
+use huddle_engine::Phase;
+use huddle_types::GroupId;
+
+use super::Node;
+use crate::error::{Error, Result};
+
+impl Node {
+    /// Deletes the files of a group that this node has left or asked to leave, or that has ended, halted or failed to
+    /// open. The other members are not told.
+    ///
+    /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
+    /// but a cancelled join needs `should_discard_records`.
+    pub fn delete_group(&self, group_id: GroupId, should_discard_records: bool) -> Result<()> {
+        let _threads = self.lock_open_node(group_id)?;
+        let group = self.get_group(group_id)?;
+        let status = group.get_status().ok();
+        let is_deletable =
+            |phase| matches!(phase, Phase::Leaving | Phase::Left | Phase::Expelled | Phase::Dissolved | Phase::Halted);
+        if status.as_ref().is_some_and(|status| !is_deletable(status.phase)) {
+            return Err(Error::GroupActive);
+        }
+        if !should_discard_records && status.is_none_or(|status| status.log_head.length > 0 || status.pending_count > 0)
+        {
+            return Err(Error::GroupHasRecords);
+        }
+        group.stop("it was deleted");
+        // The rollback counter stays, so that a backup of the store is still recognized as old.
+        self.device.runtime.directory.remove_group_files(group_id)?;
+        self.device.groups.write().remove(&group_id);
+        Ok(())
+    }
+}
