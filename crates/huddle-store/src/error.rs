@@ -4,7 +4,7 @@ use std::io;
 
 use huddle_types::codec::DecodeError;
 
-use crate::FORMAT_VERSION;
+use crate::layout::{FORMAT_VERSION, MIN_FORMAT_VERSION};
 
 /// The result of a store operation.
 pub type Result<T> = std::result::Result<T, StoreError>;
@@ -19,7 +19,9 @@ pub enum StoreError {
     #[error("the store is corrupt: {0}")]
     Corrupt(String),
     /// Another build wrote the store. It is left unchanged.
-    #[error("the store has format version {0}, but this build reads only version {FORMAT_VERSION}")]
+    #[error(
+        "the store has format version {0}, but this build reads only versions {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"
+    )]
     UnknownVersion(u32),
     /// Another [`Store`](crate::Store) has the file open.
     #[error("the store is already open")]

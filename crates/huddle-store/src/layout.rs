@@ -12,7 +12,9 @@ use redb::{BackendError, StorageBackend};
 use crate::StoreError;
 
 /// The version of the file layout, the tables and the encoding of their values.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
+/// The oldest version that opens. Its rows are valid in [`FORMAT_VERSION`] too.
+pub const MIN_FORMAT_VERSION: u32 = 2;
 
 const MAGIC: &[u8; 12] = b"huddle-store";
 const VERSION_OFFSET: u64 = 12;
@@ -91,7 +93,7 @@ impl MappedDisk {
             return Err(StoreError::Corrupt("the file does not start with a store header".into()));
         }
         let version = u32::from_le_bytes(read_field(&*file, VERSION_OFFSET)?);
-        if version != FORMAT_VERSION {
+        if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
             return Err(StoreError::UnknownVersion(version));
         }
         let mut map = Map { length: 0, file_length: file.len()?, extents: Vec::new() };
@@ -106,6 +108,11 @@ impl MappedDisk {
             if !(1..=MAX_LENGTH).contains(&map.length) || map.extents.first() != Some(&0) {
                 return Err(StoreError::Corrupt("the extent map is invalid".into()));
             }
+        }
+        if version < FORMAT_VERSION {
+            // The older build must refuse the file before it holds a row that only this one can read.
+            file.write(VERSION_OFFSET, &FORMAT_VERSION.to_le_bytes())?;
+            file.sync_data()?;
         }
         Ok(Self { file, map: Mutex::new(map) })
     }

@@ -13,8 +13,8 @@ use huddle_store::{FORMAT_VERSION, MemoryDisk, Store};
 
 use crate::network::Network;
 
-/// Version 1 was never released.
-const FIRST_VERSION: u32 = 2;
+/// The released versions.
+const VERSIONS: [u32; 1] = [2];
 /// The amounts of the transfers below the last certified checkpoint, which fill more than one chunk of the log.
 const CERTIFIED_AMOUNTS: std::ops::Range<u64> = 1..81;
 /// The amount of a final transfer that only the journal holds.
@@ -51,7 +51,7 @@ fn write_fixture() {
 
 #[test]
 fn group_continues_from_the_stores_of_every_format_version() {
-    for version in FIRST_VERSION..=FORMAT_VERSION {
+    for version in VERSIONS {
         let certified_length = Store::open_memory(&read_fixture(version, 1)).unwrap().get_log_length();
         let mut network = Network::default();
         (0..2).for_each(|index| network.add_device(read_fixture(version, index), Engine::open));

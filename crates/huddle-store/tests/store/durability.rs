@@ -168,3 +168,15 @@ fn truncated_file_is_refused() {
         assert!(matches!(Store::open_file(&path), Err(StoreError::Corrupt(_))), "length {length}");
     }
 }
+
+#[test]
+fn version_2_file_opens_and_becomes_the_current_version() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("store");
+    drop(Store::open_file(&path).unwrap());
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[12] = 2;
+    std::fs::write(&path, bytes).unwrap();
+    drop(Store::open_file(&path).unwrap());
+    assert_eq!(std::fs::read(&path).unwrap()[12..16], FORMAT_VERSION.to_le_bytes());
+}
