@@ -47,3 +47,24 @@ and the product takes the latest. Either is safe; the protocol page now states t
 
 After the last fix, seeds 0 to 35,999 passed. Before it, the model check of the implementation passed at four steps, with
 383,328 schedules. Nine seeded bugs in the commitment, fork, coin, fallback and creation rules were each caught by the tests.
+
+## Room for every voter
+
+The limits rose without bound, up to one cap of 65,534 events for all voters. While one of four voters was out of range, the
+election looked stalled by the limits, so another voter's valid chain raised them until it had filled the cap. The returning
+voter's events, and even a node's own, were then refused for good.
+
+| Option | Finding |
+| --- | --- |
+| Never raise a voter's own window | Wrong: in a long election honest chains outgrow it, and nobody else cites them. A node cannot tell that from a flood during an absence. |
+| An equal share of the cap per voter, sponsored events included | Not built. An honest voter cites what `f` dishonest shares hold, so its own share overflows at the other nodes. Any fixed sponsor quota has that circle, and two colluders would need only a few thousand events. |
+| A window that grows with the election's round | Not built. After a roster change the rounds restart, and the chains stay long. |
+| An absolute depth of 1,024, which no sponsor lifts; only forks count against the common cap | Chosen. Without forks, whatever one honest node holds fits every other. |
+
+The flood now stops at 1,024 events instead of 65,534. Eighty voters survive a split of about 340 rounds instead of 273; four survive
+340 instead of about 5,000, which their coins end long before. The worst case in memory rises from 65,534 events to about 64,510 plus 1,024 per voter.
+Forkers that cite each other can still fill the common room. Closing that needs a reliable broadcast of each voter's chosen branch, as in
+Aleph's alerts, which was not built.
+
+A second stall needed no flood: two voters decided a block with a forker's commitment that nobody cited and a third had refused,
+and became idle. The neighbor that serves an event now sponsors it, from a quota of its own.

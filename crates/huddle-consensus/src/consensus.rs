@@ -6,7 +6,7 @@ use huddle_types::{
     Event, EventId, EventRef, ForkProof, GroupId, GroupVersion, OrderingState, Roster, SignedHeader, VoterId,
 };
 
-use crate::admission::Admission;
+use crate::admission::{Admission, MAX_DEPTH, Sponsors};
 use crate::block::BlockBuilder;
 use crate::creation::{self, Tips};
 use crate::dag::{Dag, FORKED};
@@ -18,8 +18,12 @@ use crate::scope::{IdStatus, Scope};
 use crate::voter_set::{VoterIndex, VoterSet};
 use crate::voting::{COIN_PERIOD, Rule, Stage};
 
-/// The most live events that a node holds, which keeps every position below [`FORKED`].
-const MAX_LIVE_EVENTS: usize = FORKED as usize - 1;
+/// The most live events of one voter, which keeps every position below [`FORKED`].
+const MAX_VOTER_EVENT_COUNT: usize = FORKED as usize - 1;
+
+/// A node that holds this many live events admits no second event for an id. First events need no room below this
+/// limit, so forks cannot displace them.
+const FORK_ADMISSION_EVENT_COUNT: usize = MAX_VOTER_EVENT_COUNT - MAX_DEPTH;
 
 /// The result of inserting an event.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -152,7 +156,14 @@ impl Consensus {
 
     /// Inserts an `event` from a peer, which the caller has verified under the key of its voter.
     pub fn insert_event(&mut self, event: Arc<Event>) -> Insertion {
-        self.insert_event_if(event, Self::admit_event)
+        self.insert_event_if(event, |consensus, new_event| consensus.admit_event(new_event, None))
+    }
+
+    /// As [`Self::insert_event`], for an `event` from the journal of `server`, which the caller has authenticated. That
+    /// voter sponsors what nobody else does, such as a forker's uncited commitment with which it decided a block.
+    pub fn insert_served_event(&mut self, event: Arc<Event>, server: VoterId) -> Insertion {
+        let server = self.dag.scope().find_voter(server);
+        self.insert_event_if(event, |consensus, new_event| consensus.admit_event(new_event, server))
     }
 
     /// Inserts an `event` that this node created or read from its own store. The per-voter limits do not apply.
@@ -160,7 +171,7 @@ impl Consensus {
         self.insert_event_if(event, |_, _| true)
     }
 
-    fn insert_event_if(&mut self, event: Arc<Event>, admit: fn(&mut Self, NewEvent) -> bool) -> Insertion {
+    fn insert_event_if(&mut self, event: Arc<Event>, admit: impl FnOnce(&mut Self, NewEvent) -> bool) -> Insertion {
         let reference = event.to_ref();
         let (voter, depth) = match self.dag.scope().classify_id(reference.id) {
             IdStatus::Live { voter, depth } => (voter, depth),
@@ -176,11 +187,17 @@ impl Consensus {
         let conflicting = self.find_live_header(voter, depth, reference.id);
         self.forks.detect_fork(self.dag.scope(), &event, conflicting);
         let new_event = NewEvent { event: &event, voter, depth, is_fork: conflicting.is_some() };
-        if self.get_live_event_count() >= MAX_LIVE_EVENTS || !admit(self, new_event) {
+        if !self.has_free_position(voter) || !admit(self, new_event) {
             return Insertion::Refused;
         }
         self.store_event(event);
         Insertion::Accepted
+    }
+
+    fn has_free_position(&self, voter: VoterIndex) -> bool {
+        let count_incomplete_events = || self.incomplete.count_events(self.dag.scope().voter_ids[voter]);
+        self.get_live_event_count() < MAX_VOTER_EVENT_COUNT
+            || self.dag.iter_voter(voter).len() + count_incomplete_events() < MAX_VOTER_EVENT_COUNT
     }
 
     fn find_live_header(&self, voter: VoterIndex, depth: usize, id: EventId) -> Option<SignedHeader> {
@@ -190,25 +207,30 @@ impl Consensus {
         Some(*event.signed_header())
     }
 
-    fn admit_event(&mut self, NewEvent { event, voter, depth, is_fork }: NewEvent) -> bool {
-        let scope = self.dag.scope();
-        let is_in_window = depth <= self.admission.get_window_depth();
-        if is_in_window && !is_fork {
+    fn admit_event(&mut self, new_event: NewEvent, server: Option<VoterIndex>) -> bool {
+        let NewEvent { event, voter, depth, is_fork } = new_event;
+        if depth > MAX_DEPTH || (is_fork && self.get_live_event_count() >= FORK_ADMISSION_EVENT_COUNT) {
+            return false;
+        }
+        let is_free = |admission: &Admission| !is_fork && depth <= admission.get_window_depth();
+        if is_free(&self.admission) {
             return true;
         }
+        let scope = self.dag.scope();
         let descendant_voters = self.incomplete.find_descendant_voters(&event.to_ref());
-        let mut sponsors: VoterSet = descendant_voters.into_iter().filter_map(|id| scope.find_voter(id)).collect();
-        if is_in_window || depth <= self.dag.iter_voter(voter).len() + 1 {
-            sponsors.insert(voter);
+        let mut descendants: VoterSet = descendant_voters.into_iter().filter_map(|id| scope.find_voter(id)).collect();
+        if depth <= self.admission.get_window_depth().max(self.dag.iter_voter(voter).len() + 1) {
+            descendants.insert(voter);
         }
+        let sponsors = Sponsors { creator: voter, descendants, server };
         if self.admission.charge_sponsor(scope, event.id(), sponsors) {
             return true;
         }
-        if sponsors.is_empty() || !self.is_stalled_by_limits(event) {
+        if !self.admission.can_raise_limits(sponsors) || !self.is_stalled_by_limits(event) {
             return false;
         }
         self.admission.raise_limits();
-        self.admission.charge_sponsor(scope, event.id(), sponsors)
+        is_free(&self.admission) || self.admission.charge_sponsor(scope, event.id(), sponsors)
     }
 
     /// Returns whether the election may be unable to end without `refused_event`: a quorum of voters each have refused

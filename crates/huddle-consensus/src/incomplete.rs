@@ -23,6 +23,11 @@ impl IncompleteEvents {
         self.events.len()
     }
 
+    pub fn count_events(&self, voter: VoterId) -> usize {
+        let first = EventRef { id: EventId { voter, sequence: 0 }, hash: Hash::ZERO };
+        self.events.range(first..).take_while(|(reference, _)| reference.id.voter == voter).count()
+    }
+
     pub fn contains(&self, reference: &EventRef) -> bool {
         self.events.contains_key(reference)
     }

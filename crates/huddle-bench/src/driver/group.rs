@@ -19,7 +19,7 @@ use super::member::{Member, Presence};
 use crate::analysis::GroupAnalysis;
 use crate::backend::{Command, NodeId, NodeSpec};
 use crate::history::{Content, Record};
-use crate::scenario::{FaultKind, Scenario};
+use crate::scenario::{Behavior, FaultKind, Scenario};
 
 /// Heads are sampled once a second, or in a long run this many times per node.
 const MAX_HEAD_SAMPLE_COUNT: f64 = 2000.0;
@@ -111,6 +111,11 @@ impl Group {
     /// Lists the honest nodes that are present and awake.
     pub fn list_active_nodes(&self) -> Vec<NodeId> {
         self.select_nodes(Member::is_active)
+    }
+
+    /// Finds the first node that the scenario gives `behavior`.
+    pub fn find_attacker(&self, behavior: Behavior) -> Option<NodeId> {
+        self.select_nodes(|member| member.attack.is_some_and(|attack| attack.behavior == behavior)).first().copied()
     }
 
     /// Returns the key of `node`.

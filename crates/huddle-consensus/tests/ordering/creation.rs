@@ -82,6 +82,28 @@ fn election_completes_when_every_pipeline_is_full() {
 }
 
 #[test]
+fn an_event_is_cited_again_once_the_voter_through_which_it_was_cited_retires() {
+    let retire_voter: fn(&mut Membership, &_) = |membership, _| membership.voters.retain(|&voter| voter != 5);
+    let mut network = Network::new(&Membership { change_roster: retire_voter, ..Membership::new(7) });
+    let quorum = [0, 1, 2, 3, 4];
+    (0..2).for_each(|_| network.exchange_events(&quorum));
+    let payload_event = network.create_edited_event(6, |body| body.payload = build_payload());
+    network.deliver_event(5, &payload_event);
+    let intermediary = network.create_event(5);
+    while network.members[1].node.membership.block_count == 0 {
+        network.exchange_events(&quorum);
+        if network.members[0].node.membership.block_count == 0 {
+            network.deliver_event(0, &intermediary);
+            assert!(!network.members[0].node.build_next_body(0).parents.contains(&payload_event.to_ref()));
+        }
+    }
+    assert!(!network.members[0].has_ordered(&payload_event));
+    network.run_until_idle(|voter| voter < 5);
+    assert!(network.members[..5].iter().all(|member| member.has_ordered(&payload_event)));
+    assert!(!network.members[0].has_ordered(&intermediary));
+}
+
+#[test]
 fn parents_omit_events_that_another_parent_descends_from() {
     let mut network = Network::new(&Membership::new(7));
     let events = [0, 1, 2].map(|member| network.create_event(member));

@@ -110,7 +110,7 @@ impl Node {
         insertion
     }
 
-    fn drain_outputs(&mut self) {
+    pub fn drain_outputs(&mut self) {
         while let Some(output) = self.consensus.poll_output() {
             if let Output::BlockEnd(state) = &output {
                 self.membership.finish_block(state);

@@ -1,0 +1,154 @@
+//! Attacks on the two commitment rules in the first slot, at the exact thresholds of each roster size.
+
+use huddle_types::get_quorum;
+
+use crate::script::{EventIndex, Script, has_conflict};
+use crate::support::{Membership, Node};
+
+/// Every size up to 20, and each residue modulo 3 near the main job's size and near the limit.
+fn list_voter_counts() -> impl Iterator<Item = usize> {
+    (4..=20).chain([79, 80, 81, 128])
+}
+
+/// The outcome to which an early observer sees commitments, and what the dissenters vote for instead.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Attack {
+    /// The dissenters do not see the candidate before their round-1 witness.
+    FamousAgainstEmpty,
+    /// The same, and the early observer also holds their later events, which see the candidate but commit to nothing.
+    FamousAgainstLateEvents,
+    /// The slot's voter is dishonest, and the dissenters see its second candidate.
+    FamousAgainstFork,
+    /// The dissenters see the candidate before they could pass its slot. Its voter is one of the honest dissenters.
+    EmptyAgainstFamous,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Setup {
+    attack: Attack,
+    voter_count: usize,
+    dishonest_count: usize,
+    honest_dissenter_count: usize,
+}
+
+impl Setup {
+    /// The dishonest voters commit on a chain that only the early observer gets, and dissent on another. Each round-2
+    /// witness then strongly sees exactly a quorum, with all dissenters in it. Returns the early and a late observer.
+    fn run_attack(self) -> [Node; 2] {
+        let Self { attack, voter_count, dishonest_count, honest_dissenter_count } = self;
+        let (mut script, candidates) = Script::with_candidates(voter_count);
+        let second_candidate = script.create_event(0, None, &[]);
+        let (is_empty, is_fork) = (attack == Attack::EmptyAgainstFamous, attack == Attack::FamousAgainstFork);
+        // Apart from voter 0, the roster holds the supporters, then the honest dissenters, then the dishonest voters.
+        let first_dishonest = voter_count - dishonest_count + usize::from(is_fork);
+        let first_dissenter = first_dishonest - honest_dissenter_count.saturating_sub(usize::from(is_empty));
+
+        let starts = if is_empty { candidates.clone() } else { script.create_layer(&candidates, &candidates[1..]) };
+        let (support, dissent): (&[EventIndex], &[EventIndex]) = match attack {
+            Attack::EmptyAgainstFamous => (&candidates[1..], &candidates),
+            Attack::FamousAgainstFork => (&candidates[..1], &[second_candidate]),
+            _ => (&candidates[..1], &[]),
+        };
+        let supporters = script.create_layer(&starts[..first_dissenter], support);
+        let mut early_tips = [supporters.clone(), script.create_layer(&starts[first_dishonest..], support)].concat();
+        let tips = [supporters, script.create_layer(&starts[first_dissenter..], dissent)].concat();
+
+        let witness_parents = if is_empty { &tips[..] } else { &starts[1..] };
+        let mut witnesses = script.create_layer(&tips, witness_parents);
+        if is_fork {
+            witnesses[0] = script.create_event(0, Some(second_candidate), witness_parents);
+        }
+        let mut dissenters_first = Vec::from_iter(witnesses.iter().rev().copied());
+        dissenters_first.rotate_right(usize::from(is_empty));
+        let intermediaries = script.create_layer(&witnesses, &dissenters_first[..get_quorum(voter_count)]);
+        if attack == Attack::FamousAgainstLateEvents {
+            early_tips.extend(&intermediaries[first_dissenter..first_dishonest]);
+        }
+        let late_tips = script.create_full_layers(&intermediaries, 7);
+        let passing_voter_count = Some(if is_empty { 1 } else { usize::MAX });
+        let membership = Membership { passing_voter_count, ..Membership::new(voter_count as u32) };
+        [early_tips, late_tips].map(|tips| script.create_observer(&membership, &tips))
+    }
+}
+
+/// Lists the attacks on a roster with `excess_count` more dishonest voters than it tolerates.
+fn list_setups(voter_count: usize, excess_count: usize) -> impl Iterator<Item = Setup> {
+    use Attack::*;
+    let max_dishonest_count = voter_count - get_quorum(voter_count);
+    let dishonest_count = max_dishonest_count + excess_count;
+    let dissenter_counts = (0..=max_dishonest_count).filter(move |&count| {
+        (count <= 3 || count == max_dishonest_count) && count + dishonest_count < voter_count - 1
+    });
+    dissenter_counts.flat_map(move |honest_dissenter_count| {
+        [FamousAgainstEmpty, FamousAgainstLateEvents, FamousAgainstFork, EmptyAgainstFamous].map(|attack| Setup {
+            attack,
+            voter_count,
+            dishonest_count,
+            honest_dissenter_count,
+        })
+    })
+}
+
+#[test]
+fn uncertified_commitments_agree_with_the_votes() {
+    for voter_count in list_voter_counts() {
+        let mut early_decision_count = 0;
+        for setup in list_setups(voter_count, 0) {
+            let nodes = setup.run_attack();
+            assert!(!nodes[1].outputs.is_empty(), "the late observer released nothing: {setup:?}");
+            assert!(!has_conflict(&nodes), "{setup:?}");
+            early_decision_count += nodes[0].consensus.statistics().unanimous_slot_count;
+        }
+        assert!(early_decision_count > 0, "no early observer of {voter_count} voters used the unanimous rule");
+    }
+}
+
+#[test]
+fn one_more_dishonest_voter_defeats_uncertified_commitments() {
+    for voter_count in [7, 10, 79] {
+        assert!(list_setups(voter_count, 1).any(|setup| has_conflict(&setup.run_attack())), "{voter_count} voters");
+    }
+}
+
+/// One quorum runs for `layer_count` layers, and then a second one, which shares the dishonest voters, on other chains,
+/// and as few honest voters as possible. Voter 0 is in the second if `is_slot_late`. Returns an observer of each
+/// quorum, and one of the healed roster.
+fn run_two_quorums(voter_count: usize, excess_count: usize, layer_count: usize, is_slot_late: bool) -> [Node; 3] {
+    let quorum = get_quorum(voter_count);
+    let dishonest_count = voter_count - quorum + excess_count;
+    let (mut script, mut candidates) = Script::with_candidates(voter_count);
+    candidates.rotate_left(usize::from(is_slot_late));
+    let first_dishonest = quorum - dishonest_count;
+    let first_shared = first_dishonest - (2 * quorum - voter_count).saturating_sub(dishonest_count);
+    let first_tips = script.create_full_layers(&candidates[..quorum], layer_count);
+    let isolated = script.create_full_layers(&candidates[first_dishonest..], 1);
+    let second_tips = script.create_full_layers(&[&first_tips[first_shared..first_dishonest], &isolated].concat(), 12);
+    let healed_tips = script.create_full_layers(&[&first_tips[..first_shared], &second_tips].concat(), 10);
+    [first_tips, second_tips, healed_tips]
+        .map(|tips| script.create_observer(&Membership::new(voter_count as u32), &tips))
+}
+
+fn list_two_quorum_runs(voter_count: usize, excess_count: usize) -> impl Iterator<Item = [Node; 3]> {
+    let schedules = (1..=4).flat_map(|layer_count| [(layer_count, false), (layer_count, true)]);
+    schedules
+        .map(move |(layer_count, is_slot_late)| run_two_quorums(voter_count, excess_count, layer_count, is_slot_late))
+}
+
+#[test]
+fn certified_commitments_of_two_quorums_agree() {
+    for voter_count in list_voter_counts().filter(|&count| count <= 80) {
+        let mut early_decision_count = 0;
+        for nodes in list_two_quorum_runs(voter_count, 0) {
+            assert!(!nodes[2].outputs.is_empty() && !has_conflict(&nodes), "{voter_count} voters");
+            early_decision_count += nodes[0].consensus.statistics().certified_slot_count;
+        }
+        assert!(early_decision_count > 0, "no first quorum of {voter_count} voters used the certified rule");
+    }
+}
+
+#[test]
+fn two_quorums_without_a_common_honest_voter_conflict() {
+    for voter_count in [4, 7, 10] {
+        assert!(list_two_quorum_runs(voter_count, 1).any(|nodes| has_conflict(&nodes)), "{voter_count} voters");
+    }
+}
