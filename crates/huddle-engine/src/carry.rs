@@ -1,56 +1,56 @@
-//! Both ends of carrying: a voter's queue of other accounts' items, and a non-voter's retry schedule.
+//! Both ends of carrying: a voter's queue of items, and a non-voter's schedule of requests.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
-use huddle_link::{PeerTable, RateLimit, TokenBucket};
-use huddle_types::{Event, EventId, Instant, Item, Nonce, Payload, PeerId, codec};
+use huddle_types::{Event, EventId, Instant, Item, Nonce, Payload, codec};
 
 const MAX_QUEUED_ITEMS: usize = 256;
-const MAX_QUEUED_ITEMS_PER_PEER: usize = 8;
-/// In bytes of requests from one peer.
-const CARRY_LIMIT: RateLimit = RateLimit { tokens_per_s: 2000.0, burst_tokens: 6000.0 };
 /// No further item is added to a payload of this size, so that an event mostly takes one datagram.
 const FULL_PAYLOAD_BYTES: usize = 700;
+/// Each unanswered request lengthens the interval by this factor, which also thins out a crowd of joiners.
+const BACKOFF_FACTOR: f64 = 1.5;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// Replaces [`MAX_RETRY_INTERVAL`] while no voter is heard.
+const MAX_OUT_OF_RANGE_INTERVAL: Duration = Duration::from_secs(16);
 /// How long entries that an event carries may take to be ordered before they are sent again.
 const ORDERING_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The items that wait for this voter's next event.
+/// The items that wait for this voter's next event. It holds one run of entries per account.
 #[derive(Default)]
 pub(crate) struct ItemQueue {
-    /// Each with the peer that sent it, or `None` for this node's own.
-    items: VecDeque<(Option<PeerId>, Item)>,
-    buckets: PeerTable<TokenBucket>,
+    /// An item with a time is held back until then, because another voter is expected to carry it.
+    items: VecDeque<(Option<Instant>, Item)>,
     /// The runs of entries that the latest events carry, each with its event.
     carried_runs: VecDeque<(Item, EventId)>,
 }
 
-/// Returns whether both items are runs of one key, and `earlier` uses every nonce of `item`.
+/// Returns whether both items are runs of one account, and `earlier` uses every nonce of `item`.
 fn uses_nonces_of(earlier: &Item, item: &Item) -> bool {
-    let (Item::Carried(earlier), Item::Carried(run)) = (earlier, item) else { return false };
-    earlier.key == run.key
-        && earlier.entries.first_nonce == run.entries.first_nonce
-        && earlier.entries.operations.len() >= run.entries.operations.len()
+    let Some((earlier, run)) = earlier.get_carried_run().zip(item.get_carried_run()) else { return false };
+    earlier.sender == run.sender && earlier.nonces.start <= run.nonces.start && earlier.nonces.end >= run.nonces.end
 }
 
 impl ItemQueue {
-    /// Charges `peer` for a request of `byte_count` bytes, and returns whether it is within its limits.
-    pub fn admit_request(&mut self, now: Instant, peer: PeerId, byte_count: usize) -> bool {
-        self.items.len() < MAX_QUEUED_ITEMS
-            && self.items.iter().filter(|(source, _)| *source == Some(peer)).count() < MAX_QUEUED_ITEMS_PER_PEER
-            && self.buckets.get_or_insert(now, peer).try_consume(now, CARRY_LIMIT, byte_count as f64)
-    }
-
-    /// Queues `item`, in place of an equal item or of other entries of the same key.
-    pub fn push_item(&mut self, source: Option<PeerId>, item: Item) {
-        let superseded = self.items.iter_mut().find(|(_, queued)| match (queued, &item) {
-            (Item::Carried(queued), Item::Carried(signed)) => queued.key == signed.key,
-            (queued, item) => queued == item,
-        });
-        match superseded {
-            Some((_, queued)) => *queued = item,
-            None => self.items.push_back((source, item)),
+    /// Queues `item` from `due_at` on, in place of an equal item or of a shorter run of the same account.
+    pub fn push_item(&mut self, due_at: Option<Instant>, item: Item) {
+        let sender = item.get_carried_run().map(|run| run.sender);
+        let is_superseded = |queued: &Item| {
+            *queued == item || sender.is_some() && queued.get_carried_run().map(|run| run.sender) == sender
+        };
+        match self.items.iter().position(|(_, queued)| is_superseded(queued)) {
+            Some(index) => {
+                let (queued_due_at, queued) = &mut self.items[index];
+                *queued_due_at = due_at.min(*queued_due_at);
+                // Anyone can replay an old request.
+                if queued.get_carried_run().map(|run| run.nonces.end)
+                    <= item.get_carried_run().map(|run| run.nonces.end)
+                {
+                    *queued = item;
+                }
+            }
+            None => self.items.push_back((due_at, item)),
         }
     }
 
@@ -60,13 +60,25 @@ impl ItemQueue {
 
     /// Records the runs of entries that `event` carries.
     pub fn record_event(&mut self, event: &Event) {
-        let runs = event.body().payload.items.iter().filter(|item| matches!(item, Item::Carried(_)));
+        let runs = event.body().payload.items.iter().filter(|item| item.get_carried_run().is_some());
         self.carried_runs.extend(runs.map(|run| (run.clone(), event.id())));
         self.carried_runs.drain(..self.carried_runs.len().saturating_sub(MAX_QUEUED_ITEMS));
     }
 
-    /// Moves the oldest items into `payload`. Drops those for which `has_effect` is false, and runs whose nonces are in
-    /// an event that `is_live`: a sender that lags repeats its request, and a dishonest one varies it for each voter.
+    /// Releases the held items that are due and still needed. Returns whether there were any, and when the next is due.
+    pub fn release_items(&mut self, now: Instant, has_effect: impl Fn(&Item) -> bool) -> (bool, Option<Instant>) {
+        let mut has_released = false;
+        self.items.retain_mut(|(due_at, item)| {
+            let is_due = due_at.take_if(|time| *time <= now).is_some();
+            let is_released = is_due && is_needed(&self.carried_runs, item, &has_effect);
+            has_released |= is_released;
+            is_released || !is_due
+        });
+        (has_released, self.items.iter().filter_map(|(due_at, _)| *due_at).min())
+    }
+
+    /// Moves the oldest released items into `payload`. Drops those for which `has_effect` is false, and runs whose
+    /// nonces are in an event that `is_live`.
     pub fn fill_payload(
         &mut self,
         payload: &mut Payload,
@@ -74,59 +86,96 @@ impl ItemQueue {
         is_live: impl Fn(EventId) -> bool,
     ) {
         self.carried_runs.retain(|&(_, id)| is_live(id));
-        while let Some((source, item)) = self.items.pop_front() {
-            if self.carried_runs.iter().any(|(run, _)| uses_nonces_of(run, &item) && has_effect(run))
-                || !has_effect(&item)
+        while codec::get_encoded_size(payload) < FULL_PAYLOAD_BYTES
+            && let Some(index) = self.items.iter().position(|(due_at, _)| due_at.is_none())
+            && let Some((_, item)) = self.items.remove(index)
+        {
+            // An item that exceeds the limits on its own would block the queue.
+            if is_needed(&self.carried_runs, &item, &has_effect)
+                && let Err(item) = payload.try_push(item)
+                && !payload.is_empty()
             {
-                continue;
-            }
-            if let Err(item) = payload.try_push(item) {
-                // An item that exceeds the limits on its own would block the queue.
-                if !payload.is_empty() {
-                    self.items.push_front((source, item));
-                }
-                return;
-            }
-            if codec::get_encoded_size(payload) >= FULL_PAYLOAD_BYTES {
-                return;
+                return self.items.push_front((None, item));
             }
         }
     }
 
+    /// Returns the first proof that still has an effect, and drops the proofs that have none.
+    pub fn find_proof(&mut self, has_effect: impl Fn(&Item) -> bool) -> Option<Item> {
+        self.items.retain(|(_, item)| !item.is_proof() || has_effect(item));
+        self.items.iter().map(|(_, item)| item).find(|item| item.is_proof()).cloned()
+    }
+
+    /// Returns whether no item is released.
     pub fn is_empty(&self) -> bool {
-        self.items.is_empty()
+        self.items.iter().all(|(due_at, _)| due_at.is_some())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.items.len() >= MAX_QUEUED_ITEMS
     }
 }
 
-/// Decides when a node next asks a voter to carry its entries.
+/// A sender that lags repeats its request, and a dishonest one varies it for each voter.
+fn is_needed(carried_runs: &VecDeque<(Item, EventId)>, item: &Item, has_effect: impl Fn(&Item) -> bool) -> bool {
+    !carried_runs.iter().any(|(run, _)| uses_nonces_of(run, item) && has_effect(run)) && has_effect(item)
+}
+
+/// What a non-voter has to send, and how it hears the group.
+pub(crate) struct Backlog {
+    /// From the account's final nonce to the end of the run.
+    pub nonces: Range<Nonce>,
+    /// How long a voter takes to answer with an event that this node can read.
+    pub echo_timeout: Duration,
+    /// When any voter was last heard.
+    pub heard_at: Option<Instant>,
+}
+
+/// Decides when a node next asks the voters to carry its entries.
+///
+/// Each request holds all entries that are not final, and so replaces the last. A costly request is therefore followed
+/// by another only once it is final or presumed lost, which batches a busy sender's entries at the group's own pace.
 #[derive(Default)]
 pub(crate) struct CarrySchedule {
     sent_at: Instant,
     /// The end of the nonces that were last sent, and of those seen in an event.
     sent_end: Nonce,
     carried_end: Nonce,
+    /// Whether newer entries may follow the last request before it is final.
+    is_extensible: bool,
+    /// The requests since the last progress.
     attempt_count: u32,
-    /// Once a request is due, the random time at which it is sent.
-    pub access_time: Option<Instant>,
+    /// From 0 to 1.
+    jitter: f64,
 }
 
 impl CarrySchedule {
-    /// Returns when to send a run of entries that ends below the nonce `end`. `echo_timeout` is how long a voter takes
-    /// to answer with an event.
-    pub fn get_send_time(&self, end: Nonce, echo_timeout: Duration) -> Instant {
-        let delay = if end > self.sent_end && self.attempt_count <= 1 {
-            echo_timeout / 4
-        } else if end > self.carried_end || self.attempt_count > 0 {
-            (echo_timeout * self.attempt_count.div_ceil(3)).min(MAX_RETRY_INTERVAL.max(echo_timeout))
-        } else {
-            ORDERING_TIMEOUT.max(6 * echo_timeout)
-        };
-        self.sent_at + delay
+    pub fn get_send_time(&self, backlog: &Backlog) -> Instant {
+        let &Backlog { ref nonces, echo_timeout, heard_at } = backlog;
+        if self.is_complete(nonces) {
+            return self.sent_at;
+        }
+        if nonces.end > self.sent_end && self.is_extensible && self.attempt_count <= 1 {
+            return self.sent_at + echo_timeout.min(MAX_RETRY_INTERVAL) / 4;
+        }
+        let is_carried = !nonces.is_empty() && self.carried_end >= self.sent_end;
+        let timeout = if is_carried { ORDERING_TIMEOUT.max(6 * echo_timeout) } else { echo_timeout };
+        let max_interval = if heard_at > Some(self.sent_at) { MAX_RETRY_INTERVAL } else { MAX_OUT_OF_RANGE_INTERVAL };
+        let backoff = BACKOFF_FACTOR.powi(self.attempt_count.saturating_sub(1).min(32) as i32);
+        self.sent_at + timeout.mul_f64(backoff).min(max_interval.max(timeout)).mul_f64(1.0 + self.jitter / 4.0)
     }
 
-    pub fn record_sent(&mut self, now: Instant, end: Nonce) {
-        (self.sent_at, self.sent_end, self.access_time) = (now, end, None);
-        self.attempt_count = self.attempt_count.saturating_add(1);
+    /// Returns whether all entries of the last request are final, and `nonces` are new.
+    fn is_complete(&self, nonces: &Range<Nonce>) -> bool {
+        nonces.start >= self.sent_end && !nonces.is_empty()
+    }
+
+    /// Records a request for `nonces`, and returns how many unanswered ones preceded it.
+    pub fn record_sent(&mut self, now: Instant, nonces: &Range<Nonce>, is_extensible: bool, jitter: f64) -> u32 {
+        let retry_count = if self.is_complete(nonces) { 0 } else { self.attempt_count };
+        let attempt_count = retry_count.saturating_add(1);
+        *self = Self { sent_at: now, sent_end: nonces.end, is_extensible, attempt_count, jitter, ..*self };
+        retry_count
     }
 
     /// Records that an event carries this account's entries below the nonce `end`.
@@ -140,11 +189,30 @@ impl CarrySchedule {
 mod tests {
     use super::*;
 
+    const START: Instant = Instant(1_000_000);
+
+    fn create_backlog(nonces: Range<Nonce>, heard_at: Option<Instant>) -> Backlog {
+        Backlog { nonces, echo_timeout: Duration::from_millis(200), heard_at }
+    }
+
     #[test]
-    fn one_peer_cannot_use_the_limit_of_another() {
-        let mut queue = ItemQueue::default();
-        let admitted_count = (0..100).filter(|_| queue.admit_request(Instant(0), PeerId(1), 1000)).count();
-        assert_eq!(admitted_count, 6);
-        assert!(queue.admit_request(Instant(0), PeerId(2), 1000));
+    fn entries_after_a_costly_request_wait_until_it_is_final() {
+        let mut schedule = CarrySchedule::default();
+        schedule.record_sent(START, &(0..1), false, 0.0);
+        schedule.record_carried(1);
+        assert_eq!(schedule.get_send_time(&create_backlog(0..5, None)), START + ORDERING_TIMEOUT);
+        assert_eq!(schedule.get_send_time(&create_backlog(1..5, None)), START);
+    }
+
+    #[test]
+    fn sender_out_of_range_backs_off_until_it_hears_a_voter() {
+        let (mut schedule, mut now) = (CarrySchedule::default(), START);
+        for _ in 0..100 {
+            now = now.max(schedule.get_send_time(&create_backlog(0..1, None)));
+            schedule.record_sent(now, &(0..1), false, 0.0);
+        }
+        let get_interval = |heard_at| schedule.get_send_time(&create_backlog(0..1, heard_at)) - now;
+        assert_eq!(get_interval(Some(START)), MAX_OUT_OF_RANGE_INTERVAL);
+        assert_eq!(get_interval(Some(now + Duration::from_secs(1))), MAX_RETRY_INTERVAL);
     }
 }

@@ -1,6 +1,6 @@
 //! The control messages that engines exchange over the link layer.
 
-use huddle_types::{ArchivedAccount, SignedEntries, VoterId};
+use huddle_types::{Item, VoterId};
 use serde::{Deserialize, Serialize};
 
 /// The payload of a link message. The order of the variants is part of the wire format.
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub enum Message {
     /// Part of catch-up or backfill.
     CatchUp(Box<huddle_catchup::Message>),
-    /// Asks one voter to put items into its next event.
+    /// Asks the voters to put items into one event.
     Carry(CarryRequest),
     /// Has no effect.
     Challenge(()),
@@ -21,8 +21,13 @@ pub enum Message {
 /// What a node cannot put into an event of its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CarryRequest {
-    /// An archived account to revive first.
-    pub revival: Option<Box<ArchivedAccount>>,
-    /// The sender's pending entries.
-    pub entries: Option<Box<SignedEntries>>,
+    /// The first carrier's index in the roster, modulo its size. `None` if the recipient is the only carrier.
+    pub carrier_index: Option<u8>,
+    /// An archived account to revive, a proof, and the sender's pending entries. Each is optional.
+    pub items: Vec<Item>,
+}
+
+impl CarryRequest {
+    /// A voter ignores the items beyond this count.
+    pub const MAX_ITEMS: usize = 3;
 }

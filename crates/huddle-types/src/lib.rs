@@ -44,7 +44,7 @@ pub use genesis::{Genesis, GenesisExtension, GroupVersion, InvalidGenesis};
 pub use invite::{Admission, Credential, Invite, InviteGrant, InviteSecret, KeySeed, RosterPin};
 pub use name::{are_names_confusable, fold_name};
 pub use operation::{Join, Operation, OriginalPayment, PaymentRequest, Purpose, Share, Transfer, TransferDetails};
-pub use payload::{DebitEvidence, Entries, Item, Nonce, Payload, SignedEntries};
+pub use payload::{CarriedRun, DebitEvidence, Entries, Item, Nonce, Payload, RunSender, SignedEntries};
 pub use record::{EntryRecord, FundingSource, LogRecord, Position, RecordBody};
 pub use rejection::Rejection;
 pub use roster::{AccountId, Epoch, Frontier, MAX_VOTERS, OrderingState, Roster, Sequence, Voter, VoterId, get_quorum};

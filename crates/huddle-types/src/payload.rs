@@ -1,10 +1,12 @@
 //! What an event submits for ordering.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, ArchivedAccount, DoubleDrawProof, EntryDigest, EntryTag, ForkProof, GroupId, Hash, Height, Operation,
-    PublicKey, SecretKey, Signature, SignedHeader, Verifier, VoterId, codec,
+    AccountId, Amount, ArchivedAccount, DoubleDrawProof, EntryDigest, EntryTag, ForkProof, GroupId, Hash, Height,
+    Operation, PublicKey, SecretKey, Signature, SignedHeader, Verifier, VoterId, codec,
 };
 
 /// The number of an entry among its account's entries, from 0.
@@ -78,7 +80,40 @@ pub enum Item {
     ReportSilence(Vec<VoterId>),
 }
 
+/// How a carried run of entries names its account.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RunSender {
+    /// By its key.
+    Key(PublicKey),
+    /// By its id.
+    Account(AccountId),
+}
+
+/// The nonces that a carried run of entries uses.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CarriedRun {
+    /// The account.
+    pub sender: RunSender,
+    /// One nonce per entry.
+    pub nonces: Range<Nonce>,
+}
+
 impl Item {
+    /// Returns the account and the nonces of the entries, if the item carries another account's.
+    pub fn get_carried_run(&self) -> Option<CarriedRun> {
+        match self {
+            Self::Carried(signed) => {
+                Some(CarriedRun { sender: RunSender::Key(signed.key), nonces: signed.entries.get_nonces() })
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns whether the item is evidence against a key or a ticket, which any member may submit.
+    pub fn is_proof(&self) -> bool {
+        matches!(self, Self::Expel(_) | Self::BlockTicket(_))
+    }
+
     /// Returns the item's account entries, own or carried.
     pub fn get_entries(&self) -> Option<&Entries> {
         match self {
@@ -112,6 +147,11 @@ impl Entries {
     pub fn new(first_nonce: Nonce, spent_before: Amount, operations: Vec<Operation>) -> Self {
         let spent_total = operations.iter().map(Operation::get_debit).fold(spent_before, Amount::saturating_add);
         Self { first_nonce, spent_total, operations, tags: Vec::new(), previous_digest: None }
+    }
+
+    /// Returns the nonces of the entries.
+    pub fn get_nonces(&self) -> Range<Nonce> {
+        self.first_nonce..self.first_nonce.saturating_add(self.operations.len() as u64)
     }
 
     /// Iterates over the entries that execute for an account with `next_nonce` and `entry_digest`.

@@ -4,7 +4,7 @@ use huddle_engine::HookContext;
 use huddle_engine::message::{CarryRequest, Message};
 use huddle_gossip::wire::{Detail, ExplicitEvent, Frame, Section};
 use huddle_link::{MemberId, Recipient, TrafficClass};
-use huddle_types::{Account, Destination, Event, EventBody, SignedEntries, Voter, codec};
+use huddle_types::{Account, Destination, Event, EventBody, Item, SignedEntries, Voter, codec};
 use rand::seq::IteratorRandom;
 
 /// Extends [`HookContext`]. What exceeds the link's size limits is not sent.
@@ -86,7 +86,7 @@ impl AttackContext for HookContext<'_> {
 
     fn request_carrier(&mut self, entries: SignedEntries) {
         let Some(carrier) = self.draw_other_voter() else { return };
-        let request = CarryRequest { revival: None, entries: Some(Box::new(entries)) };
+        let request = CarryRequest { carrier_index: None, items: vec![Item::Carried(Box::new(entries))] };
         self.send_message(Recipient::Member(MemberId::from(&carrier.key)), &Message::Carry(request));
     }
 }

@@ -1,119 +1,157 @@
-//! Gets the entries of an account outside the roster into one voter's event.
+//! Gets the entries and proofs of an account outside the roster into one voter's event.
+//!
+//! On a broadcast medium a request is one frame that all voters hear. It names a first carrier, and the next few voters
+//! of the roster carry it in turn unless they see it in an event, so a lost frame rarely costs a retry.
 
 use std::time::Duration;
 
 use huddle_link::{MemberId, Recipient};
-use huddle_types::{ChannelEstimate, Event, Item, PeerId, SignedEntries, Voter, codec};
+use huddle_types::{Event, Instant, Item, RunSender, SignedEntries, Voter, codec};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::Engine;
-use super::admission::MAX_ENTRY_BYTES;
+use crate::carry::Backlog;
 use crate::message::{CarryRequest, Message};
 
-/// A second copy is cheaper than the timeout that a lost request costs.
-const COPY_COUNT: usize = 2;
-/// A node that is far behind cannot read the event that carries its entries, and repeats them at this interval.
+/// The first carrier and its backups.
+const CARRIER_COUNT: usize = 4;
+/// After this many unanswered broadcasts, every other request is routed, in case no voter is in range.
+const BROADCAST_COUNT: u32 = 3;
+/// The limit on the entries of one request, before they are abridged.
+const MAX_ENTRY_BYTES: usize = 3072;
+const MAX_ITEM_BYTES: usize = 1200;
+/// The limit while this node cannot read the events, and repeats its request at [`UNREADABLE_ECHO_TIMEOUT`].
+const MAX_UNREADABLE_ENTRY_BYTES: usize = 640;
 const UNREADABLE_ECHO_TIMEOUT: Duration = Duration::from_secs(2);
-/// The fraction of the channel for the requests of all non-voters together.
-const AIRTIME_SHARE: f64 = 0.2;
-/// The key, the signature and the link's header.
-const REQUEST_OVERHEAD_BYTES: usize = 112;
+/// Up to this size, repeating a request's operations costs less than the frame that holds them.
+const MAX_REPEATED_BYTES: usize = 128;
 /// How much likelier a voter that was just heard is to be asked than another, and again one that is in range.
 const PRESENT_WEIGHT: u32 = 64;
 
 impl Engine {
-    /// Asks a voter to carry what this node cannot order by itself, if that is due.
+    /// Asks the voters to carry what this node cannot order by itself, if that is due.
     pub(super) fn request_carrier(&mut self) {
-        // After a pause or an outage a node cannot create events until it has caught up, but its nonces still hold.
-        let can_order =
-            self.get_signing_voter().is_some() && !self.catch_up.needs_checkpoint() && !self.watchdog.is_overdue;
-        if !self.recovery.is_ready || can_order {
+        // After an absence a voter cannot create events until it has caught up, but its nonces still hold.
+        let is_following = self.has_ledger() && !self.catch_up.needs_checkpoint();
+        let can_order = self.get_signing_voter().is_some() && is_following && !self.watchdog.is_chain_broken;
+        if can_order || !self.recovery.is_ready {
             return;
         }
-        let revival = self.lifecycle.revival.clone();
+        let proof = self.items.find_proof(|item| self.ledger.has_effect(item));
+        let mut items = Vec::from_iter(self.lifecycle.revival.clone().map(Item::Revive).into_iter().chain(proof));
         let is_archived = self.order.own_account.is_some_and(|account| self.ledger.is_archived(account));
-        let entries = self.outbox.build_entries(self.get_own_account(), 0, MAX_ENTRY_BYTES).filter(|_| !is_archived);
-        let end_nonce = match &entries {
-            Some(entries) => entries.first_nonce + entries.operations.len() as u64,
-            None if revival.is_some() => self.get_final_nonce(),
-            None => return,
-        };
-        let echo_timeout = if self.catch_up.needs_checkpoint() {
-            UNREADABLE_ECHO_TIMEOUT
-        } else {
-            self.gossip.get_round_trip() + 2 * self.gossip.get_period()
-        };
-        if !self.check_timer(self.carry_schedule.get_send_time(end_nonce, echo_timeout)) {
+        let max_bytes = if is_following { MAX_ENTRY_BYTES } else { MAX_UNREADABLE_ENTRY_BYTES };
+        let entries = self.outbox.build_entries(self.get_own_account(), 0, max_bytes).filter(|_| !is_archived);
+        // A joiner's entries are urgent only once they include its payment.
+        if entries.as_ref().is_none_or(|entries| !self.has_ledger() && entries.tags.is_empty()) && items.is_empty() {
             return;
         }
-        let byte_count = REQUEST_OVERHEAD_BYTES + codec::get_encoded_size(&(&revival, &entries));
-        let (copy_count, delay) = self.plan_channel_access(byte_count);
-        let access_time = *self.carry_schedule.access_time.get_or_insert(self.now + delay);
-        if !self.check_timer(access_time) {
+        let mut backlog = Backlog {
+            nonces: entries.as_ref().map_or(0..0, |entries| entries.get_nonces()),
+            echo_timeout: if is_following { self.get_echo_timeout() } else { UNREADABLE_ECHO_TIMEOUT },
+            heard_at: self.ledger.roster().voters.iter().filter_map(|voter| self.get_last_heard(voter)).max(),
+        };
+        if !self.check_timer(self.carry_schedule.get_send_time(&backlog)) {
             return;
         }
-        self.carry_schedule.record_sent(self.now, end_nonce);
-        self.check_timer(self.carry_schedule.get_send_time(end_nonce, echo_timeout));
-        let entries =
-            entries.map(|entries| Box::new(SignedEntries::sign(self.ledger.group(), entries, &self.secret_key)));
-        let message = Message::Carry(CarryRequest { revival, entries });
-        if let Some(carrier) = self.choose_carrier() {
-            self.increment_counter("sent_carry_requests");
-            (0..copy_count).for_each(|_| self.send_message(Recipient::Member(carrier), &message));
+        let mut is_extensible = !is_following;
+        if let Some(mut entries) = entries {
+            is_extensible |= codec::get_encoded_size(&entries.operations) <= MAX_REPEATED_BYTES;
+            let sign_entries =
+                |entries| Item::Carried(Box::new(SignedEntries::sign(self.ledger.group(), entries, &self.secret_key)));
+            let mut item = sign_entries(entries.clone());
+            if codec::get_encoded_size(&item) > MAX_ITEM_BYTES {
+                entries = self.outbox.build_entries(self.get_own_account(), 0, MAX_ITEM_BYTES).unwrap_or(entries);
+                backlog.nonces = entries.get_nonces();
+                item = sign_entries(entries);
+            }
+            items.push(item);
         }
+        let retry_count = self.carry_schedule.record_sent(self.now, &backlog.nonces, is_extensible, self.rng.random());
+        self.check_timer(self.carry_schedule.get_send_time(&backlog));
+        self.send_carry_request(items, retry_count);
     }
 
-    /// Returns how many copies of a request to send, and a random delay that keeps simultaneous joiners within
-    /// [`AIRTIME_SHARE`]. Without it, 79 joiners leave the founder 1/80 of the channel.
-    fn plan_channel_access(&mut self, byte_count: usize) -> (usize, Duration) {
-        let other_count = self.count_other_non_voters().max(self.catch_up.count_other_clients());
-        let channel = ChannelEstimate { airtime_share: AIRTIME_SHARE, ..self.link.get_channel_estimate() };
-        let mean_delay = channel.get_frame_interval(byte_count as f64) * other_count as u32;
-        let copy_count = if mean_delay < self.gossip.get_round_trip() { COPY_COUNT } else { 1 };
-        (copy_count, mean_delay.mul_f64(self.rng.random_range(0.0..2.0)))
+    fn get_echo_timeout(&self) -> Duration {
+        self.gossip.get_round_trip() + 2 * self.gossip.get_period()
     }
 
-    fn choose_carrier(&mut self) -> Option<MemberId> {
-        let others = self.ledger.roster().voters.iter().filter(|voter| voter.key != self.key);
-        let candidates: Vec<_> = others.map(|voter| (voter, self.get_last_heard(voter))).collect();
-        let latest = candidates.iter().filter_map(|&(_, heard_at)| heard_at).max();
+    fn send_carry_request(&mut self, items: Vec<Item>, retry_count: u32) {
+        let Some((index, carrier)) = self.choose_carrier() else { return };
+        let is_routed =
+            self.has_ledger() && (!self.link.is_broadcast() || retry_count >= BROADCAST_COUNT && retry_count % 2 == 1);
+        let (recipient, carrier_index) = match is_routed {
+            true => (Recipient::Member(carrier), None),
+            false if self.has_ledger() => (Recipient::Neighbors, Some(index as u8)),
+            false => (Recipient::Neighbors, Some(self.rng.random())),
+        };
+        // Without backups, a second copy is cheaper than the timeout that a lost request costs.
+        let lacks_backups = is_routed || self.is_customer() && self.ledger.roster().voters.len() == 1;
+        let message = Message::Carry(CarryRequest { carrier_index, items });
+        self.increment_counter("sent_carry_requests");
+        (0..1 + u32::from(lacks_backups)).for_each(|_| self.send_message(recipient, &message));
+    }
+
+    /// Returns the roster index and the link address of a voter that is probably present.
+    fn choose_carrier(&mut self) -> Option<(usize, MemberId)> {
+        let others = self.ledger.roster().voters.iter().enumerate().filter(|(_, voter)| voter.key != self.key);
+        let candidates: Vec<_> = others.map(|(index, voter)| (index, voter, self.get_last_heard(voter))).collect();
+        let latest = candidates.iter().filter_map(|&(_, _, heard_at)| heard_at).max();
         let cutoff = latest.map(|latest| latest.saturating_sub(3 * self.gossip.get_period()));
         let find_neighbor =
             |voter: &Voter| self.gossip.find_neighbor(voter.id).filter(|&(_, time)| Some(time) >= cutoff);
-        let get_weight = |&(voter, heard_at): &(&Voter, _)| {
+        let get_weight = |&(_, voter, heard_at): &(usize, &Voter, Option<Instant>)| {
             PRESENT_WEIGHT.pow(u32::from(heard_at >= cutoff) + u32::from(find_neighbor(voter).is_some()))
         };
-        let &(carrier, _) = candidates.choose_weighted(&mut self.rng, get_weight).ok()?;
+        let &(index, carrier, _) = candidates.choose_weighted(&mut self.rng, get_weight).ok()?;
         let member = MemberId::from(&carrier.key);
         if let Some((peer, heard_at)) = find_neighbor(carrier) {
             self.link.record_neighbor(heard_at, member, peer);
         }
-        Some(member)
+        Some((index, member))
     }
 
     /// Stops the retries for the entries of this account that `event` carries.
     pub(super) fn record_carried_entries(&mut self, event: &Event) {
         self.items.record_event(event);
+        let own_senders = [Some(RunSender::Key(self.key)), self.order.own_account.map(RunSender::Account)];
         for item in &event.body().payload.items {
-            if let Item::Carried(signed) = item
-                && signed.key == self.key
+            if let Some(run) = item.get_carried_run()
+                && own_senders.contains(&Some(run.sender))
                 && self.ledger.has_effect(item)
             {
-                self.carry_schedule.record_carried(signed.entries.first_nonce + signed.entries.operations.len() as u64);
+                self.carry_schedule.record_carried(run.nonces.end);
             }
         }
     }
 
-    pub(super) fn handle_carry_request(&mut self, peer: PeerId, request: CarryRequest, byte_count: usize) {
-        if self.creator.voter.is_none() || !self.items.admit_request(self.now, peer, byte_count) {
-            return self.increment_counter("refused_carry_requests");
+    /// Queues the items that are authentic. No limit precedes that check, because a source address can be forged.
+    pub(super) fn handle_carry_request(&mut self, request: CarryRequest) {
+        let roster = self.ledger.roster();
+        let Some(own_index) = self.creator.voter.and_then(|voter| roster.find_index(voter)) else { return };
+        let voter_count = roster.voters.len();
+        let first_index = request.carrier_index.map_or(own_index, |index| usize::from(index) % voter_count);
+        let rank = (own_index + voter_count - first_index) % voter_count;
+        if rank >= CARRIER_COUNT {
+            return;
         }
-        for item in request.revival.map(Item::Revive).into_iter().chain(request.entries.map(Item::Carried)) {
-            if self.ledger.has_effect(&item) {
-                self.items.push_item(Some(peer), item);
+        let due_at = (rank > 0).then(|| self.now + (self.get_echo_timeout() - self.gossip.get_period()) * rank as u32);
+        for item in request.items.into_iter().take(CarryRequest::MAX_ITEMS) {
+            let is_carriable = item.get_carried_run().is_some() || item.is_proof() || matches!(item, Item::Revive(_));
+            if self.items.is_full() {
+                self.increment_counter("refused_carry_requests");
+            } else if is_carriable && self.ledger.has_effect(&item) {
+                self.items.push_item(due_at, item);
                 self.creator.is_rule_stale = true;
             }
         }
+    }
+
+    /// Takes over the items that their first carrier has not put into an event.
+    pub(super) fn release_backup_items(&mut self) {
+        let (has_released, due_at) = self.items.release_items(self.now, |item| self.ledger.has_effect(item));
+        self.creator.is_rule_stale |= has_released;
+        self.set_deadline(due_at);
     }
 }

@@ -87,7 +87,6 @@ impl Engine {
         self.begin_call(now);
         self.check_not_halted()?;
         self.lifecycle.sleep_deadline.get_or_insert(self.now + SLEEP_TIMEOUT);
-        self.certify_payments();
         self.lifecycle.is_outbox_stale = true;
         self.advance();
         Ok(())

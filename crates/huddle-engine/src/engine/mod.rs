@@ -228,7 +228,7 @@ impl Engine {
         self.update_outbox()?;
         if !self.ledger.is_closed() {
             self.submit_fork_proofs();
-            self.certify_overdue_payments();
+            self.release_backup_items();
             self.monitor_successor();
         }
         self.update_freshness();
@@ -267,7 +267,7 @@ impl Engine {
                 self.lifecycle.handover.record_message(self.now, &message);
                 self.call_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message))?
             }
-            Ok(Message::Carry(request)) => self.handle_carry_request(sender.peer, request, payload.len()),
+            Ok(Message::Carry(request)) => self.handle_carry_request(request),
             Ok(Message::Ping(voter)) => self.handle_ping(sender, voter),
             Ok(Message::Pong | Message::Challenge(())) => {}
             Err(_) => self.increment_counter("malformed_messages"),

@@ -1,24 +1,14 @@
 //! Statements and receipts, and the checkpoints that they need.
 
-use std::time::Duration;
-
 use huddle_ledger::{Clearing, Payment, Proof, Receipt, Statement};
 use huddle_store::Result as StoreResult;
-use huddle_types::{AccountId, ArchivedAccount, Instant, Item, LogRecord, Position, RecordBody};
+use huddle_types::{AccountId, ArchivedAccount, Instant, Item, LogRecord, Position};
 
 use super::Engine;
 use crate::{AccountBalance, AccountLabel, Error, PaymentView, Result, StatementView};
 
-/// Settlement pays only what a checkpoint covers, and an idle group starts none by itself. So the first voter requests
-/// one this long after a payment. A busy group's periodic checkpoint comes earlier.
-const CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(20);
-/// Each later voter of the roster waits this much longer, in case those before it are absent.
-const CERTIFICATION_DELAY_PER_VOTER: Duration = Duration::from_secs(3);
-
 #[derive(Default)]
 pub(super) struct Certification {
-    /// The first record that moved money after the last checkpoint, and the start of its timeout.
-    uncovered: Option<(Position, Instant)>,
     /// The log's length when this node last requested a checkpoint.
     requested_length: u64,
 }
@@ -130,32 +120,6 @@ impl Engine {
         if position >= covered_length && self.creator.voter.is_some() {
             self.certification.requested_length = self.ledger.log().length().max(1);
             self.submit_item(Item::RequestCheckpoint);
-        }
-    }
-
-    /// Starts [`CERTIFICATION_TIMEOUT`] if `record`, which was just executed, moved money.
-    pub(super) fn track_certification(&mut self, position: Position, record: &LogRecord) {
-        if record.as_applied_transfer().is_some() || matches!(record.body, RecordBody::Funded { .. }) {
-            self.certification.uncovered = self.get_uncovered_record().or(Some((position, self.now)));
-        }
-    }
-
-    fn get_uncovered_record(&self) -> Option<(Position, Instant)> {
-        self.certification.uncovered.filter(|&(position, _)| position >= self.ledger.get_checkpointed_length())
-    }
-
-    /// Requests a checkpoint if money has moved since the last one.
-    pub(super) fn certify_payments(&mut self) {
-        if let Some((position, _)) = self.get_uncovered_record() {
-            self.request_checkpoint(position);
-        }
-    }
-
-    pub(super) fn certify_overdue_payments(&mut self) {
-        let Some((_, since)) = self.get_uncovered_record() else { return };
-        let Some(index) = self.creator.voter.and_then(|voter| self.ledger.roster().find_index(voter)) else { return };
-        if self.check_timer(since + CERTIFICATION_TIMEOUT + CERTIFICATION_DELAY_PER_VOTER * index as u32) {
-            self.certify_payments();
         }
     }
 }

@@ -219,7 +219,8 @@ impl Engine {
     }
 
     fn assign_nonces(&mut self) -> StoreResult<()> {
-        if self.has_unknown_entries() {
+        // A ledger from before the join does not show whether the stall refuses the ticket.
+        if self.has_unknown_entries() || self.is_customer() && self.order.own_account.is_none() {
             return Ok(());
         }
         loop {

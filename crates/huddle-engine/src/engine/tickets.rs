@@ -81,18 +81,19 @@ impl Engine {
         self.ledger.is_ticket_blocked(key)
     }
 
-    /// Returns whether this node is voting and ordering `proof` would block its ticket.
+    /// Returns whether this node is voting or following, and ordering `proof` would block its ticket.
     pub fn needs_double_draw_proof(&self, proof: &DoubleDrawProof) -> bool {
-        self.lifecycle.phase == Phase::Voting && self.ledger.check_double_draw_proof(proof).is_ok()
+        matches!(self.lifecycle.phase, Phase::Voting | Phase::Following)
+            && self.ledger.check_double_draw_proof(proof).is_ok()
     }
 
-    /// Puts `proof` into this voter's next event, so that the group refuses its ticket. The proof is not stored: repeat
+    /// Has `proof` ordered, so that the group refuses its ticket. The proof is not stored: repeat
     /// the call until [`Self::is_ticket_blocked`].
     pub fn submit_double_draw_proof(&mut self, now: Instant, proof: &DoubleDrawProof) -> Result<()> {
         self.begin_call(now);
         self.check_can_submit()?;
         self.ledger.check_double_draw_proof(proof).map_err(PrepareError::from)?;
-        self.get_signing_voter().ok_or(Error::NotCaughtUp)?;
+        self.recovery.is_ready.then_some(()).ok_or(Error::NotCaughtUp)?;
         self.submit_item(Item::BlockTicket(Box::new(proof.clone())));
         Ok(())
     }

@@ -20,7 +20,7 @@ pub(super) struct Watchdog {
     /// An unordered own event, with the time and the height at which the watch began.
     watched: Option<(EventId, Instant, Height)>,
     /// Whether that event is overdue although a quorum is present.
-    pub is_overdue: bool,
+    is_overdue: bool,
     /// Whether the group has also ordered many blocks without it.
     pub is_chain_broken: bool,
 }
