@@ -192,7 +192,7 @@ impl Engine {
 
     /// Queues a `Resume` if this node is awake and neither has nor is about to get a voter id that it can use.
     pub(super) fn queue_resume(&mut self) {
-        if self.is_customer() {
+        if self.is_customer() || self.is_nonvoting_staff() {
             return self.queue_barrier();
         }
         // A `Leave` waits for earlier requests, and only a current node can fail one.
@@ -297,7 +297,7 @@ impl Engine {
             _ if self.local.join.is_some() => Phase::Joining,
             _ if !self.is_current() => Phase::CatchingUp,
             Some(_) => Phase::Voting,
-            None if self.is_customer() => Phase::Following,
+            None if self.is_customer() || self.is_nonvoting_staff() => Phase::Following,
             None => Phase::Resuming,
         }
     }

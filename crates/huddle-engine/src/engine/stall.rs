@@ -10,6 +10,15 @@ use crate::tables::VENDOR_SEED;
 use crate::{EntryPage, Error, PageQuery, Result};
 
 impl Engine {
+    /// Returns whether this device leaves the vote to the one voter of a vendor's stall. Two or three voters must all
+    /// stay up, so the staff ask for a vote only once there are `min_voters` of them.
+    pub(in crate::engine) fn is_nonvoting_staff(&self) -> bool {
+        let (genesis, ledger) = (self.ledger.genesis(), &self.ledger);
+        let ([voter], Some(_)) = (&ledger.roster().voters[..], &genesis.extension.vendor) else { return false };
+        let staff = ledger.iter_accounts().filter(|account| account.is_open() && ledger.is_host(account.id));
+        voter.key != self.key && staff.count() < genesis.min_voters.into()
+    }
+
     /// Returns a price of `amount` with a new reference.
     pub fn create_price(&mut self, amount: Amount) -> Result<Price> {
         check_amount(amount)?;

@@ -21,7 +21,7 @@ pub enum Phase {
     Resuming,
     /// It is current and in the roster.
     Voting,
-    /// It is a current customer: it can pay, and has no vote.
+    /// It is current and can pay, and asks for no vote: a customer, or one of fewer than four staff devices of a vendor.
     Following,
     /// It has given notice of sleep and waits for its suspension.
     Suspending,

@@ -3,6 +3,7 @@
 mod fixture;
 mod network;
 mod settlement;
+mod stall;
 
 use std::time::Duration;
 

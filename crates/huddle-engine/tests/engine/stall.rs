@@ -1,0 +1,36 @@
+//! Which of a vendor's staff devices vote.
+
+use std::time::Duration;
+
+use huddle_engine::{Engine, NewGroup, Phase};
+use huddle_store::MemoryDisk;
+use huddle_types::extension::vendor::VendorIdentity;
+use huddle_types::{Currency, KeySeed, SecretKey};
+
+use crate::network::Network;
+
+/// Returns a vendor's stall with its till and two more staff devices.
+fn open_stall() -> Network {
+    let operator = SecretKey::from_seed([1; 32]);
+    let identity =
+        VendorIdentity::issue("Tacos".parse().unwrap(), Currency::default(), 4000, KeySeed([2; 32]), &operator);
+    let mut network = Network::default();
+    network.add_device(MemoryDisk::new(), |config, store, now| {
+        let group = NewGroup::new_stall(&config, &identity, None)?;
+        Engine::create(config, store, group, now)
+    });
+    for index in [1, 2] {
+        network.start_member();
+        network.wait_for_phase(index, Phase::Following);
+    }
+    network
+}
+
+#[test]
+fn only_the_till_votes_until_there_are_four_staff_devices() {
+    let mut network = open_stall();
+    network.run_for(Duration::from_secs(60));
+    assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 1);
+    network.start_member();
+    (0..4).for_each(|index| network.wait_for_phase(index, Phase::Voting));
+}
