@@ -95,6 +95,11 @@ impl GroupClient {
         fetch_json(self.build_request(Method::GET, "/submissions")).await
     }
 
+    /// Returns the submissions that were never executed, oldest first.
+    pub async fn list_failed_submissions(&self) -> Result<Vec<SubmissionView>> {
+        fetch_json(self.build_request(Method::GET, "/submissions?state=failed")).await
+    }
+
     /// Reads a page of final entries.
     pub async fn read_entries(&self, query: EntryQuery) -> Result<EntryPage> {
         fetch_json(self.build_request(Method::GET, "/entries").query(&query)).await

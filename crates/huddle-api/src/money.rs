@@ -1,7 +1,7 @@
 //! The messages and requests for tickets, top-ups, payment requests, statements, receipts and exports.
 
 use huddle_engine::{PaymentRequestView, StatementView, SubmissionId, SubmissionView, TicketView};
-use huddle_types::{DoubleDrawProof, GroupId};
+use huddle_types::{DoubleDrawProof, GroupId, PublicKey};
 use reqwest::{Method, Response};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -13,7 +13,7 @@ use crate::{Client, GroupClient, InviteView, Result, Scope};
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewTicket {
-    /// The ticket's text, `huddle-ticket:...`.
+    /// The ticket's text, `huddle-ticket:...` or `huddle-replacement:...`.
     pub ticket: String,
 }
 
@@ -33,6 +33,31 @@ pub struct StallPayment {
     /// Short text that both sides see.
     #[serde(default)]
     pub reference: String,
+    /// Key of the only ticket to draw on. By default up to 4 tickets are used, oldest first.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub ticket: Option<PublicKey>,
+    /// After how many seconds the purchase lapses: 5 to 600, and 60 by default.
+    #[serde(default)]
+    pub timeout_s: Option<u32>,
+}
+
+/// The issuer's order to refuse a ticket.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TicketBlockOrder {
+    /// The order's text, `huddle-block:...`.
+    pub block: String,
+}
+
+/// The proof that a group gave value back to this device's tickets.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TicketEvidence {
+    /// The group's id.
+    #[schema(value_type = String)]
+    pub group_id: GroupId,
+    /// The statement to save for `huddle settle`.
+    pub file: String,
 }
 
 /// A top-up to submit to the group that it names.
@@ -58,7 +83,7 @@ pub struct GroupSubmission {
 /// Whether a group refuses a ticket.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TicketBlock {
-    /// False until the group has ordered a proof.
+    /// False until the group has ordered a proof or the issuer's order.
     pub is_blocked: bool,
 }
 
@@ -97,6 +122,11 @@ impl Client {
         fetch_json(self.build_request(Method::GET, "/v1/tickets")).await
     }
 
+    /// Returns the evidence for the value that came back to the device's tickets.
+    pub async fn list_ticket_evidence(&self) -> Result<Vec<TicketEvidence>> {
+        fetch_json(self.build_request(Method::GET, "/v1/ticket-evidence")).await
+    }
+
     /// Joins a stall if necessary, and submits a payment to its founder.
     pub async fn pay_stall(&self, payment: &StallPayment) -> Result<GroupSubmission> {
         fetch_json(self.build_request(Method::POST, "/v1/stall-payments").json(payment)).await
@@ -122,6 +152,16 @@ impl GroupClient {
     /// Asks the group to refuse the ticket of `proof`. Repeat the call until the ticket is blocked.
     pub async fn block_ticket(&self, proof: &DoubleDrawProof) -> Result<TicketBlock> {
         fetch_json(self.build_request(Method::POST, "/blocked-tickets").json(proof)).await
+    }
+
+    /// Asks the group to refuse the ticket that `order` names. Repeat the call until the ticket is blocked.
+    pub async fn revoke_ticket(&self, order: &TicketBlockOrder) -> Result<TicketBlock> {
+        fetch_json(self.build_request(Method::POST, "/revoked-tickets").json(order)).await
+    }
+
+    /// Returns the payment request at `position` with all its shares.
+    pub async fn get_payment_request(&self, position: u64) -> Result<PaymentRequestView> {
+        fetch_json(self.build_request(Method::GET, &format!("/requests/{position}"))).await
     }
 
     /// Returns the open payment requests to or from this account.

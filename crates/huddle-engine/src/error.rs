@@ -41,6 +41,10 @@ pub enum Error {
     Refused(#[from] PrepareError),
     #[error("this account is no longer a member of the group")]
     NotMember,
+    #[error("an earlier purchase at this stall went through, so this one was not paid; repeat it to pay again")]
+    AlreadyPaid,
+    #[error("a later purchase at this stall replaced this one, which was not paid")]
+    Superseded,
     #[error("the group is dissolved")]
     Dissolved,
     #[error("the node has halted this group: {0}")]
@@ -105,6 +109,8 @@ impl Error {
             Self::ChainUnavailable => ("chain_unavailable", ErrorClass::Retryable),
             Self::Refused(error) => (error.get_code(), ErrorClass::Conflict),
             Self::NotMember => ("not_member", ErrorClass::Conflict),
+            Self::AlreadyPaid => ("already_paid", ErrorClass::Conflict),
+            Self::Superseded => ("superseded", ErrorClass::Conflict),
             Self::Dissolved => ("dissolved", ErrorClass::Conflict),
             Self::Halted(_) => ("halted", ErrorClass::Internal),
             Self::Storage(_) => ("storage_failed", ErrorClass::Internal),

@@ -17,6 +17,7 @@ mod request;
 mod signer;
 mod silence;
 mod solicitations;
+mod stall_clock;
 mod tables;
 mod ticket_store;
 mod view;

@@ -3,6 +3,8 @@
 use huddle_types::{Item, VoterId};
 use serde::{Deserialize, Serialize};
 
+pub use crate::stall_clock::{ClockQuery, ClockReply};
+
 /// The payload of a link message. The order of the variants is part of the wire format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -16,6 +18,10 @@ pub enum Message {
     Ping(VoterId),
     /// Shows that the sender is present.
     Pong,
+    /// Asks the voters for the group's clock, before a purchase.
+    ClockQuery(ClockQuery),
+    /// Answers a [`Message::ClockQuery`].
+    ClockReply(ClockReply),
 }
 
 /// What a node cannot put into an event of its own.

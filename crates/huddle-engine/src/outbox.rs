@@ -1,14 +1,15 @@
 //! This account's entries from submission until each has a result.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use huddle_store::{Direction, Result as StoreResult, Store};
 use huddle_types::{
-    Account, Amount, Entries, EntryDigest, EntryRecord, EntryTag, Hash, Nonce, Operation, Payload, codec,
+    Account, Amount, Entries, EntryDigest, EntryRecord, EntryTag, Hash, Nonce, Operation, Payload, TimestampMs, codec,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::tables::OUTBOX;
+use crate::tables::{EXPIRIES, OUTBOX};
 use crate::{Request, SubmissionId};
 
 /// Numbers submissions in the order of their arrival.
@@ -69,9 +70,26 @@ pub(crate) struct Submission {
     assignment: Option<Assignment>,
 }
 
+/// When a payment lapses, by this device's wall clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Expiry {
+    pub submitted_ms: TimestampMs,
+    pub timeout_s: u32,
+}
+
+impl Expiry {
+    /// Returns the time left at `now_ms`. A clock that was set back uses it up too.
+    pub fn get_remaining_time(self, now_ms: TimestampMs) -> Duration {
+        let elapsed = Duration::from_millis(now_ms.abs_diff(self.submitted_ms));
+        Duration::from_secs(self.timeout_s.into()).saturating_sub(elapsed)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Outbox {
     submissions: BTreeMap<SubmissionIndex, Submission>,
+    /// Keeps the element of a removed submission until [`Self::save_changes`].
+    expiries: BTreeMap<SubmissionIndex, Expiry>,
     by_id: BTreeMap<SubmissionId, SubmissionIndex>,
     by_nonce: BTreeMap<Nonce, SubmissionIndex>,
     unassigned: BTreeSet<SubmissionIndex>,
@@ -86,6 +104,7 @@ impl Outbox {
         for (index, submission) in store.read_rows(&OUTBOX, .., Direction::Ascending, usize::MAX)? {
             outbox.insert_submission(index, submission);
         }
+        outbox.expiries.extend(store.read_rows(&EXPIRIES, .., Direction::Ascending, usize::MAX)?);
         outbox.changed.clear();
         Ok(outbox)
     }
@@ -189,6 +208,25 @@ impl Outbox {
         self.unassigned.iter().filter_map(|&index| Some((index, self.submissions[&index].client.as_ref()?)))
     }
 
+    /// Makes submission `index` lapse at `expiry`, unless it has one. Returns the one that it has now.
+    pub fn get_or_insert_expiry(&mut self, index: SubmissionIndex, expiry: Expiry) -> Expiry {
+        *self.expiries.entry(index).or_insert_with(|| {
+            self.changed.insert(index);
+            expiry
+        })
+    }
+
+    pub fn has_expiry(&self, index: SubmissionIndex) -> bool {
+        self.expiries.contains_key(&index)
+    }
+
+    /// Iterates over the requests that lapse, oldest first, each with whether it has a nonce.
+    pub fn iter_expiring(&self) -> impl DoubleEndedIterator<Item = (SubmissionIndex, &Request, Expiry, bool)> {
+        self.expiries.iter().filter_map(|(&index, &expiry)| {
+            Some((index, &self.get_request(index)?.request, expiry, !self.unassigned.contains(&index)))
+        })
+    }
+
     fn iter_assignments(&self, first_nonce: Nonce) -> impl DoubleEndedIterator<Item = &Assignment> {
         self.by_nonce.range(first_nonce..).filter_map(|(_, index)| self.submissions[index].assignment.as_ref())
     }
@@ -246,9 +284,12 @@ impl Outbox {
     /// Writes the changes since the last call to `store`, without committing.
     pub fn save_changes(&mut self, store: &mut Store) {
         for index in std::mem::take(&mut self.changed) {
-            match self.submissions.get(&index) {
-                Some(submission) => store.put_row(&OUTBOX, &index, submission),
-                None => store.delete_row(&OUTBOX, &index),
+            if let Some(submission) = self.submissions.get(&index) {
+                store.put_row(&OUTBOX, &index, submission);
+                self.expiries.get(&index).inspect(|expiry| store.put_row(&EXPIRIES, &index, expiry));
+            } else {
+                store.delete_row(&OUTBOX, &index);
+                self.expiries.remove(&index).inspect(|_| store.delete_row(&EXPIRIES, &index));
             }
         }
     }

@@ -139,6 +139,38 @@ pub enum Request {
     },
     /// From a host, ends the group. From another voter, counts toward a quorum that ends it.
     Dissolve {},
+    /// Pays a stall from the balance and then from tickets, or lapses. Of the purchases that are pending together in one
+    /// group, at most one is applied.
+    Purchase {
+        /// Key of the account to credit.
+        #[cfg_attr(feature = "openapi", schema(value_type = String))]
+        payee: PublicKey,
+        /// Must be positive.
+        amount: u64,
+        /// Short text that both sides see; may be empty.
+        #[serde(default)]
+        reference: String,
+        /// Key of the only ticket to draw on. By default up to 4 tickets are used, oldest first.
+        #[serde(default)]
+        #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+        ticket: Option<PublicKey>,
+        /// After how many seconds the purchase lapses: 5 to 600, and 60 by default.
+        #[serde(default)]
+        timeout_s: Option<u32>,
+    },
+}
+
+impl Request {
+    /// After how many seconds a payment from a ticket lapses, unless it says otherwise.
+    pub const DEFAULT_PURCHASE_TIMEOUT_S: u32 = 60;
+
+    /// Returns a purchase as the transfer that it makes, and any other request unchanged.
+    pub fn into_plain_form(self) -> Self {
+        match self {
+            Self::Purchase { payee, amount, reference, .. } => Self::Transfer { payee, amount, reference },
+            request => request,
+        }
+    }
 }
 
 /// One account of a [`Request::Split`].

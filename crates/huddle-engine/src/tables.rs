@@ -9,12 +9,14 @@ use huddle_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::Request;
-use crate::outbox::{Submission, SubmissionIndex};
+use crate::outbox::{Expiry, Submission, SubmissionIndex};
 use crate::signer::Signer;
 
 pub(crate) const LOCAL_STATE: Table<(), LocalState> = Table::new("engine.local_state");
 pub(crate) const SIGNER: Table<(), Signer> = Table::new("engine.signer");
 pub(crate) const OUTBOX: Table<SubmissionIndex, Submission> = Table::new("engine.outbox");
+/// When the payments in [`OUTBOX`] lapse.
+pub(crate) const EXPIRIES: Table<SubmissionIndex, Expiry> = Table::new("engine.expiries");
 /// By submission id. A final submission's position has the id as its label in the store.
 pub(crate) const OUTCOMES: Table<String, Outcome> = Table::new("engine.outcomes");
 /// The positions of this account's entries whose submissions were lost with a store, by [`huddle_types::EntryTag`].
@@ -51,8 +53,14 @@ pub(crate) enum Outcome {
     Final {
         request: Request,
     },
+    /// Written by version 2.
     Failed {
         request: Request,
         reason: String,
+    },
+    FailedAt {
+        request: Request,
+        reason: String,
+        unix_time_ms: u64,
     },
 }

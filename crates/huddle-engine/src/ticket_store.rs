@@ -1,41 +1,113 @@
 //! The prepaid tickets of a device, which all its engines share.
 
-use huddle_types::{Amount, BearerTicket, GroupId, SignedRange};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use huddle_types::{Account, Amount, BearerTicket, GroupId, TicketRevocation};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
 
-/// A ticket, and how far this device has signed it over to groups.
+/// A ticket, with the offsets that this device has signed over to groups and the value that came back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldTicket {
     /// The ticket and its secret key.
     pub bearer: BearerTicket,
-    /// The group for which the last range was signed, and that range's start.
-    last_range: Option<(GroupId, Amount)>,
-    /// No value from here on has been signed.
+    /// The issuer's order to refuse the lost ticket that this one replaces.
+    pub revocation: Option<TicketRevocation>,
+    /// No offset from here on has been signed.
     signed_end: Amount,
+    groups: BTreeMap<GroupId, GroupUse>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct GroupUse {
+    /// The offsets signed for the group, in increasing order.
+    signed: Vec<Range<Amount>>,
+    /// How much of them the group is proven to have refused or refunded.
+    returned: Amount,
 }
 
 impl HeldTicket {
     /// Wraps a ticket of which no part has been signed.
     pub fn new(bearer: BearerTicket) -> Self {
-        Self { bearer, last_range: None, signed_end: 0 }
+        Self { bearer, revocation: None, signed_end: 0, groups: BTreeMap::new() }
     }
 
     /// Returns the value that any group can still receive.
     pub fn get_remaining_value(&self) -> Amount {
-        self.bearer.ticket.value.saturating_sub(self.signed_end)
+        self.get_spendable_end().saturating_sub(self.signed_end)
     }
 
-    /// Returns the lowest offset from which nothing is signed for a group other than `group`. Signing a part again for
-    /// the same group is no double draw, which recovers the value of a rejected payment.
+    /// Returns the offset from which nothing has been signed. It never decreases.
+    pub fn get_signed_end(&self) -> Amount {
+        self.signed_end
+    }
+
+    /// Counts the offsets below `end` as spent, in groups that are not known.
+    pub fn advance_signed_end(&mut self, end: Amount) {
+        self.signed_end = self.signed_end.max(end);
+    }
+
+    /// Records that `offsets`, none of which is signed for another group, are signed for `group`.
+    pub fn record_range(&mut self, group: GroupId, offsets: Range<Amount>) {
+        self.advance_signed_end(offsets.end);
+        let signed = &mut self.groups.entry(group).or_default().signed;
+        match signed.last_mut().filter(|last| last.end >= offsets.start) {
+            Some(last) => last.end = last.end.max(offsets.end),
+            None => signed.push(offsets),
+        }
+    }
+
+    /// Returns the end of the offsets that the holder can sign without spending more than the ticket's value.
+    pub(crate) fn get_spendable_end(&self) -> Amount {
+        let ticket = &self.bearer.ticket;
+        let end = self.groups.values().map(|used| used.returned).fold(ticket.value, Amount::saturating_add);
+        end.min(ticket.get_offset_limit())
+    }
+
+    /// Returns the lowest offset from which nothing is signed for a group other than `group`. Signing an offset again for
+    /// the same group is no double draw, which recovers a draw that never left the device.
     pub(crate) fn get_cursor(&self, group: &GroupId) -> Amount {
-        self.last_range.filter(|(last_group, _)| last_group == group).map_or(self.signed_end, |(_, start)| start)
+        let last_range = self.groups.get(group).and_then(|used| used.signed.last());
+        last_range.filter(|range| range.end == self.signed_end).map_or(self.signed_end, |range| range.start)
     }
 
-    pub(crate) fn record_range(&mut self, group: GroupId, range: &SignedRange) {
-        (self.last_range, self.signed_end) = (Some((group, range.start)), self.signed_end.max(range.end));
+    /// Returns the value that a final state of `group` gives back, and that [`Self::record_return`] has not recorded.
+    pub(crate) fn compute_return(&self, group: &GroupId, state: FinalState) -> Amount {
+        let (Some(used), key) = (self.groups.get(group), &self.bearer.ticket.key) else { return 0 };
+        let final_end = match state.account {
+            _ if state.is_dissolved => Amount::MAX,
+            Some(account) if state.is_v3 => account.get_next_offset(key),
+            _ => 0,
+        };
+        let drawn = state.account.map_or(&[][..], |account| account.get_drawn_ranges(key));
+        let count_refused = |signed: &Range<Amount>| {
+            let offsets = signed.start..signed.end.min(final_end).max(signed.start);
+            let credited: Amount = drawn.iter().map(|range| range.count_offsets_in(&offsets)).sum();
+            (offsets.end - offsets.start).saturating_sub(credited)
+        };
+        let refunded = state.account.map_or(0, |account| account.get_ticket_returns(key).refunded);
+        used.signed.iter().map(count_refused).fold(refunded, Amount::saturating_add).saturating_sub(used.returned)
     }
+
+    /// Makes the value that `state` gives back spendable. The evidence of `state` must be durable.
+    pub(crate) fn record_return(&mut self, group: &GroupId, state: FinalState) {
+        let amount = self.compute_return(group, state);
+        if let Some(used) = self.groups.get_mut(group) {
+            used.returned += amount;
+        }
+    }
+}
+
+/// What a final state of a group says about a holder.
+#[derive(Clone, Copy)]
+pub(crate) struct FinalState<'a> {
+    /// `None` if the holder has no account.
+    pub account: Option<&'a Account>,
+    pub is_dissolved: bool,
+    /// Whether the group refuses the offsets below [`Account::get_next_offset`].
+    pub is_v3: bool,
 }
 
 /// Durable storage of a device's tickets. An engine calls it synchronously, before a draw leaves the device.
@@ -45,4 +117,7 @@ pub trait TicketStore: Send + Sync {
 
     /// Runs `update` with exclusive access and syncs its changes. On an error the changes must not be used.
     fn update_tickets(&self, update: &mut dyn FnMut(&mut Vec<HeldTicket>)) -> Result<()>;
+
+    /// Syncs `statement`, the proof file which shows that `group` gave ticket value back. It replaces the group's last.
+    fn save_evidence(&self, group: &GroupId, statement: &str) -> Result<()>;
 }

@@ -31,8 +31,16 @@ impl Ledger {
         };
         credential_result?;
         ensure(admission.verify_binding(&self.group, key, &*self.verifier), rejection)?;
-        let has_capacity = self.state.accounts.len() < MAX_ACTIVE_ACCOUNTS && self.state.account_count < MAX_ACCOUNTS;
-        ensure(has_capacity, Rejection::GroupFull)
+        ensure(self.has_account_capacity(), Rejection::GroupFull)
+    }
+
+    fn has_account_capacity(&self) -> bool {
+        self.state.accounts.len() < MAX_ACTIVE_ACCOUNTS && self.state.account_count < MAX_ACCOUNTS
+    }
+
+    /// Returns whether an authentic credential with this `key` would open an account.
+    pub fn can_admit_credential(&self, key: &PublicKey) -> bool {
+        self.has_account_capacity() && !self.is_credential_used(key) && !self.is_ticket_blocked(key)
     }
 
     fn check_unused_invite(&self, grant: &InviteGrant) -> Result<(), Rejection> {

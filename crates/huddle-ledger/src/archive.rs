@@ -68,6 +68,10 @@ impl Archive {
         self.segments.iter().flat_map(Segment::iter_accounts).map(|(_, id, _)| id)
     }
 
+    pub fn iter_key_fingerprints(&self) -> impl Iterator<Item = Fingerprint> {
+        self.segments.iter().flat_map(Segment::iter_accounts).map(|(.., key)| key)
+    }
+
     pub fn find_account_id(&self, key: Fingerprint) -> Option<AccountId> {
         self.segments.iter().flat_map(Segment::iter_accounts).find_map(|(_, id, other)| (other == key).then_some(id))
     }
@@ -122,7 +126,7 @@ impl Ledger {
             segment.leaves.push((id_delta, self.compute_fingerprint(&account.key)));
             segment.credentials.extend(&account.credentials);
             self.state.archive.net_transfers += account.get_net_transfers();
-            self.state.requests.remove_payee(account.id);
+            self.drop_v2_requests(account.id);
             let proof = merkle::build_proof_from_leaves(index.into(), &leaves).expect("index is below leaves.len()");
             self.append_record(RecordBody::Archived(Box::new(ArchivedAccount {
                 account,

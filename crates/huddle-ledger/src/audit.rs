@@ -96,8 +96,14 @@ impl Auditor<'_> {
     }
 
     fn are_draws_signed(&self, account: &Account, drawn: &TicketDraws) -> bool {
+        let is_within_limits = if self.genesis.is_v3() {
+            (0..=drawn.ticket.value.into()).contains(&account.get_net_drawn(&drawn.ticket.key))
+        } else {
+            drawn.get_total() <= self.genesis.draw_limit.into()
+                && drawn.ranges.iter().all(|range| range.end <= drawn.ticket.value)
+        };
         self.genesis.accepts_ticket(&drawn.ticket)
-            && drawn.get_total() <= self.genesis.draw_limit.into()
+            && is_within_limits
             && drawn.ranges.is_sorted_by(|left, right| left.end <= right.start)
             && drawn.ticket.verify(self.verifier)
             && drawn.ranges.iter().all(|range| range.verify(&drawn.ticket, &self.group, &account.key, self.verifier))

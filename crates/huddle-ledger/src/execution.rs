@@ -16,10 +16,11 @@ impl Ledger {
     /// Executes the next ordered event and returns the records that it appended to the log.
     pub fn execute_event(&mut self, event: &Event) -> Vec<LogRecord> {
         let payload = &event.body().payload;
+        let Some(&creator) = self.roster.find_voter(event.id().voter) else { return Vec::new() };
+        self.record_event_time(creator.account, event.body().timestamp_ms);
         if payload.is_empty() || !payload.is_within_limits() {
             return Vec::new();
         }
-        let Some(&creator) = self.roster.find_voter(event.id().voter) else { return Vec::new() };
         self.set_record_time(event.body().timestamp_ms);
         for item in payload.items.iter() {
             match item {
@@ -32,6 +33,7 @@ impl Ledger {
                 Item::RequestCheckpoint => self.schedule.is_requested = true,
                 Item::Expel(proof) => self.expel_account(proof),
                 Item::BlockTicket(proof) => self.block_ticket(proof),
+                Item::RevokeTicket(revocation) => self.revoke_ticket(revocation),
                 Item::Revive(archived) => self.revive_account(archived),
                 Item::ReportSilence(voters) => self.record_silence_report(creator.id, voters),
             }
@@ -51,6 +53,7 @@ impl Ledger {
             Item::RequestCheckpoint => !self.schedule.is_requested,
             Item::Expel(proof) => self.can_expel(proof),
             Item::BlockTicket(proof) => self.check_double_draw_proof(proof).is_ok(),
+            Item::RevokeTicket(revocation) => self.check_revocation(revocation).is_ok(),
             Item::Revive(archived) => self.can_revive(archived),
             Item::ReportSilence(voters) => voters.iter().any(|&voter| self.accepts_silence_report(voter)),
         }
@@ -90,6 +93,8 @@ impl Ledger {
             self.append_entry(sender, tag, operation.clone(), result.err());
             if result.is_ok() {
                 self.apply_operation(sender, operation, evidence);
+            } else {
+                self.void_draws(sender, operation.get_draws());
             }
         }
     }
@@ -100,7 +105,11 @@ impl Ledger {
         let account = self.state.get_account(sender)?;
         let is_open = ensure(account.is_open(), Rejection::SenderClosed);
         match operation {
-            Operation::Transfer(transfer) => self.check_transfer(account, transfer),
+            Operation::Transfer(transfer) => self.check_transfer(account, transfer, operation),
+            Operation::Purchase(purchase) | Operation::PurchaseRefund(purchase) => {
+                self.check_transfer(account, &purchase.transfer, operation)
+            }
+            Operation::Split(split) => is_open.and(self.check_split(sender, split)),
             Operation::Join(join) => self.check_join(&account.key, &join.admission),
             Operation::Deposit(deposit) => is_open.and_then(|()| self.check_deposit(account, deposit)),
             Operation::Resume { checkpoint, .. } => is_open.and(self.check_resume(sender, checkpoint)),
@@ -122,7 +131,11 @@ impl Ledger {
             self.record_notice(sender);
         }
         match operation {
-            Operation::Transfer(transfer) => self.apply_transfer(sender, transfer, evidence),
+            Operation::Transfer(transfer) => self.apply_transfer(sender, transfer, operation, evidence),
+            Operation::Purchase(purchase) | Operation::PurchaseRefund(purchase) => {
+                self.apply_transfer(sender, &purchase.transfer, operation, evidence)
+            }
+            Operation::Split(split) => self.state.requests.insert(self.state.log.length() - 1, sender, &split.request),
             Operation::Join(join) => self.reopen_account(sender, join),
             Operation::Deposit(deposit) => self.apply_deposit(deposit),
             Operation::Resume { .. } => self.state.planner.request_addition(sender),
@@ -130,7 +143,7 @@ impl Ledger {
             Operation::Leave => self.close_account(sender),
             Operation::AppointHost(host) => self.appoint_host(*host),
             Operation::Request(request) => self.state.requests.insert(self.state.log.length() - 1, sender, request),
-            Operation::CancelRequest(position) => self.state.requests.remove_party(*position, sender),
+            Operation::CancelRequest(position) => self.cancel_shares(*position, sender),
             Operation::Dissolve => self.count_dissolve_vote(sender),
             Operation::Barrier { .. } => {}
         }

@@ -9,6 +9,7 @@ use huddle_types::{
 };
 
 use crate::block::CheckpointSchedule;
+use crate::clock::BlockTimes;
 use crate::merkle::Accumulator;
 use crate::state::State;
 
@@ -32,6 +33,7 @@ pub struct Ledger {
     pub(crate) has_late_signatures: bool,
     /// The silence reports of the current block, as pairs of the reported voter and the reporter.
     pub(crate) silence_reports: BTreeSet<(VoterId, VoterId)>,
+    pub(crate) block_times: BlockTimes,
     /// The records of the current call.
     pub(crate) new_records: Vec<LogRecord>,
     /// The time of the current call's records.
@@ -69,6 +71,7 @@ impl Ledger {
             completed: None,
             has_late_signatures: false,
             silence_reports: BTreeSet::new(),
+            block_times: BlockTimes::default(),
             new_records: Vec::new(),
             elapsed_s: 0,
         }

@@ -83,7 +83,7 @@ impl Ledger {
     fn set_closed_status(&mut self, account: AccountId, status: AccountStatus) {
         self.state.get_account_mut(account).status = status;
         self.state.planner.cancel_addition(account);
-        self.state.requests.remove_payee(account);
+        self.drop_v2_requests(account);
     }
 
     /// `dissolve_votes` holds only accounts of the current roster.

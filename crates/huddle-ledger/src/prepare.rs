@@ -1,10 +1,11 @@
 //! Builds the operations whose content depends on the ledger or on the sender's history.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use huddle_types::{
-    Account, AccountId, Amount, BearerTicket, Deposit, DepositTotal, Draw, Memo, Name, Operation, PaymentRequest,
-    Position, PublicKey, Purpose, Rejection, SecretKey, Share, Transfer, TransferDetails,
+    Account, AccountId, Amount, Deposit, DepositTotal, Draw, Memo, Name, Operation, PaymentRequest, Position,
+    PublicKey, Purpose, Rejection, SecretKey, Share, Ticket, Transfer, TransferDetails,
 };
 
 use crate::Ledger;
@@ -20,10 +21,10 @@ pub enum PrepareError {
     /// The signing key is not the group's issuer.
     #[error("only the group's issuer can sign a deposit")]
     NotIssuer,
-    /// The ticket has too little value left.
-    #[error("the ticket has only {remaining} left")]
+    /// The tickets have too little value left.
+    #[error("only {remaining} can be paid from this device's tickets")]
     TicketExhausted {
-        /// The value that no draw has covered, formatted for people.
+        /// The most that one payment can draw from them, formatted for people.
         remaining: String,
     },
     /// The record cannot be refunded by this account.
@@ -35,7 +36,7 @@ pub enum PrepareError {
         /// The original amount less its earlier refunds, formatted for people.
         remaining: String,
     },
-    /// The payer of a refunded payment must be revived first.
+    /// The other party must be revived first.
     #[error("account {} is archived", .0.0)]
     Archived(AccountId),
     /// The original of a refund has no inclusion proof yet.
@@ -91,37 +92,32 @@ impl Ledger {
         Ok(Operation::Deposit(Box::new(Deposit { payee, amount, signed_total })))
     }
 
-    /// Signs the next `amount` of `bearer` over to `account_key`, which may still be joining.
+    /// Returns the empty range or the earlier draw that the next draw of `account_key` on `ticket` extends. Extending keeps
+    /// one signature per visit in the snapshot, instead of one per payment.
     ///
-    /// No part of the ticket from `cursor` on may have been signed for another group, and the caller must durably
-    /// record the result's range before the draw leaves the device. `pending` holds the account's operations that have
-    /// no result yet.
-    pub fn prepare_draw<'a>(
+    /// No offset from `cursor` on may have been signed for another group. `pending` holds the account's operations that
+    /// have no result yet. The account may still be joining.
+    pub fn find_extensible_range<'a>(
         &self,
-        bearer: &BearerTicket,
+        ticket: &Ticket,
         account_key: &PublicKey,
         cursor: Amount,
-        amount: Amount,
         pending: impl IntoIterator<Item = &'a Operation>,
-    ) -> Result<Draw, PrepareError> {
-        check_amount(amount)?;
+    ) -> Range<Amount> {
+        let account = self.find_account(account_key);
+        let cursor = cursor.max(account.map_or(0, |account| account.get_next_offset(&ticket.key)));
+        let pending_draws = pending.into_iter().flat_map(Operation::get_draws).filter(|draw| draw.ticket == *ticket);
+        let last_range = (pending_draws.map(|draw| &draw.range))
+            .chain(account.into_iter().flat_map(|account| account.get_drawn_ranges(&ticket.key)))
+            .max_by_key(|range| range.end);
+        last_range.filter(|range| range.end >= cursor).map_or(cursor..cursor, |range| range.start..range.end)
+    }
+
+    /// Checks a `draw` of `account_key`, which may still be joining, except against [`Self::check_draw_limit`].
+    pub fn check_next_draw(&self, account_key: &PublicKey, draw: &Draw) -> Result<(), Rejection> {
         let newcomer = Account::new(AccountId(self.state.account_count), *account_key, Name::default());
         let account = self.find_account_id(account_key).map_or(Ok(&newcomer), |id| self.state.get_account(id))?;
-        let pending_draws = pending.into_iter().filter_map(|operation| operation.as_transfer()?.get_draw());
-        let last_range = (pending_draws.filter(|draw| draw.ticket == bearer.ticket).map(|draw| draw.range))
-            .chain(account.get_drawn_ranges(&bearer.ticket.key).iter().copied())
-            .max_by_key(|range| range.end);
-        // Extending the last range keeps one signature per visit in the snapshot, instead of one per payment.
-        let (start, cursor) =
-            last_range.filter(|range| range.end >= cursor).map_or((cursor, cursor), |range| (range.start, range.end));
-        let remaining = bearer.ticket.value.saturating_sub(cursor);
-        ensure(
-            amount <= remaining,
-            PrepareError::TicketExhausted { remaining: self.genesis.currency.format_money(remaining) },
-        )?;
-        let draw = bearer.sign_draw(&self.group, account_key, start..cursor + amount);
-        self.check_draw(account, &draw)?;
-        Ok(draw)
+        self.check_draws(account, std::slice::from_ref(draw)).map(drop)
     }
 
     /// Returns the balance of `account_key`, which may still be joining, after its `pending` operations that have funds.
@@ -136,13 +132,13 @@ impl Ledger {
             .flat_map(|drawn| drawn.ranges.iter().map(|range| ((drawn.ticket.key, range.start), range.end)))
             .collect();
         for operation in pending {
-            let credit = match (operation, operation.as_transfer().and_then(Transfer::get_draw)) {
-                (Operation::Deposit(deposit), _) if deposit.payee == *account_key => deposit.amount,
-                (_, Some(Draw { ticket, range })) => {
-                    let previous_end = range_ends.insert((ticket.key, range.start), range.end);
-                    range.end.saturating_sub(previous_end.unwrap_or(range.start))
-                }
-                _ => 0,
+            let get_extension = |Draw { ticket, range }: &Draw| {
+                let previous_end = range_ends.insert((ticket.key, range.start), range.end);
+                range.end.saturating_sub(previous_end.unwrap_or(range.start))
+            };
+            let credit = match operation {
+                Operation::Deposit(deposit) if deposit.payee == *account_key => deposit.amount,
+                _ => operation.get_draws().iter().map(get_extension).fold(0, Amount::saturating_add),
             };
             let next_balance = balance + i128::from(credit) - i128::from(operation.get_debit());
             if next_balance >= -i128::from(self.genesis.credit_limit) {
@@ -155,6 +151,7 @@ impl Ledger {
     /// Returns the transfer with which `debtor` pays its share of the request at `position`.
     pub fn prepare_share_payment(&self, position: Position, debtor: AccountId) -> Result<Transfer, PrepareError> {
         let (payee, amount) = self.state.requests.find_share(position, debtor).ok_or(Rejection::UnknownRequest)?;
+        ensure(!self.is_archived(payee), PrepareError::Archived(payee))?;
         Ok(Transfer::new(payee, amount, TransferDetails { purpose: Purpose::Request(position), ..Default::default() }))
     }
 }

@@ -3,7 +3,7 @@
 
 use huddle_types::{
     Account, AccountId, Amount, EntryRecord, InclusionProof, LogRecord, Memo, Operation, OriginalPayment, Position,
-    Purpose, RecordBody, Rejection, Transfer, TransferDetails,
+    Purchase, PurchaseTerms, Purpose, RecordBody, Rejection, Transfer, TransferDetails,
 };
 
 use crate::execution::ensure;
@@ -15,21 +15,30 @@ const MAX_REFUNDED_PAYMENTS: usize = 32;
 /// A refund stays valid for this many checkpoints that extend the log.
 const RECENT_LOG_ROOT_COUNT: usize = 8;
 
-/// Returns the record that `original` describes, as an applied transfer from `payer` to `payee`.
-fn rebuild_record(original: &OriginalPayment, payer: AccountId, payee: AccountId) -> LogRecord {
+/// Returns the record that `original` and `terms` describe, as an applied transfer from `payer` to `payee`.
+fn rebuild_record(
+    original: &OriginalPayment,
+    terms: Option<&PurchaseTerms>,
+    payer: AccountId,
+    payee: AccountId,
+) -> LogRecord {
     let details = TransferDetails {
         memo: original.memo.clone(),
         purpose: original.request.map_or(Purpose::Payment, Purpose::Request),
         draw: original.draw.clone(),
         original: None,
     };
-    let operation = Operation::Transfer(Transfer::new(payee, original.amount, details));
+    let transfer = Transfer::new(payee, original.amount, details);
+    let operation = match terms.cloned() {
+        Some(terms) => Operation::Purchase(Box::new(Purchase { transfer, terms })),
+        None => Operation::Transfer(transfer),
+    };
     let entry = EntryRecord { account: payer, nonce: original.nonce, tag: original.tag, operation, rejection: None };
     LogRecord { elapsed_s: original.elapsed_s, body: RecordBody::Entry(entry) }
 }
 
-/// Returns the sum of the refunds of the payment that `payer` made at `position`.
-fn get_refunded_total(payer: &Account, position: Position) -> Result<Amount, Rejection> {
+/// Returns the sum of the refunds of the payment that `payer` made at `position`, unless the account has forgotten it.
+pub fn get_refunded_total(payer: &Account, position: Position) -> Result<Amount, Rejection> {
     let may_be_evicted =
         payer.refunds.len() >= MAX_REFUNDED_PAYMENTS && payer.refunds.keys().all(|&kept| kept > position);
     ensure(!may_be_evicted, Rejection::LimitReached)?;
@@ -64,6 +73,7 @@ impl Ledger {
         sender: AccountId,
         payee: &Account,
         transfer: &Transfer,
+        terms: Option<&PurchaseTerms>,
     ) -> Result<AccountId, Rejection> {
         let (position, original) = match (transfer.get_purpose(), transfer.get_original()) {
             (Purpose::Refund(position), Some(original)) => (position, original),
@@ -72,7 +82,7 @@ impl Ledger {
         };
         let root = self.state.recent_log_roots.get(&original.log_length).ok_or(Rejection::StaleRefund)?;
         let is_proven = |&refunder: &AccountId| {
-            let leaf = merkle::hash_record(&rebuild_record(original, payee.id, refunder));
+            let leaf = merkle::hash_record(&rebuild_record(original, terms, payee.id, refunder));
             merkle::verify_proof(&original.proof, leaf, position, original.log_length, root)
         };
         let refunder = self.iter_refundable_payees(sender).find(is_proven).ok_or(Rejection::InvalidRefund)?;
@@ -80,7 +90,7 @@ impl Ledger {
         ensure(transfer.amount <= remaining, Rejection::RefundTooLarge).map(|()| refunder)
     }
 
-    /// Returns the transfer with which `refunder` refunds `amount`, or all that remains, of `record` at `position`.
+    /// Returns the operation with which `refunder` refunds `amount`, or all that remains, of `record` at `position`.
     ///
     /// `pending` holds the operations of `refunder` that have no result yet. `proof` is the record's in the log of
     /// [`Self::get_checkpointed_length`], if there is one.
@@ -91,7 +101,7 @@ impl Ledger {
         amount: Option<Amount>,
         memo: Memo,
         pending: impl IntoIterator<Item = &'a Operation>,
-    ) -> Result<Transfer, PrepareError> {
+    ) -> Result<Operation, PrepareError> {
         let ((payer, payment), entry) = (record.as_applied_transfer().zip(record.as_entry()))
             .filter(|((_, payment), _)| self.iter_refundable_payees(refunder).any(|payee| payee == payment.payee))
             .filter(|((_, payment), _)| payment.get_original().is_none())
@@ -121,6 +131,12 @@ impl Ledger {
             proof: proof.ok_or(PrepareError::ProofNeeded(position))?,
         };
         let details = TransferDetails { memo, purpose, draw: None, original: Some(Box::new(original)) };
-        Ok(Transfer::new(payer, amount, details))
+        let transfer = Transfer::new(payer, amount, details);
+        Ok(match &entry.operation {
+            Operation::Purchase(purchase) => {
+                Operation::PurchaseRefund(Box::new(Purchase { transfer, terms: purchase.terms.clone() }))
+            }
+            _ => Operation::Transfer(transfer),
+        })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use huddle_types::{AccountId, Amount, MAX_VOTERS, PaymentRequest, Position, Rejection};
+use huddle_types::{AccountId, Amount, MAX_VOTERS, PaymentRequest, Position, RecordBody, Rejection, Split};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
@@ -52,9 +52,9 @@ impl OpenRequests {
         }
     }
 
-    /// Removes the requests of a `payee` that can no longer be paid.
-    pub fn remove_payee(&mut self, payee: AccountId) {
-        self.0.retain(|_, open| open.payee != payee);
+    /// Returns the requests by increasing log position.
+    pub fn iter_requests(&self) -> impl Iterator<Item = (Position, &OpenRequest)> {
+        self.0.iter().map(|(&position, open)| (position, open))
     }
 }
 
@@ -70,7 +70,46 @@ fn has_capacity<'a>(
 impl Ledger {
     /// Returns the open payment requests by increasing log position.
     pub fn iter_open_requests(&self) -> impl Iterator<Item = (Position, &OpenRequest)> {
-        self.state.requests.0.iter().map(|(&position, open)| (position, open))
+        self.state.requests.iter_requests()
+    }
+
+    /// Returns the open payment request at `position`.
+    pub fn get_open_request(&self, position: Position) -> Option<&OpenRequest> {
+        self.state.requests.0.get(&position)
+    }
+
+    /// Returns the other party and the amount of each share that `sender` would cancel in the request at `position`.
+    pub fn list_cancellable_shares(&self, position: Position, sender: AccountId) -> Vec<(AccountId, Amount)> {
+        match self.get_open_request(position) {
+            Some(open) if open.payee == sender => {
+                open.request.shares.iter().map(|share| (share.debtor, share.amount)).collect()
+            }
+            _ => self.state.requests.find_share(position, sender).into_iter().collect(),
+        }
+    }
+
+    pub(crate) fn cancel_shares(&mut self, request: Position, sender: AccountId) {
+        let is_withdrawal = self.get_open_request(request).is_some_and(|open| open.payee == sender);
+        for (counterparty, amount) in self.list_cancellable_shares(request, sender) {
+            // The history of an archived account cannot grow. An honest sender revives it first.
+            if self.genesis.is_v3() && !self.is_archived(counterparty) {
+                self.append_record(RecordBody::ShareCancelled { request, sender, counterparty, amount, is_withdrawal });
+            }
+        }
+        self.state.requests.remove_party(request, sender);
+    }
+
+    /// Version 2 forgets the requests of a `payee` that leaves or is archived. Later versions keep the debts.
+    pub(crate) fn drop_v2_requests(&mut self, payee: AccountId) {
+        if !self.genesis.is_v3() {
+            self.state.requests.0.retain(|_, open| open.payee != payee);
+        }
+    }
+
+    pub(crate) fn check_split(&self, payee: AccountId, split: &Split) -> Result<(), Rejection> {
+        self.check_request(payee, &split.request)?;
+        check_amount(split.total)?;
+        ensure(self.genesis.is_v3() && split.request.sum_shares() <= split.total, Rejection::InvalidRequest)
     }
 
     pub(crate) fn check_request(&self, payee: AccountId, request: &PaymentRequest) -> Result<(), Rejection> {

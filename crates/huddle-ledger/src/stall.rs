@@ -1,6 +1,6 @@
 //! The rules of a stall: its sales go to one account, which any of its hosts can refund from.
 
-use huddle_types::{Account, AccountId, Amount, Balance, Credential, RecordBody, Rejection, Transfer};
+use huddle_types::{Account, AccountId, Amount, Balance, Credential, PurchaseTerms, RecordBody, Rejection, Transfer};
 
 use crate::Ledger;
 use crate::execution::ensure;
@@ -45,8 +45,8 @@ impl Ledger {
     }
 
     /// Moves the amount of `refund` from the takings to `host`, if the takings received the refunded payment.
-    pub(crate) fn fund_refund(&mut self, host: AccountId, refund: &Transfer) {
-        let refunder = self.check_refund(host, &self.state.accounts[&refund.payee], refund);
+    pub(crate) fn fund_refund(&mut self, host: AccountId, refund: &Transfer, terms: Option<&PurchaseTerms>) {
+        let refunder = self.check_refund(host, &self.state.accounts[&refund.payee], refund, terms);
         if let Some(takings) = refunder.ok().filter(|&refunder| refunder != host) {
             self.state.get_account_mut(takings).balance -= refund.amount as Balance;
             self.state.get_account_mut(host).balance += refund.amount as Balance;

@@ -7,6 +7,7 @@ use huddle_types::{Account, AccountId, Fingerprint, Hash, Height, OrderingState,
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Archive;
+use crate::clock::GroupClock;
 use crate::merkle::Accumulator;
 use crate::requests::OpenRequests;
 use crate::roster_plan::RosterPlanner;
@@ -43,6 +44,7 @@ pub(crate) struct State {
 pub(crate) struct StateExtension {
     /// The height of the block that ordered the latest `Suspend` or `Leave` of a voter.
     pub notice_height: Height,
+    pub clock: GroupClock,
 }
 
 impl State {

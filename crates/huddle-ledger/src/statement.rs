@@ -1,12 +1,12 @@
 //! A group's final balances, in a form that verifies offline.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use huddle_types::codec::DecodeError;
 use huddle_types::{
-    Account, AccountId, ArchivedAccount, Certificate, DirectVerifier, Genesis, GroupId, LogRecord, Position,
-    TimestampMs, Verifier,
+    Account, AccountId, ArchivedAccount, Certificate, DirectVerifier, Fingerprint, Genesis, GroupId, LogRecord,
+    Position, TimestampMs, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +14,7 @@ use crate::audit::{Auditor, check_conservation, check_uniqueness};
 use crate::chain::verify_chain_from_genesis;
 use crate::execution::ensure;
 use crate::state::State;
-use crate::{AuditError, Ledger, ProofError, SnapshotError, Tail};
+use crate::{AuditError, Ledger, OpenRequest, ProofError, SnapshotError, Tail};
 
 type ArchivedAccounts = BTreeMap<AccountId, ArchivedAccount>;
 
@@ -177,6 +177,17 @@ impl VerifiedStatement {
     /// Returns the active and the included archived accounts, by increasing id.
     pub fn list_accounts(&self) -> Vec<&Account> {
         list_accounts(&self.state, &self.source.archived)
+    }
+
+    /// Returns the fingerprint of each account's key, including those of the missing accounts.
+    pub fn list_key_fingerprints(&self) -> BTreeSet<Fingerprint> {
+        let active = self.state.accounts.values().map(|account| Fingerprint::compute(&self.group, &account.key.0));
+        active.chain(self.state.archive.iter_key_fingerprints()).collect()
+    }
+
+    /// Returns the requests with unpaid shares, by increasing log position.
+    pub fn iter_open_requests(&self) -> impl Iterator<Item = (Position, &OpenRequest)> {
+        self.state.requests.iter_requests()
     }
 
     /// Returns the number of archived accounts whose records the exporting device had not fetched.

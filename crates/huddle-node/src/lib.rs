@@ -29,6 +29,6 @@ pub use error::{Error, Result};
 pub use group::Group;
 pub use huddle_engine as engine;
 pub use huddle_types as types;
-pub use node::{Node, NodeConfig};
+pub use node::{Node, NodeConfig, PurchaseOptions};
 pub use subscription::{Feed, Subscription};
 pub use transport::{Transport, TransportConfig};

@@ -4,6 +4,8 @@ mod deletion;
 mod stall;
 mod tickets;
 
+pub use tickets::PurchaseOptions;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -299,10 +301,10 @@ impl Device {
 
     /// Runs the timers that are due, and schedules the next deadline of each.
     fn handle_timeout(&self) {
-        let Runtime { timer, clock, .. } = &*self.runtime;
+        let Runtime { timer, clock, tickets, .. } = &*self.runtime;
         let groups = self.list_groups();
         groups.iter().for_each(Group::handle_timeout);
-        if let Some(deadline) = self.proof_carrier.lock().carry_proofs(clock.read_monotonic(), &groups) {
+        if let Some(deadline) = self.proof_carrier.lock().carry_proofs(clock.read_monotonic(), &groups, tickets) {
             timer.schedule_deadline(deadline);
         }
         let mut next_quota_check = self.next_quota_check.lock();

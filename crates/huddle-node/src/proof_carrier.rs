@@ -1,16 +1,18 @@
 //! Finds tickets that were drawn twice among the device's groups, and submits each proof to its other groups.
+//! It carries the issuers' orders to block a ticket likewise.
 //!
 //! Nothing is stored here: after a restart, the groups' stores give the same proofs again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_engine::{Engine, Phase};
+use huddle_engine::{Engine, Phase, TicketStore};
 use huddle_ledger::DrawIndex;
-use huddle_types::{DirectVerifier, DoubleDrawProof, GroupId, Instant, PublicKey};
+use huddle_types::{DirectVerifier, DoubleDrawProof, GroupId, Instant, PublicKey, TicketRevocation};
 
 use crate::error::Result;
 use crate::group::Group;
+use crate::ticket_file::TicketFile;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the index to a few megabytes. Settlement finds the double draws that a device misses.
@@ -25,6 +27,7 @@ type Revision = (Phase, u64, u64);
 pub(crate) struct ProofCarrier {
     index: DrawIndex,
     proofs: BTreeMap<(PublicKey, PublicKey), DoubleDrawProof>,
+    revocations: BTreeMap<(PublicKey, PublicKey), TicketRevocation>,
     revisions: BTreeMap<GroupId, Revision>,
     next_scan_time: Instant,
 }
@@ -37,16 +40,23 @@ impl ProofCarrier {
     }
 
     /// Carries proofs between `groups`, at most once per [`SCAN_INTERVAL`]. Returns when to call again, if it defers.
-    pub fn carry_proofs(&mut self, now: Instant, groups: &[Group]) -> Option<Instant> {
+    pub fn carry_proofs(&mut self, now: Instant, groups: &[Group], tickets: &TicketFile) -> Option<Instant> {
         if now < self.next_scan_time {
             return Some(self.next_scan_time);
         }
-        if groups.len() > 1 {
+        self.add_revocations(tickets.list_tickets().into_iter().filter_map(|held| held.revocation));
+        if groups.len() > 1 || !self.revocations.is_empty() {
             self.next_scan_time = now + SCAN_INTERVAL;
             self.collect_proofs(groups);
             groups.iter().for_each(|group| self.submit_proofs(group));
         }
         None
+    }
+
+    /// A ledger or the ticket file has verified each of `revocations`.
+    fn add_revocations(&mut self, revocations: impl IntoIterator<Item = TicketRevocation>) {
+        self.revocations
+            .extend(revocations.into_iter().map(|revocation| ((revocation.issuer, revocation.key), revocation)));
     }
 
     fn collect_proofs(&mut self, groups: &[Group]) {
@@ -84,6 +94,7 @@ impl ProofCarrier {
             }
             engine.list_double_draw_proofs()
         })?;
+        self.add_revocations(group.read(|engine, _| engine.list_revocations())?);
         Ok(self.index.iter_proofs().chain(ordered).collect())
     }
 
@@ -96,6 +107,12 @@ impl ProofCarrier {
             if let Err(error) = group.update(|engine, now| engine.submit_double_draw_proof(now, proof)) {
                 tracing::debug!(%error, "failed to submit a double-draw proof");
             }
+        }
+        let find_needed = |engine: &Engine, _| Ok(self.revocations.values().find(|each| engine.needs_revocation(each)));
+        if let Ok(Some(revocation)) = group.read(find_needed)
+            && let Err(error) = group.update(|engine, now| engine.submit_revocation(now, revocation))
+        {
+            tracing::debug!(%error, "failed to submit a ticket revocation");
         }
     }
 }

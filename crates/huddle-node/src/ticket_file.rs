@@ -1,37 +1,58 @@
 //! The file that holds the device's prepaid tickets and how far each is spent.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use huddle_engine::{HeldTicket, TicketStore};
-use huddle_types::{Hash, codec};
+use huddle_types::{Amount, BearerTicket, GroupId, Hash, codec};
 use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::directory::write_private_file;
 use crate::error::{PathContext, Result};
 
 const FILE_NAME: &str = "tickets";
-const VERSION: u8 = 1;
+/// Holds one statement for each group that gave value back to a ticket.
+const EVIDENCE_DIRECTORY_NAME: &str = "ticket-evidence";
+const VERSION: u8 = 2;
 
 pub(crate) struct TicketFile {
     path: PathBuf,
     tickets: Mutex<Vec<HeldTicket>>,
 }
 
-fn compute_checksum(tickets: &[HeldTicket]) -> Hash {
+/// A ticket in a file of version 1: the group and start of its last signed range, and the end of that range.
+type ReleasedTicket = (BearerTicket, Option<(GroupId, Amount)>, Amount);
+
+fn compute_checksum(tickets: &impl Serialize) -> Hash {
     Hash::compute("huddle/ticket-file", tickets)
 }
 
 /// A corrupt file is refused, because a lowered cursor would make the device sign a double draw.
-fn decode_tickets(bytes: &[u8]) -> io::Result<Vec<HeldTicket>> {
-    if let Some(version) = bytes.first().filter(|&&version| version != VERSION) {
-        return Err(io::Error::other(format!(
-            "version {version} is not supported; this build reads version {VERSION}"
-        )));
-    }
-    match codec::decode::<(u8, Vec<HeldTicket>, Hash)>(bytes) {
+fn decode_checked<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> io::Result<Vec<T>> {
+    match codec::decode::<(u8, Vec<T>, Hash)>(bytes) {
         Ok((_, tickets, checksum)) if checksum == compute_checksum(&tickets) => Ok(tickets),
         _ => Err(io::Error::other("the file is corrupt; move it away, and do not add its tickets again")),
+    }
+}
+
+fn convert_ticket((bearer, last_range, signed_end): ReleasedTicket) -> HeldTicket {
+    let mut held = HeldTicket::new(bearer);
+    if let Some((group, start)) = last_range {
+        held.record_range(group, start..signed_end);
+    }
+    held
+}
+
+fn decode_tickets(bytes: &[u8]) -> io::Result<Vec<HeldTicket>> {
+    match bytes.first() {
+        Some(1) => Ok(decode_checked(bytes)?.into_iter().map(convert_ticket).collect()),
+        Some(&VERSION) | None => decode_checked(bytes),
+        Some(version) => {
+            Err(io::Error::other(format!("version {version} is not supported; this build reads version {VERSION}")))
+        }
     }
 }
 
@@ -43,6 +64,23 @@ impl TicketFile {
             result => result.and_then(|bytes| decode_tickets(&bytes)).with_path(&path)?,
         };
         Ok(Self { path, tickets: Mutex::new(tickets) })
+    }
+
+    /// Returns the group and the text of each saved statement, by group id.
+    pub fn list_evidence(&self) -> Result<BTreeMap<GroupId, String>> {
+        let directory = self.path.with_file_name(EVIDENCE_DIRECTORY_NAME);
+        let mut statements = BTreeMap::new();
+        if directory.exists() {
+            for entry in std::fs::read_dir(&directory).with_path(&directory)? {
+                let path = entry.with_path(&directory)?.path();
+                if let Some(group) =
+                    path.file_name().and_then(|name| name.to_str()?.strip_suffix(".json")?.parse().ok())
+                {
+                    statements.insert(group, std::fs::read_to_string(&path).with_path(&path)?);
+                }
+            }
+        }
+        Ok(statements)
     }
 }
 
@@ -61,5 +99,13 @@ impl TicketStore for TicketFile {
             *tickets = updated;
         }
         Ok(())
+    }
+
+    /// The write to the ticket file that follows syncs the new directory's entry.
+    fn save_evidence(&self, group: &GroupId, statement: &str) -> huddle_engine::Result<()> {
+        let directory = self.path.with_file_name(EVIDENCE_DIRECTORY_NAME);
+        (std::fs::create_dir_all(&directory).with_path(&directory))
+            .and_then(|()| write_private_file(&directory.join(format!("{group}.json")), statement.as_bytes()))
+            .map_err(|error| huddle_engine::Error::Storage(error.to_string()))
     }
 }

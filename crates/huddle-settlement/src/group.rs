@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use huddle_ledger::{Clearing, Payment, VerifiedStatement};
 use huddle_types::{
-    Account, AccountId, Amount, Balance, Currency, GroupId, LogRecord, Name, PublicKey, RecordBody, TimestampMs,
+    Account, AccountId, Amount, Balance, Currency, GroupId, LogRecord, Memo, Name, Position, PublicKey, RecordBody,
+    TimestampMs,
 };
 use serde::Serialize;
 
 use crate::Terms;
-use crate::issuer::DoubleDrawn;
+use crate::issuer::Findings;
 
 /// One group at its latest statement.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -30,8 +31,10 @@ pub struct GroupSettlement {
     pub certified_at_ms: TimestampMs,
     /// The sum of the deposits.
     pub deposited: i128,
-    /// The sum of the draws.
+    /// The sum of the draws, less their refunds and `charged_back`.
     pub drawn: i128,
+    /// The draws that the statement claims although another statement shows that the group refused or refunded them.
+    pub charged_back: i128,
     /// The part of `drawn` that its holders also drew in another settled group.
     pub double_drawn: i128,
     /// The number of later records that a file of version 1 lists without proof, which are not settled.
@@ -41,6 +44,21 @@ pub struct GroupSettlement {
     /// Who pays whom to clear the negative balances. An issuer that is a member and not the operator holds the
     /// deposits, and pays them out here too. There are fewer payments than accounts.
     pub payments: Vec<Payment>,
+    /// The shares of payment requests that were neither paid nor cancelled. No debtor has signed them, so `payments`
+    /// does not include them.
+    pub unpaid_shares: Vec<UnpaidShare>,
+}
+
+/// An open share of a payment request.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct UnpaidShare {
+    /// The request's position in the log.
+    pub position: Position,
+    /// What the request is for.
+    pub memo: Memo,
+    /// The debtor, the account that asked, and the amount.
+    #[serde(flatten)]
+    pub debt: Payment,
 }
 
 /// One account of a [`GroupSettlement`].
@@ -60,22 +78,24 @@ pub struct AccountSettlement {
     pub owed_by_issuer: Amount,
     /// The part that the issuer refuses as drawn twice. [`GroupSettlement::payments`] cover the rest.
     pub disputed: Amount,
+    /// The part that the issuer refuses because the group had given it back to a ticket.
+    pub charged_back: Amount,
     /// The change of the balance that the uncertified records claim.
     pub uncertified_change: i128,
 }
 
 impl GroupSettlement {
+    /// Returns the account `id`, unless it is archived and no statement includes it.
+    pub fn find_account(&self, id: AccountId) -> Option<&AccountSettlement> {
+        self.accounts.binary_search_by_key(&id, |each| each.account).ok().map(|index| &self.accounts[index])
+    }
+
     /// Returns the payer and the payee of `payment`, which must be one of `payments`.
     pub fn get_parties(&self, payment: &Payment) -> [&AccountSettlement; 2] {
         [payment.payer, payment.payee].map(|id| &self.accounts[self.accounts.partition_point(|each| each.account < id)])
     }
 
-    pub(crate) fn new(
-        statement: &VerifiedStatement,
-        double_drawn: &DoubleDrawn,
-        disputed: &DoubleDrawn,
-        terms: &Terms,
-    ) -> Self {
+    pub(crate) fn new(statement: &VerifiedStatement, findings: &Findings, terms: &Terms) -> Self {
         let (genesis, certified) = (statement.genesis(), statement.list_accounts());
         let changes = sum_balance_changes(statement.uncertified_records());
         let clearing = Clearing::new(&certified, Some(genesis.issuer).filter(|&key| terms.issuer != Some(key)));
@@ -88,14 +108,24 @@ impl GroupSettlement {
                 balance: account.balance,
                 owed_by_issuer: cleared.owed_by_issuer,
                 disputed: 0,
+                charged_back: 0,
                 uncertified_change: changes.get(&account.id).copied().unwrap_or(0),
             })
             .collect();
-        let [double_drawn, disputed] = [double_drawn, disputed].map(|sums| {
-            let get_sum = |account: &&Account| sums.get(&(*statement.group(), account.key)).copied().unwrap_or(0);
-            certified.iter().map(get_sum).collect::<Vec<i128>>()
+        let get_finding =
+            |account: &Account| findings.get(&(*statement.group(), account.key)).copied().unwrap_or_default();
+        let charges: Vec<_> =
+            certified.iter().map(|account| account.get_drawn_total() - get_finding(account).valid).collect();
+        withhold_draws(&mut accounts, &certified, &charges, |account| &mut account.charged_back);
+        let disputed: Vec<_> = certified.iter().map(|account| get_finding(account).disputed).collect();
+        withhold_draws(&mut accounts, &certified, &disputed, |account| &mut account.disputed);
+        let unpaid_shares = statement.iter_open_requests().flat_map(|(position, open)| {
+            open.request.shares.iter().map(move |share| UnpaidShare {
+                position,
+                memo: open.request.memo.clone(),
+                debt: Payment { payer: share.debtor, payee: open.payee, amount: share.amount },
+            })
         });
-        dispute_double_draws(&mut accounts, &certified, &disputed);
         Self {
             group: *statement.group(),
             name: genesis.name.clone(),
@@ -105,10 +135,12 @@ impl GroupSettlement {
             is_closed: statement.is_closed(),
             certified_at_ms: statement.get_time_ms(),
             deposited: certified.iter().map(|account| account.get_deposited_total()).sum(),
-            drawn: certified.iter().map(|account| account.get_drawn_total()).sum(),
-            double_drawn: double_drawn.iter().sum(),
+            drawn: certified.iter().map(|account| get_finding(account).valid).sum(),
+            charged_back: charges.iter().sum(),
+            double_drawn: certified.iter().map(|account| get_finding(account).double_drawn).sum(),
             uncertified_record_count: statement.uncertified_records().len(),
             payments: clearing.payments,
+            unpaid_shares: unpaid_shares.collect(),
             accounts,
         }
     }
@@ -127,20 +159,25 @@ fn sum_balance_changes(records: &[LogRecord]) -> BTreeMap<AccountId, i128> {
     changes
 }
 
-/// Moves the sum of `double_drawn` from `owed_by_issuer` to `disputed`: first what the accounts that drew it still hold,
-/// then what others received. Nobody's own unspent funds are disputed for another's draw.
-fn dispute_double_draws(accounts: &mut [AccountSettlement], certified: &[&Account], double_drawn: &[i128]) {
-    let dispute = |account: &mut AccountSettlement, limit: i128| {
+/// Moves the sum of `draws` from `owed_by_issuer` to the field that `select_field` returns: first what the accounts that
+/// drew it still hold, then what others received. Nobody's own unspent funds are withheld for another's draw.
+fn withhold_draws(
+    accounts: &mut [AccountSettlement],
+    certified: &[&Account],
+    draws: &[i128],
+    select_field: fn(&mut AccountSettlement) -> &mut Amount,
+) {
+    let withhold = |account: &mut AccountSettlement, limit: i128| {
         let amount = limit.clamp(0, account.owed_by_issuer.into());
         account.owed_by_issuer -= amount as Amount;
-        account.disputed += amount as Amount;
+        *select_field(account) += amount as Amount;
         amount
     };
     let mut remaining: i128 =
-        accounts.iter_mut().zip(double_drawn).map(|(account, &drawn)| drawn - dispute(account, drawn)).sum();
+        accounts.iter_mut().zip(draws).map(|(account, &drawn)| drawn - withhold(account, drawn)).sum();
     for (account, certified) in accounts.iter_mut().zip(certified) {
         let funding = certified.get_deposited_total() + certified.get_drawn_total();
-        let received_part = i128::from(account.owed_by_issuer + account.disputed) - funding;
-        remaining -= dispute(account, remaining.min(received_part));
+        let received_part = i128::from(account.owed_by_issuer + *select_field(account)) - funding;
+        remaining -= withhold(account, remaining.min(received_part));
     }
 }

@@ -9,10 +9,21 @@ use huddle_types::{
 };
 use serde::Serialize;
 
+use crate::ceilings::Ceilings;
 use crate::{GroupSettlement, Terms};
 
-/// How much each account drew that its holder also drew in another settled group.
-pub(crate) type DoubleDrawn = BTreeMap<(GroupId, PublicKey), i128>;
+/// What the statements together show about each account's draws, by group and account key.
+pub(crate) type Findings = BTreeMap<(GroupId, PublicKey), Finding>;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Finding {
+    /// The draws that the group had neither refused nor refunded.
+    pub valid: i128,
+    /// The part of `valid` that its holder also spent in another settled group.
+    pub double_drawn: i128,
+    /// The part of `double_drawn` that is not paid.
+    pub disputed: i128,
+}
 
 /// What one issuer owes in one currency.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -59,15 +70,17 @@ pub struct Payout {
     pub disputed: i128,
 }
 
-/// The use of ticket value: `value + overdraft == drawn + reserved + leftover`.
+/// The use of ticket value: `value + overdraft == drawn + reserved + reissued + leftover`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct TicketAmounts {
     /// The prepaid amount.
     pub value: i128,
-    /// The draws in settled groups.
+    /// The draws in settled groups, less their refunds.
     pub drawn: i128,
     /// The value that the holder signed over in uncertified records or withheld groups.
     pub reserved: i128,
+    /// The value of the ticket that replaced this one.
+    pub reissued: i128,
     /// The value to return to the holder.
     pub leftover: i128,
     /// The draws beyond the value, which are the issuer's loss.
@@ -75,11 +88,11 @@ pub struct TicketAmounts {
 }
 
 impl TicketAmounts {
-    fn new(value: Amount, drawn: i128, signed: i128) -> Self {
-        let value = i128::from(value);
-        let undrawn = (value - drawn).max(0);
-        let reserved = undrawn.min(signed - drawn);
-        Self { value, drawn, reserved, leftover: undrawn - reserved, overdraft: (drawn - value).max(0) }
+    fn new(value: Amount, drawn: i128, signed: i128, reissued: Amount) -> Self {
+        let (value, reissued) = (i128::from(value), i128::from(reissued));
+        let undrawn = value - drawn - reissued;
+        let reserved = undrawn.min(signed - drawn).max(0);
+        Self { value, drawn, reserved, reissued, leftover: undrawn.max(0) - reserved, overdraft: (-undrawn).max(0) }
     }
 }
 
@@ -88,6 +101,7 @@ impl std::ops::AddAssign for TicketAmounts {
         self.value += other.value;
         self.drawn += other.drawn;
         self.reserved += other.reserved;
+        self.reissued += other.reissued;
         self.leftover += other.leftover;
         self.overdraft += other.overdraft;
     }
@@ -100,7 +114,9 @@ pub struct TicketSettlement {
     pub key: PublicKey,
     /// The use of its value.
     pub amounts: TicketAmounts,
-    /// Present if the holder drew any value twice, as it must have for an overdraft.
+    /// The key of the ticket that replaced this one.
+    pub replaced_by: Option<PublicKey>,
+    /// Present if the holder signed any offset twice. A replaced ticket has none, because anyone may have found it.
     pub proof: Option<Box<DoubleDrawProof>>,
 }
 
@@ -111,6 +127,7 @@ pub(crate) struct IssuerBooks {
     settled_draws: DrawIndex,
     /// Those and every other validly signed draw in any copy.
     signed_draws: DrawIndex,
+    ceilings: Ceilings,
     by_issuer: BTreeMap<(PublicKey, Currency), IssuerBook>,
 }
 
@@ -119,11 +136,6 @@ struct IssuerBook {
     totals: Totals,
     payouts: BTreeMap<(PublicKey, bool), Payout>,
     tickets: Vec<TicketSettlement>,
-}
-
-fn sum_draws(index: &DrawIndex) -> BTreeMap<&Ticket, i128> {
-    let sum = |draws: &[GroupDraw]| draws.iter().map(|draw| i128::from(draw.range.get_amount())).sum();
-    index.iter_tickets().map(|(ticket, draws)| (ticket, sum(draws))).collect()
 }
 
 /// Returns how much of `draw` the conflicting elements of `draws`, which is sorted by start, cover together.
@@ -139,6 +151,7 @@ fn measure_conflict<'a>(draw: &GroupDraw, draws: impl Iterator<Item = &'a GroupD
 
 impl IssuerBooks {
     pub fn add_signed_draws(&mut self, statement: &VerifiedStatement) {
+        self.ceilings.add_statement(statement);
         let group = statement.group();
         let mut keys: BTreeMap<AccountId, PublicKey> = BTreeMap::new();
         for account in statement.list_accounts() {
@@ -181,29 +194,50 @@ impl IssuerBooks {
         }
     }
 
-    /// Counts a conflict against a draw if `is_counted(its group, the other draw's group)`.
-    pub fn sum_double_drawn(&self, is_counted: impl Fn(&GroupId, &GroupId) -> bool) -> DoubleDrawn {
-        let mut sums = DoubleDrawn::new();
-        for (_, draws) in self.settled_draws.iter_tickets() {
-            for draw in draws {
-                let others = draws.iter().filter(|other| is_counted(&draw.group, &other.group));
-                *sums.entry((draw.group, draw.account_key)).or_default() += i128::from(measure_conflict(draw, others));
+    /// Disputes value that two groups drew if `is_disputed(its group, the other draw's group)`.
+    pub fn examine_draws(&self, is_disputed: impl Fn(&GroupId, &GroupId) -> bool) -> Findings {
+        let mut findings = Findings::new();
+        for (ticket, draws) in self.settled_draws.iter_tickets() {
+            let claims = self.ceilings.limit_claims(ticket.key, draws);
+            for (&(group, account_key, _), &valid) in &claims {
+                // A holder spends value twice by signing an offset again, or by signing more offsets than came back.
+                let measure_excess = |is_counted: &dyn Fn(&GroupId) -> bool| {
+                    let own_draws = draws.iter().filter(|draw| (draw.group, draw.account_key) == (group, account_key));
+                    let measure_overlap =
+                        |draw| measure_conflict(draw, draws.iter().filter(|other| is_counted(&other.group)));
+                    let counted = claims.iter().filter(|((other, ..), _)| *other != group && is_counted(other));
+                    let overdraft = valid + counted.map(|(_, claim)| claim).sum::<i128>() - i128::from(ticket.value);
+                    own_draws.map(measure_overlap).map(i128::from).sum::<i128>().max(overdraft).min(valid)
+                };
+                let finding = findings.entry((group, account_key)).or_default();
+                finding.valid += valid;
+                finding.double_drawn += measure_excess(&|_| true);
+                finding.disputed += measure_excess(&|other| is_disputed(&group, other));
             }
         }
-        sums
+        findings
+    }
+
+    fn sum_claims<'a>(&self, index: &'a DrawIndex) -> BTreeMap<&'a Ticket, i128> {
+        let sum = |ticket: &Ticket, draws| self.ceilings.limit_claims(ticket.key, draws).into_values().sum();
+        index.iter_tickets().map(|(ticket, draws)| (ticket, sum(ticket, draws))).collect()
     }
 
     pub fn into_settlements(mut self, terms: &Terms) -> Vec<IssuerSettlement> {
         let mut proofs: BTreeMap<_, _> =
             self.signed_draws.iter_proofs().map(|proof| (proof.ticket.clone(), Box::new(proof))).collect();
-        let drawn = sum_draws(&self.settled_draws);
+        let drawn = self.sum_claims(&self.settled_draws);
         let mut signed: BTreeMap<_, _> = terms.issued_tickets.iter().map(|ticket| (ticket, 0)).collect();
-        signed.extend(sum_draws(&self.signed_draws));
+        signed.extend(self.sum_claims(&self.signed_draws));
         for (ticket, signed) in signed {
-            let amounts = TicketAmounts::new(ticket.value, drawn.get(ticket).copied().unwrap_or(0), signed);
+            let replacement = terms.replacements.get(&ticket.key);
+            let reissued = replacement.map_or(0, |replacement| replacement.value);
+            let amounts = TicketAmounts::new(ticket.value, drawn.get(ticket).copied().unwrap_or(0), signed, reissued);
+            let (replaced_by, proof) =
+                (replacement.map(|each| each.key), proofs.remove(ticket).filter(|_| replacement.is_none()));
             let book = self.by_issuer.entry((ticket.issuer, ticket.currency.clone())).or_default();
             book.totals.tickets += amounts;
-            book.tickets.push(TicketSettlement { key: ticket.key, amounts, proof: proofs.remove(ticket) });
+            book.tickets.push(TicketSettlement { key: ticket.key, amounts, replaced_by, proof });
         }
         (self.by_issuer.into_iter())
             .filter(|((issuer, _), _)| Some(*issuer) == terms.issuer)

@@ -3,6 +3,7 @@
 //! [`read_statements`] verifies files, and [`settle`] computes the [`Settlement`]. Amounts are minor units. Only
 //! final state is paid out, and the result does not depend on the order or the repetition of statements.
 
+mod ceilings;
 mod files;
 mod group;
 mod issuer;
@@ -16,7 +17,7 @@ use huddle_types::{GroupId, Name, PublicKey, Ticket};
 use serde::Serialize;
 
 pub use files::{FileError, RefusedFile, read_statements};
-pub use group::{AccountSettlement, GroupSettlement};
+pub use group::{AccountSettlement, GroupSettlement, UnpaidShare};
 pub use huddle_ledger::Payment;
 pub use issuer::{IssuerSettlement, Payout, TicketAmounts, TicketSettlement, Totals};
 pub use selection::{WithheldGroup, WithholdingReason};
@@ -36,6 +37,8 @@ pub struct Terms {
     pub vendors: Vec<Vendor>,
     /// Tickets that may appear in no statement, so that their whole value is listed as leftover.
     pub issued_tickets: Vec<Ticket>,
+    /// The ticket that replaced each lost one, by the lost ticket's key.
+    pub replacements: BTreeMap<PublicKey, Ticket>,
 }
 
 /// The outcome of all groups.
@@ -80,12 +83,10 @@ pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
         settlement.withheld_groups.extend(withheld);
     }
     selected.iter().for_each(|statement| books.add_settled_draws(statement));
-    let double_drawn = books.sum_double_drawn(|_, _| true);
-    let disputed = books.sum_double_drawn(|group, other| {
+    let findings = books.examine_draws(|group, other| {
         !terms.registered_groups.contains(group) && stalls.is_conflict_disputed(group, other)
     });
-    settlement.groups =
-        selected.iter().map(|statement| GroupSettlement::new(statement, &double_drawn, &disputed, terms)).collect();
+    settlement.groups = selected.iter().map(|statement| GroupSettlement::new(statement, &findings, terms)).collect();
     settlement.groups.iter().for_each(|group| books.add_payouts(group));
     settlement.currencies = books.into_settlements(terms);
     settlement

@@ -60,7 +60,14 @@ fn festival_reconciles_with_duplicates_a_cheat_and_an_unclosed_group() {
     assert!(serde_json::to_string(&settlement).is_ok());
 
     let [issuer] = &settlement.currencies[..] else { panic!("expected one issuer") };
-    let expected = TicketAmounts { value: 4000, drawn: 1850, reserved: 70, leftover: 550 + 930 + 1000, overdraft: 400 };
+    let expected = TicketAmounts {
+        value: 4000,
+        drawn: 1850,
+        reserved: 70,
+        reissued: 0,
+        leftover: 550 + 930 + 1000,
+        overdraft: 400,
+    };
     assert_eq!((issuer.totals.owed, issuer.totals.deposited, issuer.totals.tickets), (1875, 25, expected));
     let mut payouts: Vec<_> = issuer.payouts.iter().map(|each| (each.amount, each.unclosed_amount, each.key)).collect();
     payouts.sort();
@@ -118,8 +125,9 @@ fn colluders_gain_nothing_by_drawing_one_ticket_in_groups_of_their_own() {
 #[test]
 fn withholds_a_group_with_two_histories_and_reserves_its_draws() {
     let mut group = TestGroup::new(create_genesis(0));
-    let mut fork = group.clone();
     serve_customer(&mut group, &issue_ticket(0, 100), 0..60);
+    let mut fork = group.clone();
+    group.join_by_invite();
     let settlement = settle(vec![close_group(&mut group), close_group(&mut fork)], &create_terms());
     assert!(
         matches!(&settlement.withheld_groups[0].reason, WithholdingReason::Conflict(each) if each.verify(&DirectVerifier))

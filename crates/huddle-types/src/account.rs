@@ -70,6 +70,18 @@ pub struct Account {
 pub struct AccountExtension {
     /// Whether a ticket opened the account in a group whose ticket holders do not vote.
     pub is_customer: bool,
+    /// What the account's tickets got back, by ticket key.
+    #[serde(with = "serde_with::rust::maps_duplicate_key_is_error")]
+    pub ticket_returns: BTreeMap<PublicKey, TicketReturns>,
+}
+
+/// The value that one account gave back to one ticket.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TicketReturns {
+    /// The part of its draws that refunds returned.
+    pub refunded: Amount,
+    /// The highest end of a draw in a rejected entry.
+    pub rejected_end: Amount,
 }
 
 /// The bit of an encoded [`Account::id`] that marks an extension.
@@ -138,14 +150,34 @@ impl Account {
         self.draws.iter().find(|drawn| drawn.ticket.key == *ticket_key).map_or(&[], |drawn| &drawn.ranges)
     }
 
+    /// Returns what it gave back to the ticket with `ticket_key`.
+    pub fn get_ticket_returns(&self, ticket_key: &PublicKey) -> TicketReturns {
+        self.extension.ticket_returns.get(ticket_key).copied().unwrap_or_default()
+    }
+
+    /// Returns the offset of that ticket below which a version-3 group credits nothing more to this account.
+    pub fn get_next_offset(&self, ticket_key: &PublicKey) -> Amount {
+        let drawn_end = self.get_drawn_ranges(ticket_key).last().map_or(0, |range| range.end);
+        drawn_end.max(self.get_ticket_returns(ticket_key).rejected_end)
+    }
+
+    /// Returns its draws on that ticket, less their refunds.
+    pub fn get_net_drawn(&self, ticket_key: &PublicKey) -> i128 {
+        let drawn: i128 = self.get_drawn_ranges(ticket_key).iter().map(|range| i128::from(range.get_amount())).sum();
+        drawn - i128::from(self.get_ticket_returns(ticket_key).refunded)
+    }
+
     /// Returns the sum of its deposits.
     pub fn get_deposited_total(&self) -> i128 {
         self.deposits.iter().map(|deposit| i128::from(deposit.total)).sum()
     }
 
-    /// Returns the sum of its draws.
+    /// Returns the sum of its draws, less their refunds.
     pub fn get_drawn_total(&self) -> i128 {
-        self.draws.iter().map(TicketDraws::get_total).sum()
+        self.draws
+            .iter()
+            .map(|drawn| drawn.get_total() - i128::from(self.get_ticket_returns(&drawn.ticket.key).refunded))
+            .sum()
     }
 
     /// Returns the transfers received minus the transfers paid. Over all accounts of a group this sums to zero.

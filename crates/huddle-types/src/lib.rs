@@ -18,6 +18,7 @@ mod invite;
 mod name;
 mod operation;
 mod payload;
+mod purchase;
 mod record;
 mod rejection;
 mod roster;
@@ -29,7 +30,7 @@ mod transport;
 mod typed_amount;
 
 pub use account::{
-    Account, AccountExtension, AccountStatus, ArchivedAccount, Fingerprint, InclusionProof, TicketDraws,
+    Account, AccountExtension, AccountStatus, ArchivedAccount, Fingerprint, InclusionProof, TicketDraws, TicketReturns,
 };
 pub use amount::{Amount, Balance, Currency, InvalidCurrency, MAX_AMOUNT};
 pub use checkpoint::{
@@ -43,14 +44,20 @@ pub use event_codec::EventCodec;
 pub use genesis::{Genesis, GenesisExtension, GroupVersion, InvalidGenesis};
 pub use invite::{Admission, Credential, Invite, InviteGrant, InviteSecret, KeySeed, RosterPin};
 pub use name::{are_names_confusable, fold_name};
-pub use operation::{Join, Operation, OriginalPayment, PaymentRequest, Purpose, Share, Transfer, TransferDetails};
+pub use operation::{
+    Join, Operation, OriginalPayment, PaymentRequest, Purpose, Share, Split, Transfer, TransferDetails,
+};
 pub use payload::{CarriedRun, DebitEvidence, Entries, Item, Nonce, Payload, RunSender, SignedEntries};
+pub use purchase::{Purchase, PurchaseTerms};
 pub use record::{EntryRecord, FundingSource, LogRecord, Position, RecordBody};
 pub use rejection::Rejection;
 pub use roster::{AccountId, Epoch, Frontier, MAX_VOTERS, OrderingState, Roster, Sequence, Voter, VoterId, get_quorum};
 pub use text::{InvalidText, Memo, Name, Text};
 pub use text_form::TextFormError;
-pub use ticket::{BearerTicket, DoubleDrawProof, Draw, GroupDraw, SignedRange, Ticket};
+pub use ticket::{
+    BearerTicket, DoubleDrawProof, Draw, GroupDraw, ReplacementTicket, SignedRange, Ticket, TicketRevocation,
+    parse_ticket_text,
+};
 pub use time::{Instant, TimestampMs};
 pub use transport::{ChannelEstimate, Destination, Medium, PeerId, Transmit};
 pub use typed_amount::{AmountError, InvalidAmount};

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Admission, Amount, Deposit, Draw, EntryTag, Fingerprint, InclusionProof, Memo, Name, Nonce, Position,
+    Purchase, PurchaseTerms,
 };
 
 /// The content of an account entry.
@@ -40,6 +41,12 @@ pub enum Operation {
         /// Random bytes, by which a node tells its entry from one that it signed before a disk rollback.
         salt: [u8; 8],
     },
+    /// Pays another account from tickets, before a deadline.
+    Purchase(Box<Purchase>),
+    /// Returns all or part of a `Purchase`.
+    PurchaseRefund(Box<Purchase>),
+    /// A `Request` for the others' shares of an expense.
+    Split(Box<Split>),
 }
 
 impl Operation {
@@ -48,9 +55,53 @@ impl Operation {
         Self::Transfer(Transfer { payee, amount, details: None })
     }
 
-    /// Returns the transfer, if this operation is one.
+    /// Returns the transfer, if this operation holds one.
     pub fn as_transfer(&self) -> Option<&Transfer> {
-        if let Self::Transfer(transfer) = self { Some(transfer) } else { None }
+        match self {
+            Self::Transfer(transfer) => Some(transfer),
+            Self::Purchase(purchase) | Self::PurchaseRefund(purchase) => Some(&purchase.transfer),
+            _ => None,
+        }
+    }
+
+    /// Returns the draws that fund this operation.
+    pub fn get_draws(&self) -> &[Draw] {
+        match self {
+            Self::Transfer(Transfer { details: Some(details), .. }) => details.draw.as_slice(),
+            Self::Purchase(purchase) => &purchase.terms.draws,
+            _ => &[],
+        }
+    }
+
+    /// Returns the terms of the purchase that this operation refunds.
+    pub fn get_refunded_terms(&self) -> Option<&PurchaseTerms> {
+        if let Self::PurchaseRefund(refund) = self { Some(&refund.terms) } else { None }
+    }
+
+    /// Returns the draws that funded the payment which this operation refunds.
+    pub fn get_refunded_draws(&self) -> &[Draw] {
+        match (self.get_refunded_terms(), self.as_transfer().and_then(Transfer::get_original)) {
+            (Some(terms), _) => &terms.draws,
+            (None, original) => original.map_or(&[], |original| original.draw.as_slice()),
+        }
+    }
+
+    /// Returns the payment request, if this operation holds one.
+    pub fn as_request(&self) -> Option<&PaymentRequest> {
+        match self {
+            Self::Request(request) => Some(request),
+            Self::Split(split) => Some(&split.request),
+            _ => None,
+        }
+    }
+
+    /// Returns the expense of a split, or the sum of the shares of any other request.
+    pub fn get_request_total(&self) -> Option<Amount> {
+        if let Self::Split(split) = self {
+            Some(split.total)
+        } else {
+            self.as_request().map(PaymentRequest::sum_shares)
+        }
     }
 
     /// Returns what this operation adds to the account's spent total if it is applied.
@@ -164,6 +215,22 @@ pub struct PaymentRequest {
     pub memo: Memo,
     /// What each debtor owes, by increasing account id.
     pub shares: Vec<Share>,
+}
+
+impl PaymentRequest {
+    /// Returns the sum of the shares.
+    pub fn sum_shares(&self) -> Amount {
+        self.shares.iter().map(|share| share.amount).fold(0, Amount::saturating_add)
+    }
+}
+
+/// The content of [`Operation::Split`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Split {
+    /// The shares of the other participants.
+    pub request: PaymentRequest,
+    /// The expense, which includes the sender's own part.
+    pub total: Amount,
 }
 
 /// One debtor's part of a [`PaymentRequest`].

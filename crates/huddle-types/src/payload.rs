@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, ArchivedAccount, DoubleDrawProof, EntryDigest, EntryTag, ForkProof, GroupId, Hash, Height,
-    Operation, PublicKey, SecretKey, Signature, SignedHeader, Verifier, VoterId, codec,
+    Operation, PublicKey, SecretKey, Signature, SignedHeader, TicketRevocation, Verifier, VoterId, codec,
 };
 
 /// The number of an entry among its account's entries, from 0.
@@ -78,6 +78,8 @@ pub enum Item {
     Revive(Box<ArchivedAccount>),
     /// The voters that the creator no longer hears. Reports by a majority within one block suspend a voter.
     ReportSilence(Vec<VoterId>),
+    /// Makes the group refuse a ticket, by its issuer's order.
+    RevokeTicket(Box<TicketRevocation>),
 }
 
 /// How a carried run of entries names its account.
@@ -111,7 +113,7 @@ impl Item {
 
     /// Returns whether the item is evidence against a key or a ticket, which any member may submit.
     pub fn is_proof(&self) -> bool {
-        matches!(self, Self::Expel(_) | Self::BlockTicket(_))
+        matches!(self, Self::Expel(_) | Self::BlockTicket(_) | Self::RevokeTicket(_))
     }
 
     /// Returns the item's account entries, own or carried.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, ArchivedAccount, Balance, DoubleDrawProof, EntryTag, Epoch, ForkProof, Genesis, Nonce,
-    Operation, Rejection, RemovalReason, TimestampMs, Transfer, VoterId,
+    Operation, Rejection, RemovalReason, TicketRevocation, TimestampMs, Transfer, VoterId,
 };
 
 /// The index of a record in the log, from 0.
@@ -19,7 +19,7 @@ pub struct LogRecord {
     pub body: RecordBody,
 }
 
-/// The content of a [`LogRecord`]. Only an applied transfer, `Funded` and `RefundFunded` change balances.
+/// The content of a [`LogRecord`]. Only an applied transfer, `Funded`, `RefundFunded` and `Returned` change balances.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecordBody {
@@ -87,6 +87,28 @@ pub enum RecordBody {
     },
     /// This account became a host because the last one left or was expelled.
     HostAppointed(AccountId),
+    /// A refund went from its payee's balance back to the tickets that had funded the payment. It follows the refund.
+    Returned {
+        /// The debited account.
+        account: AccountId,
+        /// The debit.
+        amount: Amount,
+    },
+    /// The group refuses this ticket from now on, by its issuer's order.
+    TicketRevoked(Box<TicketRevocation>),
+    /// One share of a payment request was withdrawn or declined. It follows the entry, in the other party's history.
+    ShareCancelled {
+        /// The position of the request.
+        request: Position,
+        /// The account that cancelled the share.
+        sender: AccountId,
+        /// The other party.
+        counterparty: AccountId,
+        /// The amount of the share.
+        amount: Amount,
+        /// Whether `sender` made the request. Otherwise it is the debtor.
+        is_withdrawal: bool,
+    },
 }
 
 /// How money enters a group.
@@ -159,6 +181,8 @@ impl LogRecord {
         match &self.body {
             RecordBody::Entry(entry) => entry.get_involved_accounts(),
             RecordBody::Funded { account, .. }
+            | RecordBody::Returned { account, .. }
+            | RecordBody::ShareCancelled { counterparty: account, .. }
             | RecordBody::Left { account, .. }
             | RecordBody::VoterAdded { account, .. }
             | RecordBody::VoterRemoved { account, .. }
@@ -167,7 +191,7 @@ impl LogRecord {
             | RecordBody::Revived(account) => vec![*account],
             RecordBody::RefundFunded { takings, host, .. } => vec![*takings, *host],
             RecordBody::Archived(archived) => vec![archived.account.id],
-            RecordBody::TicketBlocked(_) | RecordBody::Dissolved => Vec::new(),
+            RecordBody::TicketBlocked(_) | RecordBody::TicketRevoked(_) | RecordBody::Dissolved => Vec::new(),
         }
     }
 }
@@ -178,10 +202,12 @@ impl EntryRecord {
         match (&self.operation, self.rejection) {
             // The ledger checks these three first, so with any other result the payee is a distinct active account.
             (_, Some(Rejection::UnknownAccount | Rejection::AccountArchived | Rejection::SelfPayment)) => {}
-            (Operation::Transfer(transfer), _) => accounts.push(transfer.payee),
             (Operation::AppointHost(host), None) => accounts.push(*host),
-            (Operation::Request(request), None) => accounts.extend(request.shares.iter().map(|share| share.debtor)),
-            _ => {}
+            (operation, rejection) => {
+                accounts.extend(operation.as_transfer().map(|transfer| transfer.payee));
+                let request = operation.as_request().filter(|_| rejection.is_none());
+                accounts.extend(request.iter().flat_map(|request| &request.shares).map(|share| share.debtor));
+            }
         }
         accounts.dedup();
         accounts

@@ -58,11 +58,11 @@ pub enum Rejection {
     InvalidTicket,
     /// another account in this group uses the ticket
     TicketUsed,
-    /// the ticket is blocked by a proof that its value was drawn twice
+    /// the ticket is blocked; ask its issuer for a replacement
     TicketBlocked,
     /// the drawn part of the ticket was already drawn
     DrawOverlap,
-    /// the draw exceeds the group's limit per ticket
+    /// the payment exceeds what this group lets one payment draw from tickets
     DrawLimitExceeded,
     /// a request needs 1 to 128 shares, by increasing account id
     InvalidRequest,
@@ -82,6 +82,8 @@ pub enum Rejection {
     ResumeRateExceeded,
     /// a stall's takings belong to its vendor, and can only be refunded
     TakingsLocked,
+    /// the purchase did not reach the stall in time, and nothing was paid
+    Lapsed,
 }
 
 impl Rejection {

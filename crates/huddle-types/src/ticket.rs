@@ -1,9 +1,11 @@
 //! Prepaid tickets, draws on them, and proofs that a holder drew the same value twice.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::text_form::define_text_form;
-use crate::{Amount, Currency, GroupId, Hash, KeySeed, PublicKey, SecretKey, Signature, Verifier};
+use crate::{Amount, Currency, GroupId, Hash, KeySeed, PublicKey, SecretKey, Signature, TextFormError, Verifier};
 
 /// The issuer's promise of `value` to whoever holds the secret half of `key`.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -14,7 +16,7 @@ pub struct Ticket {
     pub key: PublicKey,
     /// The unit of `value`.
     pub currency: Currency,
-    /// The prepaid amount. Draws are ranges of `0..value`.
+    /// The prepaid amount.
     pub value: Amount,
     /// The issuer's signature.
     pub signature: Signature,
@@ -25,6 +27,14 @@ fn compute_ticket_digest(key: &PublicKey, currency: &Currency, value: Amount) ->
 }
 
 impl Ticket {
+    /// Returns the end of the offsets that draws may cover.
+    ///
+    /// No offset is signed twice. Value that comes back to the ticket is spent at offsets from `value` on, so that an
+    /// unused or refunded signature never makes a [`DoubleDrawProof`] against an honest holder.
+    pub fn get_offset_limit(&self) -> Amount {
+        self.value.saturating_mul(4)
+    }
+
     /// Returns whether `issuer` signed this ticket.
     pub fn verify(&self, verifier: &dyn Verifier) -> bool {
         verifier.verify(&self.issuer, &compute_ticket_digest(&self.key, &self.currency, self.value), &self.signature)
@@ -58,14 +68,14 @@ impl BearerTicket {
     ///
     /// The holder must durably record `range.end` first, and never sign any part of the range for another group or
     /// account, even if this draw is rejected: the two signatures would be a [`DoubleDrawProof`].
-    pub fn sign_draw(&self, group: &GroupId, account_key: &PublicKey, range: std::ops::Range<Amount>) -> Draw {
+    pub fn sign_draw(&self, group: &GroupId, account_key: &PublicKey, range: Range<Amount>) -> Draw {
         let digest = self.ticket.compute_draw_digest(group, account_key, range.start, range.end);
         let signature = self.seed.to_secret_key().sign(&digest);
         Draw { ticket: self.ticket.clone(), range: SignedRange { start: range.start, end: range.end, signature } }
     }
 }
 
-/// The part `start..end` of a ticket's value, signed over to one account in one group.
+/// The offsets `start..end` of a ticket, signed over to one account in one group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedRange {
     /// The inclusive lower bound.
@@ -84,13 +94,20 @@ impl SignedRange {
 
     /// Returns the length of the intersection with `other`.
     pub fn get_overlap(&self, other: &Self) -> Amount {
-        self.end.min(other.end).saturating_sub(self.start.max(other.start))
+        self.count_offsets_in(&(other.start..other.end))
+    }
+
+    /// Returns the length of the intersection with `offsets`.
+    pub fn count_offsets_in(&self, offsets: &Range<Amount>) -> Amount {
+        self.end.min(offsets.end).saturating_sub(self.start.max(offsets.start))
     }
 
     /// Returns whether this is a nonempty part of `ticket` that its holder signed over to `account_key` in `group`.
     pub fn verify(&self, ticket: &Ticket, group: &GroupId, account_key: &PublicKey, verifier: &dyn Verifier) -> bool {
         let digest = ticket.compute_draw_digest(group, account_key, self.start, self.end);
-        self.start < self.end && self.end <= ticket.value && verifier.verify(&ticket.key, &digest, &self.signature)
+        self.start < self.end
+            && self.end <= ticket.get_offset_limit()
+            && verifier.verify(&ticket.key, &digest, &self.signature)
     }
 }
 
@@ -137,5 +154,54 @@ impl DoubleDrawProof {
         self.draws[0].conflicts_with(&self.draws[1])
             && self.ticket.verify(verifier)
             && self.draws.iter().all(|draw| draw.range.verify(&self.ticket, &draw.group, &draw.account_key, verifier))
+    }
+}
+
+/// The issuer's order to refuse a ticket, such as a lost one. It accuses nobody. `Display` and `FromStr` use
+/// `huddle-block:...`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TicketRevocation {
+    /// The key that signed the ticket and this order.
+    pub issuer: PublicKey,
+    /// The ticket's key.
+    pub key: PublicKey,
+    /// The issuer's signature.
+    pub signature: Signature,
+}
+
+define_text_form!(TicketRevocation, "block");
+
+fn compute_revocation_digest(key: &PublicKey) -> Hash {
+    Hash::compute("huddle/ticket-revocation", key)
+}
+
+impl TicketRevocation {
+    /// Revokes the ticket with this `key`.
+    pub fn sign(key: PublicKey, issuer: &SecretKey) -> Self {
+        Self { issuer: issuer.get_public_key(), key, signature: issuer.sign(&compute_revocation_digest(&key)) }
+    }
+
+    /// Returns whether `issuer` signed this order.
+    pub fn verify(&self, verifier: &dyn Verifier) -> bool {
+        verifier.verify(&self.issuer, &compute_revocation_digest(&self.key), &self.signature)
+    }
+}
+
+/// A ticket for the remainder of a lost one. `Display` and `FromStr` use `huddle-replacement:...`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplacementTicket {
+    /// The new ticket.
+    pub bearer: BearerTicket,
+    /// Blocks the lost ticket. The holder's device submits it to every stall that it visits.
+    pub revocation: TicketRevocation,
+}
+
+define_text_form!(ReplacementTicket, "replacement");
+
+/// Parses the text of a ticket or of a replacement. The second value revokes the ticket that it replaces.
+pub fn parse_ticket_text(text: &str) -> Result<(BearerTicket, Option<TicketRevocation>), TextFormError> {
+    match text.parse::<ReplacementTicket>() {
+        Err(TextFormError::Prefix(_)) => Ok((text.parse()?, None)),
+        result => result.map(|ReplacementTicket { bearer, revocation }| (bearer, Some(revocation))),
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use huddle_engine::{HeldTicket, Result, TicketStore};
-use huddle_types::BearerTicket;
+use huddle_types::{BearerTicket, GroupId};
 
 pub(super) struct MemoryTickets(Mutex<Vec<HeldTicket>>);
 
@@ -24,6 +24,11 @@ impl TicketStore for MemoryTickets {
 
     fn update_tickets(&self, update: &mut dyn FnMut(&mut Vec<HeldTicket>)) -> Result<()> {
         update(&mut self.0.lock().expect("an update of the tickets panicked"));
+        Ok(())
+    }
+
+    /// A simulation runs no settlement, which is the only reader of the evidence.
+    fn save_evidence(&self, _: &GroupId, _: &str) -> Result<()> {
         Ok(())
     }
 }

@@ -37,6 +37,8 @@ pub enum IssuerCommand {
                             huddle issuer ticket --csv orders.csv --output tickets.csv --key issuer.key")]
     Ticket(IssueOptions),
     Vendor(super::vendor::VendorCommand),
+    Block(super::lost_ticket::BlockCommand),
+    Reissue(super::lost_ticket::ReissueCommand),
     /// Issue top-ups, each for one account in one group; a CSV file also needs the columns "group" and "account"
     #[command(after_help = "Examples:\n  huddle issuer top-up 20 --group GROUP_ID --account KEY --key issuer.key\n  \
                             huddle issuer top-up --csv cash.csv --output top-ups.csv --key issuer.key")]
@@ -86,6 +88,8 @@ impl IssuerCommand {
             }
             Self::ShowKey { key_file } => print_key(huddle_node::load_key(&key_file)?),
             Self::Vendor(command) => command.run(context),
+            Self::Block(command) => command.run(context),
+            Self::Reissue(command) => command.run(context),
             Self::Ticket(options) => Issuer::new(context, options)?.issue_tickets(),
             Self::TopUp { account, options } => Issuer::new(context, options)?.issue_top_ups(account),
         }

@@ -1,12 +1,14 @@
 //! Commands for payment requests, split expenses and refunds.
 
 use anyhow::Result;
-use huddle_engine::{MemberState, Participant, Request};
+use huddle_engine::{MemberState, Participant, PaymentRequestView, Request};
 
 use super::context::{Context, GroupContext};
-use super::format::{format_label, format_table};
+use super::format::{format_code, format_label, format_table};
 use super::output::build_error;
 use super::submission::SubmitOptions;
+
+pub const UNPAID_TITLE: &str = "Unpaid requests, which the balances and payments do not include:";
 
 /// Ask another member for a payment
 #[derive(clap::Args)]
@@ -125,9 +127,26 @@ impl AnswerOptions {
     }
 }
 
-pub async fn list_requests(context: &Context) -> Result<()> {
+/// Lists the open requests, or shows the one at `position` with every share.
+pub async fn list_requests(context: &Context, position: Option<u64>) -> Result<()> {
     let group = context.connect_group().await?;
-    let views = group.client.list_payment_requests().await?;
+    let Some(position) = position else {
+        let views = group.client.list_payment_requests().await?;
+        return context.output.print_value(&views, format_requests(&group, &views));
+    };
+    let view = group.client.get_payment_request(position).await?;
+    let rows = (view.shares.iter()).map(|share| {
+        [format_label(&share.debtor), group.currency.format_money(share.amount), format_code(&share.state)]
+    });
+    let (payee, total) = (format_label(&view.payee), group.currency.format_money(view.total.unwrap_or_default()));
+    let title = format!("Request {position} by {payee}, {total} in total. {}", view.reference);
+    context
+        .output
+        .print_value(&view, format!("{}\n{}", title.trim_end(), format_table(&["DEBTOR", "AMOUNT", "STATE"], rows)))
+}
+
+/// Returns a table with one row for each share of `views`.
+pub fn format_requests(group: &GroupContext, views: &[PaymentRequestView]) -> String {
     let shares = views.iter().flat_map(|view| view.shares.iter().map(move |share| (view, share)));
     let rows = shares.map(|(view, share)| {
         let amount = group.currency.format_money(share.amount);
@@ -139,7 +158,7 @@ pub async fn list_requests(context: &Context) -> Result<()> {
             view.reference.clone(),
         ]
     });
-    context.output.print_value(&views, format_table(&["POSITION", "DEBTOR", "TO", "AMOUNT", "MEMO"], rows))
+    format_table(&["POSITION", "DEBTOR", "TO", "AMOUNT", "MEMO"], rows)
 }
 
 /// Return all or part of a payment that you received

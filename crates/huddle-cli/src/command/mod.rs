@@ -6,6 +6,7 @@ mod format;
 mod history;
 mod issuer;
 mod kitty;
+mod lost_ticket;
 mod membership;
 mod output;
 mod payment;
@@ -72,9 +73,12 @@ enum Command {
     TopUp(ticket::TopUpCommand),
     Request(kitty::RequestCommand),
     Split(kitty::SplitCommand),
-    /// List the open payment requests to or from you
-    #[command(after_help = "Example:\n  huddle requests --json")]
-    Requests,
+    /// List the open payment requests to or from you, or show one request with the state of each share
+    #[command(after_help = "Examples:\n  huddle requests --json\n  huddle requests 42")]
+    Requests {
+        /// The position of a request, which may be closed, from `huddle history`
+        position: Option<u64>,
+    },
     /// Pay your share of a payment request
     #[command(after_help = "Example:\n  huddle pay-request 42")]
     PayRequest(kitty::AnswerOptions),
@@ -89,7 +93,11 @@ enum Command {
     History(history::HistoryCommand),
     /// List the submissions that are not final yet
     #[command(after_help = "Example:\n  huddle pending --json")]
-    Pending,
+    Pending {
+        /// List instead the submissions that were never executed
+        #[arg(long)]
+        failed: bool,
+    },
     /// Show what the node is doing and whether the group has a quorum
     #[command(after_help = "Example:\n  huddle status --group \"Camp kitty\"")]
     Status,
@@ -162,7 +170,8 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::Wait(command) => command.run(context).await,
         Command::Balance => query::show_balance(context).await,
         Command::History(command) => command.run(context).await,
-        Command::Pending => submission::list_pending_submissions(context).await,
+        Command::Pending { failed: true } => submission::list_failed_submissions(context).await,
+        Command::Pending { failed: false } => submission::list_pending_submissions(context).await,
         Command::Status => query::show_status(context).await,
         Command::Members => query::list_members(context).await,
         Command::Groups => query::list_groups(context).await,
@@ -179,7 +188,7 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::Statement(command) => command.run(context).await,
         Command::Receipt(command) => command.run(context).await,
         Command::Export(command) => command.run(context).await,
-        Command::Requests => kitty::list_requests(context).await,
+        Command::Requests { position } => kitty::list_requests(context, position).await,
         Command::PayRequest(options) => options.pay_request(context).await,
         Command::CancelRequest(options) => options.cancel_request(context).await,
         Command::Dissolve(submit) => statement::dissolve_group(context, submit).await,

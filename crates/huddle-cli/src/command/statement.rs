@@ -14,6 +14,7 @@ use serde_json::json;
 use super::context::{Context, GroupContext};
 use super::files::{OutputFile, write_file};
 use super::format::{format_label, format_table};
+use super::kitty::{UNPAID_TITLE, format_requests};
 use super::output::build_error;
 use super::submission::{SubmitOptions, TimeoutOption};
 
@@ -64,6 +65,9 @@ fn describe_statement(group: &GroupContext, view: &StatementView) -> String {
             [format_label(&payment.payer), format_label(&payment.payee), group.currency.format_money(payment.amount)]
         });
         lines.push(format!("\n{}", format_table(&["PAYER", "PAYS TO", "AMOUNT"], rows)));
+    }
+    if !view.unpaid_requests.is_empty() {
+        lines.push(format!("\n{UNPAID_TITLE}\n{}", format_requests(group, &view.unpaid_requests)));
     }
     if view.missing_account_count > 0 {
         lines.push(format!("INCOMPLETE: this node has not fetched {} archived accounts.", view.missing_account_count));

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use huddle_engine::{MemberView, Request, Status, SubmissionId, SubmissionState, SubmissionView};
+use huddle_engine::{
+    Error, MemberView, PaymentRequestView, Request, Status, SubmissionId, SubmissionState, SubmissionView,
+};
 use huddle_types::{PublicKey, Rejection};
 
 use super::context::{Context, GroupContext};
@@ -85,9 +87,7 @@ impl WaitOptions {
                 self.report_pending(group, &submission, &status, text)
             }
             SubmissionState::Rejected | SubmissionState::Failed => {
-                let code = submission.reason.as_deref().unwrap_or_default();
-                let reason = serde_plain::from_str::<Rejection>(code)
-                    .map_or_else(|_| format_code(&code), |reason| reason.to_string());
+                let reason = describe_reason(&submission);
                 group.output.print_value(&submission, format!("Rejected: {description}. Reason: {reason}"))?;
                 Err(Unsuccessful::Rejected.into())
             }
@@ -176,21 +176,47 @@ pub async fn list_pending_submissions(context: &Context) -> Result<()> {
     if submissions.is_empty() {
         return context.output.print_value(&submissions, "Nothing is pending.");
     }
-    let members = group.client.list_members().await?;
-    let rows = submissions.iter().map(|view| [view.id.to_string(), describe_request(&group, &members, &view.request)]);
+    let (members, requests) = (group.client.list_members().await?, group.client.list_payment_requests().await?);
+    let rows = submissions
+        .iter()
+        .map(|view| [view.id.to_string(), describe_request(&group, &members, &requests, &view.request)]);
     let mut lines = vec![format_table(&["ID", "REQUEST"], rows)];
     lines.extend(describe_wait_reason(&group.status));
     context.output.print_value(&submissions, lines.join("\n"))
 }
 
-fn describe_request(group: &GroupContext, members: &[MemberView], request: &Request) -> String {
+pub async fn list_failed_submissions(context: &Context) -> Result<()> {
+    let group = context.connect_group().await?;
+    let (submissions, members) = (group.client.list_failed_submissions().await?, group.client.list_members().await?);
+    let rows = submissions.iter().map(|view| {
+        [view.id.to_string(), describe_request(&group, &members, &[], &view.request), describe_reason(view)]
+    });
+    context.output.print_value(&submissions, format_table(&["ID", "REQUEST", "REASON"], rows))
+}
+
+fn describe_reason(submission: &SubmissionView) -> String {
+    let code = submission.reason.as_deref().unwrap_or_default();
+    let error = [Error::AlreadyPaid, Error::Superseded].into_iter().find(|error| error.get_code() == code);
+    (serde_plain::from_str::<Rejection>(code).ok().map(|reason| reason.to_string()))
+        .or(error.map(|error| error.to_string()))
+        .unwrap_or_else(|| format_code(&code))
+}
+
+fn describe_request(
+    group: &GroupContext,
+    members: &[MemberView],
+    requests: &[PaymentRequestView],
+    request: &Request,
+) -> String {
     let format_amount = |amount: &u64| format_money(&group.currency, *amount);
     let format_key = |key: &PublicKey| {
         let member = members.iter().find(|member| member.key == *key);
         member.map_or_else(|| key.to_string(), |member| format_account(&member.name, member.id))
     };
     match request {
-        Request::Transfer { payee, amount, .. } => format!("pay {} to {}", format_amount(amount), format_key(payee)),
+        Request::Transfer { payee, amount, .. } | Request::Purchase { payee, amount, .. } => {
+            format!("pay {} to {}", format_amount(amount), format_key(payee))
+        }
         Request::Deposit { account, amount } => {
             format!("deposit {} for {}", format_amount(amount), format_key(account))
         }
@@ -199,7 +225,12 @@ fn describe_request(group: &GroupContext, members: &[MemberView], request: &Requ
             format!("ask {} for {}", format_key(payer), format_amount(amount))
         }
         Request::Split { total, .. } => format!("split {}", format_amount(total)),
-        Request::PayRequest { position, .. } => format!("pay the request at position {position}"),
+        Request::PayRequest { position, .. } => {
+            let mut shares = requests.iter().filter(|view| view.position == *position).flat_map(|view| &view.shares);
+            let share = shares.find(|share| share.debtor.key == Some(group.status.key));
+            let amount = share.map_or_else(|| "a share".to_owned(), |share| format_amount(&share.amount));
+            format!("pay {amount} of the request at position {position}")
+        }
         Request::CancelRequest { position } => format!("cancel the request at position {position}"),
         Request::Refund { position, .. } => format!("refund the payment at position {position}"),
         Request::TopUp { .. } => "redeem a top-up".into(),

@@ -3,14 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
-use huddle_api::{Client, GroupSubmission, NewTicket, StallPayment, TopUpRedemption};
+use huddle_api::{Client, GroupSubmission, NewTicket, StallPayment, TicketBlockOrder, TopUpRedemption};
 use huddle_engine::TicketView;
 use huddle_ledger::{Proof, verify_proof_file};
 use huddle_types::extension::vendor::PaymentCode;
-use huddle_types::{Currency, DirectVerifier, DoubleDrawProof};
+use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, PublicKey};
 
 use super::context::{Context, GroupContext};
-use super::files::{read_file, read_secret_argument};
+use super::files::{read_file, read_secret_argument, write_file};
 use super::format::format_table;
 use super::output::build_error;
 use super::submission::{SubmitOptions, TimeoutOption};
@@ -34,10 +34,19 @@ pub enum TicketCommand {
         #[arg(long = "output", value_name = "DIRECTORY")]
         output_directory: Option<PathBuf>,
     },
-    /// Make the group refuse the ticket that a double-draw proof accuses
-    #[command(after_help = "Example:\n  huddle ticket block proofs/double-draw-KEY.json --group Tacos")]
+    /// Save the statements which prove that stalls gave value back to this device's tickets, for `huddle settle`
+    #[command(after_help = "Example:\n  huddle ticket evidence --output ./statements")]
+    Evidence {
+        /// The directory for the files, which are named returned-GROUP_ID.json
+        #[arg(long = "output", value_name = "DIRECTORY")]
+        output_directory: PathBuf,
+    },
+    /// Make the group refuse a ticket, by its issuer's order or for a double-draw proof
+    #[command(after_help = "Examples:\n  huddle ticket block huddle-block:...\n  \
+                            huddle ticket block proofs/double-draw-KEY.json --group Tacos")]
     Block {
-        /// The proof file
+        /// The text from `huddle issuer block`, or a proof file
+        #[arg(value_name = "TEXT_OR_FILE")]
         file: PathBuf,
         #[command(flatten)]
         timeout: TimeoutOption,
@@ -57,7 +66,13 @@ impl TicketCommand {
                 context.output.print_value(&views, format_tickets(&views)?)
             }
             Self::Proofs { output_directory } => list_proofs(context, output_directory.as_deref()).await,
-            Self::Block { file, timeout } => block_ticket(context, &file, timeout).await,
+            Self::Evidence { output_directory } => save_evidence(context, &output_directory).await,
+            Self::Block { file, timeout } => {
+                match file.to_str().filter(|text| text.to_ascii_lowercase().contains("huddle-block:")) {
+                    Some(text) => revoke_ticket(context, text, timeout).await,
+                    None => block_ticket(context, &file, timeout).await,
+                }
+            }
         }
     }
 }
@@ -93,6 +108,27 @@ async fn list_proofs(context: &Context, output_directory: Option<&Path>) -> Resu
     context.output.print_value(&proofs, format_table(&["TICKET", "GROUPS"], rows))
 }
 
+async fn save_evidence(context: &Context, output_directory: &Path) -> Result<()> {
+    let statements = context.connect_node()?.list_ticket_evidence().await?;
+    std::fs::create_dir_all(output_directory)
+        .with_context(|| format!("cannot create {}", output_directory.display()))?;
+    for evidence in &statements {
+        write_file(&output_directory.join(format!("returned-{}.json", evidence.group_id)), &evidence.file)?;
+    }
+    let group_ids: Vec<_> = statements.iter().map(|evidence| evidence.group_id).collect();
+    context
+        .output
+        .print_value(&group_ids, format!("Statements saved in {}: {}.", output_directory.display(), group_ids.len()))
+}
+
+async fn revoke_ticket(context: &Context, text: &str, timeout: TimeoutOption) -> Result<()> {
+    let (group, order) = (context.connect_group().await?, TicketBlockOrder { block: text.to_owned() });
+    let block =
+        timeout.poll_request(async || group.client.revoke_ticket(&order).await, |block| block.is_blocked).await?;
+    block.is_blocked.then_some(()).context("the group has not ordered the block yet; see `huddle status`")?;
+    context.output.print_value(&block, "The group refuses the ticket.")
+}
+
 async fn block_ticket(context: &Context, file: &Path, timeout: TimeoutOption) -> Result<()> {
     let verified = verify_proof_file(&read_file(file)?, None, &DirectVerifier)
         .map_err(|error| build_error("invalid_proof", error))?;
@@ -123,6 +159,12 @@ pub struct BuyCommand {
     /// Your display name in the stall's group
     #[arg(long, default_value = "", hide_default_value = true)]
     name: String,
+    /// Draw only on the ticket with this key, from `huddle ticket list` [default: up to 4 tickets, oldest first]
+    #[arg(long, value_name = "KEY")]
+    ticket: Option<PublicKey>,
+    /// The purchase lapses unless it reaches the stall within this time, from 5 to 600 [default: 60]
+    #[arg(long = "lapse-after", value_name = "SECONDS")]
+    lapse_after_s: Option<u32>,
     #[command(flatten)]
     submit: SubmitOptions,
 }
@@ -132,8 +174,15 @@ impl BuyCommand {
         let (client, genesis) = (context.connect_node()?, &self.code.invite.genesis);
         let amount =
             genesis.currency.parse_amount(&self.amount).map_err(|error| build_error("invalid_amount", error))?;
-        let build_payment =
-            |id| StallPayment { id, code: self.code.to_string(), amount, name: self.name, reference: self.memo };
+        let build_payment = |id| StallPayment {
+            id,
+            code: self.code.to_string(),
+            amount,
+            name: self.name,
+            reference: self.memo,
+            ticket: self.ticket,
+            timeout_s: self.lapse_after_s,
+        };
         let accepted = self.submit.send_with_id(async |id| client.pay_stall(&build_payment(id)).await).await?;
         let kind = if genesis.extension.vendor.is_some() { "verified" } else { "unverified" };
         let description = format!("{} to the {kind} stall \"{}\"", genesis.currency.format_money(amount), genesis.name);

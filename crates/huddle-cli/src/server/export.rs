@@ -115,6 +115,7 @@ impl Export {
         };
         match (entry.kind, entry.result) {
             (EntryKind::Funded, _) => get_own_amount(&entry.account),
+            (EntryKind::Returned, _) => -get_own_amount(&entry.account),
             (EntryKind::Transfer | EntryKind::RefundFunded, EntryResult::Applied) => {
                 get_own_amount(&entry.counterparty) - get_own_amount(&entry.account)
             }

@@ -22,6 +22,7 @@ struct PositionPath {
 pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new()
         .routes(routes!(list_payment_requests))
+        .routes(routes!(get_payment_request))
         .routes(routes!(export_statement))
         .routes(routes!(export_receipt))
 }
@@ -55,4 +56,14 @@ async fn export_receipt(
         [(header::CONTENT_TYPE, "application/json")],
         group.update(|engine, now| engine.export_receipt(now, path.position))?,
     ))
+}
+
+/// Get a payment request or split expense with the state of each share, also once it is closed
+#[utoipa::path(get, path = "/v1/groups/{group_id}/requests/{position}", tag = "group", params(GroupPath, PositionPath),
+    responses((status = OK, body = PaymentRequestView)))]
+async fn get_payment_request(
+    SelectedGroup(group): SelectedGroup,
+    Path(path): Path<PositionPath>,
+) -> ApiResult<Json<PaymentRequestView>> {
+    Ok(Json(group.read(|engine, _| engine.get_payment_request(path.position))?))
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use huddle_api::WaitQuery;
-use huddle_engine::{Request, SubmissionId, SubmissionView};
+use huddle_engine::{Request, SubmissionId, SubmissionState, SubmissionView};
 use huddle_node::{Group, Node};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -21,8 +21,16 @@ struct SubmissionPath {
     id: SubmissionId,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct ListQuery {
+    /// `pending`, which is the default, or `failed`.
+    state: Option<SubmissionState>,
+}
+
 pub fn build_routes() -> OpenApiRouter<Node> {
-    OpenApiRouter::new().routes(routes!(submit_request, get_submission)).routes(routes!(list_pending_submissions))
+    OpenApiRouter::new().routes(routes!(submit_request, get_submission)).routes(routes!(list_submissions))
 }
 
 /// Submit a transfer or another request
@@ -52,11 +60,22 @@ async fn get_submission(
     wait_for_outcome(&group, group.read(|engine, _| engine.get_submission(&path.id))?, parse_timeout(wait)?).await
 }
 
-/// List the pending submissions, oldest first
-#[utoipa::path(get, path = "/v1/groups/{group_id}/submissions", tag = "submissions", params(GroupPath),
+/// List the pending or the failed submissions, oldest first
+#[utoipa::path(get, path = "/v1/groups/{group_id}/submissions", tag = "submissions", params(GroupPath, ListQuery),
     responses((status = OK, body = Vec<SubmissionView>)))]
-async fn list_pending_submissions(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec<SubmissionView>>> {
-    Ok(Json(group.read(|engine, _| Ok(engine.list_pending_submissions()))?))
+async fn list_submissions(
+    SelectedGroup(group): SelectedGroup,
+    Query(query): Query<ListQuery>,
+) -> ApiResult<Json<Vec<SubmissionView>>> {
+    Ok(Json(match query.state.unwrap_or(SubmissionState::Pending) {
+        SubmissionState::Pending => group.read(|engine, _| Ok(engine.list_pending_submissions()))?,
+        SubmissionState::Failed => group.read(|engine, _| engine.list_failed_submissions())?,
+        _ => {
+            return Err(ApiError::from_invalid_argument(
+                "state must be pending or failed; the entries hold the other results",
+            ));
+        }
+    }))
 }
 
 fn parse_timeout(WaitQuery { wait_ms }: WaitQuery) -> ApiResult<Duration> {

@@ -1,10 +1,13 @@
 //! Routes for prepaid tickets, top-ups and double-draw proofs.
 
 use axum::extract::State;
-use huddle_api::{GroupSubmission, InviteView, NewTicket, StallPayment, TicketBlock, TopUpRedemption};
+use huddle_api::{
+    GroupSubmission, InviteView, NewTicket, StallPayment, TicketBlock, TicketBlockOrder, TicketEvidence,
+    TopUpRedemption,
+};
 use huddle_engine::{Request, TicketView, resolve_payment_code};
-use huddle_node::Node;
-use huddle_types::{DoubleDrawProof, TopUp};
+use huddle_node::{Node, PurchaseOptions};
+use huddle_types::{DoubleDrawProof, TicketRevocation, TopUp};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -19,6 +22,8 @@ pub fn build_routes() -> OpenApiRouter<Node> {
         .routes(routes!(redeem_top_up))
         .routes(routes!(list_double_draw_proofs))
         .routes(routes!(block_ticket))
+        .routes(routes!(revoke_ticket))
+        .routes(routes!(list_ticket_evidence))
 }
 
 /// List the device's prepaid tickets
@@ -33,7 +38,7 @@ async fn list_tickets(State(node): State<Node>) -> Json<Vec<TicketView>> {
 #[utoipa::path(post, path = "/v1/tickets", tag = "tickets", request_body = NewTicket,
     responses((status = OK, body = TicketView)))]
 async fn add_ticket(State(node): State<Node>, Json(request): Json<NewTicket>) -> ApiResult<Json<TicketView>> {
-    Ok(Json(node.add_ticket(request.ticket.parse().map_err(ApiError::from_invalid_argument)?)?.into()))
+    Ok(Json(node.add_ticket_text(&request.ticket)?.into()))
 }
 
 /// Get a reusable code with which ticket holders join, as a host
@@ -45,13 +50,16 @@ async fn create_stall_code(SelectedGroup(group): SelectedGroup) -> ApiResult<Jso
 
 /// Join a stall and pay its founder
 ///
-/// Returns once the payment is on disk. Follow it as a submission of the returned group.
+/// Returns once the payment is on disk. Follow it as a submission of the returned group. It lapses unless the stall
+/// orders it in time. Of the purchases that are pending together at one stall, at most one is applied.
 #[utoipa::path(post, path = "/v1/stall-payments", tag = "tickets", request_body = StallPayment,
     responses((status = OK, body = GroupSubmission)))]
 async fn pay_stall(State(node): State<Node>, Json(payment): Json<StallPayment>) -> ApiResult<Json<GroupSubmission>> {
     let (code, reference) =
         resolve_payment_code(&payment.code, payment.amount, payment.reference).map_err(huddle_node::Error::from)?;
-    let submission = node.pay_stall(&code, &payment.name, payment.id, payment.amount, reference)?;
+    let options = PurchaseOptions { ticket: payment.ticket, timeout_s: payment.timeout_s };
+    let submission =
+        node.pay_stall_with_options(&code, &payment.name, payment.id, payment.amount, reference, options)?;
     Ok(Json(GroupSubmission { group_id: code.genesis.compute_group_id(), submission }))
 }
 
@@ -92,4 +100,25 @@ async fn block_ticket(
         }
         Ok(TicketBlock { is_blocked })
     })?))
+}
+
+/// Have the group refuse a ticket by its issuer's order
+///
+/// Repeat the request until `is_blocked` is true.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/revoked-tickets", tag = "tickets", params(GroupPath),
+    request_body = TicketBlockOrder, responses((status = OK, body = TicketBlock)))]
+async fn revoke_ticket(
+    SelectedGroup(group): SelectedGroup,
+    Json(order): Json<TicketBlockOrder>,
+) -> ApiResult<Json<TicketBlock>> {
+    let revocation: TicketRevocation = order.block.parse().map_err(ApiError::from_invalid_argument)?;
+    Ok(Json(TicketBlock { is_blocked: group.update(|engine, now| engine.submit_revocation(now, &revocation))? }))
+}
+
+/// List the statements which prove that groups gave value back to the device's tickets
+#[utoipa::path(get, path = "/v1/ticket-evidence", tag = "tickets", responses((status = OK, body = Vec<TicketEvidence>)))]
+async fn list_ticket_evidence(State(node): State<Node>) -> ApiResult<Json<Vec<TicketEvidence>>> {
+    Ok(Json(
+        node.list_ticket_evidence()?.into_iter().map(|(group_id, file)| TicketEvidence { group_id, file }).collect(),
+    ))
 }

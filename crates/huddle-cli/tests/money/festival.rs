@@ -16,6 +16,7 @@ mod paid {
     pub const ADA_TACOS: i64 = 1250;
     pub const ADA_REFUND: i64 = 250;
     pub const ADA_TACOS_FROM_REFUND: i64 = 100;
+    pub const ADA_TACOS_NET: i64 = ADA_TACOS - ADA_REFUND + ADA_TACOS_FROM_REFUND;
     pub const ADA_BEER: i64 = 800;
     pub const ADA_CREPES: i64 = 600;
     pub const ADA_CREPES_LAST: i64 = 175;
@@ -67,10 +68,10 @@ async fn run_stalls(operator: &Operator, network: &Network, tickets: &[CsvRow]) 
     check_receipt(operator, &tacos, &ada, position).await;
     tacos.vendor.run_line(format!("refund {position} 2.50")).await;
     assert_eq!(tacos.vendor.expect_rejection(format!("refund {position} 10.01")).await, "refund_too_large");
-    ada.wait_for_balance(paid::ADA_REFUND).await;
+    wait_until(async || get_remaining_value(&ada).await == 5000 - paid::ADA_TACOS + paid::ADA_REFUND).await;
     tacos.serve_customer(&ada, "1").await;
     beer.serve_customer(&ada, "8").await;
-    assert_eq!(get_remaining_value(&ada).await, 5000 - paid::ADA_TACOS - paid::ADA_BEER);
+    assert_eq!(get_remaining_value(&ada).await, 5000 - paid::ADA_TACOS_NET - paid::ADA_BEER);
     save_statement(operator, &ada, "Tacos", "older-copy").await;
 
     let bo = start_customer(network, "Bo", &tickets[1]["ticket"]).await;
@@ -173,10 +174,9 @@ fn check_payouts(operator: &Operator) {
         |row: &CsvRow| ["owed", "owed_from_unclosed_groups", "disputed"].map(|column| parse_cents(&row[column]));
     let payouts: BTreeMap<_, _> = rows.iter().map(|row| (row["name"].as_str(), parse_amounts(row))).collect();
     let expected = BTreeMap::from([
-        ("Tia", [ADA_TACOS - ADA_REFUND + ADA_TACOS_FROM_REFUND + BO_TACOS + CY_TACOS, 0, 0]),
+        ("Tia", [ADA_TACOS_NET + BO_TACOS + CY_TACOS, 0, 0]),
         ("'=SUM(A1)", [ADA_BEER + CY_BEER, 0, 0]),
         ("Cal", [ADA_CREPES + ADA_CREPES_LAST, ADA_CREPES + ADA_CREPES_LAST, 0]),
-        ("Ada", [ADA_REFUND - ADA_TACOS_FROM_REFUND, 0, 0]),
     ]);
     assert_eq!(payouts, expected);
 
@@ -191,7 +191,7 @@ fn check_payouts(operator: &Operator) {
 
 async fn check_tickets(operator: &Operator, issued: &[CsvRow]) {
     use paid::*;
-    let ada_drawn = ADA_TACOS + ADA_BEER + ADA_CREPES + ADA_CREPES_LAST;
+    let ada_drawn = ADA_TACOS_NET + ADA_BEER + ADA_CREPES + ADA_CREPES_LAST;
     let expected = [
         [ada_drawn, 0, 5000 - ada_drawn, 0],
         [BO_TACOS - BO_TOP_UP, 0, 3000 + BO_TOP_UP - BO_TACOS, 0],

@@ -40,7 +40,7 @@ async fn stall_refuses_foreign_copied_and_over_limit_tickets_without_using_their
     ada.run_json(&["ticket", "add", &ticket]).await;
     assert!(ada.expect_error(&["buy", &stall.code, "1,250"], "invalid_amount").await.contains("ambiguous"));
     stall.serve_customer(&ada, "39").await;
-    assert_eq!(ada.expect_rejection(format!("buy {} 1.01", stall.code)).await, "draw_limit_exceeded");
+    assert_eq!(ada.expect_rejection(format!("buy {} 40.01", stall.code)).await, "draw_limit_exceeded");
     assert_eq!(ada.run_line("ticket list").await[1]["remaining"], 6100);
 
     let copier = start_customer(&network, "Copier", &ticket).await;

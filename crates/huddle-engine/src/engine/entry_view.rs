@@ -1,7 +1,10 @@
 //! Describes log records to clients.
 
+use huddle_ledger::get_refunded_total;
 use huddle_store::Result as StoreResult;
-use huddle_types::{AccountId, Amount, LogRecord, Operation, Position, Purpose, RecordBody, RemovalReason};
+use huddle_types::{
+    AccountId, Amount, EntryRecord, LogRecord, Operation, Position, Purpose, RecordBody, RemovalReason, Transfer,
+};
 
 use super::Engine;
 use crate::{AccountLabel, EntryKind, EntryResult, EntryView, SubmissionId, format_order_number};
@@ -19,14 +22,14 @@ fn get_removal_code(reason: RemovalReason) -> &'static str {
 fn get_kind(body: &RecordBody) -> EntryKind {
     match body {
         RecordBody::Entry(entry) => match entry.operation {
-            Operation::Transfer(_) => EntryKind::Transfer,
+            Operation::Transfer(_) | Operation::Purchase(_) | Operation::PurchaseRefund(_) => EntryKind::Transfer,
             Operation::Deposit(_) => EntryKind::Deposit,
             Operation::Join(_) => EntryKind::Join,
             Operation::Resume { .. } => EntryKind::Resume,
             Operation::Suspend => EntryKind::Suspend,
             Operation::Leave => EntryKind::Leave,
             Operation::AppointHost(_) => EntryKind::AppointHost,
-            Operation::Request(_) => EntryKind::Request,
+            Operation::Request(_) | Operation::Split(_) => EntryKind::Request,
             Operation::CancelRequest(_) => EntryKind::CancelRequest,
             Operation::Dissolve => EntryKind::Dissolve,
             Operation::Barrier { .. } => EntryKind::Barrier,
@@ -36,7 +39,10 @@ fn get_kind(body: &RecordBody) -> EntryKind {
         RecordBody::VoterAdded { .. } => EntryKind::VoterAdded,
         RecordBody::VoterRemoved { .. } => EntryKind::VoterRemoved,
         RecordBody::Expelled { .. } => EntryKind::Expel,
-        RecordBody::TicketBlocked(_) => EntryKind::TicketBlocked,
+        RecordBody::TicketBlocked(_) | RecordBody::TicketRevoked(_) => EntryKind::TicketBlocked,
+        RecordBody::Returned { .. } => EntryKind::Returned,
+        RecordBody::ShareCancelled { is_withdrawal: true, .. } => EntryKind::ShareWithdrawn,
+        RecordBody::ShareCancelled { is_withdrawal: false, .. } => EntryKind::ShareDeclined,
         RecordBody::Archived(_) => EntryKind::Archived,
         RecordBody::Revived(_) => EntryKind::Revived,
         RecordBody::Dissolved => EntryKind::Dissolved,
@@ -47,9 +53,12 @@ fn get_kind(body: &RecordBody) -> EntryKind {
 
 /// Returns the earlier record that `record` refers to.
 fn get_purpose(record: &LogRecord) -> Purpose {
-    match record.as_entry().map(|entry| &entry.operation) {
-        Some(Operation::Transfer(transfer)) => transfer.get_purpose(),
-        Some(Operation::CancelRequest(position)) => Purpose::Request(*position),
+    match &record.body {
+        RecordBody::ShareCancelled { request, .. }
+        | RecordBody::Entry(EntryRecord { operation: Operation::CancelRequest(request), .. }) => {
+            Purpose::Request(*request)
+        }
+        RecordBody::Entry(entry) => entry.operation.as_transfer().map_or(Purpose::Payment, Transfer::get_purpose),
         _ => Purpose::Payment,
     }
 }
@@ -63,7 +72,8 @@ impl Engine {
     ) -> StoreResult<EntryView> {
         let (counterparty, amount, reference) = match &record.body {
             RecordBody::Entry(entry) => self.describe_operation(&entry.operation),
-            RecordBody::Funded { amount, .. } => (None, Some(*amount), ""),
+            RecordBody::ShareCancelled { counterparty, amount, .. } => (Some(*counterparty), Some(*amount), ""),
+            RecordBody::Funded { amount, .. } | RecordBody::Returned { amount, .. } => (None, Some(*amount), ""),
             RecordBody::RefundFunded { host, amount, .. } => (Some(*host), Some(*amount), ""),
             _ => (None, None, ""),
         };
@@ -73,16 +83,21 @@ impl Engine {
             _ => rejection.map(|rejection| rejection.get_code()),
         };
         let purpose = get_purpose(record);
+        let account = match record.body {
+            RecordBody::ShareCancelled { sender, .. } => Some(sender),
+            _ => record.get_involved_accounts().first().copied(),
+        };
         Ok(EntryView {
             position,
             unix_time_ms: record.get_time_ms(self.ledger.genesis()),
             kind: get_kind(&record.body),
-            account: record.get_involved_accounts().first().map(|&id| self.get_account_label(id)).transpose()?,
+            account: account.map(|id| self.get_account_label(id)).transpose()?,
             counterparty: counterparty.map(|id| self.get_account_label(id)).transpose()?,
             amount,
             reference: reference.to_owned(),
             order_number: self.find_sale_position(position, record).map(format_order_number),
             refunded_position: if let Purpose::Refund(position) = purpose { Some(position) } else { None },
+            refunded_amount: self.find_refunded_amount(position, record)?,
             request_position: if let Purpose::Request(position) = purpose { Some(position) } else { None },
             result: if rejection.is_some() { EntryResult::Rejected } else { EntryResult::Applied },
             reason: reason.map(str::to_owned),
@@ -99,17 +114,26 @@ impl Engine {
         }
     }
 
+    /// Returns the sum of the refunds of `record` at `position`, if it is an applied payment.
+    pub(super) fn find_refunded_amount(&self, position: Position, record: &LogRecord) -> StoreResult<Option<Amount>> {
+        let payment = record.as_applied_transfer().filter(|(_, transfer)| transfer.get_original().is_none());
+        let Some((payer, _)) = payment else { return Ok(None) };
+        let archived = self.store.find_revival_proof(&self.ledger, payer)?;
+        let account = self.ledger.get_account(payer).or(archived.as_ref().map(|archived| &archived.account));
+        Ok(account.and_then(|account| get_refunded_total(account, position).ok()))
+    }
+
     /// Returns the counterparty, amount and reference of `operation`.
     fn describe_operation<'a>(&self, operation: &'a Operation) -> (Option<AccountId>, Option<Amount>, &'a str) {
+        if let Some(transfer) = operation.as_transfer() {
+            return (Some(transfer.payee), Some(transfer.amount), transfer.get_memo());
+        }
         match operation {
-            Operation::Transfer(transfer) => (Some(transfer.payee), Some(transfer.amount), transfer.get_memo()),
             Operation::Deposit(deposit) => (self.ledger.find_account_id(&deposit.payee), Some(deposit.amount), ""),
             Operation::AppointHost(host) => (Some(*host), None, ""),
-            Operation::Request(request) => {
-                let total = request.shares.iter().map(|share| share.amount).fold(0, Amount::saturating_add);
-                (None, Some(total), request.memo.as_str())
-            }
-            _ => (None, None, ""),
+            _ => operation
+                .as_request()
+                .map_or((None, None, ""), |request| (None, Some(request.sum_shares()), request.memo.as_str())),
         }
     }
 

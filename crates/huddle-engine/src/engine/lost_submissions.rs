@@ -40,7 +40,9 @@ impl Engine {
         let Some(position) = self.store.get_row(&UNCLAIMED_ENTRIES, &client.compute_tag().0)? else { return Ok(None) };
         let record = self.store.get_record(position)?;
         let Some(entry) = record.as_ref().and_then(LogRecord::as_entry) else { return Ok(None) };
-        let is_collision = self.restate_request(&entry.operation)?.is_some_and(|request| request != client.request);
+        let is_collision = self
+            .restate_request(&entry.operation)?
+            .is_some_and(|request| request != client.request.clone().into_plain_form());
         Ok((!is_collision).then(|| (position, entry.clone())))
     }
 

@@ -16,6 +16,8 @@ mod lost_submissions;
 mod membership;
 mod monitor;
 mod ordering;
+mod payment_requests;
+mod purchases;
 mod queries;
 mod recovery;
 mod report;
@@ -92,7 +94,9 @@ pub struct Engine {
     lifecycle: membership::Lifecycle,
     monitor: monitor::Monitor,
     order: ordering::OrderState,
+    purchases: purchases::Purchases,
     recovery: recovery::Recovery,
+    returns: tickets::Returns,
     report: report::Report,
     watchdog: watchdog::Watchdog,
 
@@ -194,6 +198,7 @@ impl Engine {
         if let Err(error) = result {
             self.handle_store_error(&error);
         }
+        self.return_ticket_value();
         // A client that sees a terminal phase expects the last entries to be readable.
         let is_ending = self.ledger.is_closed() || self.is_account_closed();
         if !(is_ending && self.is_current() && self.report.head.length < self.ledger.log().length()) {
@@ -225,7 +230,10 @@ impl Engine {
     }
 
     fn run_signing_steps(&mut self) -> StoreResult<()> {
+        self.return_ticket_value();
+        self.expire_purchases()?;
         self.update_outbox()?;
+        self.announce_own_clock();
         if !self.ledger.is_closed() {
             self.submit_fork_proofs();
             self.release_backup_items();
@@ -239,6 +247,7 @@ impl Engine {
     }
 
     fn send_due_frames(&mut self) {
+        self.query_group_clock();
         self.request_carrier();
         self.send_gossip_frames();
         let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));
@@ -270,6 +279,8 @@ impl Engine {
             Ok(Message::Carry(request)) => self.handle_carry_request(request),
             Ok(Message::Ping(voter)) => self.handle_ping(sender, voter),
             Ok(Message::Pong | Message::Challenge(())) => {}
+            Ok(Message::ClockQuery(query)) => self.handle_clock_query(sender, &query),
+            Ok(Message::ClockReply(reply)) => self.handle_clock_reply(sender.member, reply),
             Err(_) => self.increment_counter("malformed_messages"),
         }
         Ok(())

@@ -177,6 +177,7 @@ impl Engine {
         {
             self.gossip.add_next_roster(&roster);
         }
+        self.purchases.clock.handle_block(self.now, self.ledger.get_block_clock_s());
         self.order.needs_blocks = self.ledger.needs_blocks();
         self.lifecycle.is_outbox_stale = true;
         self.report.schedule_sync(self.now);

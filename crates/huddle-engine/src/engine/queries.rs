@@ -65,8 +65,8 @@ impl Engine {
         let member = self.order.own_account.and_then(|id| self.report.members.get(&id));
         let final_balance = member.map_or(0, |member| member.balance);
         let assigned = self.outbox.iter_operations(self.get_final_nonce()).map(Operation::get_debit);
-        let unassigned = self.outbox.iter_unassigned().map(|(_, client)| client.request.get_debit());
-        let unreported = self.iter_unreported_results().map(|view| view.request.get_debit());
+        let unassigned = self.outbox.iter_unassigned().map(|(_, client)| self.estimate_debit(&client.request));
+        let unreported = self.iter_unreported_results().map(|view| self.get_unreported_debit(view));
         let pending_outgoing = assigned.chain(unassigned).chain(unreported).fold(0, Amount::saturating_add);
         let available = self.ledger.genesis().credit_limit.saturating_add_signed(final_balance);
         let can_pay = !self.is_account_closed() && !self.ledger.is_dissolved();

@@ -3,12 +3,15 @@
 use huddle_ledger::PrepareError;
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    AccountId, Amount, MAX_AMOUNT, MAX_VOTERS, Memo, Operation, Position, PublicKey, Purpose, Rejection, TopUp,
-    Transfer, TransferDetails,
+    AccountId, Amount, LogRecord, MAX_AMOUNT, MAX_VOTERS, Memo, Operation, Position, PublicKey, PurchaseTerms, Purpose,
+    Rejection, TopUp, Transfer, TransferDetails,
 };
 
 use super::Engine;
-use crate::{Error, Participant, Request, Result};
+use crate::{Error, Participant, Request, Result, SubmissionView};
+
+/// Leaves time to reach the voters and to order the purchase.
+const MIN_PURCHASE_TIMEOUT_S: u32 = 5;
 
 /// Why a request has no operation yet.
 pub(super) enum Unprepared {
@@ -16,6 +19,8 @@ pub(super) enum Unprepared {
     Archived(AccountId),
     /// A checkpoint must first cover the refunded payment at this position.
     Unproven(Position),
+    /// A payment waits for the group's clock, an earlier purchase or returned ticket value.
+    Waiting,
     /// The request is invalid in the ledger's present state.
     Invalid(Error),
 }
@@ -47,18 +52,48 @@ fn parse_memo(reference: &str) -> Result<Memo> {
     reference.parse().map_err(Error::for_parameter("reference"))
 }
 
-impl Request {
-    /// Returns what the request takes from the account's balance if it is applied.
-    pub(super) fn get_debit(&self) -> Amount {
-        if let Self::Transfer { amount, .. } | Self::Refund { amount: Some(amount), .. } = self { *amount } else { 0 }
-    }
-}
-
 impl Engine {
+    /// Returns what `request`, which has no nonce yet, takes from the account's balance if it is applied.
+    pub(super) fn estimate_debit(&self, request: &Request) -> Amount {
+        match *request {
+            Request::Transfer { amount, .. }
+            | Request::Purchase { amount, .. }
+            | Request::Refund { amount: Some(amount), .. } => amount,
+            Request::PayRequest { position } => self.find_own_share(position).unwrap_or(0),
+            Request::Refund { position, amount: None, .. } => {
+                self.store.get_record(position).ok().flatten().map_or(0, |record| {
+                    let amount = record.as_applied_transfer().map_or(0, |(_, payment)| payment.amount);
+                    amount.saturating_sub(self.find_refunded_amount(position, &record).ok().flatten().unwrap_or(0))
+                })
+            }
+            _ => 0,
+        }
+    }
+
+    /// Returns what the result `view`, which clients do not see yet, takes from the account's balance.
+    pub(super) fn get_unreported_debit(&self, view: &SubmissionView) -> Amount {
+        let record = view.position.and_then(|position| self.store.get_record(position).ok().flatten());
+        let debit = record.as_ref().and_then(LogRecord::as_entry).map(|entry| entry.operation.get_debit());
+        debit.unwrap_or_else(|| self.estimate_debit(&view.request))
+    }
+
     /// Checks what does not depend on the ledger's state, and so can be checked before the node has caught up.
     pub(super) fn validate_request(&self, request: &Request) -> Result<()> {
         match request {
-            Request::Transfer { payee, .. } if *payee == self.key => {
+            Request::Purchase { timeout_s: Some(timeout_s), .. }
+                if !(MIN_PURCHASE_TIMEOUT_S..=PurchaseTerms::MAX_TIMEOUT_S).contains(timeout_s) =>
+            {
+                let range = format!("{MIN_PURCHASE_TIMEOUT_S} to {}", PurchaseTerms::MAX_TIMEOUT_S);
+                Err(Error::for_parameter("timeout_s")(format!("expected {range} seconds, got {timeout_s}")))
+            }
+            Request::Purchase { ticket: Some(key), .. }
+                if self.list_accepted_tickets().iter().all(|held| held.bearer.ticket.key != *key) =>
+            {
+                Err(Error::for_parameter("ticket")(format!(
+                    "this device holds no ticket {key} that this group accepts"
+                )))
+            }
+            Request::Transfer { payee, .. } | Request::Purchase { payee, .. } if *payee == self.key => {
                 Err(Error::for_parameter("payee")(Rejection::SelfPayment))
             }
             Request::RequestPayment { payer, .. } if *payer == self.key => {
@@ -69,6 +104,7 @@ impl Engine {
             }
             Request::Refund { amount, reference, .. } => parse_memo(reference).and(amount.map_or(Ok(()), check_amount)),
             Request::Transfer { amount, reference, .. }
+            | Request::Purchase { amount, reference, .. }
             | Request::RequestPayment { amount, reference, .. }
             | Request::Split { total: amount, reference, .. } => parse_memo(reference).and(check_amount(*amount)),
             Request::Deposit { .. } if self.ledger.genesis().issuer != self.key => {
@@ -89,7 +125,7 @@ impl Engine {
     /// Builds the operation of `request`, to follow all assigned ones.
     pub(super) fn prepare_operation(&self, request: &Request) -> Result<Operation, Unprepared> {
         Ok(match request {
-            Request::Transfer { payee, amount, reference } => {
+            Request::Transfer { payee, amount, reference } | Request::Purchase { payee, amount, reference, .. } => {
                 let details = TransferDetails { memo: parse_memo(reference)?, ..TransferDetails::default() };
                 Operation::Transfer(Transfer::new(self.resolve_account(payee)?, *amount, details))
             }
@@ -118,7 +154,14 @@ impl Engine {
             Request::PayRequest { position } => {
                 Operation::Transfer(self.ledger.prepare_share_payment(*position, self.get_own_id())?)
             }
-            Request::CancelRequest { position } => Operation::CancelRequest(*position),
+            Request::CancelRequest { position } => {
+                // The other parties' histories record the cancellation only while their accounts are active.
+                let shares = self.ledger.list_cancellable_shares(*position, self.get_own_id());
+                match shares.into_iter().find(|&(party, _)| self.ledger.is_archived(party)) {
+                    Some((party, _)) => return Err(Unprepared::Archived(party)),
+                    None => Operation::CancelRequest(*position),
+                }
+            }
             Request::Refund { position, amount, reference } => {
                 self.prepare_refund(*position, *amount, parse_memo(reference)?)?
             }
@@ -133,11 +176,15 @@ impl Engine {
 
     /// Returns the request that gives `operation`, if the operation determines it.
     pub(super) fn restate_request(&self, operation: &Operation) -> StoreResult<Option<Request>> {
+        if let Some(transfer) = operation.as_transfer().filter(|transfer| transfer.get_purpose() == Purpose::Payment) {
+            let (amount, reference) = (transfer.amount, transfer.get_memo().to_owned());
+            return Ok(self.get_account_label(transfer.payee)?.key.map(|payee| Request::Transfer {
+                payee,
+                amount,
+                reference,
+            }));
+        }
         Ok(match operation {
-            Operation::Transfer(transfer) if transfer.get_purpose() == Purpose::Payment => {
-                let (amount, reference) = (transfer.amount, transfer.get_memo().to_owned());
-                self.get_account_label(transfer.payee)?.key.map(|payee| Request::Transfer { payee, amount, reference })
-            }
             Operation::Deposit(deposit) if deposit.signed_total.series != 0 => {
                 Some(Request::TopUp { top_up: TopUp { group: *self.ledger.group(), deposit: (**deposit).clone() } })
             }

@@ -158,6 +158,8 @@ impl Engine {
             counters: BTreeMap::new(),
             hook: None,
             ticket_store: None,
+            purchases: Default::default(),
+            returns: Default::default(),
             secret_key,
             key,
             verifier,

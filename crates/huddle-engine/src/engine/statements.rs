@@ -46,6 +46,9 @@ impl Engine {
             missing_account_count: missing_account_count as u64,
             balances: balances.collect(),
             payments: payments.collect(),
+            unpaid_requests: (self.ledger.iter_open_requests())
+                .map(|(position, open)| self.describe_open_request(position, open))
+                .collect::<Result<_>>()?,
             file: Proof::Statement(Box::new(statement)).to_json(),
         })
     }
@@ -80,7 +83,7 @@ impl Engine {
     }
 
     /// Returns the statement of the ledger's whole log.
-    fn build_statement(&mut self, archived_accounts: &[ArchivedAccount]) -> Result<Statement> {
+    pub(super) fn build_statement(&mut self, archived_accounts: &[ArchivedAccount]) -> Result<Statement> {
         // An exported event is a sent one: if a crash lost it, the node would sign its sequence number again.
         if self.commits.last_synced_event != self.local.last_event {
             self.sync_for_client(|_| {})?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_store::{Result as StoreResult, StoreError};
+use huddle_store::{Direction, Result as StoreResult, StoreError};
 use huddle_types::{AccountId, EntryRecord, Instant, Item, LogRecord, MAX_VOTERS, Nonce, Position, Rejection};
 
 use super::Engine;
@@ -16,7 +16,12 @@ const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 impl ClientRequest {
     fn into_view(self, state: SubmissionState, position: Option<Position>, reason: Option<&str>) -> SubmissionView {
-        SubmissionView { id: self.id, request: self.request, state, position, reason: reason.map(str::to_owned) }
+        let reason = reason.map(str::to_owned);
+        SubmissionView { id: self.id, request: self.request, state, position, reason, failed_at_ms: None }
+    }
+
+    fn into_failed_view(self, reason: &str, failed_at_ms: Option<u64>) -> SubmissionView {
+        SubmissionView { failed_at_ms, ..self.into_view(SubmissionState::Failed, None, Some(reason)) }
     }
 
     fn to_pending_view(&self) -> SubmissionView {
@@ -54,6 +59,7 @@ impl Engine {
             self.check_new_request(&client.request)?;
         }
         let index = self.outbox.push_submission(Some(client));
+        self.start_expiry(index);
         self.commits.queued.insert(id);
         self.report.request_shared_sync(self.now);
         self.lifecycle.is_outbox_stale = true;
@@ -86,10 +92,11 @@ impl Engine {
             self.has_unknown_entries() || !self.is_current() && !self.is_account_closed() && !self.ledger.is_closed();
         self.check_can_submit().map_err(|error| if may_lack_results { Error::NotCaughtUp } else { error })?;
         self.validate_request(request)?;
+        self.check_second_attempt(request)?;
         self.check_admission()?;
         if self.can_judge_requests()
             && let Err(Unprepared::Invalid(error)) =
-                self.prepare_operation(request).and_then(|operation| self.check_ticket_funds(&operation))
+                self.prepare_operation(request).and_then(|operation| self.check_ticket_funds(request, &operation))
         {
             return Err(error);
         }
@@ -113,6 +120,20 @@ impl Engine {
             .collect()
     }
 
+    /// Returns the submissions that were never executed, oldest first. Unlike rejected ones, they are not in the history.
+    pub fn list_failed_submissions(&self) -> Result<Vec<SubmissionView>> {
+        let mut views = Vec::new();
+        for (id, outcome) in self.store.read_rows(&OUTCOMES, .., Direction::Ascending, usize::MAX)? {
+            if !matches!(outcome, Outcome::Final { .. }) {
+                views.extend(
+                    self.find_submission(&id.try_into()?)?.filter(|view| view.state == SubmissionState::Failed),
+                );
+            }
+        }
+        views.sort_by_key(|view| view.failed_at_ms);
+        Ok(views)
+    }
+
     /// Iterates over the results that await a commit. Clients see those submissions as pending.
     pub(super) fn iter_unreported_results(&self) -> impl Iterator<Item = &SubmissionView> {
         let is_unreported = |view: &&SubmissionView| {
@@ -127,11 +148,14 @@ impl Engine {
         }
         let to_client = |request| ClientRequest { id: id.clone(), request };
         let request = match self.store.get_row(&OUTCOMES, &id.to_string())? {
-            Some(Outcome::Failed { request, .. }) if self.commits.failed.contains(id) => {
+            Some(Outcome::FailedAt { request, .. }) if self.commits.failed.contains(id) => {
                 return Ok(Some(to_client(request).to_pending_view()));
             }
             Some(Outcome::Failed { request, reason }) => {
-                return Ok(Some(to_client(request).into_view(SubmissionState::Failed, None, Some(&reason))));
+                return Ok(Some(to_client(request).into_failed_view(&reason, None)));
+            }
+            Some(Outcome::FailedAt { request, reason, unix_time_ms }) => {
+                return Ok(Some(to_client(request).into_failed_view(&reason, Some(unix_time_ms))));
             }
             Some(Outcome::Final { request }) => Some(request),
             None => None,
@@ -229,8 +253,9 @@ impl Engine {
                 self.claim_entry(index)?;
                 continue;
             }
-            match self.prepare_operation(&client.request).and_then(|operation| self.attach_draw(operation)) {
+            match self.prepare_operation(&client.request).and_then(|operation| self.attach_terms(index, operation)) {
                 Ok(operation) => self.outbox.assign_nonce(index, self.get_chain_head(), operation),
+                Err(Unprepared::Waiting) => return Ok(()),
                 Err(Unprepared::Archived(account)) => return self.request_revival(account),
                 Err(Unprepared::Unproven(position)) => {
                     self.request_checkpoint(position);
@@ -291,14 +316,15 @@ impl Engine {
         }
     }
 
-    fn fail_submission(&mut self, index: SubmissionIndex, error: &Error) {
+    pub(super) fn fail_submission(&mut self, index: SubmissionIndex, error: &Error) {
         let Some(client) = self.outbox.remove_submission(index).and_then(|submission| submission.client) else {
             return;
         };
-        let outcome = Outcome::Failed { request: client.request.clone(), reason: error.get_code().to_owned() };
+        let (reason, unix_time_ms) = (error.get_code(), self.get_wall_time_ms());
+        let outcome = Outcome::FailedAt { request: client.request.clone(), reason: reason.to_owned(), unix_time_ms };
         self.store.put_row(&OUTCOMES, &client.id.to_string(), &outcome);
         self.commits.failed.insert(client.id.clone());
-        self.report.add_submission(self.now, client.into_view(SubmissionState::Failed, None, Some(error.get_code())));
+        self.report.add_submission(self.now, client.into_failed_view(reason, Some(unix_time_ms)));
     }
 
     /// Stores that `entry` at `position` is the result of `client`.
@@ -312,6 +338,9 @@ impl Engine {
             self.store.put_row(&OUTCOMES, &client.id.to_string(), &Outcome::Final { request: client.request.clone() });
         }
         self.store.put_label(position, client.id.as_str())?;
+        if client.request.is_purchase() && entry.rejection.is_none() {
+            self.fail_second_attempts();
+        }
         Ok(client.into_final_view(position, entry))
     }
 

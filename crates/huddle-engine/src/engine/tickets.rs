@@ -1,62 +1,153 @@
-//! Funds payments from the device's tickets, and exchanges double-draw evidence with the device's other groups.
+//! Funds payments from the device's tickets, gives value back to them, and exchanges the evidence that blocks a ticket
+//! with the device's other groups.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
-use huddle_ledger::{DrawIndex, PrepareError};
-use huddle_types::{Amount, DoubleDrawProof, Instant, Item, Operation, PublicKey, Transfer};
+use huddle_ledger::{DrawIndex, PrepareError, Proof};
+use huddle_types::{
+    Amount, DoubleDrawProof, Draw, Instant, Item, PublicKey, PurchaseTerms, TicketRevocation, Transfer,
+};
 
 use super::Engine;
-use super::requests::Unprepared;
+use crate::ticket_store::FinalState;
 use crate::{Error, HeldTicket, Phase, Result, TicketStore};
 
+/// The evidence for a return may await certificates from catch-up, whose arrival changes no block.
+const RETURN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Returns {
+    /// The account's record count, and whether the group was dissolved, when the tickets last agreed with the ledger.
+    revision: Option<(u64, bool)>,
+    /// Present while value is due back and its evidence is not saved.
+    pub retry_at: Option<Instant>,
+}
+
 impl Engine {
-    /// From now on, a payment that exceeds the balance draws the difference from a ticket in `ticket_store`.
+    /// From now on, a payment that exceeds the balance draws the difference from the tickets in `ticket_store`.
     pub fn set_ticket_store(&mut self, ticket_store: Arc<dyn TicketStore>) {
         self.ticket_store = Some(ticket_store);
     }
 
-    /// Returns the error that [`Self::attach_draw`] would give, and changes nothing.
-    pub(super) fn check_ticket_funds(&self, operation: &Operation) -> Result<(), Unprepared> {
-        if let (Some(ticket_store), Some(transfer)) = (&self.ticket_store, operation.as_transfer()) {
-            self.draw_shortfall(&mut transfer.clone(), &mut ticket_store.list_tickets())?;
-        }
-        Ok(())
+    /// Returns the device's tickets that this group accepts.
+    pub(super) fn list_accepted_tickets(&self) -> Vec<HeldTicket> {
+        let tickets = self.ticket_store.iter().flat_map(|ticket_store| ticket_store.list_tickets());
+        tickets.filter(|held| self.ledger.genesis().accepts_ticket(&held.bearer.ticket)).collect()
     }
 
-    /// Adds the draw that `operation` needs, and durably records it in the ticket store.
-    pub(super) fn attach_draw(&self, mut operation: Operation) -> Result<Operation, Unprepared> {
-        if let (Some(ticket_store), Operation::Transfer(transfer)) = (&self.ticket_store, &mut operation) {
-            let mut result = Ok(());
-            ticket_store.update_tickets(&mut |tickets| result = self.draw_shortfall(transfer, tickets))?;
-            result?;
-        }
-        Ok(operation)
+    /// Returns whether a payment of `amount` would draw on a ticket.
+    pub(super) fn needs_draw(&self, amount: Amount) -> bool {
+        !self.list_accepted_tickets().is_empty() && self.predict_own_balance() < amount.into()
     }
 
-    /// Draws what the balance lacks for `transfer` from the oldest of `tickets` that can cover it.
-    fn draw_shortfall(&self, transfer: &mut Transfer, tickets: &mut [HeldTicket]) -> Result<(), PrepareError> {
-        let (genesis, group) = (self.ledger.genesis(), self.ledger.group());
-        let mut accepted = tickets.iter_mut().filter(|held| genesis.accepts_ticket(&held.bearer.ticket)).peekable();
-        // The value of a rejected draw cannot be spent in another group.
-        let can_apply = self.ledger.get_account(transfer.payee).is_some_and(|payee| payee.is_open());
-        if accepted.peek().is_none() || transfer.get_original().is_some() || !can_apply {
-            return Ok(());
+    fn predict_own_balance(&self) -> i128 {
+        self.ledger.predict_balance(&self.key, self.outbox.iter_operations(self.get_final_nonce()))
+    }
+
+    /// Signs the draws that `transfer` needs, and durably records them in the ticket store.
+    pub(super) fn sign_draws(&self, transfer: &Transfer, chosen: Option<PublicKey>) -> Result<Vec<Draw>> {
+        let mut result = Ok(Vec::new());
+        if let Some(ticket_store) = &self.ticket_store {
+            ticket_store.update_tickets(&mut |tickets| result = self.draw_shortfall(transfer, chosen, tickets))?;
         }
-        let iter_pending = || self.outbox.iter_operations(self.get_final_nonce());
-        let balance = self.ledger.predict_balance(&self.key, iter_pending());
-        let Ok(shortfall @ 1..) = Amount::try_from(i128::from(transfer.amount) - balance.max(0)) else { return Ok(()) };
-        let mut result = Ok(());
-        for held in accepted {
-            match self.ledger.prepare_draw(&held.bearer, &self.key, held.get_cursor(group), shortfall, iter_pending()) {
-                Ok(draw) => {
-                    held.record_range(*group, &draw.range);
-                    transfer.details.get_or_insert_default().draw = Some(draw);
-                    return Ok(());
-                }
-                Err(error) => result = Err(error),
+        Ok(result?)
+    }
+
+    /// Draws what the balance lacks for `transfer` from the `chosen` one of `tickets`, or else from the oldest.
+    pub(super) fn draw_shortfall(
+        &self,
+        transfer: &Transfer,
+        chosen: Option<PublicKey>,
+        tickets: &mut [HeldTicket],
+    ) -> Result<Vec<Draw>, PrepareError> {
+        let (genesis, balance) = (self.ledger.genesis(), self.predict_own_balance());
+        let mut usable: Vec<_> = (tickets.iter_mut())
+            .filter(|held| genesis.accepts_ticket(&held.bearer.ticket))
+            .filter(|held| chosen.is_none_or(|key| key == held.bearer.ticket.key))
+            .collect();
+        let can_apply =
+            self.ledger.get_account(transfer.payee).is_some_and(|payee| self.ledger.can_be_paid(payee, transfer));
+        let shortfall = Amount::try_from(i128::from(transfer.amount) - balance.max(0)).unwrap_or(0);
+        if usable.is_empty() || shortfall == 0 || !can_apply {
+            return Ok(Vec::new());
+        }
+        let result = self.select_draws(&usable, shortfall).or_else(|_| {
+            usable.sort_by_key(|held| Reverse(held.get_remaining_value()));
+            self.select_draws(&usable, shortfall)
+        });
+        let draws = match result {
+            Err(_) if balance + i128::from(genesis.credit_limit) >= transfer.amount.into() => Vec::new(),
+            result => result?,
+        };
+        for held in usable {
+            if let Some(Draw { range, .. }) = draws.iter().find(|draw| draw.ticket == held.bearer.ticket) {
+                held.record_range(*self.ledger.group(), range.start..range.end);
             }
         }
-        if balance + i128::from(genesis.credit_limit) >= transfer.amount.into() { Ok(()) } else { result }
+        Ok(draws)
+    }
+
+    /// Covers `amount` from the first of `tickets` that the group accepts.
+    fn select_draws(&self, tickets: &[&mut HeldTicket], amount: Amount) -> Result<Vec<Draw>, PrepareError> {
+        let (genesis, group) = (self.ledger.genesis(), self.ledger.group());
+        let max_count = if genesis.is_v3() { PurchaseTerms::MAX_DRAWS } else { 1 };
+        let (mut draws, mut total, mut rejection) = (Vec::new(), 0, None);
+        for held in tickets {
+            let pending = self.outbox.iter_operations(self.get_final_nonce());
+            let range =
+                self.ledger.find_extensible_range(&held.bearer.ticket, &self.key, held.get_cursor(group), pending);
+            let part = held.get_spendable_end().saturating_sub(range.end).min(amount - total);
+            if part == 0 || draws.len() == max_count {
+                continue;
+            }
+            let draw = held.bearer.sign_draw(group, &self.key, range.start..range.end + part);
+            match self.ledger.check_next_draw(&self.key, &draw) {
+                Ok(()) => {
+                    draws.push(draw);
+                    total += part;
+                }
+                Err(error) => rejection = Some(error),
+            }
+        }
+        if total == amount {
+            return Ok(self.ledger.check_draw_limit(amount).map(|()| draws)?);
+        }
+        let exhausted = || PrepareError::TicketExhausted { remaining: genesis.currency.format_money(total) };
+        Err(rejection.filter(|_| total == 0).map_or_else(exhausted, PrepareError::from))
+    }
+
+    /// Gives the tickets back what the group has refused or refunded, or did not order before it dissolved.
+    pub(super) fn return_ticket_value(&mut self) {
+        let Some(ticket_store) = self.ticket_store.clone() else { return };
+        let revision =
+            Some((self.get_own_account().map_or(0, |account| account.record_count), self.ledger.is_dissolved()));
+        let retry_at = self.returns.retry_at;
+        if retry_at.map_or(revision == self.returns.revision, |time| !self.check_timer(time)) || self.fault.is_some() {
+            return;
+        }
+        let result = self.save_returns(&*ticket_store).inspect_err(|error| tracing::debug!(%error, "a return waits"));
+        self.returns = Returns { revision, retry_at: result.is_err().then(|| self.now + RETURN_RETRY_INTERVAL) };
+        self.set_deadline(self.returns.retry_at);
+        self.lifecycle.is_outbox_stale |= retry_at.is_some();
+    }
+
+    fn save_returns(&mut self, ticket_store: &dyn TicketStore) -> Result<()> {
+        let archived = match self.order.own_account.filter(|&id| self.ledger.is_archived(id)) {
+            Some(id) => Some(self.store.find_revival_proof(&self.ledger, id)?.ok_or(Error::NotCaughtUp)?),
+            None => None,
+        };
+        let account = self.get_own_account().or(archived.as_ref().map(|archived| &archived.account)).cloned();
+        let (group, is_v3) = (*self.ledger.group(), self.ledger.genesis().is_v3());
+        let state = FinalState { account: account.as_ref(), is_dissolved: self.ledger.is_dissolved(), is_v3 };
+        if ticket_store.list_tickets().iter().all(|held| held.compute_return(&group, state) == 0) {
+            return Ok(());
+        }
+        let statement = self.build_statement(archived.as_slice())?;
+        ticket_store.save_evidence(&group, &Proof::Statement(Box::new(statement)).to_json())?;
+        ticket_store
+            .update_tickets(&mut |tickets| tickets.iter_mut().for_each(|held| held.record_return(&group, state)))
     }
 
     /// Adds the draws of the accounts that are not archived to `index`.
@@ -76,6 +167,11 @@ impl Engine {
         Ok(self.store.list_double_draw_proofs()?)
     }
 
+    /// Returns the issuer's orders for which the group blocked a ticket, as far as this node holds the log.
+    pub fn list_revocations(&self) -> Result<Vec<TicketRevocation>> {
+        Ok(self.store.list_revocations()?)
+    }
+
     /// Returns whether the group refuses the ticket with this `key`.
     pub fn is_ticket_blocked(&self, key: &PublicKey) -> bool {
         self.ledger.is_ticket_blocked(key)
@@ -85,6 +181,26 @@ impl Engine {
     pub fn needs_double_draw_proof(&self, proof: &DoubleDrawProof) -> bool {
         matches!(self.lifecycle.phase, Phase::Voting | Phase::Following)
             && self.ledger.check_double_draw_proof(proof).is_ok()
+    }
+
+    /// Returns whether ordering `revocation` would block its ticket.
+    pub fn needs_revocation(&self, revocation: &TicketRevocation) -> bool {
+        matches!(self.lifecycle.phase, Phase::Voting | Phase::Following)
+            && self.ledger.check_revocation(revocation).is_ok()
+    }
+
+    /// Like [`Self::submit_double_draw_proof`], for the issuer's order to refuse a ticket. Returns whether the ticket is
+    /// already blocked.
+    pub fn submit_revocation(&mut self, now: Instant, revocation: &TicketRevocation) -> Result<bool> {
+        if self.is_ticket_blocked(&revocation.key) {
+            return Ok(true);
+        }
+        self.begin_call(now);
+        self.check_can_submit()?;
+        self.ledger.check_revocation(revocation).map_err(PrepareError::from)?;
+        self.recovery.is_ready.then_some(()).ok_or(Error::NotCaughtUp)?;
+        self.submit_item(Item::RevokeTicket(Box::new(revocation.clone())));
+        Ok(false)
     }
 
     /// Has `proof` ordered, so that the group refuses its ticket. The proof is not stored: repeat

@@ -49,6 +49,12 @@ pub enum EntryKind {
     Revived,
     /// The order ends.
     Dissolved,
+    /// A refund of `amount` goes from the balance of `account` back to its tickets.
+    Returned,
+    /// The debtor `account` declines its share, `amount`, of a request by `counterparty`.
+    ShareDeclined,
+    /// `account` withdraws its request for `amount` from `counterparty`.
+    ShareWithdrawn,
     /// A stall's takings, `account`, give `amount` to `counterparty` for the refund that precedes this entry.
     RefundFunded,
     /// `account` is a host, because the last one left or was expelled.
@@ -106,6 +112,8 @@ pub struct EntryView {
     pub order_number: Option<String>,
     /// The position of the payment that this transfer refunds.
     pub refunded_position: Option<u64>,
+    /// For an applied payment, the sum of its refunds so far. Absent if the payer's account no longer has that sum.
+    pub refunded_amount: Option<u64>,
     /// The position of the payment request that this entry pays or cancels.
     pub request_position: Option<u64>,
     /// Whether the entry took effect.
@@ -186,4 +194,7 @@ pub struct SubmissionView {
     pub position: Option<u64>,
     /// Stable code of the reason for a rejection or failure.
     pub reason: Option<String>,
+    /// This device's wall-clock time when the submission failed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failed_at_ms: Option<u64>,
 }

@@ -22,7 +22,7 @@ pub struct TicketView {
     pub decimal_places: u8,
     /// The prepaid amount.
     pub value: u64,
-    /// The part of `value` that this device has not signed over to any group.
+    /// The part of `value` that this device can still spend.
     pub remaining: u64,
 }
 
@@ -34,7 +34,7 @@ impl From<HeldTicket> for TicketView {
     }
 }
 
-/// A payment request or split expense with an unpaid share.
+/// A payment request or split expense.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
@@ -45,7 +45,11 @@ pub struct PaymentRequestView {
     pub payee: AccountLabel,
     /// What the payment is for; may be empty.
     pub reference: String,
-    /// The shares that are neither paid nor declined.
+    /// The expense, including the payee's own part. Absent until this node has fetched the request's entry.
+    pub total: Option<u64>,
+    /// The approximate wall-clock time of the request, if this node has its entry.
+    pub unix_time_ms: Option<u64>,
+    /// In a list of requests, only the unpaid shares.
     pub shares: Vec<ShareView>,
 }
 
@@ -58,6 +62,26 @@ pub struct ShareView {
     pub debtor: AccountLabel,
     /// In minor units.
     pub amount: u64,
+    /// What became of it.
+    pub state: ShareState,
+}
+
+/// What became of a share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
+#[serde(rename_all = "snake_case")]
+pub enum ShareState {
+    /// The debtor has not answered.
+    Unpaid,
+    /// The debtor paid it.
+    Paid,
+    /// The debtor declined it.
+    Declined,
+    /// The payee withdrew the request.
+    Withdrawn,
+    /// It is another debtor's, is no longer open, and this node has not found the entry that closed it.
+    Closed,
 }
 
 /// The final balances, who pays whom to clear them, and the file that proves them.
@@ -78,6 +102,8 @@ pub struct StatementView {
     pub balances: Vec<AccountBalance>,
     /// The payments outside the ledger that clear every `net`, as `huddle settle` lists them.
     pub payments: Vec<PaymentView>,
+    /// The requests with unpaid shares, oldest first. `balances` and `payments` do not include them.
+    pub unpaid_requests: Vec<PaymentRequestView>,
     /// The text to save for `huddle verify` and `huddle settle`.
     pub file: String,
 }

@@ -2,6 +2,8 @@
 
 mod fixture;
 mod network;
+mod payment_requests;
+mod purchases;
 mod settlement;
 mod stall;
 

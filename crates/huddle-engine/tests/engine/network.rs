@@ -115,6 +115,11 @@ impl Network {
     }
 
     pub fn run_for(&mut self, duration: Duration) {
+        self.run_with_filter(duration, |_, _| true);
+    }
+
+    /// Delivers a datagram only if `is_delivered(source, destination)`.
+    pub fn run_with_filter(&mut self, duration: Duration, is_delivered: impl Fn(usize, usize) -> bool) {
         let end = self.now + duration;
         while self.now < end {
             let mut datagrams = Vec::new();
@@ -128,7 +133,12 @@ impl Network {
             }
             self.now += LATENCY;
             for (source, datagram) in datagrams {
-                for (_, device) in self.devices.iter_mut().enumerate().filter(|&(index, _)| index != source) {
+                for (_, device) in self
+                    .devices
+                    .iter_mut()
+                    .enumerate()
+                    .filter(|&(index, _)| index != source && is_delivered(source, index))
+                {
                     device.engine.handle_datagram(self.now, PeerId(source as u64), &datagram);
                 }
             }

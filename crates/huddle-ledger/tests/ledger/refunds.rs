@@ -23,7 +23,10 @@ fn prepare_refund(
 ) -> Result<Transfer, PrepareError> {
     let proof = group.build_proof(position, group.ledger.get_checkpointed_length());
     let original = (position, &group.log[position as usize], proof);
-    group.ledger.prepare_refund(refunder, original, amount, Memo::default(), pending)
+    group
+        .ledger
+        .prepare_refund(refunder, original, amount, Memo::default(), pending)
+        .map(|refund| refund.as_transfer().unwrap().clone())
 }
 
 fn submit_refund(group: &mut TestGroup, refund: &Transfer, amount: Amount) -> Result<(), Rejection> {
@@ -77,7 +80,8 @@ fn ticket_payment_is_refundable_once_a_checkpoint_covers_it() {
     group.certify_checkpoint();
     let refund = prepare_refund(&group, FOUNDER, position, None, &[]).unwrap();
     group.submit_operation(FOUNDER, Operation::Transfer(refund)).unwrap();
-    assert_eq!(list_balances(&group), [1000, 1000, 1060]);
+    assert_eq!((list_balances(&group), group.get_account(BOB).get_drawn_total()), (vec![1000; 3], 0));
+    assert_every_snapshot_resumes(&group);
 }
 
 #[test]

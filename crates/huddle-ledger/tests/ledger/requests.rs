@@ -34,14 +34,16 @@ fn each_debtor_pays_or_declines_its_own_share_once() {
 }
 
 #[test]
-fn open_requests_are_bounded_and_end_with_their_payee() {
+fn open_requests_are_bounded_and_outlast_their_payee() {
     let mut group = create_funded_group(4);
     let positions: Vec<_> = (0..16).map(|_| request_split(&mut group).unwrap()).collect();
     assert_eq!(request_split(&mut group), Err(Rejection::LimitReached));
     group.submit_operation(ALICE, Operation::CancelRequest(positions[0])).unwrap();
     request_split(&mut group).unwrap();
     group.submit_operation(ALICE, Operation::Leave).unwrap();
-    assert_eq!(group.ledger.iter_open_requests().count(), 0);
+    assert_eq!(group.ledger.iter_open_requests().count(), 16);
+    let share = group.ledger.prepare_share_payment(positions[1], BOB).unwrap();
+    assert_eq!(group.submit_operation(BOB, Operation::Transfer(share)), Ok(()));
 }
 
 #[test]

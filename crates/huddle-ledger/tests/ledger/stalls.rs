@@ -40,7 +40,10 @@ fn prepare_refund(
 ) -> Result<Transfer, PrepareError> {
     let proof = group.build_proof(position, group.ledger.get_checkpointed_length());
     let original = (position, &group.log[position as usize], proof);
-    group.ledger.prepare_refund(refunder, original, Some(amount), Memo::default(), [])
+    group
+        .ledger
+        .prepare_refund(refunder, original, Some(amount), Memo::default(), [])
+        .map(|refund| refund.as_transfer().unwrap().clone())
 }
 
 #[test]
@@ -76,7 +79,8 @@ fn all_staff_refund_from_the_takings_and_customers_cannot() {
     let results =
         [CAROL, ALICE, FOUNDER].map(|sender| group.submit_operation(sender, Operation::Transfer(refund.clone())));
     assert_eq!(results, [Err(Rejection::InvalidRefund), Ok(()), Err(Rejection::RefundTooLarge)]);
-    assert_eq!(list_balances(&group), [900, 0, 600, 0]);
+    assert_eq!(list_balances(&group), [900, 0, 0, 0]);
+    assert_eq!(group.get_account(AccountId(2)).get_drawn_total(), 400);
     group.certify_checkpoint();
     assert_every_snapshot_resumes(&group);
 }

@@ -1,13 +1,13 @@
 //! Draws on prepaid tickets, within a group and across groups.
 
+use huddle_ledger::DrawIndex;
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed, issue_ticket};
-use huddle_ledger::{DrawIndex, PrepareError};
 use huddle_types::{
-    Admission, BearerTicket, Currency, DirectVerifier, DoubleDrawProof, Draw, Genesis, GroupDraw, Item, Join,
-    Operation, Rejection, Transfer, TransferDetails,
+    Admission, BearerTicket, Currency, DirectVerifier, DoubleDrawProof, Draw, Genesis, GroupDraw, GroupVersion, Item,
+    Join, Operation, Purchase, PurchaseTerms, Rejection, TicketRevocation, Transfer, TransferDetails,
 };
 
-use crate::support::{ALICE, list_balances};
+use crate::support::{ALICE, assert_every_snapshot_resumes, list_balances};
 
 fn create_payment(amount: u64, draw: Draw) -> Operation {
     Operation::Transfer(Transfer::new(FOUNDER, amount, TransferDetails { draw: Some(draw), ..Default::default() }))
@@ -32,24 +32,22 @@ fn holder_joins_and_pays_twice_under_one_signature() {
     let admission = Admission::from_ticket(group.ledger.group(), &key, &bearer);
     let mut operations = vec![Operation::Join(Box::new(Join { name: Default::default(), admission }))];
     for (cursor, amount) in [(200, 300), (500, 50)] {
-        operations.push(create_payment(
-            amount,
-            group.ledger.prepare_draw(&bearer, &key, cursor, amount, &operations).unwrap(),
-        ));
+        let range = group.ledger.find_extensible_range(&bearer.ticket, &key, cursor, &operations);
+        let draw = bearer.sign_draw(group.ledger.group(), &key, range.start..range.end + amount);
+        operations.push(create_payment(amount, draw));
     }
     group.carry_item(group.sign_entries(ALICE, operations));
     assert_eq!(list_balances(&group), [350, 0]);
     let [range] = group.get_account(ALICE).get_drawn_ranges(&bearer.ticket.key) else { panic!("expected one range") };
     assert_eq!((range.start, range.end), (200, 550));
-    let exhausted = PrepareError::TicketExhausted { remaining: "4.50 EUR".into() };
-    assert_eq!(group.ledger.prepare_draw(&bearer, &key, 0, 451, []), Err(exhausted));
+    assert_eq!(group.ledger.find_extensible_range(&bearer.ticket, &key, 0, []), 200..550);
     // The holder drew 550..700 elsewhere, so the next draw must not extend the first range.
-    assert_eq!(group.ledger.prepare_draw(&bearer, &key, 700, 10, []).unwrap().range.start, 700);
+    assert_eq!(group.ledger.find_extensible_range(&bearer.ticket, &key, 700, []), 700..700);
 }
 
 #[test]
-fn rejects_overlap_excess_and_unfunded_payments_atomically() {
-    let mut group = TestGroup::new(Genesis { draw_limit: 500, ..create_genesis(0) });
+fn version_2_rejects_overlap_excess_and_unfunded_payments_atomically() {
+    let mut group = TestGroup::new(Genesis { version: GroupVersion::V2, draw_limit: 500, ..create_genesis(0) });
     let bearer = issue_ticket(0, 1000);
     group.join_by_ticket(&bearer).unwrap();
     for (range, amount, expected) in [
@@ -67,6 +65,70 @@ fn rejects_overlap_excess_and_unfunded_payments_atomically() {
         assert_eq!(group.pay_from_ticket(ALICE, &bearer, range.clone(), amount), expected, "{range:?}");
     }
     assert_eq!(list_balances(&group), [500, 0]);
+}
+
+#[test]
+fn limits_each_payment_and_never_credits_a_rejected_offset() {
+    let mut group = TestGroup::new(Genesis { draw_limit: 500, ..create_genesis(0) });
+    let bearer = issue_ticket(0, 1000);
+    group.join_by_ticket(&bearer).unwrap();
+    for (range, amount, expected) in [
+        (100..200, 100, Ok(())),
+        (100..200, 100, Err(Rejection::DrawOverlap)),
+        (0..50, 50, Err(Rejection::DrawOverlap)),
+        (100..300, 101, Err(Rejection::InsufficientFunds)),
+        (100..300, 100, Err(Rejection::DrawOverlap)),
+        (299..350, 51, Err(Rejection::DrawOverlap)),
+        (350..851, 501, Err(Rejection::DrawLimitExceeded)),
+        (851..1351, 500, Ok(())),
+        (851..1651, 300, Ok(())),
+        (851..1752, 101, Err(Rejection::InsufficientFunds)),
+        (1752..1852, 100, Ok(())),
+        (3999..4001, 1, Err(Rejection::InvalidTicket)),
+    ] {
+        assert_eq!(group.pay_from_ticket(ALICE, &bearer, range.clone(), amount), expected, "{range:?}");
+    }
+    assert_eq!(list_balances(&group), [1000, 0]);
+    group.certify_checkpoint();
+    assert_every_snapshot_resumes(&group);
+}
+
+#[test]
+fn purchase_applies_all_its_draws_or_none() {
+    let mut group = TestGroup::new(Genesis { draw_limit: 500, ..create_genesis(0) });
+    group.join_by_ticket(&issue_ticket(0, 1000)).unwrap();
+    let mut next_offset = 0;
+    for (tickets, part, deadline_s, expected) in [
+        (&[0, 0][..], 10, 60, Err(Rejection::DrawOverlap)),
+        (&[0, 1, 2, 3, 4], 10, 60, Err(Rejection::LimitReached)),
+        (&[0, 1], 251, 60, Err(Rejection::DrawLimitExceeded)),
+        (&[0, 1], 10, 700, Err(Rejection::Lapsed)),
+        (&[0, 1, 2, 3], 10, 60, Ok(())),
+    ] {
+        let (key, offsets) = (group.get_account(ALICE).key, next_offset..next_offset + part);
+        let sign_draw = |&index: &u64| issue_ticket(index, 1000).sign_draw(group.ledger.group(), &key, offsets.clone());
+        let transfer = Transfer { payee: FOUNDER, amount: part * tickets.len() as u64, details: None };
+        let terms = PurchaseTerms { draws: tickets.iter().map(sign_draw).collect(), deadline_s };
+        assert_eq!(
+            group.submit_operation(ALICE, Operation::Purchase(Box::new(Purchase { transfer, terms }))),
+            expected
+        );
+        next_offset += part;
+    }
+    assert_eq!(list_balances(&group), [40, 0]);
+}
+
+#[test]
+fn only_the_issuer_revokes_a_ticket() {
+    let (mut group, bearer) = (TestGroup::new(create_genesis(0)), issue_ticket(0, 1000));
+    group.join_by_ticket(&bearer).unwrap();
+    let [foreign, authentic] =
+        [ALICE, FOUNDER].map(|signer| TicketRevocation::sign(bearer.ticket.key, &derive_key(signer)));
+    let forged = TicketRevocation { issuer: authentic.issuer, ..foreign.clone() };
+    for (revocation, record_count) in [(foreign, 0), (forged, 0), (authentic.clone(), 1), (authentic, 0)] {
+        assert_eq!(group.carry_item(Item::RevokeTicket(Box::new(revocation))).len(), record_count);
+    }
+    assert_eq!(group.pay_from_ticket(ALICE, &bearer, 0..10, 10), Err(Rejection::TicketBlocked));
 }
 
 #[test]

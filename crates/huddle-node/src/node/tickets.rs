@@ -1,10 +1,28 @@
 //! The calls of a ticket holder.
 
+use std::collections::BTreeMap;
+
 use huddle_engine::{Error as EngineError, HeldTicket, Phase, Request, SubmissionId, SubmissionView, TicketStore};
-use huddle_types::{Admission, BearerTicket, DirectVerifier, DoubleDrawProof, Invite};
+use huddle_types::{
+    Admission, BearerTicket, DirectVerifier, DoubleDrawProof, GroupId, Invite, PublicKey, TicketRevocation,
+    parse_ticket_text,
+};
 
 use super::Node;
 use crate::error::Result;
+
+/// The optional terms of [`Node::pay_stall_with_options`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PurchaseOptions {
+    /// Key of the only ticket to draw on. By default up to 4 tickets are used, oldest first.
+    pub ticket: Option<PublicKey>,
+    /// After how many seconds the purchase lapses: 5 to 600, and 60 by default.
+    pub timeout_s: Option<u32>,
+}
+
+fn build_ticket_error(reason: impl ToString) -> EngineError {
+    EngineError::InvalidArgument { parameter: "ticket", reason: reason.to_string() }
+}
 
 impl Node {
     /// Stores a prepaid ticket. It then admits this device to any stall that names its issuer, and funds the payments
@@ -12,11 +30,28 @@ impl Node {
     ///
     /// Spending one ticket from two devices signs the same value over twice, which gets the ticket blocked.
     pub fn add_ticket(&self, bearer: BearerTicket) -> Result<HeldTicket> {
+        self.store_ticket(bearer, None)
+    }
+
+    /// Like [`Self::add_ticket`], for the text of a ticket or of a replacement. The device then passes the issuer's order
+    /// to block the replaced ticket to the stalls that it visits.
+    pub fn add_ticket_text(&self, text: &str) -> Result<HeldTicket> {
+        let (bearer, revocation) = parse_ticket_text(text).map_err(build_ticket_error)?;
+        self.store_ticket(bearer, revocation)
+    }
+
+    /// Returns, by group, the statement which proves that the group gave value back to this device's tickets. It clears
+    /// the holder at settlement if the group claims that value after all.
+    pub fn list_ticket_evidence(&self) -> Result<BTreeMap<GroupId, String>> {
+        self.device.runtime.tickets.list_evidence()
+    }
+
+    fn store_ticket(&self, bearer: BearerTicket, revocation: Option<TicketRevocation>) -> Result<HeldTicket> {
         if !bearer.ticket.verify(&DirectVerifier) || bearer.seed.to_secret_key().get_public_key() != bearer.ticket.key {
-            let reason = "its signature or secret key does not match".to_owned();
-            return Err(EngineError::InvalidArgument { parameter: "ticket", reason }.into());
+            return Err(build_ticket_error("its signature or secret key does not match").into());
         }
         let mut held = HeldTicket::new(bearer);
+        held.revocation = revocation.filter(|revocation| revocation.verify(&DirectVerifier));
         self.device.runtime.tickets.update_tickets(&mut |tickets| match tickets
             .iter()
             .find(|stored| stored.bearer.ticket.key == held.bearer.ticket.key)
@@ -39,7 +74,7 @@ impl Node {
     }
 
     /// Joins or wakes the group of the stall's `code` and submits a payment to its founder, without waiting for the
-    /// group. Repeating a call with the same `id` never pays twice.
+    /// group. The payment is a [`Request::Purchase`], which lapses. Repeating a call with the same `id` never pays twice.
     pub fn pay_stall(
         &self,
         code: &Invite,
@@ -48,11 +83,26 @@ impl Node {
         amount: u64,
         reference: String,
     ) -> Result<SubmissionView> {
-        let request = Request::Transfer { payee: code.genesis.founder, amount, reference };
+        self.pay_stall_with_options(code, name, id, amount, reference, PurchaseOptions::default())
+    }
+
+    /// Like [`Self::pay_stall`], with a choice of ticket or timeout.
+    pub fn pay_stall_with_options(
+        &self,
+        code: &Invite,
+        name: &str,
+        id: SubmissionId,
+        amount: u64,
+        reference: String,
+        PurchaseOptions { ticket, timeout_s }: PurchaseOptions,
+    ) -> Result<SubmissionView> {
+        let request = Request::Purchase { payee: code.genesis.founder, amount, reference, ticket, timeout_s };
         if let Ok(group) = self.get_group(code.genesis.compute_group_id())
-            && group.read(|engine, _| engine.get_submission(&id)).is_ok()
+            && let Ok(existing) = group.read(|engine, _| engine.get_submission(&id))
         {
-            return group.submit(id, request);
+            // Release 0.1 stored a purchase as a transfer.
+            let is_transfer = existing.request == request.clone().into_plain_form();
+            return group.submit(id, if is_transfer { existing.request } else { request });
         }
         self.join_group(code, name)?.update(|engine, now| {
             if matches!(engine.get_phase(), Phase::Suspending | Phase::Asleep) {
@@ -68,9 +118,9 @@ impl Node {
         if let Some(secret) = &invite.secret {
             return Ok(Admission::from_invite(&group_id, &key, secret));
         }
-        let accepted =
-            self.list_tickets().into_iter().filter(|held| invite.genesis.accepts_ticket(&held.bearer.ticket));
-        let held = accepted.max_by_key(HeldTicket::get_remaining_value).ok_or_else(|| {
+        let tickets = self.list_tickets();
+        let accepted = tickets.iter().filter(|held| invite.genesis.accepts_ticket(&held.bearer.ticket));
+        let held = accepted.max_by_key(|held| held.get_remaining_value()).ok_or_else(|| {
             let (issuer, currency) = (invite.genesis.issuer, invite.genesis.currency.code());
             EngineError::InvalidInvite(format!(
                 "it needs a {currency} ticket from issuer {issuer}, and this device has none"

@@ -15,7 +15,9 @@ mod tree;
 use std::ops::Range;
 
 use huddle_ledger::{Ledger, merkle};
-use huddle_types::{AccountId, ArchivedAccount, DoubleDrawProof, LogRecord, Position, PublicKey, RecordBody};
+use huddle_types::{
+    AccountId, ArchivedAccount, DoubleDrawProof, LogRecord, Position, PublicKey, RecordBody, TicketRevocation,
+};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +37,8 @@ const OWN_COUNTS: Table<u64, u64> = Table::new("store.log_own_counts");
 const ARCHIVE: Table<u32, ArchivedAccount> = Table::new("store.archived_accounts");
 /// The content of each [`RecordBody::TicketBlocked`], by ticket key.
 const DOUBLE_DRAW_PROOFS: Table<PublicKey, DoubleDrawProof> = Table::new("store.double_draw_proofs");
+/// The content of each [`RecordBody::TicketRevoked`], by ticket key.
+const REVOCATIONS: Table<PublicKey, TicketRevocation> = Table::new("store.revocations");
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct State {
@@ -170,6 +174,9 @@ impl Store {
         if let RecordBody::TicketBlocked(proof) = &record.body {
             self.database.put_row(&DOUBLE_DRAW_PROOFS, &proof.ticket.key, proof);
         }
+        if let RecordBody::TicketRevoked(revocation) = &record.body {
+            self.database.put_row(&REVOCATIONS, &revocation.key, revocation);
+        }
         let RecordBody::Archived(archived) = &record.body else { return Ok(()) };
         let account = &archived.account;
         if self.get_archived_account(account.id)?.is_none_or(|held| held.account.record_count < account.record_count) {
@@ -195,6 +202,11 @@ impl Store {
             .into_iter()
             .map(|row| row.1)
             .collect())
+    }
+
+    /// Returns the order in each [`RecordBody::TicketRevoked`] that this node has held.
+    pub fn list_revocations(&self) -> Result<Vec<TicketRevocation>> {
+        Ok(self.read_rows(&REVOCATIONS, .., Direction::Ascending, usize::MAX)?.into_iter().map(|row| row.1).collect())
     }
 
     /// Returns what revives account `id` in `ledger`, if the account is archived there and this node holds its state.

@@ -2,6 +2,7 @@
 
 mod sheets;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -11,7 +12,7 @@ use huddle_settlement::{
     GroupSettlement, IssuerSettlement, Settlement, Terms, Vendor, WithholdingReason, read_statements, settle,
 };
 use huddle_types::extension::vendor::VendorIdentity;
-use huddle_types::{BearerTicket, PublicKey};
+use huddle_types::{BearerTicket, GroupId, PublicKey, parse_ticket_text};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
@@ -19,6 +20,7 @@ use super::context::Context;
 use super::files::{check_absent, read_sheet};
 use super::format::{format_account, format_table};
 use super::issuer::parse_id;
+use super::kitty::UNPAID_TITLE;
 use super::output::{Unsuccessful, build_error};
 use super::ticket::get_proof_file_name;
 use super::verify::write_proof;
@@ -70,7 +72,7 @@ struct RefusedFile {
 impl SettleCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         self.output_directory.as_deref().map_or(Ok(()), check_absent)?;
-        let (terms, paths) = (self.read_terms()?, self.find_statement_files()?);
+        let (terms, paths) = (self.read_terms()?, find_statement_files(&self.statements)?);
         let style = ProgressStyle::with_template("Verifying {wide_bar} {pos}/{len} statements, {eta} left")?;
         let progress_bar = ProgressBar::new(paths.len() as u64).with_style(style);
         let (statements, refused) = read_statements(&paths, || progress_bar.inc(1));
@@ -91,9 +93,7 @@ impl SettleCommand {
     fn read_terms(&self) -> Result<Terms> {
         let mut terms = Terms { issuer: self.issuer, ..Terms::default() };
         if let Some(path) = &self.stalls {
-            terms.registered_groups.extend(read_sheet(path, "group", |sheet| {
-                sheet.parse_column("group", parse_id::<huddle_types::GroupId>)
-            })?);
+            terms.registered_groups = read_stall_ids(path)?;
         }
         let parse_vendor = |text: &str| {
             let identity = text.parse::<VendorIdentity>()?;
@@ -108,34 +108,40 @@ impl SettleCommand {
             terms.vendors.extend(read_sheet(path, "vendor", |sheet| sheet.parse_column("vendor", parse_vendor))?);
         }
         let parse_ticket = |text: &str| {
-            let ticket = text.parse::<BearerTicket>()?.ticket;
+            let (BearerTicket { ticket, .. }, revocation) = parse_ticket_text(text)?;
             anyhow::ensure!(Some(ticket.issuer) == self.issuer, "its issuer {} differs from --issuer", ticket.issuer);
-            Ok(ticket)
+            Ok((ticket, revocation))
         };
         for path in &self.tickets {
-            terms
-                .issued_tickets
-                .extend(read_sheet(path, "ticket", |sheet| sheet.parse_column("ticket", parse_ticket))?);
+            for (ticket, revocation) in read_sheet(path, "ticket", |sheet| sheet.parse_column("ticket", parse_ticket))?
+            {
+                terms.replacements.extend(revocation.map(|revocation| (revocation.key, ticket.clone())));
+                terms.issued_tickets.push(ticket);
+            }
         }
         Ok(terms)
     }
+}
 
-    fn find_statement_files(&self) -> Result<Vec<PathBuf>> {
-        let mut paths = Vec::new();
-        for entry in
-            self.statements.iter().flat_map(|root| walkdir::WalkDir::new(root).follow_links(true).sort_by_file_name())
-        {
-            let entry = entry?;
-            let is_json = entry.path().extension().is_some_and(|extension| extension.eq_ignore_ascii_case("json"));
-            if entry.file_type().is_file() && (is_json || entry.depth() == 0) {
-                paths.push(entry.into_path());
-            }
+/// Reads the column "group" of the CSV file at `path`.
+pub fn read_stall_ids(path: &Path) -> Result<BTreeSet<GroupId>> {
+    Ok(read_sheet(path, "group", |sheet| sheet.parse_column("group", parse_id))?.into_iter().collect())
+}
+
+/// Returns the files among `roots`, and the *.json files in the directories among them.
+pub fn find_statement_files(roots: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in roots.iter().flat_map(|root| walkdir::WalkDir::new(root).follow_links(true).sort_by_file_name()) {
+        let entry = entry?;
+        let is_json = entry.path().extension().is_some_and(|extension| extension.eq_ignore_ascii_case("json"));
+        if entry.file_type().is_file() && (is_json || entry.depth() == 0) {
+            paths.push(entry.into_path());
         }
-        if paths.is_empty() {
-            Err(build_error("invalid_argument", "the directories hold no *.json file"))
-        } else {
-            Ok(paths)
-        }
+    }
+    if paths.is_empty() {
+        Err(build_error("invalid_argument", "the directories hold no *.json file"))
+    } else {
+        Ok(paths)
     }
 }
 
@@ -179,6 +185,11 @@ impl Report {
             sections.push(format!("Groups with no payouts, because --issuer does not name their issuer: {count}."));
         }
         sections.extend(describe_payments(groups));
+        sections.extend(describe_unpaid_shares(groups));
+        sections.extend(groups.iter().filter(|group| group.charged_back > 0).map(|group| {
+            let (name, amount) = (&group.name, group.currency.format_money(group.charged_back));
+            format!("CHARGED BACK \"{name}\" ({}): it claims {amount} that it had refused or refunded", group.group)
+        }));
         let refusals = self.refused_files.iter().map(|file| format!("REFUSED {:?}: {}", file.path, file.reason));
         let withheld = withheld_groups
             .iter()
@@ -199,6 +210,7 @@ fn describe_totals(settlement: &IssuerSettlement) -> String {
         ("Disputed: drawn twice, and not paid", totals.disputed),
         ("Value of tickets", tickets.value),
         ("Reserved for draws in withheld groups or unproven entries", tickets.reserved),
+        ("Reissued as replacement tickets", tickets.reissued),
         ("Leftover on tickets", tickets.leftover),
         ("Overdrawn", tickets.overdraft),
     ];
@@ -224,5 +236,28 @@ fn describe_payments(groups: &[GroupSettlement]) -> Option<String> {
         0 => None,
         1..=MAX_PRINTED_PAYMENTS => Some(format_table(&["GROUP", "PAYER", "PAYS TO", "AMOUNT"], rows)),
         count => Some(format!("Payments between members: {count}; --output lists them in payments.csv.")),
+    }
+}
+
+fn describe_unpaid_shares(groups: &[GroupSettlement]) -> Option<String> {
+    let rows: Vec<_> = (groups.iter().flat_map(|group| group.unpaid_shares.iter().map(move |share| (group, share))))
+        .map(|(group, share)| {
+            let [debtor, payee] = [share.debt.payer, share.debt.payee]
+                .map(|id| format_account(group.find_account(id).map_or("", |account| account.name.as_str()), id.0));
+            [
+                group.name.to_string(),
+                debtor,
+                payee,
+                group.currency.format_money(share.debt.amount),
+                share.memo.to_string(),
+            ]
+        })
+        .collect();
+    match rows.len() {
+        0 => None,
+        1..=MAX_PRINTED_PAYMENTS => {
+            Some(format!("{UNPAID_TITLE}\n{}", format_table(&["GROUP", "DEBTOR", "TO", "AMOUNT", "MEMO"], rows)))
+        }
+        count => Some(format!("Unpaid shares of requests: {count}; --output lists them in unpaid.csv.")),
     }
 }

@@ -9,12 +9,13 @@ use crate::spreadsheet::{encode_sheet, escape_text, format_time};
 
 type Encoder = fn(&Settlement) -> Vec<u8>;
 
-pub const SHEETS: [(&str, Encoder); 5] = [
+pub const SHEETS: [(&str, Encoder); 6] = [
     ("payouts.csv", encode_payouts),
     ("tickets.csv", encode_tickets),
     ("groups.csv", encode_groups),
     ("accounts.csv", encode_accounts),
     ("payments.csv", encode_payments),
+    ("unpaid.csv", encode_unpaid_shares),
 ];
 
 fn format_party(name: &Name, id: impl ToString) -> Vec<String> {
@@ -43,18 +44,37 @@ fn encode_tickets(settlement: &Settlement) -> Vec<u8> {
     let rows = settlement.currencies.iter().flat_map(|book| {
         book.tickets.iter().map(|ticket| {
             let amounts = ticket.amounts;
+            let reissued = book.currency.format_amount(amounts.reissued);
             let amounts = [amounts.value, amounts.drawn, amounts.reserved, amounts.leftover, amounts.overdraft];
             let proof_path =
                 ticket.proof.as_ref().map(|proof| format!("{PROOF_DIRECTORY_NAME}/{}", get_proof_file_name(proof)));
             [
                 vec![ticket.key.to_string()],
                 format_amounts(&book.currency, &amounts),
-                vec![proof_path.unwrap_or_default()],
+                vec![
+                    proof_path.unwrap_or_default(),
+                    reissued,
+                    ticket.replaced_by.map(|key| key.to_string()).unwrap_or_default(),
+                ],
             ]
             .concat()
         })
     });
-    encode_sheet(&["ticket_key", "currency", "value", "drawn", "reserved", "leftover", "overdraft", "proof"], rows)
+    encode_sheet(
+        &[
+            "ticket_key",
+            "currency",
+            "value",
+            "drawn",
+            "reserved",
+            "leftover",
+            "overdraft",
+            "proof",
+            "reissued",
+            "replaced_by",
+        ],
+        rows,
+    )
 }
 
 fn encode_groups(settlement: &Settlement) -> Vec<u8> {
@@ -69,7 +89,7 @@ fn encode_groups(settlement: &Settlement) -> Vec<u8> {
         [
             format_party(&group.name, group.group),
             details,
-            format_amounts(&group.currency, &[group.deposited, group.drawn, group.double_drawn]),
+            format_amounts(&group.currency, &[group.deposited, group.drawn, group.double_drawn, group.charged_back]),
             vec![group.vendor.map(|key| key.to_string()).unwrap_or_default()],
         ]
         .concat()
@@ -85,6 +105,7 @@ fn encode_groups(settlement: &Settlement) -> Vec<u8> {
         "deposited",
         "drawn",
         "drawn_twice",
+        "charged_back",
         "vendor_key",
     ];
     let withheld = settlement.withheld_groups.iter().map(|group| {
@@ -104,6 +125,7 @@ fn encode_accounts(settlement: &Settlement) -> Vec<u8> {
                 account.owed_by_issuer.into(),
                 account.disputed.into(),
                 account.uncertified_change,
+                account.charged_back.into(),
             ];
             [
                 format_party(&group.name, group.group),
@@ -124,6 +146,7 @@ fn encode_accounts(settlement: &Settlement) -> Vec<u8> {
             "owed_by_issuer",
             "disputed",
             "uncertified_change",
+            "charged_back",
         ],
         rows,
     )
@@ -145,4 +168,23 @@ fn encode_payments(settlement: &Settlement) -> Vec<u8> {
             .concat()
     });
     encode_sheet(&["group_name", "group", "payer", "payer_key", "payee", "payee_key", "currency", "amount"], rows)
+}
+
+fn encode_unpaid_shares(settlement: &Settlement) -> Vec<u8> {
+    let rows = settlement.groups.iter().flat_map(|group| {
+        group.unpaid_shares.iter().map(move |share| {
+            let [debtor, payee] = [share.debt.payer, share.debt.payee].map(|id| {
+                group.find_account(id).map_or_else(
+                    || vec![format!("account {}", id.0), String::new()],
+                    |party| format_party(&party.name, party.key),
+                )
+            });
+            let amount = format_amounts(&group.currency, &[share.debt.amount.into()]);
+            let request = vec![escape_text(share.memo.as_str()), share.position.to_string()];
+            [format_party(&group.name, group.group), debtor, payee, amount, request].concat()
+        })
+    });
+    let header =
+        ["group_name", "group", "debtor", "debtor_key", "payee", "payee_key", "currency", "amount", "memo", "position"];
+    encode_sheet(&header, rows)
 }

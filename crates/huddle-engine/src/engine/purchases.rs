@@ -1,0 +1,226 @@
+//! Payments that lapse: each [`Request::Purchase`], and any other payment that draws on a ticket.
+//!
+//! Such a payment is signed only while the group is in range. Until then it lapses on this device, and afterwards only
+//! by the group's ordered result.
+
+use huddle_ledger::{CLOCK_TOLERANCE_S, PrepareError};
+use huddle_link::{MemberId, Recipient, Sender};
+use huddle_store::Result as StoreResult;
+use huddle_types::{Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, TimestampMs, VoterId};
+use rand::RngExt;
+
+use super::Engine;
+use super::requests::Unprepared;
+use crate::message::Message;
+use crate::outbox::{Expiry, SubmissionIndex};
+use crate::stall_clock::{ClockQuery, ClockReply, StallClock};
+use crate::{Error, Request, Result, SubmissionState};
+
+#[derive(Default)]
+pub(super) struct Purchases {
+    pub clock: StallClock,
+    /// The first submission that this run accepted.
+    first_index: Option<SubmissionIndex>,
+    /// This node's voter id when it last compared its clock with the group's.
+    compared_voter: Option<VoterId>,
+}
+
+impl Request {
+    pub(super) fn is_purchase(&self) -> bool {
+        matches!(self, Self::Purchase { .. })
+    }
+
+    fn get_chosen_ticket(&self) -> Option<PublicKey> {
+        if let Self::Purchase { ticket, .. } = self { *ticket } else { None }
+    }
+}
+
+impl Engine {
+    pub(super) fn get_wall_time_ms(&self) -> TimestampMs {
+        self.wall_clock.get_event_timestamp_ms(self.now)
+    }
+
+    /// Starts the timeout of the new submission `index`, if it lapses.
+    pub(super) fn start_expiry(&mut self, index: SubmissionIndex) {
+        let timeout_s = match self.outbox.get_request(index).map(|client| &client.request) {
+            Some(Request::Purchase { timeout_s, .. }) => *timeout_s,
+            Some(Request::Transfer { amount, .. }) if self.needs_draw(*amount) => None,
+            _ => return,
+        };
+        self.get_or_insert_expiry(index, timeout_s);
+        self.purchases.first_index.get_or_insert(index);
+        self.purchases.clock.cancel_backoff();
+    }
+
+    fn get_or_insert_expiry(&mut self, index: SubmissionIndex, timeout_s: Option<u32>) -> Expiry {
+        let timeout_s = timeout_s.unwrap_or(Request::DEFAULT_PURCHASE_TIMEOUT_S);
+        self.outbox.get_or_insert_expiry(index, Expiry { submitted_ms: self.get_wall_time_ms(), timeout_s })
+    }
+
+    /// Returns whether `request` must wait for the result of an earlier purchase.
+    fn is_second_attempt(&self, request: &Request) -> bool {
+        request.is_purchase()
+            && self.outbox.iter_expiring().any(|(_, earlier, _, is_signed)| is_signed && earlier.is_purchase())
+    }
+
+    /// Refuses a new purchase while clients still see one as pending that has been applied.
+    pub(super) fn check_second_attempt(&self, request: &Request) -> Result<()> {
+        let is_paid = request.is_purchase()
+            && self
+                .iter_unreported_results()
+                .any(|view| view.request.is_purchase() && view.state == SubmissionState::Applied);
+        if is_paid { Err(Error::AlreadyPaid) } else { Ok(()) }
+    }
+
+    /// Fails the purchases that waited for one which has now been applied.
+    pub(super) fn fail_second_attempts(&mut self) {
+        let waiting = self.outbox.iter_unassigned().filter(|(_, client)| client.request.is_purchase());
+        for index in waiting.map(|(index, _)| index).collect::<Vec<_>>() {
+            self.fail_submission(index, &Error::AlreadyPaid);
+        }
+    }
+
+    /// Returns the error that [`Self::attach_terms`] would give for `operation`, and changes nothing.
+    pub(super) fn check_ticket_funds(&self, request: &Request, operation: &Operation) -> Result<(), Unprepared> {
+        if let Some(transfer) = operation.as_transfer().filter(|transfer| transfer.get_original().is_none())
+            && !self.is_second_attempt(request)
+            && self.returns.retry_at.is_none()
+        {
+            self.draw_shortfall(transfer, request.get_chosen_ticket(), &mut self.list_accepted_tickets())?;
+        }
+        Ok(())
+    }
+
+    /// Gives `operation`, which is that of submission `index`, the draws and the deadline that it needs.
+    pub(super) fn attach_terms(
+        &mut self,
+        index: SubmissionIndex,
+        operation: Operation,
+    ) -> Result<Operation, Unprepared> {
+        let mut transfer = match operation {
+            Operation::Transfer(transfer)
+                if transfer.get_original().is_none()
+                    && (self.outbox.has_expiry(index) || self.needs_draw(transfer.amount)) =>
+            {
+                transfer
+            }
+            operation => return Ok(operation),
+        };
+        let remaining = self.get_or_insert_expiry(index, None).get_remaining_time(self.get_wall_time_ms());
+        let request = &self.outbox.get_request(index).ok_or(Unprepared::Waiting)?.request;
+        let clock_s = self.read_group_clock_s().filter(|_| !remaining.is_zero() && !self.is_second_attempt(request));
+        let deadline_s = clock_s.ok_or(Unprepared::Waiting)?.saturating_add(remaining.as_secs() as u32);
+        let mut draws = match self.sign_draws(&transfer, request.get_chosen_ticket()) {
+            Err(Error::Refused(PrepareError::TicketExhausted { .. })) if self.returns.retry_at.is_some() => {
+                return Err(Unprepared::Waiting);
+            }
+            result => result?,
+        };
+        if self.ledger.genesis().is_v3() {
+            return Ok(Operation::Purchase(Box::new(Purchase {
+                transfer,
+                terms: PurchaseTerms { draws, deadline_s },
+            })));
+        }
+        if let Some(draw) = draws.pop() {
+            transfer.details.get_or_insert_default().draw = Some(draw);
+        }
+        Ok(Operation::Transfer(transfer))
+    }
+
+    /// Returns the group's clock, if a quorum was heard recently.
+    fn read_group_clock_s(&self) -> Option<u32> {
+        let own_reply = self.build_clock_reply([0; 4]).filter(|reply| reply.quorum == 1);
+        own_reply.map(|reply| reply.clock_s).or(self.purchases.clock.get_recent_clock_s(self.now))
+    }
+
+    /// Fails the payments that are not signed and have lapsed or were repeated.
+    pub(super) fn expire_purchases(&mut self) -> StoreResult<()> {
+        // A later state of a restored store may have signed them. A first visit has no such state.
+        let first_index =
+            if self.signer.is_verified() { Some(0) } else { self.purchases.first_index.filter(|_| !self.has_ledger()) };
+        let Some(first_index) = first_index.filter(|_| !self.has_unknown_entries()) else { return Ok(()) };
+        let last_purchase =
+            self.outbox.iter_expiring().rfind(|(_, request, ..)| request.is_purchase()).map(|last| last.0);
+        let unsigned: Vec<_> = (self
+            .outbox
+            .iter_expiring()
+            .filter(|&(index, .., is_signed)| !is_signed && index >= first_index))
+        .map(|(index, request, expiry, _)| (index, request.is_purchase() && Some(index) != last_purchase, expiry))
+        .collect();
+        for (index, is_superseded, expiry) in unsigned {
+            let remaining = expiry.get_remaining_time(self.get_wall_time_ms());
+            if !is_superseded && !remaining.is_zero() {
+                self.set_deadline(Some(self.now + remaining));
+            } else if !self.claim_entry(index)? {
+                let error = if is_superseded { Error::Superseded } else { Error::Refused(Rejection::Lapsed.into()) };
+                self.fail_submission(index, &error);
+                self.lifecycle.is_outbox_stale = true;
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks the voters for the group's clock, if a payment waits for it.
+    pub(super) fn query_group_clock(&mut self) {
+        let is_waiting = (self.outbox.iter_expiring())
+            .any(|(_, request, _, is_signed)| !is_signed && !self.is_second_attempt(request));
+        if !is_waiting
+            || self.read_group_clock_s().is_some()
+            || !self.check_timer(self.purchases.clock.get_query_time())
+        {
+            return;
+        }
+        let join = self.local.join.as_ref().filter(|_| self.order.own_account.is_none());
+        let credential = join.map(|join| *join.admission.credential.get_key());
+        let (query, is_repeated) = self.purchases.clock.create_query(self.now, self.rng.random(), credential);
+        if let Some(own_reply) = self.build_clock_reply(query.salt) {
+            self.handle_clock_reply((&self.key).into(), own_reply);
+        }
+        self.send_message(if is_repeated { Recipient::All } else { Recipient::Neighbors }, &Message::ClockQuery(query));
+        self.increment_counter("sent_clock_queries");
+        self.set_deadline(Some(self.purchases.clock.get_query_time()));
+    }
+
+    pub(super) fn handle_clock_query(&mut self, sender: Sender, query: &ClockQuery) {
+        if self.get_clock_lead_s().is_some_and(|lead_s| lead_s < -i64::from(CLOCK_TOLERANCE_S)) {
+            // The wall clock was set back. Once this event is ordered, the group has a new offset for it.
+            self.submit_item(Item::RequestCheckpoint);
+        } else if let Some(reply) = self.build_clock_reply(query.salt)
+            && !query.answered.contains(&(&self.key).into())
+            && query.credential.is_none_or(|key| self.ledger.can_admit_credential(&key))
+        {
+            self.send_message(Recipient::Member(sender.member), &Message::ClockReply(reply));
+        }
+    }
+
+    pub(super) fn handle_clock_reply(&mut self, voter: MemberId, reply: ClockReply) {
+        self.lifecycle.is_outbox_stale |= self.purchases.clock.handle_reply(self.now, voter, reply);
+    }
+
+    fn build_clock_reply(&self, salt: [u8; 4]) -> Option<ClockReply> {
+        let clock_s = i64::from(self.ledger.get_block_clock_s()) + self.get_clock_lead_s()?.max(0);
+        Some(ClockReply { salt, clock_s: clock_s.try_into().ok()?, quorum: self.ledger.roster().get_quorum() as u8 })
+    }
+
+    /// Returns how far this voter's reading of the group's clock is ahead of the last block, if it can order a purchase.
+    fn get_clock_lead_s(&self) -> Option<i64> {
+        let is_ordering = self.get_signing_voter().is_some() && !self.ledger.is_dissolved();
+        let account = self.order.own_account.filter(|_| is_ordering)?;
+        Some(
+            self.ledger.get_voter_clock_s(account, self.get_wall_time_ms())
+                - i64::from(self.ledger.get_block_clock_s()),
+        )
+    }
+
+    /// Has a stall order an event of a new voter whose clock differs, so that it knows the offset before the next sale.
+    pub(super) fn announce_own_clock(&mut self) {
+        let voter = self.get_signing_voter();
+        if std::mem::replace(&mut self.purchases.compared_voter, voter) != voter
+            && self.ledger.genesis().get_takings_account().is_some()
+            && self.get_clock_lead_s().is_some_and(|lead_s| lead_s.unsigned_abs() > CLOCK_TOLERANCE_S.into())
+        {
+            self.submit_item(Item::RequestCheckpoint);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! What a payer knows of its group's clock. A recent reading shows that the group can order a purchase now, and gives
+//! the purchase its deadline.
+//!
+//! Answers are not signed, because a joiner knows no roster. A false one can only make a purchase lapse, or delay its
+//! deadline up to [`huddle_types::PurchaseTerms::MAX_TIMEOUT_S`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_ledger::CLOCK_TOLERANCE_S;
+use huddle_link::MemberId;
+use huddle_types::{Instant, MAX_VOTERS, PublicKey};
+use serde::{Deserialize, Serialize};
+
+/// For how long a block or a quorum's answers show that the group is in range.
+const READING_LIFETIME: Duration = Duration::from_millis(1500);
+/// The answers to one salt count together for this long. It is also the longest interval between queries.
+const ROUND_DURATION: Duration = Duration::from_secs(4);
+/// The interval between queries doubles from this.
+const FIRST_QUERY_INTERVAL: Duration = Duration::from_millis(80);
+
+/// Asks each voter for a [`ClockReply`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClockQuery {
+    /// Makes the answers useless for any later round.
+    pub salt: [u8; 4],
+    /// The voters that need not answer again.
+    pub answered: Vec<MemberId>,
+    /// The key of the credential with which the sender is joining. A voter that would refuse it does not answer, because
+    /// a refused join gets no record, and its draws could not be given back.
+    pub credential: Option<PublicKey>,
+}
+
+/// A voter's answer to a [`ClockQuery`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockReply {
+    /// The query's salt.
+    pub salt: [u8; 4],
+    /// The voter's reading of the group's clock.
+    pub clock_s: u32,
+    /// The number of voters that ordering requires.
+    pub quorum: u8,
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    at: Instant,
+    clock_s: u32,
+}
+
+impl Reading {
+    fn extrapolate(self, now: Instant) -> u32 {
+        self.clock_s.saturating_add((now - self.at).as_secs().try_into().unwrap_or(u32::MAX))
+    }
+}
+
+struct Round {
+    salt: [u8; 4],
+    started_at: Instant,
+    replies: BTreeMap<MemberId, (Reading, u8)>,
+}
+
+#[derive(Default)]
+pub(crate) struct StallClock {
+    reading: Option<Reading>,
+    round: Option<Round>,
+    query_count: u32,
+    next_query_at: Instant,
+}
+
+impl StallClock {
+    /// Returns the group's clock, if the group was heard recently.
+    pub fn get_recent_clock_s(&self, now: Instant) -> Option<u32> {
+        self.reading.filter(|reading| now - reading.at < READING_LIFETIME).map(|reading| reading.extrapolate(now))
+    }
+
+    /// Records a block that has just been executed. It counts only if the last reading shows that it is not an old one.
+    pub fn handle_block(&mut self, now: Instant, clock_s: u32) {
+        if let Some(reading) = &mut self.reading
+            && clock_s.saturating_add(CLOCK_TOLERANCE_S) >= reading.extrapolate(now)
+        {
+            *reading = Reading { at: now, clock_s };
+        }
+    }
+
+    /// Returns when to call [`Self::create_query`], while a reading is needed.
+    pub fn get_query_time(&self) -> Instant {
+        self.next_query_at
+    }
+
+    /// Makes the next query due at once.
+    pub fn cancel_backoff(&mut self) {
+        (self.query_count, self.next_query_at) = (0, Instant::default());
+    }
+
+    /// Returns the next query, and whether it repeats an earlier one. `salt` must be unpredictable.
+    pub fn create_query(&mut self, now: Instant, salt: [u8; 4], credential: Option<PublicKey>) -> (ClockQuery, bool) {
+        self.round.take_if(|round| now - round.started_at >= ROUND_DURATION);
+        let round = self.round.get_or_insert(Round { salt, started_at: now, replies: BTreeMap::new() });
+        self.next_query_at = now + (FIRST_QUERY_INTERVAL * (1 << self.query_count.min(8))).min(ROUND_DURATION);
+        self.query_count = self.query_count.saturating_add(1);
+        (
+            ClockQuery { salt: round.salt, answered: round.replies.keys().copied().collect(), credential },
+            self.query_count > 1,
+        )
+    }
+
+    /// Records the `reply` of `voter`, and returns whether it completes a quorum.
+    pub fn handle_reply(&mut self, now: Instant, voter: MemberId, reply: ClockReply) -> bool {
+        let is_open = |round: &&mut Round| {
+            round.salt == reply.salt && now - round.started_at < ROUND_DURATION && round.replies.len() < MAX_VOTERS
+        };
+        let Some(Round { replies, .. }) = self.round.as_mut().filter(is_open) else { return false };
+        if replies.insert(voter, (Reading { at: now, clock_s: reply.clock_s }, reply.quorum)).is_none() {
+            // The group is in range, so a missing answer was lost or is queued.
+            (self.query_count, self.next_query_at) = (self.query_count.min(2), now + FIRST_QUERY_INTERVAL);
+        }
+        if replies.len() < get_median(replies.values().map(|&(_, quorum)| quorum)).into() {
+            return false;
+        }
+        let clock_s = get_median(replies.values().map(|(reading, _)| reading.extrapolate(now)));
+        (self.reading, self.round) = (Some(Reading { at: now, clock_s }), None);
+        self.cancel_backoff();
+        true
+    }
+}
+
+/// Returns the upper median of `values`, which must not be empty.
+fn get_median<T: Copy + Ord>(values: impl Iterator<Item = T>) -> T {
+    let mut values: Vec<_> = values.collect();
+    let index = values.len() / 2;
+    *values.select_nth_unstable(index).1
+}

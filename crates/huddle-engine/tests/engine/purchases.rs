@@ -1,0 +1,302 @@
+//! Purchases from tickets while the stall is out of range, idle, or on another clock.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use huddle_engine::{
+    Config, Engine, GroupSettings, HeldTicket, NewGroup, Phase, Request, SubmissionState, SubmissionView, TicketStore,
+};
+use huddle_ledger::testing::{FOUNDER, derive_key, issue_ticket};
+use huddle_ledger::{DrawIndex, Proof, verify_proof_file};
+use huddle_store::MemoryDisk;
+use huddle_types::{Admission, DirectVerifier, GroupId, PublicKey};
+
+use crate::network::Network;
+
+const TWO_HOURS_MS: i64 = 7_200_000;
+
+#[derive(Default)]
+struct Wallet {
+    tickets: Mutex<Vec<HeldTicket>>,
+    evidence: Mutex<BTreeMap<GroupId, String>>,
+}
+
+impl TicketStore for Wallet {
+    fn list_tickets(&self) -> Vec<HeldTicket> {
+        self.tickets.lock().unwrap().clone()
+    }
+
+    fn update_tickets(&self, update: &mut dyn FnMut(&mut Vec<HeldTicket>)) -> huddle_engine::Result<()> {
+        update(&mut self.tickets.lock().unwrap());
+        Ok(())
+    }
+
+    fn save_evidence(&self, group: &GroupId, statement: &str) -> huddle_engine::Result<()> {
+        self.evidence.lock().unwrap().insert(*group, statement.to_owned());
+        Ok(())
+    }
+}
+
+impl Wallet {
+    fn create(values: &[u64]) -> Arc<Self> {
+        let tickets = (0..).zip(values).map(|(index, &value)| HeldTicket::new(issue_ticket(index, value)));
+        Arc::new(Self { tickets: Mutex::new(tickets.collect()), ..Self::default() })
+    }
+
+    fn list_remaining(&self) -> Vec<u64> {
+        self.list_tickets().iter().map(HeldTicket::get_remaining_value).collect()
+    }
+}
+
+/// A stall's staff, and one customer as the last device.
+struct Stall {
+    network: Network,
+    customer: usize,
+    wallet: Arc<Wallet>,
+}
+
+fn skew_clock(config: Config, skew_ms: i64) -> Config {
+    Config { unix_time_ms: config.unix_time_ms.saturating_add_signed(skew_ms), ..config }
+}
+
+impl Stall {
+    /// `skews_ms` holds the clock error of each staff device and then the customer's.
+    fn open(name: &str, skews_ms: &[i64], wallet: &Arc<Wallet>) -> Self {
+        let (mut network, customer) = (Network::default(), skews_ms.len() - 1);
+        let issuer = Some(derive_key(FOUNDER).get_public_key());
+        network.add_device(MemoryDisk::new(), |config, store, now| {
+            let config = skew_clock(config, skews_ms[0]);
+            let group = NewGroup::new(&config, GroupSettings { name: name.into(), issuer, ..Default::default() })?;
+            Engine::create(config, store, group, now)
+        });
+        for (index, &skew_ms) in skews_ms.iter().enumerate().take(customer).skip(1) {
+            let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+            network.add_device(MemoryDisk::new(), |config, store, now| {
+                Engine::join(skew_clock(config, skew_ms), store, &invite, "", now)
+            });
+            network.wait_for_phase(index, Phase::Voting);
+        }
+        network.run_for(Duration::from_secs(5));
+        let code = network.devices[0].engine.create_stall_code(network.now).unwrap();
+        network.add_device(MemoryDisk::new(), |config, store, now| {
+            let (group, key) = (code.genesis.compute_group_id(), config.secret_key.get_public_key());
+            let admission = Admission::from_ticket(&group, &key, &wallet.list_tickets()[0].bearer);
+            Engine::join_with_admission(skew_clock(config, skews_ms[customer]), store, &code, "", admission, now)
+        });
+        network.devices[customer].engine.set_ticket_store(wallet.clone());
+        Self { network, customer, wallet: wallet.clone() }
+    }
+
+    fn submit_request(&mut self, device: usize, id: &str, request: Request) {
+        self.network.devices[device].engine.submit(self.network.now, id.parse().unwrap(), request).unwrap();
+    }
+
+    fn submit_purchase(&mut self, id: &str, amount: u64, ticket: Option<PublicKey>) {
+        let payee = self.network.devices[0].engine.get_status(self.network.now).key;
+        let request = Request::Purchase { payee, amount, reference: String::new(), ticket, timeout_s: None };
+        self.submit_request(self.customer, id, request);
+    }
+
+    /// Submits a purchase, and takes the customer out of range at the moment when it signs the draw.
+    fn lose_purchase(&mut self, id: &str, amount: u64) {
+        let (wallet, customer) = (self.wallet.clone(), self.customer);
+        let unsigned = wallet.list_remaining();
+        self.submit_purchase(id, amount, None);
+        self.network.run_with_filter(Duration::from_secs(2), |source, destination| {
+            wallet.list_remaining() == unsigned || ![source, destination].contains(&customer)
+        });
+        assert_ne!(wallet.list_remaining(), unsigned);
+    }
+
+    fn run_without(&mut self, absent: &[usize], duration_s: u64) {
+        let is_delivered = |source, destination| !absent.contains(&source) && !absent.contains(&destination);
+        self.network.run_with_filter(Duration::from_secs(duration_s), is_delivered);
+    }
+
+    fn get_submission(&self, id: &str) -> SubmissionView {
+        self.network.devices[self.customer].engine.get_submission(&id.parse().unwrap()).unwrap()
+    }
+
+    /// Returns `applied`, or the state and the reason.
+    #[track_caller]
+    fn wait_for_result(&mut self, id: &str) -> String {
+        let is_resolved =
+            |engine: &Engine| engine.get_submission(&id.parse().unwrap()).unwrap().state != SubmissionState::Pending;
+        self.network.wait_until(self.customer, is_resolved);
+        let view = self.get_submission(id);
+        view.reason.map_or("applied".to_owned(), |reason| format!("{:?}: {reason}", view.state))
+    }
+
+    #[track_caller]
+    fn complete_purchase(&mut self, id: &str, amount: u64) {
+        self.submit_purchase(id, amount, None);
+        assert_eq!(self.wait_for_result(id), "applied", "{id}");
+    }
+
+    fn get_takings(&mut self) -> i64 {
+        self.network.run_for(Duration::from_secs(1));
+        self.network.devices[0].engine.get_balance().final_balance
+    }
+
+    /// Checks that the wallet holds a statement of this stall which verifies, and returns what the customer drew in it.
+    fn read_evidence(&self) -> i128 {
+        let group = self.network.devices[0].engine.get_group_id();
+        let file = self.wallet.evidence.lock().unwrap()[&group].clone();
+        let Ok(Proof::Statement(statement)) = verify_proof_file(file.as_bytes(), Some(group), &DirectVerifier) else {
+            panic!("expected a valid statement");
+        };
+        statement.list_accounts().iter().map(|account| account.get_drawn_total()).sum()
+    }
+}
+
+#[test]
+fn signed_purchase_lapses_by_an_ordered_result_whatever_the_clocks_say() {
+    let skews: [&[i64]; 6] = [
+        &[0, 0],
+        &[0, TWO_HOURS_MS],
+        &[0, -TWO_HOURS_MS],
+        &[0, 0, 0, 0, 0],
+        &[0, TWO_HOURS_MS, -TWO_HOURS_MS, TWO_HOURS_MS, 0],
+        &[TWO_HOURS_MS, 0, 0, -TWO_HOURS_MS, -TWO_HOURS_MS],
+    ];
+    for skews_ms in skews {
+        let wallet = Wallet::create(&[5000]);
+        let mut stall = Stall::open("Tacos", skews_ms, &wallet);
+        stall.complete_purchase("first", 500);
+        stall.network.run_for(Duration::from_secs(200));
+        stall.lose_purchase("delayed", 100);
+        stall.run_without(&[stall.customer], 40);
+        assert_eq!(stall.wait_for_result("delayed"), "applied", "{skews_ms:?}");
+
+        stall.network.run_for(Duration::from_secs(200));
+        stall.lose_purchase("abandoned", 3000);
+        stall.run_without(&[stall.customer], 62);
+        assert_eq!(
+            (stall.get_submission("abandoned").state, wallet.list_remaining()),
+            (SubmissionState::Pending, vec![1400])
+        );
+        assert_eq!(stall.wait_for_result("abandoned"), "Rejected: lapsed", "{skews_ms:?}");
+        assert_eq!((stall.get_takings(), wallet.list_remaining(), stall.read_evidence()), (600, vec![4400], 600));
+        stall.complete_purchase("again", 4400);
+    }
+}
+
+#[test]
+fn purchase_applies_after_the_wall_clock_of_the_only_till_jumps() {
+    for jump_ms in [TWO_HOURS_MS, -TWO_HOURS_MS] {
+        let mut stall = Stall::open("Tacos", &[0, 0], &Wallet::create(&[5000]));
+        stall.complete_purchase("before", 100);
+        stall.network.run_for(Duration::from_secs(30));
+        let now = stall.network.now;
+        stall.network.devices[0]
+            .engine
+            .set_wall_clock(now, (1_800_000_000_000 + now.0 / 1000).saturating_add_signed(jump_ms));
+        stall.complete_purchase("after", 100);
+        stall.network.run_for(Duration::from_secs(30));
+        stall.lose_purchase("abandoned", 100);
+        stall.run_without(&[stall.customer], 62);
+        assert_eq!(stall.wait_for_result("abandoned"), "Rejected: lapsed");
+    }
+}
+
+#[test]
+fn no_draw_is_signed_while_the_stall_or_its_quorum_is_out_of_range() {
+    for absent in [&[4][..], &[2, 3]] {
+        let wallet = Wallet::create(&[5000]);
+        let mut stall = Stall::open("Tacos", &[0; 5], &wallet);
+        stall.complete_purchase("first", 500);
+        stall.network.run_for(Duration::from_secs(30));
+        stall.submit_purchase("unheard", 3000, None);
+        stall.run_without(absent, 58);
+        assert_eq!(
+            (stall.get_submission("unheard").state, wallet.list_remaining()),
+            (SubmissionState::Pending, vec![4500])
+        );
+        stall.run_without(absent, 3);
+        assert_eq!(stall.get_submission("unheard").reason.as_deref(), Some("lapsed"));
+        stall.network.run_for(Duration::from_secs(30));
+        assert_eq!((stall.get_takings(), wallet.list_remaining()), (500, vec![4500]));
+
+        let disk = stall.network.devices.pop().unwrap().disk;
+        stall.network.add_device(disk.create_copy(), Engine::open);
+        let failed = stall.network.devices[4].engine.list_failed_submissions().unwrap();
+        assert_eq!(
+            failed.iter().map(|view| (view.id.as_str(), view.failed_at_ms.is_some())).collect::<Vec<_>>(),
+            [("unheard", true)]
+        );
+    }
+}
+
+#[test]
+fn second_attempt_never_pays_twice() {
+    for (delay_s, expected) in [(5, ["applied", "Failed: already_paid"]), (62, ["Rejected: lapsed", "applied"])] {
+        let wallet = Wallet::create(&[2500]);
+        let mut stall = Stall::open("Tacos", &[0; 5], &wallet);
+        stall.complete_purchase("earlier", 500);
+        stall.network.run_for(Duration::from_secs(30));
+        stall.lose_purchase("first", 1500);
+        stall.run_without(&[4], delay_s);
+        stall.submit_purchase("second", 1500, None);
+        stall.submit_purchase("third", 1500, None);
+        stall.run_without(&[4], 1);
+        assert_eq!(stall.wait_for_result("second"), "Failed: superseded");
+        assert_eq!(["first", "third"].map(|id| stall.wait_for_result(id)), expected);
+        assert_eq!((stall.get_takings(), wallet.list_remaining()), (2000, vec![500]));
+    }
+}
+
+#[test]
+fn value_that_a_dissolved_stall_never_ordered_is_spent_at_another() {
+    let wallet = Wallet::create(&[5000]);
+    let mut tacos = Stall::open("Tacos", &[0; 5], &wallet);
+    tacos.complete_purchase("first", 500);
+    tacos.network.run_for(Duration::from_secs(30));
+    tacos.lose_purchase("second", 3000);
+    tacos.submit_request(0, "close", Request::Dissolve {});
+    tacos.run_without(&[4], 10);
+    assert_eq!(wallet.list_remaining(), [1500]);
+    assert_eq!(tacos.wait_for_result("second"), "Failed: dissolved");
+    tacos.network.run_for(Duration::from_secs(5));
+    assert_eq!((wallet.list_remaining(), tacos.read_evidence()), (vec![4500], 500));
+    Stall::open("Tea", &[0, 0], &wallet).complete_purchase("all", 4500);
+    assert_eq!(wallet.list_remaining(), [0]);
+}
+
+#[test]
+fn refund_returns_to_the_tickets_and_makes_no_double_draw() {
+    let (wallet, mut index) = (Wallet::create(&[600, 600]), DrawIndex::default());
+    let mut tacos = Stall::open("Tacos", &[0, 0], &wallet);
+    tacos.complete_purchase("meal", 1000);
+    assert_eq!(wallet.list_remaining(), [0, 200]);
+    tacos.network.devices[0].engine.index_active_draws(&mut index);
+
+    let position = tacos.get_submission("meal").position.unwrap();
+    tacos.submit_request(0, "refund", Request::Refund { position, amount: Some(700), reference: String::new() });
+    tacos.network.run_for(Duration::from_secs(10));
+    assert_eq!((wallet.list_remaining(), tacos.read_evidence(), tacos.get_takings()), (vec![300, 600], 300, 300));
+    assert_eq!(tacos.network.devices[1].engine.get_balance().spendable, 0);
+
+    let mut beer = Stall::open("Beer", &[0, 0], &wallet);
+    beer.submit_purchase("too-much", 901, None);
+    assert_eq!(beer.wait_for_result("too-much"), "Failed: ticket_exhausted");
+    beer.complete_purchase("beer", 900);
+    beer.network.devices[0].engine.index_active_draws(&mut index);
+    assert_eq!((index.get_ticket_count(), index.iter_proofs().count()), (2, 0));
+}
+
+#[test]
+fn purchase_draws_only_on_the_chosen_ticket_and_otherwise_finds_enough() {
+    let wallet = Wallet::create(&[1, 1, 1, 1, 600, 600]);
+    let mut stall = Stall::open("Tacos", &[0, 0], &wallet);
+    let chosen = Some(wallet.list_tickets()[5].bearer.ticket.key);
+    stall.submit_purchase("beyond", 601, chosen);
+    assert_eq!(stall.wait_for_result("beyond"), "Failed: ticket_exhausted");
+    stall.submit_purchase("within", 100, chosen);
+    assert_eq!(
+        (stall.wait_for_result("within"), wallet.list_remaining()),
+        ("applied".to_owned(), vec![1, 1, 1, 1, 600, 500])
+    );
+    stall.complete_purchase("large", 1101);
+    assert_eq!(wallet.list_remaining(), [0, 1, 1, 1, 0, 0]);
+}

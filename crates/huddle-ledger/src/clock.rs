@@ -1,0 +1,88 @@
+//! The clock by which purchases lapse. It counts elapsed time, and needs no two voters' clocks to agree.
+//!
+//! Each voter has an offset that maps its event timestamps to the group's clock. An event therefore tells the time even
+//! as the first after an idle period, when the last block is old.
+
+use std::collections::BTreeMap;
+
+use huddle_types::{AccountId, PurchaseTerms, Rejection, Roster, TimestampMs};
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::execution::ensure;
+
+/// A voter whose reading differs from the group's clock by more gets a new offset. It exceeds the usual ordering delay.
+pub const CLOCK_TOLERANCE_S: u32 = 10;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GroupClock {
+    /// The reading at the last block. It never decreases.
+    elapsed_s: u32,
+    /// What to add to a voter's seconds since genesis, unless that is zero.
+    offsets_s: BTreeMap<AccountId, i64>,
+}
+
+/// The event timestamps of the current block.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct BlockTimes {
+    /// The seconds since genesis in each voter's last event.
+    samples_s: BTreeMap<AccountId, i64>,
+    /// The group's clock according to the last event.
+    event_clock_s: i64,
+}
+
+impl GroupClock {
+    fn get_reading_s(&self, voter: AccountId, sample_s: i64) -> i64 {
+        sample_s.saturating_add(self.offsets_s.get(&voter).copied().unwrap_or(0))
+    }
+
+    /// Advances to the latest reading that an honest voter vouches for, and aligns the voters that disagree with it.
+    pub fn finish_block(&mut self, roster: &Roster, BlockTimes { samples_s, .. }: BlockTimes) {
+        let mut readings_s: Vec<_> = samples_s.iter().map(|(&voter, &each)| self.get_reading_s(voter, each)).collect();
+        readings_s.sort_unstable_by(|left, right| right.cmp(left));
+        let Some(&reading_s) = readings_s.get(roster.voters.len().saturating_sub(1) / 3) else { return };
+        let previous_s = self.elapsed_s;
+        self.elapsed_s = reading_s.clamp(previous_s.into(), u32::MAX.into()) as u32;
+        // A block that ends an outage mixes events from before and after it.
+        if self.elapsed_s - previous_s <= CLOCK_TOLERANCE_S {
+            for (voter, sample_s) in samples_s {
+                if self.get_reading_s(voter, sample_s).abs_diff(self.elapsed_s.into()) > CLOCK_TOLERANCE_S.into() {
+                    self.offsets_s.insert(voter, i64::from(self.elapsed_s) - sample_s);
+                }
+            }
+        }
+        self.offsets_s.retain(|&account, _| roster.voters.iter().any(|voter| voter.account == account));
+    }
+}
+
+impl Ledger {
+    fn compute_sample_s(&self, timestamp_ms: TimestampMs) -> i64 {
+        (timestamp_ms / 1000) as i64 - (self.genesis.created_ms / 1000) as i64
+    }
+
+    /// Returns the group's clock at the last block.
+    pub fn get_block_clock_s(&self) -> u32 {
+        self.state.extension.clock.elapsed_s
+    }
+
+    /// Returns the group's clock at the moment when the wall clock of `voter` reads `timestamp_ms`.
+    pub fn get_voter_clock_s(&self, voter: AccountId, timestamp_ms: TimestampMs) -> i64 {
+        self.state.extension.clock.get_reading_s(voter, self.compute_sample_s(timestamp_ms))
+    }
+
+    /// Records the timestamp of the event that executes next.
+    pub(crate) fn record_event_time(&mut self, creator: AccountId, timestamp_ms: TimestampMs) {
+        if self.genesis.is_v3() && !self.state.is_dissolved {
+            self.block_times.samples_s.insert(creator, self.compute_sample_s(timestamp_ms));
+            self.block_times.event_clock_s = self.get_voter_clock_s(creator, timestamp_ms);
+        }
+    }
+
+    /// Checks `terms` against the time of the executing event and of the last block.
+    pub(crate) fn check_deadline(&self, terms: &PurchaseTerms) -> Result<(), Rejection> {
+        let remaining_s = i64::from(terms.deadline_s) - self.block_times.event_clock_s;
+        let max_remaining_s = i64::from(PurchaseTerms::MAX_TIMEOUT_S + CLOCK_TOLERANCE_S);
+        let is_in_time = (0..=max_remaining_s).contains(&remaining_s) && self.get_block_clock_s() <= terms.deadline_s;
+        ensure(is_in_time, Rejection::Lapsed)
+    }
+}

@@ -1,0 +1,157 @@
+//! Ticket value that enters a group, and that goes back to its ticket.
+//!
+//! From version 3 on, an account is never credited an offset below [`Account::get_next_offset`]. Any final state
+//! therefore bounds for good what the group holds of the offsets below it, which lets the holder spend the rest.
+
+use huddle_types::{
+    Account, AccountId, Amount, Balance, DoubleDrawProof, Draw, FundingSource, PublicKey, PurchaseTerms, RecordBody,
+    Rejection, Ticket, TicketDraws, TicketRevocation,
+};
+
+use crate::Ledger;
+use crate::execution::ensure;
+use crate::money::{check_credit, insert_or_replace};
+
+const MAX_TICKETS_PER_ACCOUNT: usize = 32;
+const MAX_V2_TICKETS_PER_ACCOUNT: usize = 8;
+const MAX_RANGES_PER_TICKET: usize = 64;
+const MAX_BLOCKED_TICKETS: usize = 2048;
+
+/// Returns what `draw` adds to `account`: its range, less the range with the same start that it replaces.
+fn get_draw_credit(account: &Account, draw: &Draw) -> Amount {
+    let replaced = account.get_drawn_ranges(&draw.ticket.key).iter().find(|range| range.start == draw.range.start);
+    draw.range.end.saturating_sub(replaced.map_or(draw.range.start, |range| range.end))
+}
+
+impl Ledger {
+    /// Checks a ticket that no account of this group has used yet.
+    pub(crate) fn check_unused_ticket(&self, ticket: &Ticket) -> Result<(), Rejection> {
+        self.check_ticket(ticket)?;
+        ensure(!self.is_credential_used(&ticket.key), Rejection::TicketUsed)
+    }
+
+    fn check_ticket(&self, ticket: &Ticket) -> Result<(), Rejection> {
+        ensure(self.genesis.accepts_ticket(ticket) && ticket.verify(&*self.verifier), Rejection::InvalidTicket)?;
+        ensure(!self.is_ticket_blocked(&ticket.key), Rejection::TicketBlocked)
+    }
+
+    /// Returns the amount that `draws` together credit to `account`. The caller checks [`Self::check_draw_limit`].
+    pub(crate) fn check_draws(&self, account: &Account, draws: &[Draw]) -> Result<Amount, Rejection> {
+        ensure(draws.len() <= PurchaseTerms::MAX_DRAWS, Rejection::LimitReached)?;
+        let mut total: Amount = 0;
+        for (index, draw) in draws.iter().enumerate() {
+            ensure(draws[..index].iter().all(|other| other.ticket.key != draw.ticket.key), Rejection::DrawOverlap)?;
+            total = total.saturating_add(self.check_draw(account, draw)?);
+        }
+        if total > 0 { check_credit(account, total).map(|()| total) } else { Ok(0) }
+    }
+
+    /// Checks the `amount` that one payment draws.
+    pub fn check_draw_limit(&self, amount: Amount) -> Result<(), Rejection> {
+        ensure(amount <= self.genesis.draw_limit, Rejection::DrawLimitExceeded)
+    }
+
+    fn check_draw(&self, account: &Account, draw: &Draw) -> Result<Amount, Rejection> {
+        let (Draw { ticket, range }, is_v3) = (draw, self.genesis.is_v3());
+        if account.credentials.contains(&self.compute_fingerprint(&ticket.key)) {
+            self.check_ticket(ticket)?;
+        } else {
+            self.check_unused_ticket(ticket)?;
+            let max_count = if is_v3 { MAX_TICKETS_PER_ACCOUNT } else { MAX_V2_TICKETS_PER_ACCOUNT };
+            ensure(account.draws.len() < max_count, Rejection::LimitReached)?;
+        }
+        let is_reissued = account.draws.iter().any(|drawn| drawn.ticket.key == ticket.key && drawn.ticket != *ticket);
+        let is_signed = range.verify(ticket, &self.group, &account.key, &*self.verifier);
+        ensure(!is_reissued && is_signed && (is_v3 || range.end <= ticket.value), Rejection::InvalidTicket)?;
+
+        let ranges = account.get_drawn_ranges(&ticket.key);
+        let retained: Vec<_> = ranges.iter().filter(|other| other.start != range.start).collect();
+        let credit = get_draw_credit(account, draw);
+        ensure(credit > 0 && retained.iter().all(|other| other.get_overlap(range) == 0), Rejection::DrawOverlap)?;
+        ensure(!is_v3 || range.end - credit >= account.get_next_offset(&ticket.key), Rejection::DrawOverlap)?;
+        ensure(retained.len() < MAX_RANGES_PER_TICKET, Rejection::LimitReached)?;
+        let net_drawn = account.get_net_drawn(&ticket.key) + i128::from(credit);
+        ensure(net_drawn <= ticket.value.into(), Rejection::InsufficientFunds)?;
+        // Version 2 limits the sum of a ticket's draws.
+        ensure(is_v3 || net_drawn <= self.genesis.draw_limit.into(), Rejection::DrawLimitExceeded)?;
+        Ok(credit)
+    }
+
+    pub(crate) fn apply_draw(&mut self, id: AccountId, draw: &Draw) {
+        let fingerprint = self.compute_fingerprint(&draw.ticket.key);
+        let account = self.state.get_account_mut(id);
+        let credit = get_draw_credit(account, draw);
+        if !account.credentials.contains(&fingerprint) {
+            account.credentials.push(fingerprint);
+        }
+        match account.draws.iter_mut().find(|drawn| drawn.ticket == draw.ticket) {
+            Some(drawn) => insert_or_replace(&mut drawn.ranges, draw.range, |range| range.start),
+            None => account.draws.push(TicketDraws { ticket: draw.ticket.clone(), ranges: vec![draw.range] }),
+        }
+        self.fund_account(id, credit, FundingSource::Ticket);
+    }
+
+    /// Makes account `id` refuse the offsets of its rejected `draws` for good. This needs no check of their signatures,
+    /// because it restricts only the account that signed the entry.
+    pub(crate) fn void_draws(&mut self, id: AccountId, draws: &[Draw]) {
+        if !self.genesis.is_v3() {
+            return;
+        }
+        let returns = &mut self.state.get_account_mut(id).extension.ticket_returns;
+        for Draw { ticket, range } in draws {
+            if returns.len() < MAX_TICKETS_PER_ACCOUNT || returns.contains_key(&ticket.key) {
+                let returned = returns.entry(ticket.key).or_default();
+                returned.rejected_end = returned.rejected_end.max(range.end);
+            }
+        }
+    }
+
+    /// Moves up to `amount`, which account `id` has just been refunded, back to the tickets of the refunded `draws`.
+    pub(crate) fn return_to_tickets(&mut self, id: AccountId, draws: &[Draw], amount: Amount) {
+        if !self.genesis.is_v3() {
+            return;
+        }
+        let (account, mut total) = (self.state.get_account_mut(id), 0);
+        for Draw { ticket, .. } in draws.iter().rev() {
+            let part = account.get_net_drawn(&ticket.key).clamp(0, (amount - total).into()) as Amount;
+            if part > 0 {
+                account.extension.ticket_returns.entry(ticket.key).or_default().refunded += part;
+                total += part;
+            }
+        }
+        if total > 0 {
+            account.balance -= total as Balance;
+            self.append_record(RecordBody::Returned { account: id, amount: total });
+        }
+    }
+
+    /// Checks that ordering `proof` would block its ticket.
+    pub fn check_double_draw_proof(&self, proof: &DoubleDrawProof) -> Result<(), Rejection> {
+        let is_in_range = self.genesis.is_v3() || proof.draws.iter().all(|draw| draw.range.end <= proof.ticket.value);
+        ensure(self.genesis.accepts_ticket(&proof.ticket) && is_in_range, Rejection::InvalidTicket)?;
+        self.check_can_block(&proof.ticket.key)?;
+        ensure(proof.verify(&*self.verifier), Rejection::InvalidTicket)
+    }
+
+    /// Checks that ordering `revocation` would block its ticket.
+    pub fn check_revocation(&self, revocation: &TicketRevocation) -> Result<(), Rejection> {
+        ensure(self.genesis.is_v3() && revocation.issuer == self.genesis.issuer, Rejection::InvalidTicket)?;
+        self.check_can_block(&revocation.key)?;
+        ensure(revocation.verify(&*self.verifier), Rejection::InvalidTicket)
+    }
+
+    fn check_can_block(&self, key: &PublicKey) -> Result<(), Rejection> {
+        ensure(!self.is_ticket_blocked(key), Rejection::TicketBlocked)?;
+        ensure(self.state.blocked_tickets.len() < MAX_BLOCKED_TICKETS, Rejection::LimitReached)
+    }
+
+    pub(crate) fn block_ticket(&mut self, proof: &DoubleDrawProof) {
+        self.state.blocked_tickets.insert(self.compute_fingerprint(&proof.ticket.key));
+        self.append_record(RecordBody::TicketBlocked(Box::new(proof.clone())));
+    }
+
+    pub(crate) fn revoke_ticket(&mut self, revocation: &TicketRevocation) {
+        self.state.blocked_tickets.insert(self.compute_fingerprint(&revocation.key));
+        self.append_record(RecordBody::TicketRevoked(Box::new(revocation.clone())));
+    }
+}

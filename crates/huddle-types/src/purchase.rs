@@ -1,0 +1,30 @@
+//! Payments that tickets fund and that lapse.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Draw, Transfer};
+
+/// A transfer with the terms of a purchase.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purchase {
+    /// The payment, or its refund. It has no draw of its own.
+    pub transfer: Transfer,
+    /// The terms of the payment. A refund repeats them to rebuild the record that it refunds.
+    pub terms: PurchaseTerms,
+}
+
+/// How a purchase is funded and when it lapses.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurchaseTerms {
+    /// Up to [`Self::MAX_DRAWS`] draws on distinct tickets. They and the transfer apply together or not at all.
+    pub draws: Vec<Draw>,
+    /// The last reading of the group's clock at which the purchase applies.
+    pub deadline_s: u32,
+}
+
+impl PurchaseTerms {
+    /// With this many draws, the refund of a purchase still fits into one payload.
+    pub const MAX_DRAWS: usize = 4;
+    /// A deadline that is further ahead comes from a false reading of the group's clock, and counts as lapsed.
+    pub const MAX_TIMEOUT_S: u32 = 600;
+}
