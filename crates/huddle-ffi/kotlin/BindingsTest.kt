@@ -11,6 +11,7 @@ import huddle.engine.Phase
 import huddle.engine.Request
 import huddle.engine.SubmissionState
 import huddle.formatMoney
+import huddle.formatOrderNumber
 import huddle.getDefaultSettings
 import huddle.parseAmount
 import huddle.previewInvite
@@ -120,6 +121,58 @@ private suspend fun testStall(network: Network, program: String) {
     group.waitForPhase(listOf(Phase.LEFT))
 }
 
+private suspend fun testVendor(network: Network, program: String) {
+    val keyFile = "${network.directory}/issuer.key"
+    runProgram(program, "issuer", "create-key", keyFile)
+    val (tillNode, staffNode, customer) = listOf("till", "staff", "customer").map(network::openUdpNode)
+    val stall = tillNode.openStall(runProgram(program, "issuer", "vendor", "Tacos", "--key", keyFile))
+    val staff = staffNode.joinGroup(stall.createInvite(), "Tia")
+    staff.waitForPhase(listOf(Phase.RESUMING, Phase.VOTING))
+    val price = stall.createPriceCode(450u)
+    customer.addTicket(runProgram(program, "issuer", "ticket", "50", "--key", keyFile))
+    val preview = customer.previewCode(price.code)
+    assertEquals(Triple("Tacos", true, 450uL), Triple(preview.settings.name, preview.isVerified, preview.price))
+
+    assertFails("invalid_argument") { customer.payStall(price.code, "", "order-1", 1u, "") }
+    val position = customer.payStall(price.code, "", "order-1", 450u, "").waitUntilApplied("order-1")
+    val sale = pollValue { staff.readSales(0u, 10u, isDescending = false).entries.singleOrNull() }
+    assertEquals(position to price.reference, sale.position to sale.reference)
+    assertEquals("042", formatOrderNumber(1042u))
+
+    tillNode.stopNode()
+    assertEquals(stall.getId(), staffNode.reopenStall(staff).getStatus().stall?.previousGroup)
+}
+
+private suspend fun testTimeoutsAndDeletion(network: Network) {
+    val founder = network.openHostedNode(0u)
+    val group = founder.createGroup(getDefaultSettings().copy(currency = "JPY"))
+    assertEquals(0u.toUByte(), group.getStatus().settings.decimalPlaces)
+    assertEquals(Phase.VOTING, group.waitForPhase(listOf(Phase.VOTING)))
+    assertEquals(Phase.VOTING, group.waitForPhase(listOf(Phase.VOTING), timeoutMs = 0u))
+    assertFails("timeout") { group.waitForPhase(listOf(Phase.LEFT), timeoutMs = 10u) }
+    group.subscribeToHistory(0u).use { subscription ->
+        assertFails("timeout") { subscription.readNextEntry(timeoutMs = 10u) }
+        val position = group.applyRequest(Request.Deposit(founder.getPublicKey(), 5u))
+        assertEquals(position, subscription.readNextEntry().position)
+    }
+
+    network.isFailing = true
+    val joiner = network.openHostedNode(1u)
+    val join = joiner.joinGroup(group.createInvite(), "Ben")
+    join.leaveGroup()
+    join.waitForPhase(listOf(Phase.LEFT))
+    joiner.deleteGroup(join.getId())
+    assertEquals(emptyList(), joiner.listGroups())
+    assertEquals(false, join.watchChanges().use { it.waitForChange(timeoutMs = 10u) })
+
+    assertFails("group_active") { founder.deleteGroup(group.getId(), shouldDiscardRecords = true) }
+    group.applyRequest(Request.Dissolve)
+    group.waitForPhase(listOf(Phase.DISSOLVED))
+    assertFails("group_has_records") { founder.deleteGroup(group.getId()) }
+    founder.deleteGroup(group.getId(), shouldDiscardRecords = true)
+    assertFails("group_unavailable") { group.getBalance() }
+}
+
 private suspend fun testBackgroundAndRestart(network: Network) {
     val (payerNode, payeeNode) = listOf(0uL, 1uL).map(network::openHostedNode)
     val (payer, payee) = formKitty(payerNode, payeeNode)
@@ -129,6 +182,7 @@ private suspend fun testBackgroundAndRestart(network: Network) {
     // The roster cannot shrink below min_voters, so the payer has no quorum.
     payer.submitRequest("ride", Request.Transfer(payeeNode.getPublicKey(), 700u, ""))
     assertEquals(null, withTimeoutOrNull(1000) { payer.waitForSubmission("ride") })
+    assertFails("timeout") { payer.waitForSubmission("ride", timeoutMs = 10u) }
     coroutineScope {
         launch(start = CoroutineStart.UNDISPATCHED) {
             assertFails("group_unavailable") { payer.waitForSubmission("ride") }
@@ -174,6 +228,7 @@ private fun testBadInput(network: Network) {
 
     assertEquals(8640uL, parseAmount("86,40", "EUR", 2u))
     assertFails("invalid_amount") { parseAmount("1,250", "EUR", 2u) }
+    assertEquals(1250uL, parseAmount("1.250", "KWD"))
     assertEquals("-12.50 EUR", formatMoney(-1250, "EUR", 2u))
 }
 
@@ -183,6 +238,8 @@ fun main(arguments: Array<String>): Unit = runBlocking {
         "bad_input" to { testBadInput(it) },
         "kitty" to { testKitty(it) },
         "stall" to { testStall(it, program) },
+        "vendor" to { testVendor(it, program) },
+        "timeouts_and_deletion" to { testTimeoutsAndDeletion(it) },
         "background_and_restart" to { testBackgroundAndRestart(it) },
         "throwing_sender" to { testThrowingSender(it) },
     )

@@ -2,15 +2,18 @@
 
 use huddle_engine::{
     Balance, Engine, EntryPage, EntryView, ForkProofView, LogHead, MemberView, Metrics, PageQuery, PaymentRequestView,
-    Phase, Request, StatementView, Status, SubmissionId, SubmissionView,
+    Phase, PriceCodeView, Request, StatementView, Status, SubmissionId, SubmissionView,
 };
 use huddle_node::{Feed, Group, Subscription};
 use huddle_types::{GroupId, Instant};
 use tokio::sync::{Mutex, watch};
 
+use crate::timeout::wait_with_timeout;
 use crate::{Result, convert_error};
 
 /// One group that the device is, or was, a member of. Amounts are in minor units.
+///
+/// A wait with `timeout_ms` fails after that long with the retryable code `timeout`, and can be repeated.
 #[derive(uniffi::Object)]
 pub struct HuddleGroup(pub(crate) Group);
 
@@ -46,6 +49,11 @@ impl HuddleGroup {
         Ok(self.0.create_stall_code().map_err(convert_error)?.to_string())
     }
 
+    /// Returns the stall's code with the price of one order, and the reference of its sale, as a host.
+    pub fn create_price_code(&self, amount: u64) -> Result<PriceCodeView> {
+        self.0.create_price_code(amount).map_err(convert_error)
+    }
+
     /// Stores `request` durably and queues it for ordering. Repeating a call with the same `id` never pays twice.
     /// `id` is 1 to 64 ASCII letters, digits, `-`, `_` or `:`, such as a UUID.
     pub fn submit_request(&self, id: SubmissionId, request: Request) -> Result<SubmissionView> {
@@ -63,14 +71,16 @@ impl HuddleGroup {
     }
 
     /// Waits until the submission `id` is no longer pending, which takes indefinitely long without a quorum.
-    /// Cancelling the wait does not cancel the submission.
-    pub async fn wait_for_submission(&self, id: SubmissionId) -> Result<SubmissionView> {
-        self.0.wait_for_submission(&id).await.map_err(convert_error)
+    /// Neither the timeout nor cancelling the wait cancels the submission.
+    #[uniffi::method(default(timeout_ms = None))]
+    pub async fn wait_for_submission(&self, id: SubmissionId, timeout_ms: Option<u32>) -> Result<SubmissionView> {
+        wait_with_timeout(timeout_ms, self.0.wait_for_submission(&id)).await
     }
 
     /// Waits until the phase is one of `phases`, and returns it.
-    pub async fn wait_for_phase(&self, phases: Vec<Phase>) -> Result<Phase> {
-        self.0.wait_for_phase(|phase| phases.contains(&phase)).await.map_err(convert_error)
+    #[uniffi::method(default(timeout_ms = None))]
+    pub async fn wait_for_phase(&self, phases: Vec<Phase>, timeout_ms: Option<u32>) -> Result<Phase> {
+        wait_with_timeout(timeout_ms, self.0.wait_for_phase(|phase| phases.contains(&phase))).await
     }
 
     /// Lists the open payment requests to or from this account, oldest first.
@@ -87,6 +97,11 @@ impl HuddleGroup {
     /// Like `readHistory`, for every entry of the group.
     pub fn read_log(&self, cursor: u64, limit: u16, is_descending: bool) -> Result<EntryPage> {
         self.read_engine(|engine| engine.read_log(PageQuery { cursor, limit: limit.into(), is_descending }))
+    }
+
+    /// Like `readHistory`, for a stall's sales and their refunds.
+    pub fn read_sales(&self, cursor: u64, limit: u16, is_descending: bool) -> Result<EntryPage> {
+        self.read_engine(|engine| engine.read_sales(PageQuery { cursor, limit: limit.into(), is_descending }))
     }
 
     /// Subscribes to the final entries that involve this account, from the position `cursor` on.
@@ -140,7 +155,7 @@ impl HuddleGroup {
         self.update_engine(Engine::wake)
     }
 
-    /// Starts closing the account, after its pending submissions.
+    /// Starts closing the account, after its pending submissions, or cancels a join that the group has not answered.
     pub fn leave_group(&self) -> Result<()> {
         self.update_engine(Engine::leave)
     }
@@ -167,9 +182,11 @@ pub struct EntrySubscription(Mutex<Subscription>);
 
 #[uniffi::export]
 impl EntrySubscription {
-    /// Waits for the next entry. A cancelled call may have consumed one, so subscribe again after cancelling.
-    pub async fn read_next_entry(&self) -> Result<EntryView> {
-        self.0.lock().await.next_entry().await.map_err(convert_error)
+    /// Waits for the next entry. A `timeout` loses none. A cancelled call may have consumed one, so subscribe again after
+    /// cancelling.
+    #[uniffi::method(default(timeout_ms = None))]
+    pub async fn read_next_entry(&self, timeout_ms: Option<u32>) -> Result<EntryView> {
+        wait_with_timeout(timeout_ms, async { self.0.lock().await.next_entry().await }).await
     }
 }
 
@@ -180,8 +197,10 @@ pub struct ChangeWatcher(Mutex<watch::Receiver<()>>);
 #[uniffi::export]
 impl ChangeWatcher {
     /// Waits for a change since the previous call. Stopping the node counts as one; the group's queries then fail.
-    pub async fn wait_for_change(&self) {
-        // An error means that the node and every handle to the group are gone.
-        let _ = self.0.lock().await.changed().await;
+    /// Returns false if there was none within `timeout_ms`.
+    #[uniffi::method(default(timeout_ms = None))]
+    pub async fn wait_for_change(&self, timeout_ms: Option<u32>) -> bool {
+        // `changed` fails once the node and every handle to the group are gone, which is a change too.
+        wait_with_timeout(timeout_ms, async { Ok(self.0.lock().await.changed().await) }).await.is_ok()
     }
 }

@@ -5,6 +5,7 @@
 mod group;
 mod node;
 mod offline;
+mod timeout;
 mod transport;
 
 use huddle_engine::bindings::HuddleError;

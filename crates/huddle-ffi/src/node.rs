@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use huddle_engine::bindings::parse_argument;
-use huddle_engine::{GroupSettings, Metrics, Request, SubmissionId, TicketView};
+use huddle_engine::{CodePreview, GroupSettings, Metrics, Request, SubmissionId, TicketView, resolve_payment_code};
 use huddle_ledger::Proof;
 use huddle_node::{Node, NodeConfig, Transport, TransportConfig};
 use huddle_types::{GroupId, PublicKey, TopUp};
@@ -61,6 +61,30 @@ impl HuddleNode {
         self.0.join_group(&parse_invite(invite)?, name).map(HuddleGroup).map_err(convert_error)
     }
 
+    /// Opens a stall under the operator-signed identity `vendor`, `huddle-vendor:...`, with this device as its till. If
+    /// this device is already the till of an open stall of that vendor, this returns it.
+    pub fn open_stall(&self, vendor: &str) -> Result<HuddleGroup> {
+        self.0.open_stall(&parse_argument("vendor", vendor)?).map(HuddleGroup).map_err(convert_error)
+    }
+
+    /// Opens a stall that replaces `stall`, as one of its staff. It needs no quorum, and settlement pays both to the
+    /// vendor. Repeating the call returns the same stall.
+    pub fn reopen_stall(&self, stall: &HuddleGroup) -> Result<HuddleGroup> {
+        self.0.reopen_stall(&stall.0).map(HuddleGroup).map_err(convert_error)
+    }
+
+    /// Describes an invite, a stall's code or a price code, without joining.
+    pub fn preview_code(&self, code: &str) -> Result<CodePreview> {
+        self.0.preview_code(code).map_err(convert_error)
+    }
+
+    /// Deletes the files of a group that this device has left or is leaving, or that has ended, halted or failed to open.
+    /// Its history, receipts and statement are lost, so any group but a cancelled join needs `should_discard_records`.
+    #[uniffi::method(default(should_discard_records = false))]
+    pub fn delete_group(&self, group_id: GroupId, should_discard_records: bool) -> Result<()> {
+        self.0.delete_group(group_id, should_discard_records).map_err(convert_error)
+    }
+
     /// Returns the group with `group_id`.
     pub fn get_group(&self, group_id: GroupId) -> Result<HuddleGroup> {
         self.0.get_group(group_id).map(HuddleGroup).map_err(convert_error)
@@ -82,7 +106,8 @@ impl HuddleNode {
     }
 
     /// Joins or wakes the group of the stall's `code` and pays its founder from a ticket. Returns the group in which to
-    /// wait for the submission `id`. Repeating a call with the same `id` never pays twice.
+    /// wait for the submission `id`. Repeating a call with the same `id` never pays twice. With a price code,
+    /// `amount` must be its price and `reference` must be empty.
     pub fn pay_stall(
         &self,
         code: &str,
@@ -91,7 +116,7 @@ impl HuddleNode {
         amount: u64,
         reference: String,
     ) -> Result<HuddleGroup> {
-        let code = parse_invite(code)?;
+        let (code, reference) = resolve_payment_code(code, amount, reference)?;
         self.0.pay_stall(&code, name, id, amount, reference).map_err(convert_error)?;
         self.get_group(code.genesis.compute_group_id())
     }

@@ -33,16 +33,23 @@ pub fn preview_invite(invite: &str) -> Result<InvitePreview> {
 }
 
 /// Converts typed `text`, such as `12.50` or `12,50`, to minor units. The ambiguous `1,250` is refused.
-#[uniffi::export]
-pub fn parse_amount(text: &str, currency: &str, decimal_places: u8) -> Result<u64> {
+/// `decimal_places` defaults to the number in ISO 4217.
+#[uniffi::export(default(decimal_places = None))]
+pub fn parse_amount(text: &str, currency: &str, decimal_places: Option<u8>) -> Result<u64> {
     let amount = create_currency(currency, decimal_places)?.parse_amount(text);
     amount.map_err(|error| HuddleError::new("invalid_amount", ErrorClass::InvalidInput, error))
 }
 
 /// Formats `minor_units` with the currency code, such as `-12.50 EUR`.
-#[uniffi::export]
-pub fn format_money(minor_units: i64, currency: &str, decimal_places: u8) -> Result<String> {
+#[uniffi::export(default(decimal_places = None))]
+pub fn format_money(minor_units: i64, currency: &str, decimal_places: Option<u8>) -> Result<String> {
     Ok(create_currency(currency, decimal_places)?.format_money(minor_units))
+}
+
+/// Returns the short order number of the sale at `position`, which the vendor and the customer both show.
+#[uniffi::export]
+pub fn format_order_number(position: u64) -> String {
+    huddle_engine::format_order_number(position)
 }
 
 /// Checks the text of a receipt, statement, fork proof or double-draw proof, and describes what it proves. With
@@ -59,7 +66,7 @@ pub(crate) fn parse_invite(text: &str) -> Result<Invite> {
     Ok(text.parse::<Invite>().map_err(|error| Error::InvalidInvite(error.to_string()))?)
 }
 
-fn create_currency(code: &str, decimal_places: u8) -> Result<Currency> {
-    Currency::new(code, decimal_places)
+fn create_currency(code: &str, decimal_places: Option<u8>) -> Result<Currency> {
+    Currency::from_code(code, decimal_places)
         .map_err(|error| Error::InvalidArgument { parameter: "currency", reason: error.to_string() }.into())
 }
