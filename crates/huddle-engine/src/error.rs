@@ -17,13 +17,13 @@ pub enum Error {
     InvalidArgument { parameter: &'static str, reason: String },
     #[error("invalid invite: {0}")]
     InvalidInvite(String),
-    #[error("no account in this group has the key {0}")]
+    #[error("no account in this group has the key {0}; choose one from the list of members")]
     UnknownAccount(PublicKey),
     #[error("no submission has the id {0:?}")]
     UnknownSubmission(SubmissionId),
-    #[error("submission id {0:?} was already used for a different request")]
+    #[error("submission id {0:?} was already used for a different request; use a new id")]
     SubmissionIdConflict(SubmissionId),
-    #[error("this call requires the {role} role")]
+    #[error("this needs the {role} role; ask a member who has it")]
     PermissionDenied { role: &'static str },
     #[error("{pending_count} submissions are pending, which is the limit at the present load; retry later")]
     Overloaded { pending_count: usize },
@@ -39,17 +39,17 @@ pub enum Error {
     ChainUnavailable,
     #[error(transparent)]
     Refused(#[from] PrepareError),
-    #[error("this account is no longer a member of the group")]
+    #[error("this account is no longer a member of the group; join again with an invite")]
     NotMember,
     #[error("an earlier purchase at this stall went through, so this one was not paid; repeat it to pay again")]
     AlreadyPaid,
     #[error("a later purchase at this stall replaced this one, which was not paid")]
     Superseded,
-    #[error("the group is dissolved")]
+    #[error("the group is dissolved; settle up from its statement, or create a new group")]
     Dissolved,
     #[error("the node has halted this group: {0}")]
     Halted(String),
-    #[error("storage failed: {0}")]
+    #[error("storage failed: {0}; check the device's free space, then retry")]
     Storage(String),
 }
 

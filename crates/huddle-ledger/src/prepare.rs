@@ -19,19 +19,19 @@ pub enum PrepareError {
     #[error(transparent)]
     Rejected(#[from] Rejection),
     /// The signing key is not the group's issuer.
-    #[error("only the group's issuer can sign a deposit")]
+    #[error("only the group's issuer can add money; ask it for a deposit or a top-up")]
     NotIssuer,
     /// The tickets have too little value left.
-    #[error("only {remaining} can be paid from this device's tickets")]
+    #[error("only {remaining} can be paid from this device's tickets; add a ticket, or pay less")]
     TicketExhausted {
         /// The most that one payment can draw from them, formatted for people.
         remaining: String,
     },
     /// The record cannot be refunded by this account.
-    #[error("position {0} is not an applied payment to this account")]
+    #[error("position {0} is not an applied payment to this account; choose a received payment from the history")]
     NotRefundable(Position),
     /// The refunds would sum to more than the original.
-    #[error("the refund exceeds the {remaining} of the original payment that is not yet refunded")]
+    #[error("the refund exceeds the {remaining} of the original payment that is not yet refunded; refund less")]
     RefundTooLarge {
         /// The original amount less its earlier refunds, formatted for people.
         remaining: String,

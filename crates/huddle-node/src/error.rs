@@ -15,7 +15,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error(transparent)]
     Engine(#[from] huddle_engine::Error),
-    #[error("data directory {0} is already in use by another node")]
+    #[error("data directory {0} is already in use by another node; stop it, or choose another directory")]
     DirectoryInUse(PathBuf),
     #[error("there is no default state directory here; name one that backups leave out")]
     NoStateDirectory,
@@ -27,7 +27,7 @@ pub enum Error {
     Transport { transport: String, cause: io::Error },
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
-    #[error("this node is not in group {0}")]
+    #[error("this node is not in group {0}; join it first")]
     UnknownGroup(GroupId),
     #[error("group {group_id} is not running: {reason}")]
     GroupUnavailable { group_id: GroupId, reason: String },

@@ -84,7 +84,7 @@ define_extensible_encoding!(Genesis);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidGenesis {
     /// A limit exceeds [`MAX_AMOUNT`].
-    #[error("credit_limit and draw_limit must be at most {MAX_AMOUNT} minor units")]
+    #[error("credit_limit or draw_limit is too large; enter a smaller limit")]
     Limit,
     /// `min_voters` is out of range.
     #[error("min_voters must be between 1 and {MAX_VOTERS}")]

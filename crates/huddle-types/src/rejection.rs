@@ -20,63 +20,63 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Rejection {
-    /// the amount exceeds the payer's balance plus the credit limit
+    /// the amount exceeds the payer's balance plus the credit limit; add money or pay less
     InsufficientFunds,
-    /// the amount is zero or exceeds the largest amount
+    /// the amount is zero or too large; enter another amount
     InvalidAmount,
-    /// a balance or a running total would exceed its limit
+    /// a balance or a running total would exceed its limit; use a smaller amount
     Overflow,
-    /// the named account does not exist in this group
+    /// that member is not in this group; choose one from the list of members
     UnknownAccount,
-    /// the named account is archived and must be revived first
+    /// that member has been inactive for long; try again once they have opened the group
     AccountArchived,
-    /// the payer and the payee are the same account
+    /// the payer and the payee are the same account; choose another member
     SelfPayment,
-    /// the sender has left the group or was expelled
+    /// the sender has left the group or was expelled; a member that left can join again with an invite
     SenderClosed,
-    /// the named account has left the group or was expelled
+    /// that member has left the group or was expelled; settle with them directly
     RecipientClosed,
     /// the transfer exceeds the spent total that the payer signed
     SpentTotalExceeded,
-    /// the deposit is not signed by this group's issuer for this group and account
+    /// the deposit is not for this group and account, or not from its issuer; ask the issuer for a new one
     InvalidDeposit,
-    /// the deposit was already credited, or does not follow the previous one of its series
+    /// the deposit was already credited, or is out of sequence; check the history before asking for another
     DepositUsed,
-    /// the invite is not signed by a host of this group for this key
+    /// the invite is not from a present host of this group; ask a host for a new one
     InvalidInvite,
-    /// the invite was already used
+    /// the invite was already used; ask a host for a new one
     InviteUsed,
     /// the key already has an open account in this group
     AlreadyMember,
-    /// the group has reached its limit of accounts or of waiting voters
+    /// the group is full; try again later, or use another group
     GroupFull,
     /// the resume entry does not name a recent checkpoint
     StaleResume,
-    /// the sender is not a host
+    /// only a host can do this; ask one to do it or to appoint you
     NotHost,
-    /// the ticket or draw is not valid for this group's issuer and currency and this account
+    /// the ticket is not valid in this group; use one from the group's issuer, in its currency
     InvalidTicket,
-    /// another account in this group uses the ticket
+    /// another device uses the ticket in this group; pay with that device, or ask the issuer for a replacement
     TicketUsed,
     /// the ticket is blocked; ask its issuer for a replacement
     TicketBlocked,
-    /// the drawn part of the ticket was already drawn
+    /// that part of the ticket's value was already spent; ask its issuer for a replacement
     DrawOverlap,
-    /// the payment exceeds what this group lets one payment draw from tickets
+    /// the payment exceeds what this group lets one payment draw from tickets; split the purchase
     DrawLimitExceeded,
     /// a request needs 1 to 128 shares, by increasing account id
     InvalidRequest,
-    /// no open request matches the position, accounts and amount
+    /// the request is no longer open; check the list of requests
     UnknownRequest,
     /// the limit of hosts, open requests, top-ups, tickets, drawn ranges or refunded payments is reached
     LimitReached,
-    /// the group was dissolved before the entry was ordered
+    /// the group was dissolved first; settle directly, or create a new group
     Dissolved,
-    /// the refund does not name an applied payment from its payee to its sender
+    /// only a payment that this account received can be refunded; choose one from the history
     InvalidRefund,
     /// the refund waited too long for its proof to be checked; submit it again
     StaleRefund,
-    /// the refunds of the payment would exceed its amount
+    /// the refunds of the payment would exceed its amount; refund less
     RefundTooLarge,
     /// the account has asked for a new voter id too often; it can still pay
     ResumeRateExceeded,

@@ -45,7 +45,11 @@ pub(super) fn check_amount(amount: Amount) -> Result<()> {
     if (1..=MAX_AMOUNT).contains(&amount) {
         return Ok(());
     }
-    Err(Error::for_parameter("amount")(format!("enter an amount above zero and at most {MAX_AMOUNT}, not {amount}")))
+    Err(Error::for_parameter("amount")(if amount == 0 {
+        "it is zero; enter an amount above zero"
+    } else {
+        "it is too large; enter a smaller amount"
+    }))
 }
 
 fn parse_memo(reference: &str) -> Result<Memo> {
@@ -112,7 +116,7 @@ impl Engine {
             }
             Request::Deposit { amount, .. } => check_amount(*amount),
             Request::TopUp { top_up } if top_up.group != *self.ledger.group() => {
-                Err(Error::for_parameter("top_up")("it was issued for another group"))
+                Err(Error::for_parameter("top_up")("it was issued for another group; redeem it there"))
             }
             Request::AppointHost { .. }
             | Request::TopUp { .. }

@@ -123,7 +123,7 @@ impl Node {
         let held = accepted.max_by_key(|held| held.get_remaining_value()).ok_or_else(|| {
             let (issuer, currency) = (invite.genesis.issuer, invite.genesis.currency.code());
             EngineError::InvalidInvite(format!(
-                "it needs a {currency} ticket from issuer {issuer}, and this device has none"
+                "this device has no ticket for this stall; add one in {currency} from issuer {issuer}"
             ))
         })?;
         Ok(Admission::from_ticket(&group_id, &key, &held.bearer))
