@@ -109,3 +109,22 @@ impl TicketStore for TicketFile {
             .map_err(|error| huddle_engine::Error::Storage(error.to_string()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use huddle_types::{Currency, KeySeed, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn file_of_version_1_keeps_its_signed_offsets() {
+        let bearer = BearerTicket::issue(Currency::default(), 5000, KeySeed([1; 32]), &SecretKey::from_seed([2; 32]));
+        let released: Vec<ReleasedTicket> =
+            vec![(bearer.clone(), Some((GroupId([3; 32]), 700)), 1250), (bearer, None, 0)];
+        let mut bytes = codec::encode(&(1u8, &released, compute_checksum(&released)));
+        let remaining: Vec<_> = decode_tickets(&bytes).unwrap().iter().map(HeldTicket::get_remaining_value).collect();
+        assert_eq!(remaining, [3750, 5000]);
+        bytes[9] ^= 1;
+        assert!(decode_tickets(&bytes).is_err());
+    }
+}

@@ -1,7 +1,7 @@
 //! What a ticket holder can and cannot spend.
 
-use crate::common::Network;
-use crate::support::{Operator, get_remaining_value, start_customer};
+use crate::common::{Network, wait_until};
+use crate::support::{Operator, Stall, get_remaining_value, start_customer};
 
 #[tokio::test]
 async fn honest_holder_never_signs_a_double_draw_across_restarts_and_return_visits() {
@@ -70,4 +70,85 @@ async fn proof_from_an_interim_settlement_blocks_the_ticket() {
     assert_eq!(customer.expect_rejection(format!("buy {} 1", stall.code)).await, "ticket_blocked");
     stall.vendor.run_json(&["ticket", "proofs", "--output", operator.get_path("held").to_str().unwrap()]).await;
     operator.run_text(format!("verify held/{}", proof_path.file_name().unwrap().display())).await;
+}
+
+#[tokio::test]
+async fn tickets_combine_and_a_refund_is_spent_at_another_stall() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let (tacos, beer) =
+        (operator.open_stall(&network, "Tacos", "Tia").await, operator.open_stall(&network, "Beer", "Bert").await);
+    let ada = start_customer(&network, "Ada", &operator.run_text("issuer ticket 30 --key issuer.key").await).await;
+    let second = ada.run_json(&["ticket", "add", &operator.run_text("issuer ticket 30 --key issuer.key").await]).await;
+    ada.run_line(format!("buy {} 5 --ticket {}", tacos.code, second["key"].as_str().unwrap())).await;
+    assert_eq!(get_remaining_value(&ada).await, 3000);
+    let position = tacos.serve_customer(&ada, "40").await;
+    tacos.serve_customer(&ada, "15").await;
+    ada.expect_error(&["buy", &tacos.code, "1", "--lapse-after", "601"], "invalid_argument").await;
+
+    tacos.vendor.run_line(format!("refund {position} 35")).await;
+    wait_until(async || get_remaining_value(&ada).await == 500).await;
+    let history = tacos.vendor.run_line("export").await;
+    let payment = history.as_array().unwrap().iter().find(|entry| entry["position"] == position).unwrap();
+    assert_eq!(payment["refunded_amount"], 3500);
+    beer.serve_customer(&ada, "35").await;
+
+    let directory = operator.get_path("statements");
+    ada.run_json(&["ticket", "evidence", "--output", directory.to_str().unwrap()]).await;
+    beer.vendor.run_json(&["statement", "--output", directory.join("Beer.json").to_str().unwrap()]).await;
+    let report =
+        operator.run_command(format!("settle statements --issuer {} --json", operator.issuer)).await.expect_json(0);
+    let totals = &report["currencies"][0]["totals"];
+    assert_eq!([&totals["owed"], &totals["disputed"], &totals["tickets"]["overdraft"]], [6000, 0, 0]);
+    assert_eq!(ada.run_line("ticket proofs").await, serde_json::json!([]));
+}
+
+#[tokio::test]
+async fn lost_ticket_is_reissued_once_and_blocked_without_a_proof() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    operator.write_file("orders.csv", "order,amount\n1001,50\n");
+    operator.run_text("issuer ticket --csv orders.csv --output tickets.csv --key issuer.key").await;
+    let row = operator.read_csv("tickets.csv").remove(0);
+    let (tacos, beer) =
+        (operator.open_stall(&network, "Tacos", "Tia").await, operator.open_stall(&network, "Beer", "Bert").await);
+    operator.write_file("stalls.csv", format!("group\n{}\n{}\n", tacos.group_id, beer.group_id));
+    let save_statement = async |stall: &Stall| {
+        let path = operator.get_path(&format!("{}.json", stall.vendor.name));
+        stall.vendor.run_json(&["statement", "--output", path.to_str().unwrap()]).await
+    };
+    let lost = start_customer(&network, "Lost", &row["ticket"]).await;
+    tacos.serve_customer(&lost, "12.50").await;
+    save_statement(&tacos).await;
+    let command = format!(
+        "issuer reissue {} --key issuer.key --tickets tickets.csv --stalls stalls.csv --json",
+        row["ticket_key"]
+    );
+    let refusal = operator.run_command(format!("{command} --statements Tacos.json")).await.expect_json(1);
+    assert!(refusal["error"]["message"].as_str().unwrap().contains(&beer.group_id), "{refusal}");
+    save_statement(&beer).await;
+    let command = format!("{command} --statements Tacos.json Beer.json");
+    let replacement = operator.run_command(&command).await.expect_json(0);
+    assert_eq!(replacement["amount"], 3750);
+    operator.run_command(&command).await.expect_json(1);
+
+    // The finder spends before the stalls have the order. Staff enter it at one, and the owner's visit brings it to the other.
+    beer.serve_customer(&lost, "2").await;
+    beer.vendor.run_json(&["ticket", "block", replacement["block"].as_str().unwrap()]).await;
+    let ada = start_customer(&network, "Ada", replacement["ticket"].as_str().unwrap()).await;
+    tacos.serve_customer(&ada, "30").await;
+    wait_until(async || tacos.vendor.run_line("export --all").await.to_string().contains("ticket_blocked")).await;
+    for stall in [&tacos, &beer] {
+        assert_eq!(lost.expect_rejection(format!("buy {} 1", stall.code)).await, "ticket_blocked");
+        save_statement(stall).await;
+    }
+
+    let terms = format!("--issuer {} --tickets tickets.csv --stalls stalls.csv", operator.issuer);
+    operator.run_text(format!("settle Tacos.json Beer.json {terms} --output settlement")).await;
+    let (issued, settled) = (operator.read_csv("tickets.csv"), operator.read_csv("settlement/tickets.csv"));
+    let describe = |key: &str| {
+        let row = settled.iter().find(|row| row["ticket_key"] == key).unwrap();
+        ["drawn", "reissued", "leftover", "overdraft", "proof", "replaced_by"].map(|column| row[column].as_str())
+    };
+    assert_eq!(issued[1]["order"], "1001");
+    assert_eq!(describe(&row["ticket_key"]), ["14.50", "37.50", "0.00", "2.00", "", &issued[1]["ticket_key"]]);
+    assert_eq!(describe(&issued[1]["ticket_key"]), ["30.00", "0.00", "7.50", "0.00", "", ""]);
 }
