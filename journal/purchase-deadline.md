@@ -1,0 +1,35 @@
+# Making a purchase lapse
+
+## Problem
+
+A purchase that timed out stayed in the outbox, and was charged when the till answered 100 s later. Phones' clocks may be
+hours apart, and an idle stall's last block may be hours old.
+
+Only the chosen option was built whole.
+
+## Options
+
+| Option | Finding |
+| --- | --- |
+| A deadline on the payer's wall clock | Fails with any skew above the timeout. |
+| A deadline in block time, or in blocks | Both stand still in an idle stall, and an event executes before its own block has a time. The median also jumps by hours between blocks if half of the staff are skewed. |
+| The payer stops sending after 60 s, and sends a cancellation under the same nonce | Needs no clock, but a copy in a paused till's socket still executes once the payer has gone. |
+| The purchase lists each voter's clock, from signed answers | Written first, then dropped. It took 7 bytes per voter, a query per purchase, a roster before the first purchase, and a carrier from the list. A stall at 150 purchases/s has no airtime for that. |
+| **The ledger keeps a group clock, with one offset per voter** | A deadline of 1 to 3 bytes that any voter can judge. Offsets take no space while clocks agree. |
+
+Three details came from working through an outage in which two of four voters return:
+
+- The lower median of a block's readings loses the outage, because the block mixes events from before and after it. The clock
+  takes the highest reading that `f + 1` voters reach.
+- Such a block must not realign any voter, or it sets the current ones back by the length of the outage.
+- The last staff device to join usually has no ordered event before the stall idles, so its skew is unknown. It asks for a
+  checkpoint if its clock differs.
+
+## What remains
+
+An event that holds a purchase and is created just before the quorum is lost executes when the quorum returns. No rule can
+prevent that: the order may already be decided and only unknown. The payer therefore signs only within 1.5 s of a block or of a
+quorum's answers, shows the purchase as pending, and holds back a second attempt.
+
+The query costs a first purchase one small round trip unless it overlaps the fetch of the state. Signing with no contact at all
+would lock the value of every purchase that is made out of range.
