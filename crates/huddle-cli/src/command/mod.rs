@@ -89,7 +89,7 @@ enum Command {
     Wait(submission::WaitCommand),
     /// Show the final and the spendable balance
     #[command(after_help = "Example:\n  huddle balance --json")]
-    Balance,
+    Balance(submission::TimeoutOption),
     History(history::HistoryCommand),
     /// List the submissions that are not final yet
     #[command(after_help = "Example:\n  huddle pending --json")]
@@ -168,7 +168,7 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::Deposit(command) => command.run(context).await,
         Command::Pay(command) => command.run(context).await,
         Command::Wait(command) => command.run(context).await,
-        Command::Balance => query::show_balance(context).await,
+        Command::Balance(timeout) => query::show_balance(context, timeout).await,
         Command::History(command) => command.run(context).await,
         Command::Pending { failed: true } => submission::list_failed_submissions(context).await,
         Command::Pending { failed: false } => submission::list_pending_submissions(context).await,

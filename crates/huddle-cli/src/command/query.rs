@@ -1,19 +1,25 @@
 //! Commands that only read.
 
 use anyhow::Result;
+use huddle_engine::Phase;
 use serde_json::json;
 
 use super::context::Context;
 use super::format::{describe_wait_reason, format_code, format_money, format_table};
+use super::submission::TimeoutOption;
 
 pub fn show_wallet_url(context: &Context) -> Result<()> {
     let url = context.connect_node()?.endpoint().get_page_url();
     context.output.print_value(&json!({ "url": url }), &url)
 }
 
-pub async fn show_balance(context: &Context) -> Result<()> {
+pub async fn show_balance(context: &Context, timeout: TimeoutOption) -> Result<()> {
     let group = context.connect_group().await?;
-    let balance = group.client.get_balance().await?;
+    if group.status.phase == Phase::Left {
+        group.client.wake().await?;
+    }
+    let balance =
+        timeout.poll_request(async || group.client.get_balance().await, |balance| !balance.is_refreshing).await?;
     let rows = [
         ["Final".into(), format_money(&group.currency, balance.final_balance)],
         ["Pending outgoing".into(), format_money(&group.currency, balance.pending_outgoing)],

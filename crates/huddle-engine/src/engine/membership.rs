@@ -17,6 +17,8 @@ use crate::{Error, Notification, Phase, Result};
 const SLEEP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a joiner waits for its inviter to become a host. An idle group orders nothing that would make it current.
 const HOST_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a node that has left looks for the group after a wake.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct Lifecycle {
     pub phase: Phase,
@@ -30,6 +32,8 @@ pub(super) struct Lifecycle {
     pub barrier: Option<(SubmissionIndex, EventId)>,
     host_deadline: Option<Instant>,
     sleep_deadline: Option<Instant>,
+    /// Present while a node that has left fetches later entries, such as refunds.
+    pub refresh_deadline: Option<Instant>,
     /// Whether this node was allowed to submit entries when it fell asleep.
     was_ready: bool,
     pub handover: Handover,
@@ -47,6 +51,7 @@ impl Default for Lifecycle {
             barrier: None,
             host_deadline: None,
             sleep_deadline: None,
+            refresh_deadline: None,
             was_ready: false,
             handover: Handover::default(),
             missing_count: None,
@@ -92,9 +97,20 @@ impl Engine {
         Ok(())
     }
 
-    /// Ends a sleep: the node catches up and returns to the roster.
+    /// Ends a sleep: the node catches up and returns to the roster. A node that has left fetches the entries since,
+    /// and stays in [`Phase::Left`] unless the group has dissolved.
     pub fn wake(&mut self, now: Instant) -> Result<()> {
         self.begin_call(now);
+        if self.lifecycle.phase == Phase::Left && self.has_ledger() && self.lifecycle.refresh_deadline.is_none() {
+            (self.lifecycle.refresh_deadline, self.lifecycle.handover) =
+                (Some(self.now + REFRESH_TIMEOUT), Handover::default());
+            self.skip_buffered_datagrams();
+            self.start_recovery();
+        }
+        self.end_sleep()
+    }
+
+    fn end_sleep(&mut self) -> Result<()> {
         self.lifecycle.sleep_deadline = None;
         self.lifecycle.is_outbox_stale = true;
         if self.lifecycle.phase == Phase::Asleep {
@@ -110,7 +126,8 @@ impl Engine {
     /// Closes the account after its pending submissions. The phase ends at [`Phase::Left`], at once if this
     /// cancels a join that the group has not answered.
     pub fn leave(&mut self, now: Instant) -> Result<()> {
-        self.wake(now)?;
+        self.begin_call(now);
+        self.end_sleep()?;
         if !self.local.is_leaving {
             self.check_can_submit()?;
             self.local.is_leaving = true;
@@ -280,6 +297,13 @@ impl Engine {
     fn compute_phase(&mut self) -> Phase {
         if self.fault.is_some() {
             return Phase::Halted;
+        }
+        if self.lifecycle.phase == Phase::Left && !self.ledger.is_closed() {
+            let is_reported = self.is_current() && self.report.head.length == self.ledger.log().length();
+            if is_reported && self.local.missed_ranges.is_empty() || self.check_timer(self.lifecycle.refresh_deadline) {
+                self.notifications.extend(self.lifecycle.refresh_deadline.take().map(|_| Notification::StatusChanged));
+            }
+            return Phase::Left;
         }
         if let Some(phase) = self.find_terminal_phase() {
             let is_finished = self.check_handover(phase) && self.local.missed_ranges.is_empty();

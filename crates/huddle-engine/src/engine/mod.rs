@@ -183,7 +183,10 @@ impl Engine {
     }
 
     fn is_radio_on(&self) -> bool {
-        !matches!(self.lifecycle.phase, Phase::Asleep | Phase::Left | Phase::Expelled | Phase::Halted)
+        match self.lifecycle.phase {
+            Phase::Left => self.lifecycle.refresh_deadline.is_some(),
+            phase => !matches!(phase, Phase::Asleep | Phase::Expelled | Phase::Halted),
+        }
     }
 
     /// Does everything that is due, and computes the next deadline.

@@ -63,7 +63,9 @@ impl Engine {
     /// Returns this account's final and spendable balance.
     pub fn get_balance(&self) -> Balance {
         let member = self.order.own_account.and_then(|id| self.report.members.get(&id));
-        let final_balance = member.map_or(0, |member| member.balance);
+        let read_archived = || self.store.get_archived_account(self.order.own_account?).ok().flatten();
+        let final_balance =
+            member.map(|member| member.balance).or_else(|| Some(read_archived()?.account.balance)).unwrap_or(0);
         let assigned = self.outbox.iter_operations(self.get_final_nonce()).map(Operation::get_debit);
         let unassigned = self.outbox.iter_unassigned().map(|(_, client)| self.estimate_debit(&client.request));
         let unreported = self.iter_unreported_results().map(|view| self.get_unreported_debit(view));
@@ -71,7 +73,10 @@ impl Engine {
         let available = self.ledger.genesis().credit_limit.saturating_add_signed(final_balance);
         let can_pay = !self.is_account_closed() && !self.ledger.is_dissolved();
         let spendable = if can_pay { available.saturating_sub(pending_outgoing) } else { 0 };
-        Balance { final_balance, pending_outgoing, spendable, is_current: self.is_current() }
+        // A closed account can still be refunded, and a node whose radio is off does not hear of it.
+        let is_current = self.is_current() && (self.ledger.is_dissolved() || !self.is_account_closed());
+        let is_refreshing = self.lifecycle.phase == Phase::Left && self.is_radio_on();
+        Balance { final_balance, pending_outgoing, spendable, is_current, is_refreshing }
     }
 
     /// Returns the accounts that are not archived, by id.

@@ -113,8 +113,11 @@ pub struct Balance {
     pub pending_outgoing: u64,
     /// The final balance plus the credit limit, minus `pending_outgoing`; at least 0.
     pub spendable: u64,
-    /// False while the node is catching up, when later final entries may exist.
+    /// False if later final entries may exist: while the node is catching up, and once it has left a group that goes on.
     pub is_current: bool,
+    /// Whether a node that has left is fetching later entries after a wake.
+    #[serde(default)]
+    pub is_refreshing: bool,
 }
 
 /// An account's standing in the group.

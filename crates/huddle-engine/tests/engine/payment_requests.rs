@@ -79,3 +79,35 @@ fn balance_counts_a_share_and_a_whole_refund_that_have_no_nonce_yet() {
     let balance = engine.get_balance();
     assert_eq!((balance.pending_outgoing, balance.spendable), (3200, 1_000_000 - 2500));
 }
+
+#[test]
+fn member_that_left_fetches_a_later_refund_and_never_calls_its_balance_current() {
+    let mut network = Network::form_group(5);
+    let payee = network.devices[0].engine.get_status(network.now).key;
+    let position =
+        complete_request(&mut network, 4, "pay", Request::Transfer { payee, amount: 700, reference: String::new() });
+    network.devices[4].engine.leave(network.now).unwrap();
+    network.wait_for_phase(4, Phase::Left);
+    let refresh_balance = |network: &mut Network| {
+        network.devices[4].engine.wake(network.now).unwrap();
+        let start = network.now;
+        network.wait_until(4, |engine| !engine.get_balance().is_refreshing);
+        assert!(network.now - start < Duration::from_secs(5));
+        let balance = network.devices[4].engine.get_balance();
+        (balance.final_balance, balance.is_current, network.devices[4].engine.get_phase())
+    };
+    for (id, idle_s, expected) in [("first", 0, -600), ("second", 100, -500)] {
+        complete_request(
+            &mut network,
+            0,
+            id,
+            Request::Refund { position, amount: Some(100), reference: String::new() },
+        );
+        network.run_for(Duration::from_secs(idle_s));
+        assert!(!network.devices[4].engine.get_balance().is_current);
+        assert_eq!(refresh_balance(&mut network), (expected, false, Phase::Left));
+    }
+    complete_request(&mut network, 0, "last", Request::Refund { position, amount: None, reference: String::new() });
+    complete_request(&mut network, 0, "close", Request::Dissolve {});
+    assert_eq!(refresh_balance(&mut network), (0, true, Phase::Dissolved));
+}
