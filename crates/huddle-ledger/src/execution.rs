@@ -145,7 +145,7 @@ impl Ledger {
             Operation::Request(request) => self.state.requests.insert(self.state.log.length() - 1, sender, request),
             Operation::CancelRequest(position) => self.cancel_shares(*position, sender),
             Operation::Dissolve => self.count_dissolve_vote(sender),
-            Operation::Barrier { .. } => {}
+            Operation::Barrier { .. } => self.schedule.is_requested |= self.genesis.is_v3() && self.is_host(sender),
         }
     }
 

@@ -36,7 +36,8 @@ pub enum Operation {
     CancelRequest(Position),
     /// From a host, ends the order. From another voter, counts toward a quorum that ends it.
     Dissolve,
-    /// Has no effect. A customer that sees it ordered knows that its log holds everything that was final before.
+    /// A member without a vote that sees it ordered knows that its log holds everything that was final before. From a
+    /// host, it also requests a checkpoint.
     Barrier {
         /// Random bytes, by which a node tells its entry from one that it signed before a disk rollback.
         salt: [u8; 8],

@@ -259,6 +259,7 @@ impl Engine {
                 Err(Unprepared::Archived(account)) => return self.request_revival(account),
                 Err(Unprepared::Unproven(position)) => {
                     self.request_checkpoint(position);
+                    self.request_checkpoint_from_till(position);
                     self.catch_up.request_inclusion_proof(self.now, position);
                     self.lifecycle.outbox_retry_at = Some(self.now + PROOF_RETRY_INTERVAL);
                     self.set_deadline(self.lifecycle.outbox_retry_at);
