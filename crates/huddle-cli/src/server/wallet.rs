@@ -25,8 +25,8 @@ struct AmountQuery {
     text: String,
     /// The group's `currency`.
     currency: String,
-    /// The group's `decimal_places`.
-    decimal_places: u8,
+    /// The group's `decimal_places`. Defaults as for a new group.
+    decimal_places: Option<u8>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -62,7 +62,8 @@ pub fn build_routes() -> OpenApiRouter<Node> {
 #[utoipa::path(get, path = "/v1/amount", tag = "conversions", params(AmountQuery),
     responses((status = OK, body = ParsedAmount)))]
 async fn parse_amount(Query(query): Query<AmountQuery>) -> ApiResult<Json<ParsedAmount>> {
-    let currency = Currency::new(&query.currency, query.decimal_places).map_err(ApiError::from_invalid_argument)?;
+    let currency =
+        Currency::from_code(&query.currency, query.decimal_places).map_err(ApiError::from_invalid_argument)?;
     match currency.parse_amount(&query.text) {
         Ok(amount) => Ok(Json(ParsedAmount { amount })),
         Err(error) => Err(ApiError::new(StatusCode::BAD_REQUEST, "invalid_amount", error)),

@@ -3,7 +3,7 @@
 /**
  * Formats minor units as major units, without rounding.
  * @param {number} amount
- * @param {{decimal_places?: number, currency?: string}} settings
+ * @param {{decimal_places?: number | null, currency?: string}} settings
  * @returns {string}
  */
 export function formatMoney(amount, settings) {
@@ -11,6 +11,15 @@ export function formatMoney(amount, settings) {
   const digits = String(Math.abs(amount)).padStart(decimalPlaces + 1, "0");
   const number = decimalPlaces === 0 ? digits : `${digits.slice(0, -decimalPlaces)}.${digits.slice(-decimalPlaces)}`;
   return `${amount < 0 ? "−" : ""}${number} ${settings.currency ?? ""}`.trim();
+}
+
+/**
+ * @param {number} unixTimeMs
+ * @param {"short" | "medium"} timeStyle `medium` adds the seconds.
+ * @returns {string} The local date and time.
+ */
+export function formatTime(unixTimeMs, timeStyle = "short") {
+  return new Date(unixTimeMs).toLocaleString(undefined, { dateStyle: "medium", timeStyle });
 }
 
 /**

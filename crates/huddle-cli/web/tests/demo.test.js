@@ -67,7 +67,7 @@ test("a sleeping member is shown as such, and finds its payments on waking", asy
 });
 
 test("a member leaves", async () => {
-  await finn.getByRole("radio", { name: "Group" }).check();
+  await finn.getByRole("radio", { name: "More" }).check();
   await saveScreenshot(finn, "details");
   await clickButton(finn, "Leave the group");
   await submitForm(finn);

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, rm } from "node:fs/promises";
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { after } from "node:test";
@@ -15,11 +15,19 @@ import { chromium } from "playwright-core";
 
 const PROGRAM = process.env.HUDDLE_PROGRAM ?? assert.fail("HUDDLE_PROGRAM is not set; run .ci/browser");
 const PHONE_VIEWPORT = { width: 390, height: 800 };
+const MIN_TARGET_PIXELS = 44;
+const DEFAULT_FONT_PIXELS = 16;
 /** Bounds every wait, so that a hang fails the test. It is not a speed target. */
 const TIMEOUT_MS = 60_000;
 
 export const directory = await mkdtemp(join(tmpdir(), "huddle-browser-"));
-const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+/** What the camera shows to a page that has the permission to use it. */
+const CAMERA_PATH = join(directory, "camera.mjpeg");
+await writeFile(CAMERA_PATH, "");
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM,
+  args: ["--use-fake-device-for-media-stream", `--use-file-for-fake-video-capture=${CAMERA_PATH}`],
+});
 /** @type {(() => Promise<unknown>)[]} */
 const processStoppers = [];
 /** @type {string[]} */
@@ -40,7 +48,9 @@ after(async () => {
  * @returns {Promise<{child: ChildProcess, output: string}>}
  */
 export function startProcess(commandArguments, readyText, programName = "huddle") {
-  const child = spawn(join(dirname(PROGRAM), programName), commandArguments, { env: { TMPDIR: directory } });
+  const child = spawn(join(dirname(PROGRAM), programName), commandArguments, {
+    env: { TMPDIR: directory, XDG_STATE_HOME: directory },
+  });
   process.on("exit", () => child.kill("SIGKILL"));
   processStoppers.push(async () => child.kill("SIGKILL") && once(child, "exit"));
   return new Promise((resolve, reject) => {
@@ -77,16 +87,121 @@ export async function openPage(url, options = {}) {
 }
 
 /**
- * Saves a screenshot, and checks that the page fits the viewport's width.
+ * Starts a node and opens its wallet.
+ * @param {string} name
+ * @param {string} transport
+ * @param {import("playwright-core").BrowserContextOptions} options
+ * @returns {Promise<Page & {node: ChildProcess}>}
+ */
+export async function openNewWallet(name, transport, options = {}) {
+  const { child: node } = await startProcess(["node", "--supervised", getDataOption(name), transport], "ready\n");
+  return Object.assign(await openPage(await runCommand("wallet", getDataOption(name)), options), { node });
+}
+
+/**
+ * Saves a screenshot and checks the layout. On a phone, it repeats both with the browser's font size doubled.
  * @param {Page} page
  * @param {string} name
- * @returns {Promise<string>} The file's path.
+ * @returns {Promise<string>} The path of the first file.
  */
 export async function saveScreenshot(page, name) {
   const path = `generated/screenshots/${name}.png`;
+  const isPhone = page.viewportSize()?.width === PHONE_VIEWPORT.width;
   await page.screenshot({ path });
-  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), `${name} is too wide`);
+  await checkLayout(page, name, isPhone ? MIN_TARGET_PIXELS : 0);
+  if (isPhone) {
+    const session = await page.context().newCDPSession(page);
+    for (const size of [2 * DEFAULT_FONT_PIXELS, DEFAULT_FONT_PIXELS]) {
+      await session.send("Page.setFontSizes", { fontSizes: { standard: size } });
+      await page.waitForFunction((expected) => getComputedStyle(document.body).fontSize === expected, `${size}px`);
+      if (size === DEFAULT_FONT_PIXELS) break;
+      await page.screenshot({ path: `generated/screenshots/${name}-large-text.png` });
+      await checkLayout(page, `${name} with large text`, MIN_TARGET_PIXELS);
+    }
+    await session.detach();
+  }
   return path;
+}
+
+/**
+ * Checks that nothing overflows sideways, and that each control is at least `minTargetPixels` wide and high.
+ * @param {Page} page
+ * @param {string} name
+ * @param {number} minTargetPixels
+ * @returns {Promise<void>}
+ */
+async function checkLayout(page, name, minTargetPixels) {
+  const faults = await page.evaluate((minPixels) => {
+    /** @type {(selector: string) => Element[]} */
+    const listVisible = (selector) => [...document.querySelectorAll(selector)].filter((each) => each.checkVisibility());
+    const tooWide = listVisible("html, dialog, button, .row > *").filter(
+      (each) => each.scrollWidth > each.clientWidth + 1,
+    );
+    const tooSmall = listVisible("button, input, select, textarea").filter((control) => {
+      const { width, height } = (control.closest(".choice") ?? control).getBoundingClientRect();
+      return Math.min(width, height) < minPixels;
+    });
+    return [
+      ...tooWide.map((each) => `too wide: ${each.tagName} ${each.textContent?.slice(0, 80)}`),
+      ...tooSmall.map((each) => `too small: ${each.tagName} ${each.textContent?.slice(0, 80)}`),
+    ];
+  }, minTargetPixels);
+  assert.deepEqual(faults, [], name);
+}
+
+/**
+ * Makes the camera show the screen of `page` from the next time that a page opens it.
+ * @param {Page} page
+ * @returns {Promise<void>}
+ */
+export async function pointCameraAt(page) {
+  await writeFile(CAMERA_PATH, await page.screenshot({ type: "jpeg" }));
+}
+
+/**
+ * Gives the open scanner of `page` a photo of the screen of `source`.
+ * @param {Page} page
+ * @param {Page} source
+ * @returns {Promise<void>}
+ */
+export async function scanScreen(page, source) {
+  const buffer = await source.screenshot();
+  await page.getByLabel("Photo of the QR code").setInputFiles({ name: "photo.png", mimeType: "image/png", buffer });
+}
+
+/**
+ * @param {Page} page
+ * @param {string} buttonName Opens a scanner.
+ * @param {string} code
+ * @returns {Promise<void>}
+ */
+export async function pasteCode(page, buttonName, code) {
+  await clickButton(page, buttonName);
+  await submitForm(page, { "Or paste its text": code });
+}
+
+/**
+ * Joins `page` to the group of `host` with an invite, and closes the invite.
+ * @param {Page} page
+ * @param {string} name
+ * @param {Page} host
+ * @param {string} inviteButtonName
+ * @returns {Promise<void>}
+ */
+export async function joinGroup(page, name, host, inviteButtonName = "Invite") {
+  await clickButton(host, inviteButtonName);
+  await pasteCode(page, "Join with an invite", await host.getByRole("textbox", { name: "Invite text" }).inputValue());
+  await submitForm(page, { "Your name": name });
+  await clickButton(host, "Close");
+}
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ * @returns {Promise<void>}
+ */
+export function selectTab(page, name) {
+  return page.getByRole("radio", { name }).check();
 }
 
 /**
@@ -160,12 +275,21 @@ export function getDataOption(name) {
 }
 
 /**
+ * @param {Page} page
+ * @param {string} buttonName Saves a file.
+ * @returns {Promise<string>} The file's path.
+ */
+export async function downloadFile(page, buttonName) {
+  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, buttonName)]);
+  return download.path();
+}
+
+/**
  * Clicks a button that saves a file, and checks the file with `huddle verify`.
  * @param {Page} page
  * @param {string} buttonName
  * @returns {Promise<string>} What the file proves.
  */
 export async function verifyDownload(page, buttonName) {
-  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, buttonName)]);
-  return runCommand("verify", await download.path());
+  return runCommand("verify", await downloadFile(page, buttonName));
 }

@@ -8,11 +8,14 @@ import {
   directory,
   getDataOption,
   getIconName,
+  openNewWallet,
   openPage,
+  pasteCode,
   runCommand,
   saveScreenshot,
+  scanScreen,
+  selectTab,
   sendPayment,
-  startProcess,
   startRadio,
   submitForm,
   verifyDownload,
@@ -21,19 +24,8 @@ import {
 
 const transport = await startRadio();
 
-/**
- * @param {string} name
- * @param {"light" | "dark"} colorScheme
- * @returns {Promise<{page: import("playwright-core").Page, node: import("node:child_process").ChildProcess}>}
- */
-async function openNewWallet(name, colorScheme) {
-  const dataDirectory = getDataOption(name);
-  const { child: node } = await startProcess(["node", "--supervised", dataDirectory, transport], "ready\n");
-  return { page: await openPage(await runCommand("wallet", dataDirectory), { colorScheme }), node };
-}
-
-const { page: ann } = await openNewWallet("ann", "light");
-const { page: ben, node: benNode } = await openNewWallet("ben", "dark");
+const ann = await openNewWallet("ann", transport, { colorScheme: "light" });
+const ben = await openNewWallet("ben", transport, { colorScheme: "dark" });
 
 test("a link without the token shows no data", async () => {
   const page = await openPage(new URL(ann.url()).origin);
@@ -47,13 +39,16 @@ test("one wallet creates a group, and another joins from a photo of the QR code"
   await clickButton(ann, "Create a group");
   await submitForm(ann, { "Group name": "Camp kitty", "Your name": "Ann" });
   await clickButton(ann, "Invite");
-  const invite = await ann.getByLabel("Invite text").inputValue();
+  await ann.getByRole("img", { name: "QR code" }).waitFor();
+  await saveScreenshot(ann, "invite");
 
-  await clickButton(ben, "Join with an invite");
-  await ben.getByLabel("Photo of the QR code").setInputFiles(await saveScreenshot(ben, "join"));
-  await ben.getByText("no readable QR code").waitFor();
-  await ben.getByLabel("Photo of the QR code").setInputFiles(await saveScreenshot(ann, "invite"));
-  await ben.waitForFunction((expected) => document.querySelector("textarea")?.value === expected, invite);
+  await pasteCode(ben, "Join with an invite", "https://example.com");
+  await ben.getByText("This is not a Huddle code").waitFor();
+  await saveScreenshot(ben, "join");
+  await scanScreen(ben, ben);
+  await ben.getByRole("alert").getByText("QR code").waitFor();
+  await scanScreen(ben, ann);
+  await ben.getByRole("heading", { name: "Join “Camp kitty”" }).waitFor();
   await submitForm(ben, { "Your name": "Ben" });
   await waitForItem(ben, "Activity", "Joined the group", "Recorded");
   await clickButton(ann, "Close");
@@ -70,11 +65,26 @@ test("a payment becomes final on both pages, and only it gets a tick", async () 
   assert.equal(await getIconName(await waitForItem(ann, "Activity", "To Ben", "−86.40 EUR", "Final")), "tick");
   assert.equal(await getIconName(await waitForItem(ben, "Activity", "From Ann", "+86.40 EUR", "Final")), "tick");
 
-  await sendPayment(ann, { payee: "Ben", amount: "500", memo: "Caravan" });
-  assert.equal(await getIconName(await waitForItem(ann, "Activity", "Rejected", "Insufficient funds")), "cross");
   assert.equal(await ann.locator("[data-icon=tick]").count(), 1);
   await ann.getByText("13.60 EUR spendable").waitFor();
+});
+
+test("the form refuses more than is spendable, and the group rejects it from any other client", async () => {
+  await sendPayment(ann, { payee: "Ben", amount: "13.61", memo: "Caravan" });
+  await ann.getByRole("dialog").getByRole("alert").getByText("You can spend at most 13.60 EUR").waitFor();
+  await clickButton(ann, "Close");
+  await assert.rejects(runCommand("pay", "Ben", "500", getDataOption("ann")), { code: 3 });
+  assert.equal(await getIconName(await waitForItem(ann, "Activity", "Rejected", "Insufficient funds")), "cross");
+  assert.equal(await ann.getByText("Caravan").count(), 0);
   await saveScreenshot(ann, "activity");
+});
+
+test("each row has the date and time of its entry", async () => {
+  const { entries } = JSON.parse(await runCommand("history", "--json", getDataOption("ben")));
+  const { unix_time_ms: timeMs } = entries.find((/** @type {{reference: string}} */ each) => each.reference === "Tent");
+  const formatTime = (/** @type {number} */ ms) =>
+    new Date(ms).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+  await waitForItem(ben, "Activity", "Tent", await ben.evaluate(formatTime, timeMs));
 });
 
 test("an ambiguous amount is refused with the reason, and a memo stays text", async () => {
@@ -123,12 +133,17 @@ test("a payee refunds part of a payment, and the payer saves a receipt that veri
   await clickButton(ben, "Refund");
   await submitForm(ben, { Amount: "6.40" });
   await (await waitForItem(ann, "Activity", "Refund from Ben", "+6.40 EUR", "Final")).click();
+  await clickButton(ann, "Show the refunded payment");
+  await ann.getByRole("dialog", { name: "To Ben" }).getByText("Refunded6.40 EUR").waitFor();
+  await clickButton(ann, "Close");
+  await waitForItem(ann, "Activity", "Tent", "6.40 EUR refunded");
+  await (await waitForItem(ann, "Activity", "Refund from Ben")).click();
   await clickButton(ann, "Receipt");
   assert.match(await verifyDownload(ann, "Save the receipt"), /receipt.*6\.40 EUR/);
 });
 
 test("after dissolution both wallets save the same closing statement", async () => {
-  await ann.getByRole("radio", { name: "Group" }).check();
+  await selectTab(ann, "More");
   await clickButton(ann, "Dissolve the group");
   await submitForm(ann);
   const findings = [];
@@ -142,27 +157,30 @@ test("after dissolution both wallets save the same closing statement", async () 
   await saveScreenshot(ann, "statement");
 });
 
-test("a ticket holder joins and pays a stall in one step", async () => {
+test("a stall with no vendor identity still takes tickets, under a warning", async () => {
   const keyPath = join(directory, "issuer.key");
-  await runCommand("issuer", "create-key", keyPath);
-  const issuer = await runCommand("issuer", "show-key", keyPath);
+  const issuer = await runCommand("issuer", "create-key", keyPath);
   await runCommand("create", "Taco stall", "--name=Tacos", "--issuer", issuer, getDataOption("ann"));
-  await clickButton(ben, "Close");
-  await clickButton(ben, "Groups");
-  await clickButton(ben, "Add a prepaid ticket");
-  await submitForm(ben, { "Ticket text": await runCommand("issuer", "ticket", "50", "--key", keyPath) });
+  for (const page of [ann, ben]) for (const name of ["Close", "Home"]) await clickButton(page, name);
+  await (await waitForItem(ann, "Your groups", "Taco stall")).click();
+  await ann.getByRole("img", { name: "Stall code" }).waitFor();
+  await pasteCode(ben, "Add a prepaid ticket", await runCommand("issuer", "ticket", "50", "--key", keyPath));
   await clickButton(ben, "Pay a stall");
-  await submitForm(ben, { "Stall code": await runCommand("invite", "--stall", getDataOption("ann")), Amount: "4.50" });
-  await waitForItem(ben, "Activity", "To Tacos", "−4.50 EUR", "Final");
-  await saveScreenshot(ben, "stall");
-  await clickButton(ben, "Groups");
-  await waitForItem(ben, "Your tickets", "45.50 EUR left");
-  await saveScreenshot(ben, "groups");
+  await scanScreen(ben, ann);
+  await ben.getByText("Name not verified").waitFor();
+  await saveScreenshot(ben, "unverified-stall");
+  await submitForm(ben, { Amount: "4.50" });
+  await waitForItem(ben, "Activity", "Order", "−4.50 EUR", "Final");
+  await waitForItem(ann, "Sales", "Order", "+4.50 EUR");
+  await saveScreenshot(ann, "stall-without-vendor");
+  await clickButton(ben, "Home");
+  await ben.locator("#welcome").getByText("45.50 EUR").waitFor();
+  await saveScreenshot(ben, "home");
 });
 
 test("the page says when its node is gone", async () => {
   await (await waitForItem(ben, "Your groups", "Camp kitty")).click();
   await ben.getByText("This group is dissolved").waitFor();
-  benNode.kill("SIGKILL");
+  ben.node.kill("SIGKILL");
   await ben.getByText("This page is not up to date").waitFor();
 });

@@ -1,24 +1,23 @@
-// The list of this account's pending submissions and final entries.
+// The lists of pending submissions and final entries: this account's, and a stall's sales.
 
 import { createButton, createElement } from "../common/dom.js";
-import { formatCode, quoteMemo } from "../common/format.js";
+import { formatCode, formatTime, quoteMemo } from "../common/format.js";
+import { fetchJson } from "../common/http.js";
 import { createBadge, createDescriptionList, createRow } from "./components.js";
-import { openDialog } from "./dialog.js";
+import { openDialog, runAction } from "./dialog.js";
 import { describeCondition } from "./notices.js";
-import { openRefundForm } from "./requests.js";
+import { getPayment } from "./payments.js";
+import { openRefundForm, openRequestDialog } from "./requests.js";
 import { openReceiptForm } from "./statement.js";
+import { createStateBadge, describeReason } from "./states.js";
 
 /** @import { Schemas } from "../common/http.js" */
+/** @import { EntryFeed } from "./entry-feed.js" */
 /** @import { Group } from "./group.js" */
 /** @typedef {{title: string, amount?: string, memo?: string}} Summary */
 
-/** @type {Record<Schemas["SubmissionState"], Parameters<typeof createBadge>[0]>} */
-const STATE_BADGES = {
-  pending: { text: "Pending", tone: "pending", icon: "clock" },
-  applied: { text: "Final", tone: "final" },
-  rejected: { text: "Rejected", tone: "rejected", icon: "cross" },
-  failed: { text: "Not executed", tone: "rejected", icon: "cross" },
-};
+/** The memo that a price code sets, which means nothing to people. */
+const PRICE_REFERENCE = /^price:[0-9a-f]{8}$/;
 
 /** @type {Partial<Record<Schemas["EntryKind"], string>>} */
 const ENTRY_TITLES = {
@@ -27,7 +26,7 @@ const ENTRY_TITLES = {
   voter_removed: "Stopped voting",
   left: "Left the group",
   expel: "Expelled",
-  appoint_host: "Host appointment",
+  host_appointed: "You are now a host",
   cancel_request: "Request withdrawn or declined",
   dissolve: "Asked to dissolve the group",
 };
@@ -37,26 +36,58 @@ const ENTRY_TITLES = {
  * @returns {(Element | false)[]}
  */
 export function createActivityRows(group) {
-  const rows = [
-    ...[...group.submissions.values()].reverse().map((submission) => createSubmissionRow(group, submission)),
-    ...group.entries
-      .filter((entry) => !isRepeatedByLaterEntry(group, entry))
-      .map((entry) => createEntryRow(group, entry)),
-  ];
-  const note = group.hasOlderEntries
-    ? createButton("Show older", () => group.loadOlderEntries(), "compact")
-    : rows.length === 0 && "No activity yet.";
+  const entries = group.history.entries.filter((entry) => isListed(group, entry));
+  return createFeedRows(group, group.history, entries, "No activity yet.");
+}
+
+/**
+ * @param {Group} group
+ * @returns {(Element | false)[]}
+ */
+export function createSalesRows(group) {
+  return createFeedRows(group, group.sales, group.sales.entries, "No sales yet.");
+}
+
+/**
+ * @param {Group} group
+ * @param {EntryFeed} feed
+ * @param {Schemas["EntryView"][]} entries The part of `feed` to list. The submissions go between them by time.
+ * @param {string} emptyText
+ * @returns {(Element | false)[]}
+ */
+function createFeedRows(group, feed, entries, emptyText) {
+  /** @type {(submission: Schemas["SubmissionView"]) => number} */
+  const getTimeMs = ({ state, failed_at_ms: timeMs }) => (state === "pending" ? Number.MAX_VALUE : (timeMs ?? 0));
+  const submissions = [...group.submissions.values()]
+    .reverse()
+    .sort((left, right) => getTimeMs(right) - getTimeMs(left));
+  /** @type {(timeMs: number) => Element[]} Removes the submissions from `timeMs` on, and returns their rows. */
+  const takeSubmissionRows = (timeMs) =>
+    submissions
+      .splice(0, submissions.filter((submission) => getTimeMs(submission) >= timeMs).length)
+      .map((submission) => createSubmissionRow(group, submission));
+  const rows = entries.flatMap((entry) => [...takeSubmissionRows(entry.unix_time_ms), createEntryRow(group, entry)]);
+  rows.push(...takeSubmissionRows(feed.hasOlderEntries ? Number.MAX_VALUE : 0));
+  const note = feed.hasOlderEntries
+    ? createButton("Show older", () => feed.loadOlderEntries(), "compact")
+    : feed.isIncomplete
+      ? "This device is still fetching older entries."
+      : rows.length === 0 && emptyText;
   return [...rows, note !== false && createElement("li", { class: "note" }, note)];
 }
 
 /**
  * @param {Group} group
  * @param {Schemas["EntryView"]} entry
- * @returns {boolean} Whether the entry only asks for an effect on this account that has an entry of its own.
+ * @returns {boolean} False if another entry shows the same effect, or the entry means nothing to this user.
  */
-function isRepeatedByLaterEntry(group, { kind, result, counterparty }) {
+function isListed(group, { kind, result, counterparty }) {
+  if (group.status.is_customer) return kind === "transfer" || kind === "deposit";
   const isOwnDeposit = kind === "deposit" && counterparty?.key === group.status.key;
-  return result === "applied" && (isOwnDeposit || ["resume", "suspend", "leave"].includes(kind));
+  return (
+    result !== "applied" ||
+    !(isOwnDeposit || ["resume", "barrier", "suspend", "leave", "cancel_request"].includes(kind))
+  );
 }
 
 /**
@@ -64,18 +95,21 @@ function isRepeatedByLaterEntry(group, { kind, result, counterparty }) {
  * @param {Schemas["SubmissionView"]} submission
  * @returns {Element}
  */
-function createSubmissionRow(group, { id, request, state, reason }) {
+function createSubmissionRow(group, { id, request, state, reason, failed_at_ms: failedAtMs }) {
   const { title, amount, memo } = summarizeRequest(group, request);
-  const cause = describeCondition(group)?.title ?? "Waiting for the group";
+  const cause = group.status.is_customer
+    ? "Waiting for the stall"
+    : (describeCondition(group)?.title ?? "Waiting for the group");
   return createRow({
     key: id,
     title,
     details: [
       memo,
       state === "pending" && `${cause}. Not final, but it may still complete.`,
-      reason && formatCode(reason),
+      describeReason(reason),
+      typeof failedAtMs === "number" && formatTime(failedAtMs),
     ],
-    aside: [createAmount(amount, state), createBadge(STATE_BADGES[state])],
+    aside: [createAmount(amount, state), createStateBadge(state)],
   });
 }
 
@@ -89,10 +123,22 @@ function createEntryRow(group, entry) {
   return createRow({
     key: entry.position,
     title,
-    details: [memo, entry.reason && formatCode(entry.reason)],
+    details: [memo, describeReason(entry.reason), describeRefunds(group, entry), formatTime(entry.unix_time_ms)],
     aside: [createAmount(amount, entry.result), createEntryBadge(entry)],
-    click: () => openEntryDialog(group, entry),
+    click: () =>
+      entry.kind === "request" && entry.result === "applied"
+        ? openRequestDialog(group, entry.position)
+        : openEntryDialog(group, entry),
   });
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["EntryView"]} entry
+ * @returns {string | undefined}
+ */
+function describeRefunds(group, { refunded_amount: amount }) {
+  return amount ? `${group.formatMoney(amount)} refunded` : undefined;
 }
 
 /**
@@ -104,8 +150,7 @@ function createEntryBadge({ kind, result }) {
   // A request shown as "Final" would read as paid.
   if (result === "applied" && !["transfer", "deposit", "funded"].includes(kind))
     return createBadge({ text: "Recorded", tone: "neutral" });
-  const badge = STATE_BADGES[result];
-  return createBadge(kind === "transfer" && result === "applied" ? { ...badge, icon: "tick" } : badge);
+  return createStateBadge(result, kind === "transfer" && result === "applied");
 }
 
 /**
@@ -123,9 +168,10 @@ function createAmount(amount, state) {
  * @returns {Summary}
  */
 function summarizeRequest(group, request) {
-  if ("transfer" in request) {
-    const { payee, amount, reference } = request.transfer;
-    return { title: `To ${group.formatKey(payee)}`, amount: group.formatMoney(-amount), memo: quoteMemo(reference) };
+  const payment = getPayment(request);
+  if (payment) {
+    const { payee, amount, reference } = payment;
+    return { title: `To ${group.formatKey(payee)}`, amount: group.formatMoney(-amount), memo: formatMemo(reference) };
   }
   if ("deposit" in request) {
     const { account, amount } = request.deposit;
@@ -152,21 +198,50 @@ function summarizeRequest(group, request) {
  * @param {Schemas["EntryView"]} entry
  * @returns {Summary}
  */
-function summarizeEntry(group, { kind, account, counterparty, amount, reference, refunded_position }) {
+function summarizeEntry(group, entry) {
+  const { kind, account, counterparty, amount, reference, order_number: orderNumber } = entry;
   const money = typeof amount === "number" ? group.formatMoney(amount) : "";
-  const memo = quoteMemo(reference);
-  if (kind === "deposit") return { title: `Deposit for ${group.formatAccount(counterparty)}`, amount: money };
-  if (kind === "request") {
-    // The entry's amount is the sum of all shares, not what this account owes.
-    const isOwn = account?.key === group.status.key;
-    return { title: isOwn ? `You requested ${money}` : `Request by ${group.formatAccount(account)}`, memo };
+  const memo = formatMemo(reference);
+  const isOwn = account?.key === group.status.key;
+  if (kind === "deposit") {
+    const isTopUp = group.status.is_customer;
+    return { title: isTopUp ? "Top-up" : `Deposit for ${group.formatAccount(counterparty)}`, amount: money };
   }
+  // The entry's amount is the sum of all shares, not what this account owes.
+  if (kind === "request")
+    return { title: isOwn ? `You requested ${money}` : `Request by ${group.formatAccount(account)}`, memo };
   if (kind === "funded") return { title: "Money added", amount: `+${money}` };
+  if (kind === "returned") return { title: "Back on your ticket", amount: `−${money}` };
+  if (kind === "share_declined" || kind === "share_withdrawn") {
+    const subject = isOwn ? "You" : group.formatAccount(account);
+    return {
+      title: `${subject} ${kind === "share_declined" ? "declined a share" : "withdrew a request"}`,
+      amount: money,
+    };
+  }
+  if (kind === "refund_funded") return { title: "Refund taken from the takings", amount: money };
+  if (kind === "appoint_host")
+    return { title: isOwn ? `You made ${group.formatAccount(counterparty)} a host` : "You are now a host" };
   if (kind !== "transfer") return { title: ENTRY_TITLES[kind] ?? formatCode(kind), amount: money, memo };
-  const [outgoing, incoming] = typeof refunded_position === "number" ? ["Refund to", "Refund from"] : ["To", "From"];
-  return account?.key === group.status.key
-    ? { title: `${outgoing} ${group.formatAccount(counterparty)}`, amount: `−${money}`, memo }
-    : { title: `${incoming} ${group.formatAccount(account)}`, amount: `+${money}`, memo };
+  const isRefund = typeof entry.refunded_position === "number";
+  // Staff see the stall's side of a sale, whichever device signed or received it.
+  const isOutgoing = orderNumber && group.isStaff() ? isRefund : isOwn;
+  const party = group.formatAccount(isOutgoing ? counterparty : account);
+  const signedMoney = `${isOutgoing ? "−" : "+"}${money}`;
+  if (orderNumber) {
+    const title = `${isRefund ? "Refund of order" : "Order"} ${orderNumber}`;
+    return { title: group.isStaff() ? `${title} · ${party}` : title, amount: signedMoney, memo };
+  }
+  const [outgoing, incoming] = isRefund ? ["Refund to", "Refund from"] : ["To", "From"];
+  return { title: `${isOutgoing ? outgoing : incoming} ${party}`, amount: signedMoney, memo };
+}
+
+/**
+ * @param {string | undefined} reference
+ * @returns {string | undefined}
+ */
+function formatMemo(reference) {
+  return PRICE_REFERENCE.test(reference ?? "") ? undefined : quoteMemo(reference);
 }
 
 /**
@@ -176,21 +251,43 @@ function summarizeEntry(group, { kind, account, counterparty, amount, reference,
  */
 function openEntryDialog(group, entry) {
   const { title, amount, memo } = summarizeEntry(group, entry);
+  const { refunded_position: refundedPosition, request_position: requestPosition } = entry;
   const values = {
     State: createEntryBadge(entry),
-    Reason: entry.reason && formatCode(entry.reason),
+    Reason: describeReason(entry.reason),
     Amount: amount && createAmount(amount, entry.result),
+    Refunded: Boolean(entry.refunded_amount) && group.formatMoney(entry.refunded_amount ?? 0),
     Memo: memo,
-    Time: new Date(entry.unix_time_ms).toLocaleString(),
+    Time: formatTime(entry.unix_time_ms, "medium"),
     "Log position": String(entry.position),
   };
   const isPayment = entry.kind === "transfer" && entry.result === "applied";
+  const isReceived = entry.counterparty?.key === group.status.key || (Boolean(entry.order_number) && group.isHost());
   const isRefundable =
-    isPayment && entry.counterparty?.key === group.status.key && typeof entry.refunded_position !== "number";
+    isPayment && isReceived && typeof refundedPosition !== "number" && entry.refunded_amount !== entry.amount;
   openDialog(
     title,
     createDescriptionList(values),
+    typeof refundedPosition === "number" &&
+      createButton("Show the refunded payment", () =>
+        runAction(title, () => openPositionDialog(group, refundedPosition)),
+      ),
+    typeof requestPosition === "number" &&
+      createButton("Show the request", () => openRequestDialog(group, requestPosition)),
     isRefundable && group.isOpen() && createButton("Refund", () => openRefundForm(group, entry)),
     isPayment && createButton("Receipt", () => openReceiptForm(group, entry.position)),
   );
+}
+
+/**
+ * @param {Group} group
+ * @param {number} position Of an entry of this account, or of a sale if this device is of the staff.
+ * @returns {Promise<void>}
+ */
+async function openPositionDialog(group, position) {
+  const query = `scope=${group.isStaff() ? "all" : "own"}&cursor=${position}&limit=1`;
+  /** @type {Schemas["EntryPage"]} */
+  const { entries } = await fetchJson("GET", `${group.path}/entries?${query}`);
+  if (entries[0]?.position !== position) throw new Error("This device has not fetched that payment yet.");
+  openEntryDialog(group, entries[0]);
 }

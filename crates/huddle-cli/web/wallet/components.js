@@ -19,6 +19,8 @@ const ICON_PATHS = {
   request: "M18 6 6 18M16 18H6V8",
   split: `${CIRCLE}M12 3v9l7.5 5M12 12l-7.5 5`,
   deposit: "M12 5v14M5 12h14",
+  scan: "M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5M7 12h10",
+  verified: "M12 3 4 6v6c0 4.5 3.4 7.7 8 9 4.6-1.3 8-4.5 8-9V6zM9 12l2 2 4-4",
   invite: "M4 4h6v6H4zM14 4h6v6h-6zM4 14h6v6H4zM14 14h2v2h-2zM20 16v4h-4",
 };
 
@@ -79,6 +81,16 @@ export function createDescriptionList(values, className = "") {
     value ? [createElement("dt", {}, term), createElement("dd", {}, value)] : [],
   );
   return createElement("dl", { class: className }, ...children);
+}
+
+/**
+ * @param {string} label
+ * @param {IconName} icon
+ * @param {() => unknown} click
+ * @returns {HTMLElement} A button of the action bar.
+ */
+export function createAction(label, icon, click) {
+  return createElement("button", { type: "button", click }, createIcon(icon), label);
 }
 
 /**

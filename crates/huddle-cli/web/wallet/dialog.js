@@ -35,7 +35,7 @@ export async function loadDialog(title, loadContent) {
 /**
  * Opens a dialog that closes when `submit` succeeds, and otherwise shows the error and keeps the input.
  * @param {{title: string, fields: Child[], submitLabel: string, submit: () => Promise<unknown>}} options
- * @returns {void}
+ * @returns {HTMLDialogElement}
  */
 export function openForm({ title, fields, submitLabel, submit }) {
   const alert = createAlert();
@@ -44,6 +44,7 @@ export function openForm({ title, fields, submitLabel, submit }) {
   const dialog = openDialog(title, form);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
+    if (button.disabled) return;
     button.disabled = true;
     submit().then(
       () => dialog.close(),
@@ -53,6 +54,17 @@ export function openForm({ title, fields, submitLabel, submit }) {
       },
     );
   });
+  return dialog;
+}
+
+/**
+ * Runs `action`, and shows its error in a dialog.
+ * @param {string} title
+ * @param {() => Promise<unknown>} action
+ * @returns {void}
+ */
+export function runAction(title, action) {
+  action().catch((error) => openDialog(title, createAlert(formatError(error))));
 }
 
 /**

@@ -2,52 +2,71 @@
 
 import { formatMoney } from "../common/format.js";
 import { fetchJson, sendRequest, waitForDelay } from "../common/http.js";
+import { EntryFeed } from "./entry-feed.js";
+import { renderQrCode } from "./qr-code.js";
 
 /** @import { Schemas } from "../common/http.js" */
 
-const PAGE_SIZE = 30;
 /** Other members' balances and the list of missing voters change with no line on the stream. */
 const POLL_INTERVAL_MS = 2000;
 const MIN_REFRESH_INTERVAL_MS = 100;
 
-export class Group {
+/**
+ * @param {Schemas["Status"][]} groups
+ * @param {string} groupId
+ * @returns {Schemas["Status"] | undefined} The stall among `groups` that replaces `groupId`.
+ */
+export function findReplacement(groups, groupId) {
+  return groups.find(({ stall }) => stall?.previous_group === groupId);
+}
+
+/** Dispatches `change` after each refresh. */
+export class Group extends EventTarget {
   /** @type {Schemas["Balance"]} */
   balance = { final: 0, pending_outgoing: 0, spendable: 0, is_current: false };
   /** @type {Schemas["MemberView"][]} */
   members = [];
-  /** @type {Schemas["EntryView"][]} Newest first. */
-  entries = [];
-  hasOlderEntries = false;
-  /** @type {Map<string, Schemas["SubmissionView"]>} The pending and the failed submissions, oldest first. */
+  /** @type {Schemas["TicketView"][]} This device's tickets that the group accepts. */
+  tickets = [];
+  /** @type {{text: string, imageUrl: string, epoch: number} | undefined} The code that a stall's hosts show. */
+  stallCode;
+  /** @type {Schemas["Status"] | undefined} The stall on this device that replaces this one. */
+  replacement;
+  /** @type {Map<string, Schemas["SubmissionView"]>} The pending and then the failed submissions, oldest first. */
   submissions = new Map();
   /** @type {Schemas["ForkProofView"][]} */
   forkProofs = [];
   /** @type {Schemas["PaymentRequestView"][]} */
   requests = [];
 
-  #pageCount = 1;
   #abortController = new AbortController();
   #requestRefresh = () => {};
 
-  /** @param {Schemas["Status"]} status */
-  constructor(status) {
+  /**
+   * @param {Schemas["Status"]} status
+   * @param {Schemas["SubmissionView"]} [initialSubmission] The submission that opened this screen.
+   */
+  constructor(status, initialSubmission) {
+    super();
+    this.initialSubmission = initialSubmission;
     this.status = status;
     this.path = `/v1/groups/${status.group_id}`;
+    this.history = new EntryFeed(`${this.path}/entries`, () => this.#requestRefresh());
+    this.sales = new EntryFeed(`${this.path}/sales`, () => this.#requestRefresh());
   }
 
   /**
    * Keeps the state current until `stopUpdates`.
-   * @param {() => void} onChange
    * @param {(error: unknown) => void} onError
    * @returns {Promise<void>}
    */
-  async followUpdates(onChange, onError) {
+  async followUpdates(onError) {
     const { signal } = this.#abortController;
     void this.#followStream();
     while (!signal.aborted) {
       const refreshRequest = new Promise((resolve) => (this.#requestRefresh = () => resolve(undefined)));
       await this.#loadState().then(
-        () => signal.aborted || onChange(),
+        () => signal.aborted || this.dispatchEvent(new Event("change")),
         (error) => signal.aborted || onError(error),
       );
       await waitForDelay(MIN_REFRESH_INTERVAL_MS);
@@ -65,7 +84,8 @@ export class Group {
     const { signal } = this.#abortController;
     while (!signal.aborted) {
       try {
-        const { body } = await sendRequest(`${this.path}/stream?cursor=${this.status.log_head.length}`, { signal });
+        const query = `scope=${this.isStaff() ? "all" : "own"}&cursor=${this.status.log_head.length}`;
+        const { body } = await sendRequest(`${this.path}/stream?${query}`, { signal });
         await body?.pipeTo(new WritableStream({ write: () => this.#requestRefresh() }));
       } catch {
         // The refresh reports the cause if it persists.
@@ -79,47 +99,42 @@ export class Group {
   async #loadState() {
     // Submissions are read before entries, so one that becomes final in between is in both lists, not in neither.
     await this.#loadSubmissions();
-    await this.#loadEntries();
-    for (const entry of this.entries) this.submissions.delete(entry.submission_id ?? "");
+    await this.history.loadEntries();
+    for (const entry of this.history.entries) this.submissions.delete(entry.submission_id ?? "");
     this.status = await fetchJson("GET", this.path);
     this.balance = await fetchJson("GET", `${this.path}/balance`);
     this.members = await fetchJson("GET", `${this.path}/members`);
     this.requests = await fetchJson("GET", `${this.path}/requests`);
     this.forkProofs = await fetchJson("GET", `${this.path}/fork-proofs`);
+    /** @type {Schemas["TicketView"][]} */
+    const tickets = await fetchJson("GET", "/v1/tickets");
+    const { issuer, currency } = this.status.settings;
+    this.tickets = tickets.filter((ticket) => ticket.issuer === issuer && ticket.currency === currency);
+    if (this.isStaff()) await this.#loadStall();
+  }
+
+  /** @returns {Promise<void>} */
+  async #loadStall() {
+    await this.sales.loadEntries();
+    /** @type {Schemas["GroupList"]} */
+    const { groups } = await fetchJson("GET", "/v1/groups");
+    this.replacement = findReplacement(groups, this.status.group_id);
+    const { epoch } = this.status;
+    if (!this.isOpen() || !this.isHost() || this.replacement) this.stallCode = undefined;
+    else if (this.stallCode?.epoch !== epoch) {
+      /** @type {Schemas["InviteView"]} */
+      const { invite } = await fetchJson("POST", `${this.path}/stall-code`);
+      this.stallCode = { text: invite, imageUrl: await renderQrCode(invite), epoch };
+    }
   }
 
   /** @returns {Promise<void>} */
   async #loadSubmissions() {
     /** @type {Schemas["SubmissionView"][]} */
     const pending = await fetchJson("GET", `${this.path}/submissions`);
-    for (const submission of pending) this.submissions.set(submission.id, submission);
-    for (const submission of [...this.submissions.values()]) {
-      if (submission.state === "failed" || pending.includes(submission)) continue;
-      /** @type {Schemas["SubmissionView"]} */
-      const outcome = await fetchJson("GET", `${this.path}/submissions/${submission.id}`);
-      if (outcome.state === "applied" || outcome.state === "rejected") this.submissions.delete(outcome.id);
-      else this.submissions.set(outcome.id, outcome);
-    }
-  }
-
-  /** @returns {Promise<void>} */
-  async #loadEntries() {
-    const entries = [];
-    let cursorParameter = "";
-    for (let pageIndex = 0; pageIndex < this.#pageCount; pageIndex++) {
-      /** @type {Schemas["EntryPage"]} */
-      const page = await fetchJson("GET", `${this.path}/entries?order=descending&limit=${PAGE_SIZE}${cursorParameter}`);
-      entries.push(...page.entries);
-      cursorParameter = `&cursor=${page.next_cursor}`;
-      this.hasOlderEntries = page.entries.length === PAGE_SIZE;
-    }
-    this.entries = entries;
-  }
-
-  /** @returns {void} */
-  loadOlderEntries() {
-    this.#pageCount += 1;
-    this.#requestRefresh();
+    /** @type {Schemas["SubmissionView"][]} */
+    const failed = await fetchJson("GET", `${this.path}/submissions?state=failed`);
+    this.submissions = new Map([...pending, ...failed].map((submission) => [submission.id, submission]));
   }
 
   /**
@@ -128,7 +143,7 @@ export class Group {
    * @returns {Promise<void>}
    */
   async submitRequest(id, request) {
-    this.submissions.set(id, await fetchJson("PUT", `${this.path}/submissions/${id}`, request));
+    await fetchJson("PUT", `${this.path}/submissions/${id}`, request);
     this.#requestRefresh();
   }
 
@@ -146,14 +161,49 @@ export class Group {
     return this.members.find((member) => member.key === this.status.key);
   }
 
+  /** @returns {boolean} */
+  isHost() {
+    return this.findOwnMember()?.is_host ?? false;
+  }
+
+  /** @returns {boolean} Whether this is a stall that this device joined by invite or opened. */
+  isStaff() {
+    return Boolean(this.status.stall) && !this.status.is_customer;
+  }
+
+  /** @returns {boolean} Whether this device is of the staff of a stall with a vendor identity. */
+  isVendorStaff() {
+    return this.isStaff() && Boolean(this.status.stall?.vendor);
+  }
+
+  /** @returns {number} What this device has left on the tickets that the group accepts. */
+  getTicketRemainder() {
+    return this.tickets.reduce((sum, ticket) => sum + ticket.remaining, 0);
+  }
+
+  /** @returns {number} The most that a new payment can be. */
+  getSpendable() {
+    return this.balance.spendable + this.getTicketRemainder();
+  }
+
   /** @returns {Schemas["MemberView"][]} The members that can pay and be paid. */
   listOpenMembers() {
-    return this.members.filter((member) => member.state === "voter" || member.state === "suspended");
+    return this.members.filter((member) => member.state !== "left" && member.state !== "expelled");
+  }
+
+  /** @returns {Schemas["MemberView"][]} The other members that can pay and be paid. */
+  listOtherMembers() {
+    return this.listOpenMembers().filter((member) => member.key !== this.status.key);
   }
 
   /** @returns {boolean} Whether this account has joined and can still submit. */
   isOpen() {
-    return ["voting", "resuming", "catching_up", "suspending", "asleep"].includes(this.status.phase);
+    return !this.hasEnded() && !["joining", "leaving"].includes(this.status.phase);
+  }
+
+  /** @returns {boolean} Whether this device no longer takes part. */
+  hasEnded() {
+    return ["left", "expelled", "dissolved", "halted"].includes(this.status.phase);
   }
 
   /**
@@ -163,6 +213,9 @@ export class Group {
    */
   formatAccount(account) {
     if (!account) return "a former member";
+    const { stall, settings } = this.status;
+    if (stall && account.id === 0 && (stall.vendor || !account.name)) return settings.name ?? "";
+    if (stall && !account.name) return `Customer ${account.id}`;
     /** @type {(name: string) => string} */
     const normalizeName = (name) =>
       name
@@ -179,7 +232,9 @@ export class Group {
    * @returns {string}
    */
   formatKey(key) {
-    return this.formatAccount(this.members.find((member) => member.key === key));
+    // A customer pays before it has fetched the members.
+    const till = key === this.status.stall?.till ? { id: 0, name: "" } : undefined;
+    return this.formatAccount(this.members.find((member) => member.key === key) ?? till);
   }
 
   /**

@@ -1,15 +1,18 @@
-// The wallet's entry point: shows either the list of groups or one group.
+// The wallet's entry point: shows either the home screen or one group.
 
-import { createElement, getElement, updateChildren } from "../common/dom.js";
-import { formatCode, formatError } from "../common/format.js";
+import { getElement, updateChildren } from "../common/dom.js";
+import { formatError } from "../common/format.js";
 import { ApiError, fetchJson } from "../common/http.js";
-import { createBadge, createNotice, createRow } from "./components.js";
+import { scanCode } from "./codes.js";
+import { createNotice } from "./components.js";
 import { Group } from "./group.js";
-import { openCreateForm, openJoinForm } from "./membership.js";
+import { renderHome } from "./home.js";
+import { openCreateForm } from "./membership.js";
+import { setNavigationListener, showGroup, showHome } from "./navigation.js";
 import { renderGroup } from "./overview.js";
-import { createTicketRow, openTicketForm } from "./tickets.js";
 
 /** @import { Schemas } from "../common/http.js" */
+/** @import { GroupTarget } from "./navigation.js" */
 
 const SELECTED_GROUP_KEY = "huddle-group";
 
@@ -17,12 +20,12 @@ const SELECTED_GROUP_KEY = "huddle-group";
 let selectedGroup;
 
 /**
- * @param {"group" | "group-picker"} id
+ * @param {"group" | "home"} id
  * @returns {void}
  */
 function showScreen(id) {
-  getElement("group-picker").hidden = id !== "group-picker";
-  getElement("group").hidden = getElement("open-groups").hidden = id !== "group";
+  getElement("home").hidden = id !== "home";
+  getElement("group").hidden = getElement("open-home").hidden = id !== "group";
   updateChildren("connection", []);
 }
 
@@ -38,79 +41,53 @@ function showConnectionError(error) {
 }
 
 /**
- * @param {Schemas["Status"]} status
- * @param {Schemas["SubmissionView"]} [submission] Shown even if it fails before the first refresh.
+ * @param {GroupTarget} target
  * @returns {void}
  */
-function selectGroup(status, submission) {
-  selectedGroup?.stopUpdates();
+function selectGroup({ status, submission }) {
   sessionStorage.setItem(SELECTED_GROUP_KEY, status.group_id);
   // The previous group's elements have listeners that act on that group.
   for (const section of document.querySelectorAll("#group > [id]")) section.replaceChildren();
-  const group = new Group(status);
-  if (submission) group.submissions.set(submission.id, submission);
+  for (const tab of getElement("group").querySelectorAll("input")) tab.checked = false;
+  const group = new Group(status, submission);
   selectedGroup = group;
-  void group.followUpdates(() => {
+  group.addEventListener("change", () => {
     renderGroup(group);
     showScreen("group");
-  }, showConnectionError);
-}
-
-/**
- * @param {Schemas["GroupList"]} list
- * @returns {void}
- */
-function showGroupPicker({ groups, unavailable }) {
-  selectedGroup?.stopUpdates();
-  updateChildren("title", [createElement("h1", {}, "Huddle")]);
-  updateChildren("group-list", [
-    ...groups.map((status) =>
-      createRow({
-        key: status.group_id,
-        title: status.settings.name ?? "",
-        details: [status.group_id.slice(0, 8)],
-        aside: [createBadge({ text: formatCode(status.phase), tone: "neutral" })],
-        click: () => selectGroup(status),
-      }),
-    ),
-    ...unavailable.map(({ group_id: key, message }) =>
-      createRow({
-        key,
-        title: key.slice(0, 8),
-        details: [message],
-        aside: [createBadge({ text: "Unavailable", tone: "rejected" })],
-      }),
-    ),
-  ]);
-  showScreen("group-picker");
-  showTickets().catch(showConnectionError);
+  });
+  void group.followUpdates(showConnectionError);
 }
 
 /** @returns {Promise<void>} */
-async function showTickets() {
-  /** @type {Schemas["TicketView"][]} */
-  const tickets = await fetchJson("GET", "/v1/tickets");
-  updateChildren(
-    "ticket-list",
-    tickets.map((ticket) => createTicketRow(ticket, selectGroup)),
-  );
+async function selectHome() {
+  sessionStorage.removeItem(SELECTED_GROUP_KEY);
+  const [list, tickets] = [await fetchJson("GET", "/v1/groups"), await fetchJson("GET", "/v1/tickets")];
+  const evidence = await fetchJson("GET", "/v1/ticket-evidence");
+  if (selectedGroup) return;
+  renderHome(list, tickets, evidence);
+  showScreen("home");
 }
 
 /**
  * @param {Schemas["GroupList"]} list
  * @returns {void}
  */
-function showInitialScreen(list) {
+function showInitialScreen({ groups, unavailable }) {
   const previousId = sessionStorage.getItem(SELECTED_GROUP_KEY);
-  const status = list.groups.find((group) => group.group_id === previousId || list.groups.length === 1);
-  if (status && list.unavailable.length === 0) selectGroup(status);
-  else showGroupPicker(list);
+  const status = groups.find((group) => group.group_id === previousId || (groups.length === 1 && !group.is_customer));
+  if (status && unavailable.length === 0) showGroup(status);
+  else showHome();
 }
 
-getElement("create-group").addEventListener("click", () => openCreateForm(selectGroup));
-getElement("join-group").addEventListener("click", () => openJoinForm(selectGroup));
-getElement("add-ticket").addEventListener("click", () => openTicketForm(showTickets));
-getElement("open-groups").addEventListener("click", () => {
-  fetchJson("GET", "/v1/groups").then(showGroupPicker, showConnectionError);
+setNavigationListener((target) => {
+  selectedGroup?.stopUpdates();
+  selectedGroup = undefined;
+  if (target) selectGroup(target);
+  else selectHome().catch(showConnectionError);
 });
+getElement("create-group").addEventListener("click", openCreateForm);
+getElement("join-group").addEventListener("click", () => scanCode("invite"));
+getElement("add-ticket").addEventListener("click", () => scanCode("ticket"));
+getElement("open-stall").addEventListener("click", () => scanCode("vendor"));
+getElement("open-home").addEventListener("click", showHome);
 fetchJson("GET", "/v1/groups").then(showInitialScreen, showConnectionError);

@@ -1,20 +1,18 @@
 // Forms that create, join and leave a group.
 
-import { createButton, createElement } from "../common/dom.js";
-import { fetchJson } from "../common/http.js";
+import { createElement } from "../common/dom.js";
+import { fetchJson, sendRequest } from "../common/http.js";
 import { createField, loadDialog, openForm } from "./dialog.js";
-import { parseAmount } from "./payments.js";
-import { createCodeFields } from "./scanner.js";
+import { showGroup, showHome } from "./navigation.js";
+import { createMemberSelect, parseAmount } from "./payments.js";
+import { createCodeDisplay } from "./qr-code.js";
 
+/** @import { Child } from "../common/dom.js" */
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
-/** @typedef {(status: Schemas["Status"], submission?: Schemas["SubmissionView"]) => void} SelectGroup */
 
-/**
- * @param {SelectGroup} selectGroup
- * @returns {void}
- */
-export function openCreateForm(selectGroup) {
+/** @returns {void} */
+export function openCreateForm() {
   const groupName = createElement("input", { required: true, placeholder: "Camp kitty" });
   const founderName = createElement("input", { required: true });
   const currency = createElement("input", { required: true, value: "EUR", pattern: "[A-Za-z]{3}" });
@@ -30,32 +28,26 @@ export function openCreateForm(selectGroup) {
     ),
   ];
   const submit = async () => {
-    const format = new Intl.NumberFormat("en", { style: "currency", currency: currency.value }).resolvedOptions();
     /** @type {Schemas["GroupSettings"]} */
-    const settings = {
-      name: groupName.value,
-      founder_name: founderName.value,
-      currency: currency.value,
-      decimal_places: format.maximumFractionDigits,
-    };
+    const settings = { name: groupName.value, founder_name: founderName.value, currency: currency.value };
     settings.credit_limit = await parseAmount(creditLimit.value, settings);
-    selectGroup(await fetchJson("POST", "/v1/groups", settings));
+    showGroup(await fetchJson("POST", "/v1/groups", settings));
   };
   openForm({ title: "Create a group", fields, submitLabel: "Create", submit });
 }
 
 /**
- * @param {SelectGroup} selectGroup
+ * @param {string} invite
+ * @param {Schemas["CodePreview"]} preview
  * @returns {void}
  */
-export function openJoinForm(selectGroup) {
+export function openJoinForm(invite, preview) {
   const name = createElement("input", { required: true });
-  const { fields, input: invite } = createCodeFields("Invite text");
   openForm({
-    title: "Join a group",
-    fields: [createField("Your name", name), ...fields],
+    title: `Join “${preview.settings.name}”`,
+    fields: [createField("Your name", name, "Every member can read it.")],
     submitLabel: "Join",
-    submit: async () => selectGroup(await fetchJson("POST", "/v1/join", { invite: invite.value, name: name.value })),
+    submit: async () => showGroup(await fetchJson("POST", "/v1/join", { invite, name: name.value })),
   });
 }
 
@@ -64,27 +56,15 @@ export function openJoinForm(selectGroup) {
  * @returns {Promise<void>}
  */
 export function openInviteDialog(group) {
-  return loadDialog("Invite a member", async () => {
+  const [title, warning] = group.isVendorStaff()
+    ? ["Add a staff device", "Show it to staff only: whoever sees it can open a stall under your name."]
+    : ["Invite a member", "Whoever sees it can read the group’s payments."];
+  return loadDialog(title, async () => {
     /** @type {Schemas["InviteView"]} */
     const { invite } = await fetchJson("POST", `${group.path}/invites`);
-    /** @type {Schemas["QrCodeImage"]} */
-    const { svg } = await fetchJson("POST", "/v1/qr-code", { text: invite });
-    const copyButton = createButton("Copy the text", async () => {
-      await navigator.clipboard.writeText(invite);
-      copyButton.textContent = "Copied";
-    });
     return [
-      createElement("img", {
-        class: "qr-code",
-        alt: "QR code of the invite",
-        src: `data:image/svg+xml,${encodeURIComponent(svg)}`,
-      }),
-      createField(
-        "Invite text",
-        createElement("textarea", { readonly: true, rows: 3 }, invite),
-        "It admits one person. Whoever sees it can read the group’s payments.",
-      ),
-      copyButton,
+      createElement("p", {}, "On the other device, choose “Join with an invite”."),
+      ...(await createCodeDisplay("Invite text", invite, `It admits one person. ${warning}`)),
     ];
   });
 }
@@ -94,7 +74,12 @@ export function openInviteDialog(group) {
  * @returns {void}
  */
 export function openSleepForm(group) {
-  const text = "This device stops voting and saves power. You keep your money and can still be paid.";
+  const { status } = group;
+  const isRetained = status.voters.includes(status.key) && status.voter_count <= (status.settings.min_voters ?? 0);
+  const text =
+    isRetained && status.voter_count === status.quorum
+      ? "The group is too small to go on without this device. Every payment waits until you wake up."
+      : "This device stops voting and saves power. You keep your money and can still be paid.";
   openForm({
     title: "Go to sleep",
     fields: [createElement("p", {}, text)],
@@ -110,10 +95,50 @@ export function openSleepForm(group) {
 export function openLeaveForm(group) {
   const balance = group.formatMoney(group.balance.final);
   const text = `Your account closes after your pending payments. Its balance, now ${balance}, stays on record for settlement.`;
+  const others = group.listOtherMembers().filter((member) => member.state !== "customer");
+  const mustHandOver = group.isHost() && others.length > 0 && !others.some((member) => member.is_host);
+  const successor = createMemberSelect(group, others);
+  const hint = "You are the last host. Choose who invites members from now on.";
+  const id = crypto.randomUUID();
   openForm({
     title: "Leave the group",
-    fields: [createElement("p", {}, text)],
+    fields: [createElement("p", {}, text), mustHandOver && createField("New host", successor, hint)],
     submitLabel: "Leave",
-    submit: () => group.sendCommand("leave"),
+    submit: async () => {
+      if (mustHandOver) await group.submitRequest(id, { appoint_host: { account: successor.value } });
+      await group.sendCommand("leave");
+    },
+  });
+}
+
+/**
+ * @param {Group} group
+ * @returns {void}
+ */
+export function openCancelJoinForm(group) {
+  const fields = [createElement("p", {}, "This device stops trying to join, and forgets the group.")];
+  const submit = async () => {
+    /** @type {Schemas["Status"]} */
+    const status = await fetchJson("POST", `${group.path}/leave`);
+    // The group may have admitted this device meanwhile, which then leaves as any member does.
+    if (status.phase === "left") await sendRequest(group.path, { method: "DELETE" }).then(showHome);
+  };
+  openForm({ title: "Cancel the join", fields, submitLabel: "Cancel the join", submit });
+}
+
+/**
+ * @param {string} groupId Of a group that has ended or cannot be opened.
+ * @param {Child} [statementButton]
+ * @returns {void}
+ */
+export function openDeleteForm(groupId, statementButton) {
+  const text =
+    "This erases the group’s record from this device for good. Its statement and receipts prove what you are owed, so save them first.";
+  const submit = () => sendRequest(`/v1/groups/${groupId}?discard_records=true`, { method: "DELETE" }).then(showHome);
+  openForm({
+    title: "Delete the group",
+    fields: [createElement("p", {}, text), statementButton],
+    submitLabel: "Delete",
+    submit,
   });
 }

@@ -1,10 +1,13 @@
 // Notices that say why payments wait, and who was caught cheating.
 
 import { createButton, createElement } from "../common/dom.js";
-import { capitalizeText, formatCount, formatError } from "../common/format.js";
+import { capitalizeText, formatCount } from "../common/format.js";
 import { sendRequest } from "../common/http.js";
 import { createNotice, saveFile } from "./components.js";
-import { createAlert, loadDialog, openDialog } from "./dialog.js";
+import { loadDialog, runAction } from "./dialog.js";
+import { openCancelJoinForm } from "./membership.js";
+import { showGroup } from "./navigation.js";
+import { openReopenForm } from "./stall.js";
 import { openStatementDialog } from "./statement.js";
 
 /** @import { Schemas } from "../common/http.js" */
@@ -67,11 +70,37 @@ const PHASE_NOTICES = {
  */
 export function describeCondition(group) {
   const { phase, fault, needed_voter_count: neededCount, missing_voters: missingVoters } = group.status;
+  const { store_notice: storeNotice } = group.status;
   if (fault) {
     const title = fault.code === "join_rejected" ? "The group did not admit you" : "This group has stopped here";
     return { tone: "rejected", icon: "warning", title, text: capitalizeText(fault.message) };
   }
-  if (neededCount === 0 || !["voting", "resuming", "leaving"].includes(phase)) return PHASE_NOTICES[phase];
+  if (group.status.is_offline && !group.hasEnded()) {
+    const text = "Connect to the same Wi-Fi or hotspot as the others. It needs no internet.";
+    return { tone: "pending", icon: "warning", title: "No network", text };
+  }
+  if (storeNotice && !group.hasEnded())
+    return {
+      tone: "pending",
+      icon: "warning",
+      title: "Lost or restored data",
+      text: capitalizeText(storeNotice.message),
+    };
+  if (phase === "dissolved" && group.status.stall) {
+    const text = group.isStaff()
+      ? "Give the closing statement to the operator to be paid."
+      : "It takes no more payments.";
+    return { tone: "neutral", icon: "lock", title: "This stall is closed", text };
+  }
+  if (
+    phase === "asleep" &&
+    group.status.voters.includes(group.status.key) &&
+    group.status.voter_count === group.status.quorum
+  ) {
+    const text = "The group is too small to go on without this device. Every payment waits until you wake up.";
+    return { tone: "pending", icon: "moon", title: "Asleep", text };
+  }
+  if (neededCount === 0 || !["voting", "following", "resuming", "leaving"].includes(phase)) return PHASE_NOTICES[phase];
   const names = missingVoters.slice(0, MAX_LISTED_NAMES).map((voter) => group.formatAccount(voter));
   if (missingVoters.length > names.length) names.push(formatCount(missingVoters.length - names.length, "other"));
   return {
@@ -87,18 +116,55 @@ export function describeCondition(group) {
  * @returns {(Element | undefined)[]}
  */
 export function createNotices(group) {
-  const condition = describeCondition(group);
-  const wakeNode = () =>
-    group.sendCommand("wake").catch((error) => openDialog("Wake up", createAlert(formatError(error))));
-  const action =
-    group.status.phase === "asleep"
-      ? createButton("Wake up", wakeNode, "primary")
-      : group.status.phase === "dissolved" &&
-        createButton("Closing statement", () => openStatementDialog(group), "primary");
+  const { replacement, status } = group;
+  // A customer is out of range most of the time, and its purchase says whether it waits.
+  const isRoutine =
+    status.is_customer && !group.hasEnded() && !status.is_offline && !status.store_notice && status.phase !== "asleep";
+  const condition = isRoutine ? undefined : describeCondition(group);
   return [
-    condition && createNotice({ ...condition, action }),
+    replacement &&
+      createNotice({
+        tone: "neutral",
+        icon: "lock",
+        title: "This stall was reopened",
+        text: "The operator needs this statement as well as the new stall’s.",
+        action: createButton("Go to the new stall", () => showGroup(replacement), "primary"),
+      }),
+    condition && createNotice({ ...condition, action: createConditionAction(group) }),
+    createVoteNotice(group),
     ...group.forkProofs.map((view) => createForkNotice(group, view)),
   ];
+}
+
+/**
+ * @param {Group} group
+ * @returns {Element | false}
+ */
+function createConditionAction(group) {
+  const { phase, is_customer: isCustomer } = group.status;
+  if (phase === "asleep")
+    return createButton("Wake up", () => runAction("Wake up", () => group.sendCommand("wake")), "primary");
+  if (phase === "joining") return createButton("Cancel the join", () => openCancelJoinForm(group));
+  if (phase === "dissolved")
+    return !isCustomer && createButton("Closing statement", () => openStatementDialog(group), "primary");
+  return (
+    group.isVendorStaff() && !group.replacement && createButton("Till lost? Reopen here", () => openReopenForm(group))
+  );
+}
+
+/**
+ * @param {Group} group
+ * @returns {Element | undefined}
+ */
+function createVoteNotice(group) {
+  const names = group.members.filter((member) => member.has_dissolve_vote).map((member) => group.formatAccount(member));
+  if (names.length === 0 || !group.isOpen() || group.status.is_customer) return undefined;
+  return createNotice({
+    tone: "pending",
+    icon: "warning",
+    title: `${names.length} of ${group.status.quorum} votes to dissolve the group`,
+    text: `Voted so far: ${names.join(", ")}.`,
+  });
 }
 
 /**

@@ -1,47 +1,60 @@
-// A group's screen: balance, actions, members and details.
+// A group's screen, which differs for a customer, a vendor's staff and any other member.
 
-import { createButton, createElement, updateChildren } from "../common/dom.js";
-import { formatCode, formatCount } from "../common/format.js";
-import { createActivityRows } from "./activity.js";
-import { createBadge, createDescriptionList, createIcon, createRow } from "./components.js";
-import { openInviteDialog, openLeaveForm, openSleepForm } from "./membership.js";
+import { createButton, createElement, getElement, updateChildren } from "../common/dom.js";
+import { formatCode } from "../common/format.js";
+import { createActivityRows, createSalesRows } from "./activity.js";
+import { scanCode } from "./codes.js";
+import { createAction, createDescriptionList } from "./components.js";
+import { createMemberRows } from "./members.js";
+import { openDeleteForm, openInviteDialog, openLeaveForm, openSleepForm } from "./membership.js";
 import { createNotices } from "./notices.js";
 import { openDepositForm, openPayForm } from "./payments.js";
+import { createPurchaseCard, createVerificationBadge } from "./purchase.js";
 import { createRequestRow, openRequestForm, openSplitForm } from "./requests.js";
+import { createStallCode, openChargeForm, openReopenForm, openStallCodeDialog } from "./stall.js";
 import { openDissolveForm, openStatementDialog } from "./statement.js";
+import { openTopUpDialog } from "./top-up.js";
 
-/** @import { Schemas } from "../common/http.js" */
-/** @import { IconName, Tone } from "./components.js" */
 /** @import { Group } from "./group.js" */
-
-/** @type {Record<Schemas["MemberState"], {text: string, tone: Tone, icon?: IconName}>} */
-const MEMBER_BADGES = {
-  voter: { text: "Voting", tone: "active" },
-  suspended: { text: "Asleep or away", tone: "neutral", icon: "moon" },
-  left: { text: "Left", tone: "neutral" },
-  expelled: { text: "Expelled", tone: "rejected", icon: "warning" },
-};
 
 /**
  * @param {Group} group
  * @returns {void}
  */
 export function renderGroup(group) {
-  const groupName = group.status.settings.name ?? "";
+  const { is_customer: isCustomer, settings, stall } = group.status;
   const ownMember = group.findOwnMember();
-  const ownName = ownMember?.name && group.formatAccount(ownMember);
-  document.title = ownName ? `${ownName} · ${groupName}` : groupName;
+  const ownName = !isCustomer && !group.isVendorStaff() && ownMember?.name && group.formatAccount(ownMember);
+  document.title = ownName ? `${ownName} · ${settings.name}` : (settings.name ?? "");
+  const hasBadge = stall && (isCustomer || stall.vendor);
   updateChildren("title", [
-    createElement("h1", {}, groupName),
-    createElement("small", {}, ownName && `${ownName}’s wallet`),
+    createElement("h1", {}, settings.name),
+    hasBadge
+      ? createVerificationBadge(Boolean(stall.vendor))
+      : createElement("small", {}, ownName && `${ownName}’s wallet`),
   ]);
   updateChildren("notices", createNotices(group));
-  updateChildren("balance", ownMember ? createBalance(group) : []);
-  updateChildren("actions", group.isOpen() ? createActions(group) : []);
+  updateChildren("stall-code", createStallCode(group));
+  updateChildren("balance", isCustomer ? createRemainder(group) : createBalance(group));
+  updateChildren("purchase", [isCustomer && createPurchaseCard(group)]);
+  updateChildren("actions", createActions(group));
   updateChildren("requests", group.isOpen() ? group.requests.map((request) => createRequestRow(group, request)) : []);
-  updateChildren("activity", createActivityRows(group));
-  updateChildren("members", createMemberRows(group));
+  updateChildren("sales", group.isStaff() ? createSalesRows(group) : []);
+  updateChildren("activity", group.isVendorStaff() ? [] : createActivityRows(group));
+  updateChildren("members", isCustomer ? [] : createMemberRows(group));
   updateChildren("details", createDetails(group));
+  showTabs({ sales: group.isStaff(), activity: !group.isVendorStaff(), members: !isCustomer, details: true });
+}
+
+/**
+ * Shows the tabs whose value is true, and selects the first of them unless one is selected.
+ * @param {Record<string, boolean>} visibility
+ * @returns {void}
+ */
+function showTabs(visibility) {
+  for (const [name, isVisible] of Object.entries(visibility)) getElement(`${name}-tab`).hidden = !isVisible;
+  const inputs = [...getElement("group").querySelectorAll("input")].filter((input) => !input.hidden);
+  if (inputs[0] && !inputs.some((input) => input.checked)) inputs[0].checked = true;
 }
 
 /**
@@ -49,14 +62,30 @@ export function renderGroup(group) {
  * @returns {(Element | false)[]}
  */
 function createBalance(group) {
-  const { final, spendable, pending_outgoing: pendingAmount, is_current: isCurrent } = group.balance;
-  const isClosed = ["left", "expelled", "dissolved"].includes(group.status.phase);
-  const openLabel = isCurrent ? "Final balance" : "Last known balance";
+  // A vendor shows this screen to customers, so the takings are in the last tab.
+  if (!group.findOwnMember() || group.isVendorStaff()) return [];
+  const { final, pending_outgoing: pendingAmount, is_current: isCurrent } = group.balance;
+  const closedLabel = { left: "Balance when you left", expelled: "Closing balance", dissolved: "Closing balance" };
+  const [, label = isCurrent ? "Final balance" : "Last known balance"] =
+    Object.entries(closedLabel).find(([phase]) => phase === group.status.phase) ?? [];
   const pendingText = pendingAmount > 0 ? ` · ${group.formatMoney(pendingAmount)} pending` : "";
   return [
-    createElement("small", {}, isClosed ? "Closing balance" : openLabel),
+    createElement("small", {}, label),
     createElement("strong", {}, group.formatMoney(final)),
-    group.isOpen() && createElement("small", {}, `${group.formatMoney(spendable)} spendable${pendingText}`),
+    group.isOpen() && createElement("small", {}, `${group.formatMoney(group.getSpendable())} spendable${pendingText}`),
+  ];
+}
+
+/**
+ * @param {Group} group
+ * @returns {(Element | false)[]}
+ */
+function createRemainder(group) {
+  const { final } = group.balance;
+  return [
+    createElement("small", {}, group.tickets.length > 1 ? "Left on your tickets" : "Left on your ticket"),
+    createElement("strong", {}, group.formatMoney(group.getTicketRemainder())),
+    final > 0 && createElement("small", {}, `And ${group.formatMoney(final)} at this stall`),
   ];
 }
 
@@ -65,60 +94,62 @@ function createBalance(group) {
  * @returns {(Element | false | undefined)[]}
  */
 function createActions(group) {
-  /** @type {(name: IconName, open: (group: Group) => unknown) => Element} */
-  const createAction = (name, open) =>
-    createElement("button", { type: "button", click: () => open(group) }, createIcon(name), formatCode(name));
+  const { status, stallCode } = group;
+  if (status.is_customer) {
+    const topUp = group.isOpen() && createAction("Top up", "deposit", () => openTopUpDialog(group));
+    return [createAction("Pay a stall", "scan", () => scanCode("stall")), topUp];
+  }
+  if (!group.isOpen() || group.replacement) return [];
+  const stallActions = [
+    stallCode && createAction("Charge", "request", () => openChargeForm(group)),
+    stallCode && createAction("Stall code", "scan", () => openStallCodeDialog(group.stallCode?.text ?? "")),
+  ];
+  if (group.isVendorStaff())
+    return [...stallActions, createAction("Add staff", "invite", () => openInviteDialog(group))];
   return [
-    createAction("pay", openPayForm),
-    createAction("request", openRequestForm),
-    createAction("split", openSplitForm),
-    group.status.settings.issuer === group.status.key && createAction("deposit", openDepositForm),
-    group.findOwnMember()?.is_host && createAction("invite", openInviteDialog),
+    ...stallActions,
+    createAction("Pay", "pay", () => openPayForm(group)),
+    createAction("Request", "request", () => openRequestForm(group)),
+    createAction("Split", "split", () => openSplitForm(group)),
+    status.settings.issuer === status.key && createAction("Deposit", "deposit", () => openDepositForm(group)),
+    group.isHost() && createAction("Invite", "invite", () => openInviteDialog(group)),
   ];
 }
 
 /**
  * @param {Group} group
- * @returns {(Element | false)[]}
- */
-function createMemberRows(group) {
-  const { status } = group;
-  const rows = group.members.map((member) => {
-    const isMissing = status.missing_voters.some((voter) => voter.id === member.id);
-    const badge = createBadge(isMissing ? { text: "Out of range", tone: "pending" } : MEMBER_BADGES[member.state]);
-    const roles = [member.key === status.key && "You", member.is_host && "Host", `Key ${member.key.slice(0, 8)}`];
-    return createRow({
-      key: member.key,
-      title: group.formatAccount(member),
-      details: [roles.filter(Boolean).join(" · ")],
-      aside: [group.formatMoney(member.balance), group.isOpen() && badge],
-    });
-  });
-  const summary =
-    `A payment needs ${status.quorum} of ${formatCount(status.voter_count, "voting member")}. ` +
-    `This roster tolerates ${formatCount(status.tolerated_fault_count, "cheat")}.`;
-  return [group.isOpen() && createElement("li", { class: "note" }, summary), ...rows];
-}
-
-/**
- * @param {Group} group
- * @returns {(Element | false)[]}
+ * @returns {(Element | false | undefined)[]}
  */
 function createDetails(group) {
   const { status } = group;
+  const isMember = !status.is_customer;
+  const takings = group.isStaff() ? group.members.find(({ key }) => key === status.stall?.till) : undefined;
   const values = {
+    Takings: takings && group.formatMoney(takings.balance),
     "This device": formatCode(status.phase),
-    "Credit limit": group.formatMoney(status.settings.credit_limit ?? 0),
-    "Final entries": String(status.log_head.length),
-    "Log root": status.log_head.root.slice(0, 16),
+    "Credit limit": !status.stall && group.formatMoney(status.settings.credit_limit ?? 0),
+    "Final entries": isMember && String(status.log_head.length),
+    "Log root": isMember && status.log_head.root.slice(0, 16),
     "Group id": status.group_id,
     "Your key": status.key,
   };
+  const createStatementButton = () => createButton("Statement", () => openStatementDialog(group));
+  const canAct = isMember && group.isOpen();
+  const isTill = status.stall?.till === status.key;
+  const dissolveLabel = status.stall ? "Close the stall" : "Dissolve the group";
   return [
     createDescriptionList(values, "card"),
-    createButton("Statement", () => openStatementDialog(group)),
-    group.isOpen() && status.phase !== "asleep" && createButton("Go to sleep", () => openSleepForm(group)),
-    group.isOpen() && createButton("Leave the group", () => openLeaveForm(group), "danger"),
-    group.isOpen() && createButton("Dissolve the group", () => openDissolveForm(group), "danger"),
+    isMember && createStatementButton(),
+    canAct && status.phase !== "asleep" && createButton("Go to sleep", () => openSleepForm(group)),
+    group.isVendorStaff() && !group.replacement && createButton("Reopen on this device", () => openReopenForm(group)),
+    canAct && group.isStaff() && createButton("Block a lost ticket", () => scanCode("block")),
+    group.isOpen() && !isTill && createButton("Leave the group", () => openLeaveForm(group), "danger"),
+    canAct && createButton(dissolveLabel, () => openDissolveForm(group), "danger"),
+    group.hasEnded() &&
+      createButton(
+        "Delete from this device",
+        () => openDeleteForm(status.group_id, isMember && createStatementButton()),
+        "danger",
+      ),
   ];
 }

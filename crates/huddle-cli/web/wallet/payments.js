@@ -16,10 +16,23 @@ import { createField, openForm } from "./dialog.js";
  * @returns {Promise<number>}
  */
 export async function parseAmount(text, settings) {
-  const query = { text, currency: settings.currency ?? "", decimal_places: String(settings.decimal_places) };
+  const query = new URLSearchParams({ text, currency: settings.currency ?? "" });
+  if (typeof settings.decimal_places === "number") query.set("decimal_places", String(settings.decimal_places));
   /** @type {Schemas["ParsedAmount"]} */
-  const { amount } = await fetchJson("GET", `/v1/amount?${new URLSearchParams(query)}`);
+  const { amount } = await fetchJson("GET", `/v1/amount?${query}`);
   return amount;
+}
+
+/**
+ * Throws if `amount` exceeds `spendable`.
+ * @param {number} amount
+ * @param {number} spendable
+ * @param {Schemas["GroupSettings"]} settings
+ * @returns {void}
+ */
+export function checkSpendable(amount, spendable, settings) {
+  if (amount > spendable)
+    throw new Error(`You can spend at most ${formatMoney(spendable, settings)}. Nothing was sent.`);
 }
 
 /**
@@ -39,11 +52,11 @@ export function createAmountField(settings, hint, initialAmount) {
 
 /**
  * @param {Group} group
- * @param {{includeSelf: boolean}} options
+ * @param {Schemas["MemberView"][]} choices
  * @returns {HTMLSelectElement} Its value is the chosen member's key.
  */
-export function createMemberSelect(group, { includeSelf }) {
-  const members = group.listOpenMembers().filter((member) => includeSelf || member.key !== group.status.key);
+export function createMemberSelect(group, choices) {
+  const members = [...choices];
   members.sort((left, right) => left.name.localeCompare(right.name));
   return createElement(
     "select",
@@ -58,11 +71,21 @@ export function createMemberSelect(group, { includeSelf }) {
  * @param {Group} group
  * @param {{title: string, fields: Child[], submitLabel: string}} form
  * @param {() => Promise<Schemas["Request"]> | Schemas["Request"]} buildRequest
+ * @param {(request: Schemas["Request"]) => number | undefined} [getDebit] What the request takes from this account.
  * @returns {void}
  */
-export function openSubmissionForm(group, form, buildRequest) {
+export function openSubmissionForm(group, form, buildRequest, getDebit) {
   const id = crypto.randomUUID();
-  openForm({ ...form, submit: async () => group.submitRequest(id, await buildRequest()) });
+  let sentRequest = "";
+  const submit = async () => {
+    const request = await buildRequest();
+    // An attempt whose response was lost may have lowered the spendable amount, and an old balance proves nothing.
+    if (JSON.stringify(request) !== sentRequest && group.balance.is_current)
+      checkSpendable(getDebit?.(request) ?? 0, group.getSpendable(), group.status.settings);
+    sentRequest = JSON.stringify(request);
+    await group.submitRequest(id, request);
+  };
+  openForm({ ...form, submit });
 }
 
 /**
@@ -70,10 +93,10 @@ export function openSubmissionForm(group, form, buildRequest) {
  * @returns {void}
  */
 export function openPayForm(group) {
-  const payee = createMemberSelect(group, { includeSelf: false });
+  const payee = createMemberSelect(group, group.listOtherMembers());
   const { field, readAmount } = createAmountField(
     group.status.settings,
-    `${group.formatMoney(group.balance.spendable)} spendable`,
+    `${group.formatMoney(group.getSpendable())} spendable`,
   );
   const memo = createElement("input");
   const fields = [
@@ -81,9 +104,12 @@ export function openPayForm(group) {
     field,
     createField("Memo", memo, "Optional. Every member can read it."),
   ];
-  openSubmissionForm(group, { title: "Pay", fields, submitLabel: "Send the payment" }, async () => ({
-    transfer: { payee: payee.value, amount: await readAmount(), reference: memo.value },
-  }));
+  openSubmissionForm(
+    group,
+    { title: "Pay", fields, submitLabel: "Send the payment" },
+    async () => ({ transfer: { payee: payee.value, amount: await readAmount(), reference: memo.value } }),
+    (request) => getPayment(request)?.amount,
+  );
 }
 
 /**
@@ -91,7 +117,7 @@ export function openPayForm(group) {
  * @returns {void}
  */
 export function openDepositForm(group) {
-  const account = createMemberSelect(group, { includeSelf: true });
+  const account = createMemberSelect(group, group.listOpenMembers());
   const { field, readAmount } = createAmountField(
     group.status.settings,
     "New money, such as cash that this member put in the kitty.",
@@ -102,4 +128,13 @@ export function openDepositForm(group) {
     submitLabel: "Record the deposit",
   };
   openSubmissionForm(group, form, async () => ({ deposit: { account: account.value, amount: await readAmount() } }));
+}
+
+/**
+ * @param {Schemas["Request"]} request
+ * @returns {{payee: string, amount: number, reference?: string} | undefined}
+ */
+export function getPayment(request) {
+  if ("transfer" in request) return request.transfer;
+  return "purchase" in request ? request.purchase : undefined;
 }

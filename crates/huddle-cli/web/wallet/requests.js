@@ -1,20 +1,30 @@
 // Payment requests, split expenses and refunds.
 
 import { createButton, createElement } from "../common/dom.js";
-import { quoteMemo } from "../common/format.js";
-import { createRow } from "./components.js";
-import { createField } from "./dialog.js";
+import { formatTime, quoteMemo } from "../common/format.js";
+import { fetchJson } from "../common/http.js";
+import { createBadge, createDescriptionList, createRow } from "./components.js";
+import { createField, loadDialog } from "./dialog.js";
 import { createAmountField, createMemberSelect, openSubmissionForm } from "./payments.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
+
+/** @type {Record<Schemas["ShareState"], Parameters<typeof createBadge>[0]>} */
+const SHARE_BADGES = {
+  unpaid: { text: "Unpaid", tone: "pending", icon: "clock" },
+  paid: { text: "Paid", tone: "final", icon: "tick" },
+  declined: { text: "Declined", tone: "rejected", icon: "cross" },
+  withdrawn: { text: "Withdrawn", tone: "neutral" },
+  closed: { text: "No longer open", tone: "neutral" },
+};
 
 /**
  * @param {Group} group
  * @returns {void}
  */
 export function openRequestForm(group) {
-  const payer = createMemberSelect(group, { includeSelf: false });
+  const payer = createMemberSelect(group, group.listOtherMembers());
   const { field, readAmount } = createAmountField(group.status.settings);
   const memo = createElement("input");
   const fields = [createField("Request from", payer), field, createField("Memo", memo)];
@@ -48,13 +58,51 @@ export function openSplitForm(group) {
 
 /**
  * @param {Group} group
- * @param {Schemas["EntryView"]} entry A transfer that this account received.
+ * @param {Schemas["EntryView"]} entry A transfer that this account or its stall received.
  * @returns {void}
  */
-export function openRefundForm(group, { position, account, amount }) {
-  const { field, readAmount } = createAmountField(group.status.settings, "All or part of the payment.", amount ?? 0);
-  const form = { title: `Refund ${group.formatAccount(account)}`, fields: [field], submitLabel: "Send the refund" };
-  openSubmissionForm(group, form, async () => ({ refund: { position, amount: await readAmount() } }));
+export function openRefundForm(
+  group,
+  { position, account, amount, refunded_amount: refundedAmount, order_number: orderNumber },
+) {
+  const remainder = (amount ?? 0) - (refundedAmount ?? 0);
+  const hint = `At most ${group.formatMoney(remainder)}.`;
+  const { field, readAmount } = createAmountField(group.status.settings, hint, remainder);
+  const title = `Refund ${orderNumber ? `order ${orderNumber}` : group.formatAccount(account)}`;
+  openSubmissionForm(
+    group,
+    { title, fields: [field], submitLabel: "Send the refund" },
+    async () => ({ refund: { position, amount: await readAmount() } }),
+    // A stall's takings fund the refund of a sale.
+    (request) => (!orderNumber && "refund" in request ? (request.refund.amount ?? 0) : 0),
+  );
+}
+
+/**
+ * Shows a request or split, open or not, with the state of each share.
+ * @param {Group} group
+ * @param {number} position
+ * @returns {Promise<void>}
+ */
+export function openRequestDialog(group, position) {
+  return loadDialog("Request", async () => {
+    /** @type {Schemas["PaymentRequestView"]} */
+    const request = await fetchJson("GET", `${group.path}/requests/${position}`);
+    const values = {
+      "Asked by": group.formatAccount(request.payee),
+      Total: typeof request.total === "number" && group.formatMoney(request.total),
+      Memo: quoteMemo(request.reference),
+      Time: typeof request.unix_time_ms === "number" && formatTime(request.unix_time_ms),
+    };
+    const rows = request.shares.map(({ debtor, amount, state }) =>
+      createRow({
+        key: debtor.id,
+        title: group.formatAccount(debtor),
+        aside: [group.formatMoney(amount), createBadge(SHARE_BADGES[state])],
+      }),
+    );
+    return [createDescriptionList(values), createElement("ul", { class: "rows", "aria-label": "Shares" }, ...rows)];
+  });
 }
 
 /**
@@ -70,8 +118,9 @@ export function createRequestRow(group, { position, payee, reference, shares }) 
   /** @type {(label: string, request: Schemas["Request"], className?: string) => Element} */
   const createAnswer = (label, request, className = "") => {
     const fields = [createElement("p", {}, `${title} ${amount}. `, quoteMemo(reference))];
+    const getDebit = () => ("pay_request" in request ? ownShare?.amount : 0);
     const form = { title: `${label} the request`, fields, submitLabel: label };
-    return createButton(label, () => openSubmissionForm(group, form, () => request), `compact ${className}`);
+    return createButton(label, () => openSubmissionForm(group, form, () => request, getDebit), `compact ${className}`);
   };
   const answers = [
     ownShare && createAnswer("Pay", { pay_request: { position } }, "primary"),
@@ -82,6 +131,7 @@ export function createRequestRow(group, { position, payee, reference, shares }) 
     title,
     details: [quoteMemo(reference), !ownShare && debts.join(", ")],
     aside: [amount],
+    click: () => openRequestDialog(group, position),
     footer: !isAnswerPending(group, position) && createElement("div", { class: "buttons" }, ...answers),
   });
 }

@@ -1,10 +1,10 @@
 // Dissolution, statements and receipts.
 
 import { createButton, createElement } from "../common/dom.js";
-import { formatCount } from "../common/format.js";
+import { formatCount, quoteMemo } from "../common/format.js";
 import { fetchJson, sendRequest } from "../common/http.js";
 import { createNotice, createRow, saveFile } from "./components.js";
-import { loadDialog, openForm } from "./dialog.js";
+import { loadDialog, openForm, runAction } from "./dialog.js";
 import { openSubmissionForm } from "./payments.js";
 
 /** @import { Schemas } from "../common/http.js" */
@@ -18,11 +18,20 @@ const RECEIPT_RETRY_COUNT = 20;
  * @returns {void}
  */
 export function openDissolveForm(group) {
-  const text = group.findOwnMember()?.is_host
-    ? "This ends the group for every member and cannot be undone. Everyone gets the same closing statement."
+  const [title, submitLabel, hostText] = group.status.stall
+    ? [
+        "Close the stall",
+        "Close the stall",
+        "It takes no more payments or refunds. You get a statement for the operator.",
+      ]
+    : ["Dissolve the group", "Dissolve", "This ends the group for every member, and shows who pays whom."];
+  const text = group.isHost()
+    ? `${hostText} This cannot be undone.`
     : `You are not a host, so this is one vote. The group ends for good once ${group.status.quorum} voters agree.`;
-  const form = { title: "Dissolve the group", fields: [createElement("p", {}, text)], submitLabel: "Dissolve" };
-  openSubmissionForm(group, form, () => ({ dissolve: {} }));
+  const warning = group.requests.length > 0 && createElement("p", {}, "Unpaid requests can no longer be paid here.");
+  openSubmissionForm(group, { title, fields: [createElement("p", {}, text), warning], submitLabel }, () => ({
+    dissolve: {},
+  }));
 }
 
 /**
@@ -33,31 +42,121 @@ export function openStatementDialog(group) {
   return loadDialog("Statement", async () => {
     /** @type {Schemas["StatementView"]} */
     const statement = await fetchJson("GET", `${group.path}/statement`);
-    const rows = statement.balances.map(({ account, balance }) =>
-      createRow({ key: account.id, title: group.formatAccount(account), aside: [group.formatMoney(balance)] }),
-    );
     const missingCount = statement.missing_account_count;
-    const fileName = `statement-${group.status.group_id.slice(0, 8)}.json`;
     return [
-      statement.is_closed
-        ? createNotice({
-            tone: "final",
-            icon: "lock",
-            title: "Closing statement",
-            text: "The group has certified these balances.",
-          })
-        : createNotice({
-            tone: "pending",
-            icon: "clock",
-            title: "Not closed",
-            text: `These are the last certified balances. Later entries not counted: ${statement.uncertified_entry_count}.`,
-          }),
-      createElement("ul", { class: "rows", "aria-label": "Balances" }, ...rows),
+      createNotice(
+        statement.is_closed
+          ? { tone: "final", icon: "lock", title: "Closing statement", text: "The group has certified these amounts." }
+          : { tone: "pending", icon: "clock", title: "Not closed", text: "Later payments will change these amounts." },
+      ),
+      ...createSection("Who pays whom", createPaymentRows(group, statement)),
+      ...createSection("Unpaid requests, not counted above", createUnpaidRows(group, statement)),
+      ...createSection("Balances", createBalanceRows(group, statement)),
       missingCount > 0 &&
         createElement("small", {}, `This device lacks ${formatCount(missingCount, "archived account")}.`),
-      createButton("Save the statement", () => saveFile(fileName, statement.file), "primary"),
+      createButton("Save the statement", () => saveStatement(group.status.group_id, statement), "primary"),
+      ...(await createEarlierStatementControls(group)),
     ];
   });
+}
+
+/**
+ * @param {string} groupId
+ * @param {Schemas["StatementView"]} statement
+ * @returns {void}
+ */
+function saveStatement(groupId, statement) {
+  saveFile(`statement-${groupId.slice(0, 8)}.json`, statement.file);
+}
+
+/**
+ * @param {string} title
+ * @param {Element[]} rows
+ * @returns {Element[]} Nothing if there are no rows.
+ */
+function createSection(title, rows) {
+  const list = createElement("ul", { class: "rows", "aria-label": title }, ...rows);
+  return rows.length > 0 ? [createElement("h2", {}, title), list] : [];
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["StatementView"]} statement
+ * @returns {Element[]} This account's own payments come first.
+ */
+function createPaymentRows(group, { payments }) {
+  if (payments.length === 0)
+    return group.status.stall ? [] : [createElement("li", { class: "note" }, "Nobody owes anything.")];
+  /** @type {(account: Schemas["AccountLabel"]) => boolean} */
+  const isOwn = (account) => account.key === group.status.key;
+  /** @type {(payment: Schemas["PaymentView"]) => number} */
+  const getRank = ({ payer, payee }) => (isOwn(payer) || isOwn(payee) ? 0 : 1);
+  return payments
+    .toSorted((left, right) => getRank(left) - getRank(right))
+    .map(({ payer, payee, amount }) => {
+      const subject = isOwn(payer) ? "You pay" : `${group.formatAccount(payer)} pays`;
+      const title = `${subject} ${isOwn(payee) ? "you" : group.formatAccount(payee)}`;
+      return createRow({ key: `${payer.id}-${payee.id}`, title, aside: [group.formatMoney(amount)] });
+    });
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["StatementView"]} statement
+ * @returns {Element[]}
+ */
+function createUnpaidRows(group, statement) {
+  return statement.unpaid_requests.flatMap(({ position, payee, reference, shares }) =>
+    shares.map(({ debtor, amount }) =>
+      createRow({
+        key: `${position}-${debtor.id}`,
+        title: `${group.formatAccount(payee)} asked ${group.formatAccount(debtor)}`,
+        details: [quoteMemo(reference)],
+        aside: [group.formatMoney(amount)],
+      }),
+    ),
+  );
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["StatementView"]} statement
+ * @returns {Element[]} In a stall, customers with no balance are left out.
+ */
+function createBalanceRows(group, { balances }) {
+  return balances
+    .filter(({ account, balance }) => !group.status.stall || account.id === 0 || balance !== 0)
+    .map(({ account, balance, cash_held: cashHeld, owed_by_issuer: owedByIssuer, net }) => {
+      const debt = `${net < 0 ? "Owes" : "Is owed"} ${group.formatMoney(Math.abs(net))}`;
+      const outcome = net !== 0 ? debt : owedByIssuer > 0 ? group.formatMoney(owedByIssuer) : "Even";
+      const details = [
+        balance !== owedByIssuer && `Balance ${group.formatMoney(balance)}`,
+        cashHeld !== 0 && `Holds ${group.formatMoney(cashHeld)} of deposited cash`,
+        owedByIssuer > 0 && `The operator pays ${group.formatMoney(owedByIssuer)}`,
+      ];
+      return createRow({ key: account.id, title: group.formatAccount(account), details, aside: [outcome] });
+    });
+}
+
+/**
+ * @param {Group} group
+ * @returns {Promise<Element[]>} A way to save the statement of each stall that this one replaces.
+ */
+async function createEarlierStatementControls(group) {
+  /** @type {Schemas["GroupList"]} */
+  const { groups } = await fetchJson("GET", "/v1/groups");
+  const controls = [];
+  for (let id = group.status.stall?.previous_group; id;) {
+    const groupId = id;
+    const earlier = groups.find((status) => status.group_id === groupId);
+    const text = `The operator also needs the statement of stall ${groupId.slice(0, 8)}, which was reopened.`;
+    controls.push(createElement("p", {}, text, !earlier && " Save it on a device that was of its staff."));
+    const save = async () => saveStatement(groupId, await fetchJson("GET", `/v1/groups/${groupId}/statement`));
+    if (earlier)
+      controls.push(createButton("Save the earlier statement", () => runAction("Statement", save), "primary"));
+    id = earlier?.stall?.previous_group;
+  }
+  return controls;
 }
 
 /**

@@ -1,0 +1,196 @@
+// An operator, a vendor's two phones and a queue of customers go from issued tickets to the payout. Each test continues
+// from the previous one.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import {
+  clickButton,
+  directory,
+  downloadFile,
+  joinGroup,
+  openNewWallet,
+  pasteCode,
+  pointCameraAt,
+  runCommand,
+  saveScreenshot,
+  scanScreen,
+  selectTab,
+  startRadio,
+  submitForm,
+  verifyDownload,
+  waitForItem,
+} from "./harness.js";
+
+/** @import { Locator, Page } from "playwright-core" */
+
+const keyPath = join(directory, "issuer.key");
+const issuer = await runCommand("issuer", "create-key", keyPath);
+const issueCode = (/** @type {string[]} */ ...options) => runCommand("issuer", ...options, "--key", keyPath);
+const vendor = JSON.parse(await issueCode("vendor", "Tia’s Tacos", "--json"));
+const transport = await startRadio();
+const [till, sam, bo] = [
+  await openNewWallet("till", transport),
+  await openNewWallet("sam", transport),
+  await openNewWallet("bo", transport, { colorScheme: "dark" }),
+];
+const ada = await openNewWallet("ada", transport, { permissions: ["camera"] });
+const cy = await openNewWallet("cy", transport);
+let firstOrder = "";
+
+/**
+ * @param {Page | Locator} scope
+ * @param {string} amount
+ * @returns {Promise<string[]>} The lines of the card of a paid order of `amount`.
+ */
+async function readOrder(scope, amount) {
+  const card = scope.locator(".order.final", { hasText: amount });
+  return (await card.innerText()).split("\n");
+}
+
+/**
+ * @param {Page} customer
+ * @param {Page} staff Shows the stall's code.
+ * @param {string} amount
+ * @returns {Promise<void>}
+ */
+async function payStall(customer, staff, amount) {
+  await staff.getByRole("img", { name: "Stall code" }).scrollIntoViewIfNeeded();
+  await clickButton(customer, "Pay a stall");
+  await scanScreen(customer, staff);
+  await submitForm(customer, { Amount: amount });
+}
+
+test("a vendor's code opens a stall with its code on screen, and a staff phone joins", async () => {
+  await pasteCode(till, "Open a stall", vendor.vendor);
+  await till.getByRole("heading", { name: "Tia’s Tacos" }).waitFor();
+  await till.getByRole("img", { name: "Stall code" }).waitFor();
+  await saveScreenshot(till, "stall-open");
+  await joinGroup(sam, "Sam", till, "Add staff");
+  await sam.getByRole("img", { name: "Stall code" }).waitFor();
+});
+
+test("a customer scans a price with the camera, and both screens show the same order", async () => {
+  await pasteCode(ada, "Add a prepaid ticket", await issueCode("ticket", "50"));
+  await clickButton(sam, "Charge");
+  await submitForm(sam, { Amount: "12,50" });
+  await sam.getByText("Waiting for the payment").waitFor();
+  await saveScreenshot(sam, "price-code");
+  await pointCameraAt(sam);
+  await clickButton(ada, "Pay a stall");
+  await ada.getByRole("dialog").getByText("Tia’s TacosVerified by the operator").waitFor();
+  await saveScreenshot(ada, "confirm-price");
+  await clickButton(ada, "Pay 12.50 EUR");
+  const order = await readOrder(ada, "12.50 EUR");
+  assert.match(order.join("|"), /^Order \d{3}\|12\.50 EUR\|.*\d:\d\d:\d\d.*\|Paid$/);
+  assert.deepEqual(await readOrder(sam, "12.50 EUR"), order);
+  firstOrder = order[0] ?? "";
+  await saveScreenshot(sam, "order-vendor");
+  await saveScreenshot(ada, "order-customer");
+});
+
+test("another customer's payment of the same amount does not complete a price code", async () => {
+  await clickButton(sam, "Next customer");
+  await submitForm(sam, { Amount: "3" });
+  await sam.getByText("Waiting for the payment").waitFor();
+  await pasteCode(bo, "Add a prepaid ticket", await issueCode("ticket", "10"));
+  await payStall(bo, till, "3");
+  const [order = ""] = await readOrder(bo, "3.00 EUR");
+  await sam.locator("#sales").getByText(order).waitFor();
+  assert.ok(await sam.getByText("Waiting for the payment").isVisible());
+  await clickButton(sam, "Close");
+});
+
+test("a customer sees its remainder and its purchases, and nothing of the group", async () => {
+  await bo.getByText("Left on your ticket7.00 EUR").waitFor();
+  assert.deepEqual(await bo.getByRole("navigation").getByRole("button").allInnerTexts(), ["Pay a stall", "Top up"]);
+  await selectTab(bo, "More");
+  await saveScreenshot(bo, "customer-details");
+  assert.doesNotMatch((await bo.locator("#group").textContent()) ?? "", /15\.50|Money added|Dissolve|Close the stall/);
+  await waitForItem(till, "Sales", firstOrder, "Customer 2", "+12.50 EUR");
+});
+
+test("the form refuses more than the tickets hold, and one payment uses two tickets", async () => {
+  await payStall(bo, till, "9");
+  await bo.getByRole("alert").getByText("You can spend at most 7.00 EUR").waitFor();
+  await clickButton(bo, "Close");
+  await clickButton(bo, "Top up");
+  await pasteCode(bo, "Add a prepaid ticket", await issueCode("ticket", "5"));
+  await waitForItem(bo, "Your tickets", "5.00 EUR left of 5.00 EUR");
+  await saveScreenshot(bo, "tickets");
+  await payStall(bo, till, "9");
+  await readOrder(bo, "9.00 EUR");
+  await bo.getByText("Left on your tickets3.00 EUR").filter({ visible: true }).waitFor();
+});
+
+test("the operator tops up the account that a customer's screen shows", async () => {
+  await clickButton(bo, "Top up");
+  const account = await bo.getByRole("textbox", { name: "Your account" }).inputValue();
+  await saveScreenshot(bo, "top-up");
+  await pasteCode(bo, "Scan the top-up", await issueCode("top-up", "20", ...account.split(" ")));
+  await bo.getByText("And 20.00 EUR at this stall").waitFor();
+  await waitForItem(bo, "Activity", "Top-up", "20.00 EUR", "Final");
+});
+
+test("a staff phone refunds a sale, and both sides tie the refund to the order", async () => {
+  await (await waitForItem(sam, "Sales", firstOrder)).click();
+  await clickButton(sam, "Refund");
+  await submitForm(sam, { Amount: "2.50" });
+  await waitForItem(till, "Sales", `Refund of ${firstOrder.toLowerCase()}`, "−2.50 EUR", "Final");
+  await waitForItem(till, "Sales", firstOrder, "2.50 EUR refunded");
+  await waitForItem(ada, "Activity", `Refund of ${firstOrder.toLowerCase()}`, "+2.50 EUR");
+  await ada.getByText("Left on your ticket40.00 EUR").waitFor();
+  await till.mouse.wheel(0, 400);
+  await saveScreenshot(till, "sales");
+  for (const name of ["Home", "Proofs of refunds"]) await clickButton(ada, name);
+  const saveButtonName = await ada.getByRole("button", { name: "Save for stall" }).innerText();
+  assert.match(await verifyDownload(ada, saveButtonName), /statement/);
+});
+
+test("staff block a lost ticket, which then pays nothing", async () => {
+  const lost = JSON.parse(await issueCode("ticket", "25", "--json"));
+  await selectTab(sam, "More");
+  await pasteCode(sam, "Block a lost ticket", await issueCode("block", lost.ticket_key));
+  await sam.getByRole("heading", { name: "Ticket blocked" }).waitFor();
+  await clickButton(sam, "Close");
+  const finder = await openNewWallet("finder", transport);
+  await pasteCode(finder, "Add a prepaid ticket", lost.ticket);
+  await payStall(finder, sam, "5");
+  await finder.locator(".order.rejected").getByText("The ticket is blocked").waitFor();
+  await saveScreenshot(finder, "blocked-ticket");
+});
+
+test("a payment to a lost till is not shown as paid, and a staff phone reopens the stall", async () => {
+  till.node.kill("SIGKILL");
+  await pasteCode(cy, "Add a prepaid ticket", await issueCode("ticket", "30"));
+  await payStall(cy, sam, "6");
+  await cy.getByText("Not paid yet").waitFor();
+  await saveScreenshot(cy, "order-pending");
+
+  await selectTab(sam, "More");
+  await sam.getByText("Takings22.00 EUR").waitFor();
+  await saveScreenshot(sam, "stall-details");
+  await clickButton(sam, "Reopen on this device");
+  await submitForm(sam);
+  await waitForItem(sam, "Sales", "No sales yet");
+  await payStall(cy, sam, "4");
+  const [order = ""] = await readOrder(cy, "4.00 EUR");
+  await waitForItem(sam, "Sales", order, "+4.00 EUR");
+});
+
+test("the operator pays the vendor for both stalls from the statements that the wallet saves", async () => {
+  await selectTab(sam, "More");
+  await clickButton(sam, "Close the stall");
+  await submitForm(sam);
+  await clickButton(sam, "Closing statement");
+  await waitForItem(sam, "Balances", "Tia’s Tacos", "The operator pays 4.00 EUR");
+  await saveScreenshot(sam, "stall-statement");
+  const paths = [await downloadFile(sam, "Save the statement"), await downloadFile(sam, "Save the earlier statement")];
+  const settlement = JSON.parse(await runCommand("settle", ...paths, "--issuer", issuer, "--json"));
+  /** @type {{key: string, name: string, amount: number, is_vendor: boolean}[]} */
+  const payouts = settlement.currencies[0].payouts;
+  assert.deepEqual(
+    payouts.map(({ key, name, amount, is_vendor: isVendor }) => (isVendor ? [name, key, amount] : [amount])).sort(),
+    [[2000], ["Tia’s Tacos", vendor.vendor_key, 2600]],
+  );
+});

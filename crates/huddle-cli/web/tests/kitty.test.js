@@ -1,0 +1,125 @@
+// Four friends go from the first invite to knowing who pays whom. Each test continues from the previous one.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import {
+  clickButton,
+  downloadFile,
+  joinGroup,
+  openNewWallet,
+  pasteCode,
+  runCommand,
+  saveScreenshot,
+  selectTab,
+  startRadio,
+  submitForm,
+  waitForItem,
+} from "./harness.js";
+
+const transport = await startRadio();
+const [ann, ben, cleo, dev] = [
+  await openNewWallet("ann", transport),
+  await openNewWallet("ben", transport),
+  await openNewWallet("cleo", transport),
+  await openNewWallet("dev", transport),
+];
+
+test("friends join, and one that is out of range cancels its join", async () => {
+  await clickButton(ann, "Create a group");
+  await submitForm(ann, { "Group name": "Camp", "Your name": "Ann", "Credit limit": "200" });
+  for (const [name, page] of Object.entries({ Ben: ben, Cleo: cleo, Dev: dev })) await joinGroup(page, name, ann);
+  await selectTab(ann, "Members");
+  await ann.getByText("3 of 4 voting members").waitFor();
+
+  const eve = await openNewWallet("eve", await startRadio());
+  await clickButton(ann, "Invite");
+  const invite = await ann.getByRole("textbox", { name: "Invite text" }).inputValue();
+  await clickButton(ann, "Close");
+  await pasteCode(eve, "Join with an invite", `Hi Eve, join us: ${invite} See you!`);
+  await submitForm(eve, { "Your name": "Eve" });
+  await eve.getByRole("heading", { name: "Joining" }).waitFor();
+  await saveScreenshot(eve, "joining");
+  await clickButton(eve, "Cancel the join");
+  await submitForm(eve);
+  await eve.getByText("Pay the people around you").waitFor();
+  assert.equal(await eve.getByText("Camp").count(), 0);
+});
+
+test("a split shows its total, memo and each share's state, also afterwards", async () => {
+  await clickButton(ann, "Deposit");
+  await submitForm(ann, { "Credit to": "Ben", Amount: "150" });
+  await clickButton(cleo, "Split");
+  await submitForm(cleo, { Amount: "100", Memo: "Groceries" });
+  for (const [page, answer] of /** @type {const} */ ([
+    [ann, "Pay"],
+    [ben, "Pay"],
+    [dev, "Decline"],
+  ])) {
+    await clickButton(await waitForItem(page, "Payment requests", "Groceries", "25.00 EUR"), answer);
+    await submitForm(page);
+  }
+  await cleo.getByRole("list", { name: "Payment requests" }).waitFor({ state: "hidden" });
+  await waitForItem(cleo, "Activity", "Dev declined", "25.00 EUR");
+  await (await waitForItem(cleo, "Activity", "You requested")).click();
+  await cleo
+    .getByRole("dialog")
+    .getByText(/Total100\.00 EURMemo“Groceries”/)
+    .waitFor();
+  for (const texts of [
+    ["Ann", "Paid"],
+    ["Ben", "Paid"],
+    ["Dev", "Declined"],
+  ])
+    await waitForItem(cleo, "Shares", "25.00 EUR", ...texts);
+  await saveScreenshot(cleo, "split-details");
+  await clickButton(cleo, "Close");
+});
+
+test("every member sees a vote to dissolve", async () => {
+  await selectTab(dev, "More");
+  await clickButton(dev, "Dissolve the group");
+  await submitForm(dev);
+  await ben.getByText("1 of 3 votes to dissolve the groupVoted so far: Dev.").waitFor();
+  await waitForItem(ann, "Members", "Dev", "Voted to dissolve");
+  await saveScreenshot(ann, "dissolve-vote");
+});
+
+test("the last host must hand over to leave, and the new host appoints another", async () => {
+  await selectTab(ann, "More");
+  await clickButton(ann, "Leave the group");
+  await submitForm(ann);
+  assert.ok(await ann.getByLabel("New host").evaluate((select) => select.matches(":user-invalid")));
+  await saveScreenshot(ann, "hand-over");
+  await submitForm(ann, { "New host": "Cleo" });
+  await ann.getByText("You left this group").waitFor();
+  await selectTab(cleo, "Members");
+  await clickButton(await waitForItem(cleo, "Members", "Ben"), "Make a host");
+  await submitForm(cleo);
+  await waitForItem(ben, "Activity", "You are now a host");
+  await ben.getByRole("button", { name: "Invite" }).waitFor();
+});
+
+test("the closing statement says who pays whom as `huddle settle` does, with the founder's cash", async () => {
+  await clickButton(cleo, "Request");
+  await submitForm(cleo, { "Request from": "Dev", Amount: "8", Memo: "Ice" });
+  await waitForItem(dev, "Payment requests", "Ice");
+  await selectTab(ben, "More");
+  await clickButton(ben, "Dissolve the group");
+  await submitForm(ben);
+  await clickButton(ben, "Closing statement");
+  await waitForItem(ben, "Who pays whom", "Ann pays you", "125.00 EUR");
+  await waitForItem(ben, "Who pays whom", "Ann pays Cleo", "50.00 EUR");
+  await waitForItem(ben, "Balances", "Ann", "Holds 150.00 EUR", "Owes 175.00 EUR");
+  await waitForItem(ben, "Unpaid requests", "Cleo asked Dev", "Ice", "8.00 EUR");
+  await saveScreenshot(ben, "who-pays-whom");
+  const settlement = await runCommand("settle", await downloadFile(ben, "Save the statement"));
+  assert.match(settlement, /Ann @0 +Ben @\d +125\.00 EUR\n.*Ann @0 +Cleo @\d +50\.00 EUR/);
+});
+
+test("a member deletes the finished group", async () => {
+  await clickButton(ben, "Close");
+  await clickButton(ben, "Delete from this device");
+  await submitForm(ben);
+  await ben.getByText("Pay the people around you").waitFor();
+  assert.equal(await ben.getByText("Camp").count(), 0);
+});

@@ -1,0 +1,109 @@
+// What a stall's staff see and do: its code, price codes, and reopening.
+
+import { createButton, createElement } from "../common/dom.js";
+import { fetchJson, waitForDelay } from "../common/http.js";
+import { loadDialog, openDialog, openForm } from "./dialog.js";
+import { findReplacement } from "./group.js";
+import { showGroup } from "./navigation.js";
+import { createAmountField } from "./payments.js";
+import { createOrderCard } from "./purchase.js";
+import { createCodeDisplay, createQrImage } from "./qr-code.js";
+
+/** @import { Schemas } from "../common/http.js" */
+/** @import { Group } from "./group.js" */
+
+const MAX_BLOCK_ATTEMPTS = 60;
+const BLOCK_RETRY_DELAY_MS = 500;
+
+/**
+ * @param {Group} group
+ * @returns {HTMLElement[]}
+ */
+export function createStallCode(group) {
+  if (!group.stallCode) return [];
+  const caption = createElement("small", {}, "Customers scan this code and enter the amount.");
+  return [createQrImage("Stall code", group.stallCode.imageUrl), caption];
+}
+
+/**
+ * @param {string} code
+ * @returns {Promise<void>}
+ */
+export function openStallCodeDialog(code) {
+  const hint = "You can print it. Whoever has it can read this stall’s record.";
+  return loadDialog("Stall code", () => createCodeDisplay("Stall code", code, hint));
+}
+
+/**
+ * @param {Group} group
+ * @returns {void}
+ */
+export function openChargeForm(group) {
+  const { field, readAmount } = createAmountField(group.status.settings);
+  const submit = async () => openPriceDialog(group, await readAmount());
+  openForm({ title: "Charge a customer", fields: [field], submitLabel: "Show the price code", submit });
+}
+
+/**
+ * Shows a price code, and in its place the order once a sale has its reference and its amount.
+ * @param {Group} group
+ * @param {number} amount
+ * @returns {Promise<void>}
+ */
+async function openPriceDialog(group, amount) {
+  /** @type {Schemas["PriceCodeView"]} */
+  const { code, reference } = await fetchJson("POST", `${group.path}/price-codes`, { amount });
+  const [image, ...textControls] = await createCodeDisplay("Price code", code);
+  const price = createElement("b", {}, group.formatMoney(amount));
+  const summary = createElement("div", { class: "order" }, price, createElement("span", {}, "Waiting for the payment"));
+  const content = createElement("div", { class: "stack", role: "status" }, summary, image, ...textControls);
+  const dialog = openDialog("Charge a customer", content);
+  const showOrder = () => {
+    const sale = group.sales.entries.findLast(
+      (entry) => entry.reference === reference && entry.amount === amount && entry.refunded_position === null,
+    );
+    if (!sale) return;
+    group.removeEventListener("change", showOrder);
+    const nextButton = createButton("Next customer", () => openChargeForm(group), "primary");
+    content.replaceChildren(createOrderCard(group, sale), nextButton);
+  };
+  group.addEventListener("change", showOrder);
+  dialog.addEventListener("close", () => group.removeEventListener("change", showOrder));
+}
+
+/**
+ * @param {Group} group
+ * @returns {void}
+ */
+export function openReopenForm(group) {
+  const text =
+    "This device becomes the till of a new stall with the same name and a new code. Add the other staff again. " +
+    "The operator pays you for both stalls, so keep this one and hand in both statements.";
+  const submit = async () => showGroup(await fetchJson("POST", `${group.path}/reopen`));
+  openForm({ title: "Reopen the stall", fields: [createElement("p", {}, text)], submitLabel: "Reopen", submit });
+}
+
+/**
+ * Has each open stall of whose staff this device is refuse the ticket of the operator's order.
+ * @param {string} block The order's text.
+ * @returns {Promise<void>}
+ */
+export async function blockTicket(block) {
+  /** @type {Schemas["GroupList"]} */
+  const { groups } = await fetchJson("GET", "/v1/groups");
+  const stalls = groups.filter(
+    ({ group_id: id, stall, is_customer: isCustomer, phase }) =>
+      stall && !isCustomer && ["voting", "following"].includes(phase) && !findReplacement(groups, id),
+  );
+  if (stalls.length === 0) throw new Error("This device runs no open stall. Show the order to a stall’s staff.");
+  for (const { group_id: id, settings } of stalls) {
+    /** @type {() => Promise<Schemas["TicketBlock"]>} */
+    const sendOrder = () => fetchJson("POST", `/v1/groups/${id}/revoked-tickets`, { block });
+    for (let attemptCount = 1; !(await sendOrder()).is_blocked; attemptCount++) {
+      if (attemptCount === MAX_BLOCK_ATTEMPTS)
+        throw new Error(`“${settings.name}” has not confirmed it yet. Try again.`);
+      await waitForDelay(BLOCK_RETRY_DELAY_MS);
+    }
+  }
+  openDialog("Ticket blocked", createElement("p", {}, "The stall refuses this ticket from now on."));
+}

@@ -1,0 +1,45 @@
+// How the wallet names the state of a payment, and the reason for it.
+
+import { formatCode } from "../common/format.js";
+import { createBadge } from "./components.js";
+
+/** @import { Schemas } from "../common/http.js" */
+
+/** @type {Record<Schemas["SubmissionState"], Parameters<typeof createBadge>[0]>} */
+const STATE_BADGES = {
+  pending: { text: "Pending", tone: "pending", icon: "clock" },
+  applied: { text: "Final", tone: "final" },
+  rejected: { text: "Rejected", tone: "rejected", icon: "cross" },
+  failed: { text: "Not executed", tone: "rejected", icon: "cross" },
+};
+
+/** @type {Record<string, string>} The reasons whose code does not say what to do. */
+const REASON_TEXTS = {
+  dissolved: "The group was closed first. Nothing was paid.",
+  draw_limit_exceeded: "This is above the stall’s limit for one payment. Pay in parts.",
+  already_paid: "The earlier attempt was paid, so this one was not.",
+  superseded: "A later attempt replaced this one. Nothing was paid.",
+  lapsed: "The stall did not answer in time. Nothing was paid.",
+  ticket_blocked: "The ticket is blocked. Ask the operator.",
+  ticket_exhausted: "The ticket has too little left. Add another ticket.",
+  ticket_used: "Another device used this ticket here. Pay from that device.",
+  deposit_used: "This top-up was already credited.",
+  refund_too_large: "More than the rest of the payment.",
+};
+
+/**
+ * @param {Schemas["SubmissionState"]} state
+ * @param {boolean} hasTick Only money that moved between members gets one.
+ * @returns {HTMLElement}
+ */
+export function createStateBadge(state, hasTick = false) {
+  return createBadge(hasTick ? { ...STATE_BADGES[state], icon: "tick" } : STATE_BADGES[state]);
+}
+
+/**
+ * @param {string | null | undefined} code
+ * @returns {string | undefined}
+ */
+export function describeReason(code) {
+  return code ? (REASON_TEXTS[code] ?? formatCode(code)) : undefined;
+}
