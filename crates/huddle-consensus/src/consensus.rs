@@ -317,8 +317,12 @@ impl Consensus {
 
     /// Iterates over the held events: the complete ones with parents first, then the incomplete ones.
     pub fn iter_live_events(&self) -> impl Iterator<Item = &Arc<Event>> {
-        let complete = self.dag.insertion_order().iter().map(|&id| &self.dag.get_vertex(id).event);
-        complete.chain(self.incomplete.iter_events())
+        self.iter_complete_events().chain(self.incomplete.iter_events())
+    }
+
+    /// Iterates over the complete live events, with parents first.
+    pub fn iter_complete_events(&self) -> impl Iterator<Item = &Arc<Event>> {
+        self.dag.insertion_order().iter().map(|&id| &self.dag.get_vertex(id).event)
     }
 
     /// Returns the number of held events, complete or not.

@@ -10,7 +10,7 @@ use crate::voting::{Rule, Stage, Tally, VotingRules};
 /// On a shared channel this many turns outlast the repair of a lost event. A smaller roster passes no slot: it votes
 /// about as quickly without (`journal/early-release.md`). Any common value is safe, but another one changes the order,
 /// and so needs new format versions.
-pub(crate) const PASSING_VOTER_COUNT: usize = 36;
+pub const PASSING_VOTER_COUNT: usize = 36;
 
 /// The only famous candidate of a slot, or `None` for an empty slot.
 type Outcome = Option<VertexId>;

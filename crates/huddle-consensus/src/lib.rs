@@ -19,3 +19,4 @@ mod voter_set;
 mod voting;
 
 pub use consensus::{Consensus, Insertion, Output, Statistics};
+pub use election::PASSING_VOTER_COUNT;

@@ -3,6 +3,7 @@
 use huddle_types::{Item, VoterId};
 use serde::{Deserialize, Serialize};
 
+pub use crate::signer::negotiation::{Agreement, Announcement};
 pub use crate::stall_clock::{ClockQuery, ClockReply};
 
 /// The payload of a link message. The order of the variants is part of the wire format.
@@ -12,8 +13,8 @@ pub enum Message {
     CatchUp(Box<huddle_catchup::Message>),
     /// Asks the voters to put items into one event.
     Carry(CarryRequest),
-    /// Has no effect.
-    Challenge(()),
+    /// Part of a renewal of all voter ids.
+    Renewal(Box<Announcement>),
     /// Asks this silent voter for a [`Message::Pong`].
     Ping(VoterId),
     /// Shows that the sender is present.

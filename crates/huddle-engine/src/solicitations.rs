@@ -31,7 +31,7 @@ impl SolicitationLimits {
     pub fn admit_message(&mut self, now: Instant, peer: PeerId, message: &Message, voter_count: usize) -> bool {
         let is_solicitation = match message {
             Message::CatchUp(message) => matches!(**message, wire::Message::Request(_) | wire::Message::Query(..)),
-            Message::Challenge(_) | Message::ClockQuery(_) | Message::Ping(_) => true,
+            Message::Renewal(_) | Message::ClockQuery(_) | Message::Ping(_) => true,
             _ => false,
         };
         let tokens_per_s = OWN_MESSAGES_PER_S + RELAYED_MESSAGES_PER_S / voter_count.max(1) as f64;

@@ -137,7 +137,7 @@ impl Ledger {
         Fingerprint::compute(&self.group, &checkpoint.compute_hash(&self.group).0)
     }
 
-    fn apply_certificate(&mut self, certificate: &Certificate) {
+    pub(crate) fn apply_certificate(&mut self, certificate: &Certificate) {
         let checkpoint = &certificate.checkpoint;
         if self.state.recent_checkpoints.len() >= RECENT_CHECKPOINT_COUNT {
             self.state.recent_checkpoints.pop_front();
@@ -175,7 +175,7 @@ impl Ledger {
         })
     }
 
-    fn start_checkpoint(&mut self, change: RosterChange) -> Snapshot {
+    pub(crate) fn start_checkpoint(&mut self, change: RosterChange) -> Snapshot {
         for voter in &change.added {
             self.state.planner.cancel_addition(voter.account);
         }

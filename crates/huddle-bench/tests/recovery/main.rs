@@ -4,6 +4,7 @@ mod customers;
 mod departures;
 mod quorum;
 mod restarts;
+mod restores;
 mod slow_disks;
 mod storage;
 mod submissions;

@@ -45,6 +45,7 @@ pub fn describe_wait_reason(status: &Status) -> Option<String> {
         (phase, needed_count) if status.is_offline && (phase != Phase::Voting || needed_count > 0) => {
             "This device has no network. Connect it to the same Wi-Fi or hotspot as the other members.".into()
         }
+        _ if status.store_notice.is_some() => status.store_notice.as_ref()?.message.clone(),
         (Phase::Joining, _) => "The group has not admitted this node yet; its members must be in range.".into(),
         (Phase::CatchingUp, 0) => "This node is catching up with the group.".into(),
         (_, 0) => return None,

@@ -105,6 +105,7 @@ impl Engine {
         };
         if deadline.is_some_and(|deadline| self.now - deadline.max(previous_call_at) > timeout) && self.is_radio_on() {
             self.skip_buffered_datagrams();
+            self.expire_freshness();
             self.reset_contact();
             self.start_catch_up();
             self.contact.turns_suspended_until = self.now + PAUSE_TIMEOUT;

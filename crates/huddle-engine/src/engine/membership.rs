@@ -331,7 +331,11 @@ impl Engine {
             return Some(Phase::Dissolved);
         }
         // Nothing is signed, so the group knows nothing of this join.
-        if self.local.is_leaving && !self.has_ledger() && self.outbox.list_indices().is_empty() {
+        if self.local.is_leaving
+            && !self.has_ledger()
+            && !self.signer.is_restored
+            && self.outbox.list_indices().is_empty()
+        {
             return Some(Phase::Left);
         }
         let account = self.get_own_account()?;

@@ -20,6 +20,7 @@ mod payment_requests;
 mod purchases;
 mod queries;
 mod recovery;
+mod renewal;
 mod report;
 mod requests;
 mod signing;
@@ -63,7 +64,6 @@ use crate::{Fault, Notification, Phase, TicketStore};
 pub struct Engine {
     secret_key: SecretKey,
     key: PublicKey,
-    #[allow(dead_code)]
     verifier: Arc<dyn Verifier>,
     rng: ChaCha20Rng,
     /// The time of the present call.
@@ -97,6 +97,7 @@ pub struct Engine {
     purchases: purchases::Purchases,
     recovery: recovery::Recovery,
     returns: tickets::Returns,
+    renewal: renewal::RenewalState,
     report: report::Report,
     watchdog: watchdog::Watchdog,
 
@@ -235,6 +236,7 @@ impl Engine {
     fn run_signing_steps(&mut self) -> StoreResult<()> {
         self.return_ticket_value();
         self.expire_purchases()?;
+        self.run_renewal()?;
         self.update_outbox()?;
         self.announce_own_clock();
         if !self.ledger.is_closed() {
@@ -252,6 +254,7 @@ impl Engine {
     fn send_due_frames(&mut self) {
         self.query_group_clock();
         self.request_carrier();
+        self.send_announcement();
         self.send_gossip_frames();
         let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));
         self.set_deadline(hook_deadline.flatten());
@@ -280,10 +283,11 @@ impl Engine {
                 self.call_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message))?
             }
             Ok(Message::Carry(request)) => self.handle_carry_request(request),
+            Ok(Message::Renewal(announcement)) => self.handle_announcement(*announcement),
             Ok(Message::Ping(voter)) => self.handle_ping(sender, voter),
-            Ok(Message::Pong | Message::Challenge(())) => {}
             Ok(Message::ClockQuery(query)) => self.handle_clock_query(sender, &query),
             Ok(Message::ClockReply(reply)) => self.handle_clock_reply(sender.member, reply),
+            Ok(Message::Pong) => {}
             Err(_) => self.increment_counter("malformed_messages"),
         }
         Ok(())

@@ -185,7 +185,7 @@ impl Engine {
     }
 
     /// Processes `records`, which are the last of the ledger's log.
-    fn process_new_records(&mut self, records: Vec<LogRecord>) -> StoreResult<()> {
+    pub(super) fn process_new_records(&mut self, records: Vec<LogRecord>) -> StoreResult<()> {
         if !records.is_empty() && self.order.own_account.is_none() {
             self.order.own_account = self.ledger.find_account_id(&self.key);
         }

@@ -55,6 +55,7 @@ impl Engine {
             tolerated_fault_count: roster.voters.len().saturating_sub(1) as u32 / 3,
             needed_voter_count: self.count_needed_voters(now) as u32,
             missing_voters: missing_voters.into_iter().map(build_label).collect(),
+            store_notice: self.build_store_notice(),
             is_offline: false,
             pending_count: (self.outbox.get_request_count() + self.iter_unreported_results().count()) as u32,
         }

@@ -150,6 +150,7 @@ impl Engine {
             monitor: Default::default(),
             order: Default::default(),
             recovery: Default::default(),
+            renewal: Default::default(),
             watchdog: Default::default(),
             fault: None,
             has_input: false,
@@ -175,7 +176,7 @@ impl Engine {
 }
 
 /// Restores the ledger at the store's certified checkpoint, or at `genesis` if it has none.
-fn load_ledger(store: &Store, genesis: Genesis, verifier: Arc<dyn Verifier>) -> StoreResult<Ledger> {
+pub(super) fn load_ledger(store: &Store, genesis: Genesis, verifier: Arc<dyn Verifier>) -> StoreResult<Ledger> {
     let result = match store.get_certified_state() {
         Some(stored) => {
             Ledger::from_snapshot(genesis, &stored.certificate.checkpoint, &stored.state.snapshot, verifier)

@@ -8,9 +8,13 @@
 
 #[cfg(test)]
 mod model_check;
+pub(crate) mod negotiation;
 
+use huddle_ledger::Cut;
 use huddle_types::{Hash, VoterId};
 use serde::{Deserialize, Serialize};
+
+use self::negotiation::Agreement;
 
 /// An account has few salted entries in flight, because each waits for the previous one's result or follows a sleep.
 const MAX_SALTED_ENTRY_COUNT: usize = 8;
@@ -50,8 +54,25 @@ enum Change {
     State,
 }
 
+/// This voter's part in a renewal. It signs no event until the cut is superseded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Pledge {
+    /// It has endorsed this cut, and may still endorse one that extends it.
+    Endorsed(Cut),
+    /// It has signed the checkpoints that follow this cut, and signs those of no other.
+    Signed(Agreement),
+}
+
+impl Pledge {
+    pub fn get_cut(&self) -> &Cut {
+        match self {
+            Self::Endorsed(cut) | Self::Signed(Agreement { cut, .. }) => cut,
+        }
+    }
+}
+
 /// The state machine, which is also its row in the store.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Signer {
     generation: Generation,
     previous_generation: Generation,
@@ -61,6 +82,9 @@ pub(crate) struct Signer {
     end_voter: Option<VoterId>,
     /// The hashes of this store's salted entries that are not ordered yet.
     salted_entries: Vec<Hash>,
+    pledge: Option<Pledge>,
+    /// Whether this store has ever been found to lack something that the key had signed.
+    pub is_restored: bool,
     #[serde(skip)]
     change: Change,
 }
@@ -75,6 +99,8 @@ impl Signer {
             first_voter: first_voter.unwrap_or_default(),
             end_voter: first_voter.is_none().then(VoterId::default),
             salted_entries: Vec::new(),
+            pledge: None,
+            is_restored: false,
             change: Change::None,
         }
     }
@@ -126,6 +152,9 @@ impl Signer {
 
     /// Records that this store has created an entry with the hash `entry`, whose salt no other run can have drawn.
     pub fn record_salted_entry(&mut self, entry: Hash) {
+        if self.has_salted_entry(&entry) {
+            return;
+        }
         if self.salted_entries.len() == MAX_SALTED_ENTRY_COUNT {
             self.salted_entries.remove(0);
         }
@@ -161,12 +190,29 @@ impl Signer {
         }
     }
 
-    /// Gives up every id, because this store may lack events that the key has released.
-    pub fn abandon_voter_ids(&mut self) {
-        *self = Self { change: Change::State, ..Self::new(self.generation, None) };
+    /// While there is a pledge, this voter must sign no event.
+    pub fn get_pledge(&self) -> Option<&Pledge> {
+        self.pledge.as_ref()
     }
 
-    /// Returns whether the next commit has to write the counter.
+    /// Adopts `pledge`, whose signatures may be released after the next commit, unless an earlier one forbids it.
+    pub fn make_pledge(&mut self, pledge: Pledge) {
+        if !matches!(self.pledge, Some(Pledge::Signed(_))) && self.pledge.as_ref() != Some(&pledge) {
+            (self.pledge, self.change) = (Some(pledge), Change::State);
+        }
+    }
+
+    /// Ends the pledge if the order has superseded its cut, and returns whether it has.
+    pub fn release_pledge(&mut self, is_superseded: impl FnOnce(&Cut) -> bool) -> bool {
+        self.pledge.take_if(|pledge| is_superseded(pledge.get_cut())).is_some()
+    }
+
+    /// Gives up every id, because this store may lack events that the key has released.
+    pub fn abandon_voter_ids(&mut self) {
+        *self = Self { is_restored: true, change: Change::State, ..Self::new(self.generation, None) };
+    }
+
+    /// Returns whether the next commit has to write the counter. Until then, nothing that this state covers is sent.
     pub fn has_changes(&self) -> bool {
         self.change != Change::None
     }

@@ -1,1 +1,462 @@
+//! Explores every interleaving of [`Signer`] with crashes, restores and the group, and of three voters' [`Negotiation`].
 
+use std::collections::BTreeSet;
+use std::hash::{Hash as StdHash, Hasher};
+
+use huddle_types::{AccountId, EventId, EventRef, PublicKey, Roster, Signature, Voter, codec};
+use stateright::{Checker, Model, Property};
+
+use super::negotiation::Negotiation;
+use super::*;
+
+impl StdHash for Signer {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (codec::encode(self), self.change).hash(hasher);
+    }
+}
+
+fn create_cut(sequence: u32) -> Cut {
+    let tips = vec![EventRef { id: EventId { voter: VoterId(0), sequence }, hash: Hash([0; 32]) }];
+    Cut { height: 0, tips, pending_voters: VoterId(3)..VoterId(3), resumes: Default::default() }
+}
+
+/// What the key signs. The last field tells apart two signatures with equal other fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Output {
+    Event(EventId, u8),
+    Resume(u8),
+    /// By a store that owns this voter id.
+    Endorsement(VoterId),
+    Checkpoints(VoterId, u8),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Record {
+    Resume(u8),
+    VoterAdded,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Store {
+    signer: Signer,
+    last_event: Option<EventId>,
+    log_length: usize,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Device {
+    store: Option<Store>,
+    counter: Option<(CounterMark, Option<EventId>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Commit {
+    store: Option<Store>,
+    mark: Option<(CounterMark, Option<EventId>)>,
+    output: Option<Output>,
+}
+
+/// Bounds one run of the model.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Budget {
+    /// Events, entries and pledges.
+    signature_count: u8,
+    /// Restores, wipes and moves to the other device, each of which also kills the process.
+    fault_count: u8,
+    crash_count: u8,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct World {
+    /// The first is in use.
+    devices: [Device; 2],
+    backup: Option<Store>,
+    memory: Option<Store>,
+    commit: Option<Commit>,
+    /// The account's records. It starts as voter 0, and each `VoterAdded` gives it the next id.
+    log: Vec<Record>,
+    released: BTreeSet<Output>,
+    remaining: Budget,
+    has_had_fault: bool,
+    generation_count: u64,
+    is_violated: bool,
+    was_rolled_back: bool,
+    was_redone: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Open,
+    SignEvent,
+    SignResume,
+    Endorse,
+    SignCheckpoints,
+    WriteStore,
+    WriteCounter,
+    Release,
+    Crash,
+    TakeBackup,
+    Restore,
+    Wipe,
+    SwitchDevice,
+    OrderResume(u8),
+    AssignId,
+    ExecuteRecord,
+    InstallCheckpoint,
+}
+
+/// A mistake in the use of the signer, which the check must find.
+#[derive(Clone, Copy, PartialEq)]
+enum Mutation {
+    None,
+    IgnoreCounter,
+    SkipRedo,
+    ReleaseBeforeCounter,
+    IgnoreForeignResume,
+}
+
+impl World {
+    fn get_voter(&self, log_length: usize) -> VoterId {
+        VoterId(self.log[..log_length].iter().filter(|&&record| record == Record::VoterAdded).count() as u32)
+    }
+
+    fn get_next_voter(&self, log_length: usize) -> VoterId {
+        VoterId(self.get_voter(log_length).0 + 1)
+    }
+
+    fn start_commit(&mut self, mut store: Store, output: Option<Output>) {
+        self.generation_count += u64::from(store.signer.has_changes());
+        let mark = store.signer.start_commit(self.generation_count).map(|mark| (mark, store.last_event));
+        self.remaining.signature_count -= u8::from(output.is_some());
+        self.commit = Some(Commit { store: Some(store.clone()), mark, output });
+        self.memory = Some(store);
+    }
+
+    fn open_store(&mut self, mutation: Mutation) {
+        let Device { store, counter } = self.devices[0].clone();
+        let mut store = store.unwrap_or(Store { signer: Signer::new(0, None), last_event: None, log_length: 0 });
+        let mark =
+            if mutation == Mutation::IgnoreCounter { Some(store.signer.get_mark()) } else { counter.map(|c| c.0) };
+        match store.signer.compare_counter(mark) {
+            Opening::Intact => {}
+            Opening::Redo if mutation == Mutation::SkipRedo => {}
+            Opening::Redo => (store.last_event, self.was_redone) = (counter.and_then(|(_, event)| event), true),
+            Opening::RolledBack => self.was_rolled_back = true,
+        }
+        self.start_commit(store, None);
+    }
+
+    fn sign_output(&mut self, action: Action) -> Option<()> {
+        let is_allowed = self.commit.is_none() && self.remaining.signature_count > 0;
+        let mut store = self.memory.clone().filter(|_| is_allowed)?;
+        let (voter, nonce, signer) =
+            (self.get_voter(store.log_length), self.remaining.signature_count, &mut store.signer);
+        let output = match (action, signer.get_pledge()) {
+            (Action::SignResume, _) => {
+                signer.record_salted_entry(Hash([nonce; 32]));
+                Output::Resume(nonce)
+            }
+            _ if !signer.owns_voter_id(voter) => return None,
+            (Action::SignEvent, None) => {
+                let sequence = store.last_event.filter(|last| last.voter == voter).map_or(0, |last| last.sequence) + 1;
+                signer.record_event(sequence == 1);
+                Output::Event(*store.last_event.insert(EventId { voter, sequence }), nonce)
+            }
+            (Action::Endorse, None) => {
+                signer.make_pledge(Pledge::Endorsed(create_cut(0)));
+                Output::Endorsement(voter)
+            }
+            (Action::SignCheckpoints, _) => {
+                let cut = create_cut(nonce.into());
+                signer.make_pledge(Pledge::Signed(Agreement { cut: cut.clone(), endorsements: Default::default() }));
+                signer.get_pledge().filter(|pledge| *pledge.get_cut() == cut)?;
+                Output::Checkpoints(voter, nonce)
+            }
+            _ => return None,
+        };
+        self.start_commit(store, Some(output));
+        Some(())
+    }
+
+    fn release_output(&mut self, output: Output) {
+        self.is_violated |= self.released.iter().any(|earlier| match (*earlier, output) {
+            (Output::Event(earlier, _), Output::Event(id, _)) => earlier == id,
+            (Output::Endorsement(voter) | Output::Checkpoints(voter, _), Output::Event(id, _)) => voter == id.voter,
+            (Output::Checkpoints(earlier, _), Output::Checkpoints(voter, _)) => earlier == voter,
+            _ => false,
+        });
+        self.released.insert(output);
+    }
+
+    /// Executes the records up to `end`. A checkpoint first shows only whether they hold another store's entry.
+    fn execute_records(&mut self, end: usize, mutation: Mutation) -> Option<()> {
+        let mut store = self.memory.clone().filter(|store| store.log_length < end && end <= self.log.len())?;
+        let start = std::mem::replace(&mut store.log_length, end);
+        let resumes = (start..end).filter_map(|position| match self.log[position] {
+            Record::Resume(nonce) => Some((Hash([nonce; 32]), self.get_next_voter(position))),
+            Record::VoterAdded => None,
+        });
+        if mutation != Mutation::IgnoreForeignResume
+            && resumes.clone().any(|(entry, _)| !store.signer.has_salted_entry(&entry))
+        {
+            store.signer.record_foreign_request(self.get_next_voter(start));
+        }
+        for (entry, next_voter) in resumes {
+            if store.signer.has_salted_entry(&entry) {
+                store.signer.record_ordered_entry(&entry, next_voter);
+            }
+        }
+        store.signer.release_pledge(|_| self.get_voter(start) != self.get_voter(end));
+        self.memory = Some(store);
+        Some(())
+    }
+
+    fn apply_fault(&mut self, action: Action) -> Option<()> {
+        self.remaining.fault_count = self.remaining.fault_count.checked_sub(1)?;
+        (self.memory, self.commit, self.has_had_fault) = (None, None, true);
+        match action {
+            Action::Restore => self.devices[0].store = Some(self.backup.clone()?),
+            Action::Wipe => self.devices[0].store = None,
+            _ => {
+                self.devices.reverse();
+                self.devices[0].store = self.devices[0].store.take().or(self.backup.clone());
+            }
+        }
+        Some(())
+    }
+
+    fn apply_action(&mut self, action: Action, mutation: Mutation) -> Option<()> {
+        match action {
+            Action::Open if self.memory.is_none() => self.open_store(mutation),
+            Action::SignEvent | Action::SignResume | Action::Endorse | Action::SignCheckpoints => {
+                self.sign_output(action)?
+            }
+            Action::WriteStore => self.devices[0].store = Some(self.commit.as_mut()?.store.take()?),
+            Action::WriteCounter => {
+                let Commit { store, mark, .. } = self.commit.as_mut()?;
+                self.devices[0].counter = Some(mark.take_if(|(mark, _)| store.is_none() || mark.redo_from.is_some())?);
+            }
+            Action::Release => {
+                let is_early = mutation == Mutation::ReleaseBeforeCounter;
+                let commit =
+                    self.commit.take_if(|commit| commit.store.is_none() && (commit.mark.is_none() || is_early))?;
+                commit.output.into_iter().for_each(|output| self.release_output(output));
+            }
+            Action::Crash if self.memory.is_some() => {
+                self.remaining.crash_count = self.remaining.crash_count.checked_sub(1)?;
+                (self.memory, self.commit) = (None, None);
+            }
+            Action::TakeBackup if self.backup.is_none() => self.backup = Some(self.devices[0].store.clone()?),
+            Action::Restore | Action::Wipe | Action::SwitchDevice => self.apply_fault(action)?,
+            Action::OrderResume(nonce) if self.released.remove(&Output::Resume(nonce)) => {
+                self.log.push(Record::Resume(nonce))
+            }
+            Action::AssignId if matches!(self.log.last(), Some(Record::Resume(_))) => self.log.push(Record::VoterAdded),
+            Action::ExecuteRecord => self.execute_records(self.memory.as_ref()?.log_length + 1, mutation)?,
+            Action::InstallCheckpoint => self.execute_records(self.log.len(), mutation)?,
+            _ => return None,
+        }
+        Some(())
+    }
+}
+
+struct SignerModel(Mutation, Budget);
+
+impl Model for SignerModel {
+    type State = World;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<World> {
+        let signer = Signer::new(1, Some(VoterId(0)));
+        let (counter, last_event) = (Some((signer.get_mark(), None)), Some(EventId { voter: VoterId(0), sequence: 1 }));
+        let device = Device { store: Some(Store { signer, last_event, log_length: 0 }), counter };
+        let released = last_event.map(|id| Output::Event(id, u8::MAX)).into_iter().collect();
+        vec![World {
+            devices: [device, Device::default()],
+            released,
+            remaining: self.1,
+            generation_count: 1,
+            ..World::default()
+        }]
+    }
+
+    fn actions(&self, _: &World, actions: &mut Vec<Action>) {
+        use Action::*;
+        actions.extend([
+            Open,
+            SignEvent,
+            SignResume,
+            Endorse,
+            SignCheckpoints,
+            WriteStore,
+            WriteCounter,
+            Release,
+            Crash,
+        ]);
+        actions.extend([TakeBackup, Restore, Wipe, SwitchDevice, AssignId, ExecuteRecord, InstallCheckpoint]);
+        actions.extend((1..=self.1.signature_count).map(OrderResume));
+    }
+
+    fn next_state(&self, world: &World, action: Action) -> Option<World> {
+        let mut next = world.clone();
+        next.apply_action(action, self.0).map(|()| next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let no_conflict = Property::<Self>::always("no conflict", |_, world| !world.is_violated);
+        if self.0 != Mutation::None {
+            return vec![no_conflict];
+        }
+        vec![
+            no_conflict,
+            Property::<Self>::always("crashes keep the id", |_, world| world.has_had_fault || !world.was_rolled_back),
+            Property::<Self>::sometimes("redo", |_, world| world.was_redone && !world.has_had_fault),
+            Property::<Self>::sometimes("a restored store signs under a new id", |_, world| {
+                let is_new = |output: &Output| matches!(output, Output::Event(id, _) if id.voter > VoterId(0));
+                world.was_rolled_back && world.memory.is_some() && world.released.iter().any(is_new)
+            }),
+        ]
+    }
+}
+
+const LARGE_BUDGET: Budget = Budget { signature_count: 3, fault_count: 2, crash_count: 1 };
+
+fn check_signer(budget: Budget) {
+    let checker = SignerModel(Mutation::None, budget).checker().threads(4).spawn_dfs().join();
+    println!("{budget:?}: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn no_crash_restore_or_second_device_makes_the_key_sign_a_conflict() {
+    check_signer(Budget { signature_count: 2, ..LARGE_BUDGET });
+    check_signer(Budget { fault_count: 1, ..LARGE_BUDGET });
+}
+
+#[test]
+#[ignore = "takes five CPU minutes"]
+fn no_longer_run_makes_the_key_sign_a_conflict() {
+    check_signer(LARGE_BUDGET);
+}
+
+#[test]
+fn each_misuse_of_the_signer_gives_a_conflict() {
+    let two_signatures = Budget { signature_count: 2, fault_count: 1, crash_count: 0 };
+    for model in [
+        SignerModel(Mutation::IgnoreCounter, two_signatures),
+        SignerModel(Mutation::SkipRedo, two_signatures),
+        SignerModel(Mutation::ReleaseBeforeCounter, two_signatures),
+        SignerModel(Mutation::IgnoreForeignResume, Budget { crash_count: 0, ..LARGE_BUDGET }),
+    ] {
+        model.checker().threads(4).spawn_dfs().join().assert_any_discovery("no conflict");
+    }
+}
+
+const VOTER_COUNT: u8 = 3;
+
+/// Three voters negotiate, while an event that had been lost reaches each of them at any time. Announcements are
+/// delayed, reordered, lost and replayed.
+struct NegotiationModel(Roster);
+
+#[derive(Clone, Debug, PartialEq)]
+struct Participant {
+    signer: Signer,
+    negotiation: Negotiation,
+    tip: u32,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct Network {
+    participants: Vec<Participant>,
+    /// Each announcement's sender and tip, and whether the sender has signed it.
+    announcements: BTreeSet<(u8, u32, bool)>,
+}
+
+impl StdHash for Network {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        for Participant { signer, negotiation, tip } in &self.participants {
+            (signer, codec::encode(negotiation), tip).hash(hasher);
+        }
+        self.announcements.hash(hasher);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum NetworkAction {
+    ReceiveEvent,
+    Receive((u8, u32, bool)),
+    Step,
+}
+
+fn create_agreement(tip: u32, endorsers: impl IntoIterator<Item = u8>) -> Agreement {
+    let endorsements = endorsers.into_iter().map(|index| (PublicKey([index; 32]), Signature([0; 64]))).collect();
+    Agreement { cut: create_cut(tip), endorsements }
+}
+
+impl Network {
+    fn list_signed_tips(&self) -> Vec<u32> {
+        self.announcements.iter().filter(|(.., is_signed)| *is_signed).map(|&(_, tip, _)| tip).collect()
+    }
+}
+
+impl Model for NegotiationModel {
+    type State = Network;
+    type Action = (u8, NetworkAction);
+
+    fn init_states(&self) -> Vec<Network> {
+        let participant = Participant { signer: Signer::new(0, None), negotiation: Negotiation::default(), tip: 0 };
+        vec![Network { participants: vec![participant; VOTER_COUNT.into()], announcements: BTreeSet::new() }]
+    }
+
+    fn actions(&self, network: &Network, actions: &mut Vec<Self::Action>) {
+        for index in 0..VOTER_COUNT {
+            let received = network.announcements.iter().filter(|(sender, ..)| *sender != index);
+            actions.extend(received.map(|&announcement| (index, NetworkAction::Receive(announcement))));
+            actions.extend([(index, NetworkAction::ReceiveEvent), (index, NetworkAction::Step)]);
+        }
+    }
+
+    fn next_state(&self, network: &Network, (index, action): Self::Action) -> Option<Network> {
+        let mut next = network.clone();
+        let Participant { signer, negotiation, tip } = &mut next.participants[usize::from(index)];
+        match action {
+            _ if matches!(signer.get_pledge(), Some(Pledge::Signed(_))) => return None,
+            NetworkAction::ReceiveEvent => *tip = 1,
+            NetworkAction::Receive((sender, tip, is_signed)) => {
+                let endorsers = if is_signed { 0..VOTER_COUNT } else { sender..sender + 1 };
+                negotiation.record_agreement(PublicKey([sender; 32]), create_agreement(tip, endorsers), &self.0);
+            }
+            NetworkAction::Step => {
+                let (own, keys) =
+                    (create_agreement(*tip, [index]), self.0.voters.iter().map(|voter| voter.key).collect());
+                let signed = negotiation.find_agreement(Some(&own), &keys);
+                let announced = signed.as_ref().unwrap_or(&own).cut.tips[0].id.sequence;
+                next.announcements.insert((index, announced, signed.is_some()));
+                signer.make_pledge(signed.map_or(Pledge::Endorsed(own.cut), Pledge::Signed));
+            }
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always("one cut", |_, network| {
+                BTreeSet::from_iter(network.list_signed_tips()).len() <= 1
+            }),
+            Property::<Self>::sometimes("all sign a cut that one has passed", |_, network| {
+                network.list_signed_tips() == [0; 3] && network.announcements.iter().any(|&(_, tip, _)| tip == 1)
+            }),
+            Property::<Self>::sometimes("all sign the later cut", |_, network| network.list_signed_tips() == [1; 3]),
+        ]
+    }
+}
+
+#[test]
+fn all_voters_sign_the_same_cut() {
+    let create_voter =
+        |index: u8| Voter { id: VoterId(index.into()), account: AccountId(index.into()), key: PublicKey([index; 32]) };
+    let roster = Roster { epoch: 0, voters: (0..VOTER_COUNT).map(create_voter).collect() };
+    let checker = NegotiationModel(roster).checker().threads(4).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}

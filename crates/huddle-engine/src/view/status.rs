@@ -50,6 +50,18 @@ pub struct Fault {
     pub message: String,
 }
 
+/// What a lost or restored store is waiting for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct StoreNotice {
+    /// `store_unverified` until a quorum has vouched for the store, `renewal_needs_all_voters` if the quorum needs the
+    /// store's voter, or `too_few_intact_voters` if no recovery is safe.
+    pub code: String,
+    /// The cause and the remedy, for people.
+    pub message: String,
+}
+
 /// A summary of this node and its group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -94,6 +106,8 @@ pub struct Status {
     pub needed_voter_count: u32,
     /// Voters that this node has not heard from recently.
     pub missing_voters: Vec<crate::AccountLabel>,
+    /// Present while a lost or restored store, of this device or of other voters, keeps a voter from signing.
+    pub store_notice: Option<StoreNotice>,
     /// Whether the device has no network, so that it can reach no other device. The node sets it, not the engine.
     #[serde(default)]
     pub is_offline: bool,

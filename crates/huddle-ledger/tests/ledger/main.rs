@@ -9,6 +9,7 @@ mod money;
 mod proof_files;
 mod properties;
 mod refunds;
+mod renewal;
 mod requests;
 mod stalls;
 mod support;

@@ -1,0 +1,199 @@
+//! Lost and restored stores that the quorum needs. The checker reports any reversed entry, and any fork proof against an
+//! honest node.
+
+use std::ops::Range;
+
+use huddle_bench::backend::NodeId;
+use huddle_bench::scenario::{FaultKind, Scenario};
+use huddle_bench::sim::create_driver;
+use huddle_engine::{Phase, Request, SubmissionState};
+
+use crate::TestGroup;
+
+impl TestGroup {
+    fn get_notice_code(&self, node: u32) -> Option<String> {
+        self.get_status(node).store_notice.map(|notice| notice.code)
+    }
+
+    /// Cuts `nodes` off, so that only they hold their last events, and then wipes or restores their stores.
+    fn lose_stores(&mut self, kind: FaultKind, nodes: Range<u32>) {
+        if kind == FaultKind::RollbackDisk {
+            nodes.clone().for_each(|node| self.start_rollback(node, 2.0));
+        }
+        self.run_for(1.7);
+        self.start_fault(FaultKind::Partition, 0.5, nodes.clone());
+        self.run_for(0.2);
+        if kind == FaultKind::WipeDisk {
+            self.start_fault(kind, 0.1, nodes);
+        }
+        self.run_for(0.3);
+    }
+
+    fn wait_for_voters(&mut self, nodes: Range<u32>) {
+        nodes.for_each(|node| self.wait_for_phase(node, Phase::Voting));
+    }
+}
+
+#[test]
+fn a_group_whose_quorum_needs_the_lost_stores_renews_its_voter_ids() {
+    for (member_count, lost_count) in [(2, 1), (3, 1), (3, 2), (5, 2), (6, 2), (6, 3)] {
+        for (seed, kind) in (0..4).zip([FaultKind::WipeDisk, FaultKind::RollbackDisk].into_iter().cycle()) {
+            let mut group = TestGroup::form(member_count as usize, 30.0, seed);
+            group.lose_stores(kind, member_count - lost_count..member_count);
+            group.wait_until(30.0, |group| group.get_counter(0, "engine_renewals") == 1);
+            group.wait_for_voters(0..member_count);
+            group.run_for(2.0);
+            assert_eq!((group.get_notice_code(0), group.get_counter(0, "engine_renewals")), (None, 1));
+            group.assert_convergence();
+        }
+    }
+}
+
+#[test]
+fn a_renewal_survives_power_loss_at_any_time() {
+    for step in 0..24 {
+        let mut group = TestGroup::form(3, 10.0, step);
+        group.lose_stores(FaultKind::RollbackDisk, 2..3);
+        group.run_for(1.6 + 0.2 * (step / 3) as f64);
+        group.start_fault(FaultKind::PowerLoss, 0.3, [(step % 3) as u32]);
+        group.run_for(0.4);
+        group.wait_for_voters(0..3);
+        group.assert_convergence();
+    }
+}
+
+#[test]
+fn a_renewal_survives_a_second_loss_and_a_roster_change_at_any_time() {
+    for step in 0..12 {
+        let mut group = TestGroup::form(3, 10.0, step);
+        group.lose_stores(FaultKind::WipeDisk, 2..3);
+        group.run_for(3.0 + 0.3 * step as f64);
+        group.start_fault(FaultKind::WipeDisk, 0.1, [2]);
+        group.run_for(0.2);
+        group.wait_for_voters(0..3);
+        group.assert_convergence();
+
+        let mut group = TestGroup::form(2, 10.0, step);
+        group.0.groups_mut()[0].add_newcomer();
+        group.wait_until(20.0, |group| group.get_engine(0).list_members().len() == 3);
+        group.run_for(0.05 * step as f64);
+        group.start_fault(FaultKind::WipeDisk, 0.1, [1]);
+        group.run_for(0.2);
+        group.wait_for_voters(0..3);
+        group.assert_convergence();
+    }
+}
+
+#[test]
+fn a_renewal_names_the_absent_voter_and_waits_for_it() {
+    let mut group = TestGroup::from_settings("members = 5, min_voters = 5", 10.0, 1);
+    group.start_fault(FaultKind::Disconnect, 60.0, [2]);
+    group.lose_stores(FaultKind::RollbackDisk, 3..5);
+    group.run_for(50.0);
+    for node in [0, 3] {
+        let notice = group.get_status(node).store_notice.unwrap();
+        assert_eq!((notice.code.as_str(), group.get_counter(node, "engine_renewals")), ("renewal_needs_all_voters", 0));
+        let absent =
+            group.get_engine(0).list_members().into_iter().find(|member| member.key == group.get_status(2).key);
+        assert!(notice.message.ends_with(&format!("(account {}).", absent.unwrap().id)), "{}", notice.message);
+    }
+    group.wait_for_voters(0..5);
+    group.assert_convergence();
+}
+
+#[test]
+fn a_group_that_cannot_recover_safely_says_so_and_still_exports_its_statement() {
+    for (member_count, lost) in [(4, 2..4), (2, 0..2)] {
+        let mut group = TestGroup::form(member_count, 10.0, 1);
+        group.lose_stores(FaultKind::RollbackDisk, lost);
+        group.run_for(10.0);
+        let head = group.get_status(0).log_head;
+        group.run_for(100.0);
+        assert_eq!(group.get_status(0).log_head, head);
+        assert_eq!(group.get_notice_code(0).as_deref(), Some("too_few_intact_voters"));
+        group.0.backend.call_engine(NodeId(0), |engine, now| engine.export_statement(now)).unwrap().unwrap();
+    }
+}
+
+#[test]
+fn a_restored_quorum_of_an_early_roster_confirms_nothing_and_then_shows_the_log_of_the_group() {
+    for (early_count, medium) in [(1, "broadcast"), (2, "broadcast"), (3, "broadcast"), (1, "unicast"), (3, "unicast")]
+    {
+        let text = format!(
+            "name = 'test'\nduration_s = 1000\ngroup.members = {early_count}\nradio.medium = '{medium}'\nload.transfers_per_s = 0"
+        );
+        let mut group = TestGroup(create_driver(&Scenario::parse(&text, &[]).unwrap()).unwrap());
+        group.0.form_groups().unwrap();
+        group.0.groups_mut()[0].stop_load();
+        (0..early_count).for_each(|node| group.start_rollback(node, 60.0));
+        (0..2 * early_count + 2).for_each(|_| group.0.groups_mut()[0].add_newcomer());
+        group.run_for(59.9);
+        group.start_fault(FaultKind::Partition, 100.0, 0..early_count);
+        group.run_for(1.0);
+
+        // On a branch of their own, this would give them a closing statement that verifies.
+        let stored = group.get_status(0);
+        let request = Request::Dissolve {};
+        group
+            .0
+            .backend
+            .call_engine(NodeId(0), |engine, now| engine.submit(now, "d".parse().unwrap(), request))
+            .unwrap()
+            .unwrap();
+        group.run_for(90.0);
+        let status = group.get_status(0);
+        assert_eq!((status.is_current, status.log_head, status.height), (false, stored.log_head, stored.height));
+        assert!(status.store_notice.is_some());
+        assert_eq!(group.get_submission_state(0, "d"), SubmissionState::Pending);
+
+        group.run_for(10.0);
+        (0..=early_count).for_each(|node| group.wait_for_phase(node, Phase::Dissolved));
+        group.wait_until(10.0, |group| group.get_submission_state(0, "d") == SubmissionState::Applied);
+        group.wait_until(10.0, |group| group.get_status(0).log_head == group.get_status(early_count).log_head);
+    }
+}
+
+#[test]
+fn a_restored_voter_that_the_quorum_needs_waits_for_the_only_holder_of_its_events() {
+    for seed in 0..4 {
+        let mut group = TestGroup::form(4, 10.0, seed);
+        group.start_fault(FaultKind::Partition, 1.5, [2, 3]);
+        group.start_rollback(3, 1.4);
+        group.run_for(1.3);
+        group.start_fault(FaultKind::Pause, 40.0, [2]);
+        group.run_for(39.0);
+        assert_eq!(group.get_counter(3, "gossip_sent_events"), 0);
+        assert_eq!(group.get_notice_code(0).as_deref(), Some("store_unverified"));
+        group.wait_for_voters(0..4);
+        group.assert_convergence();
+    }
+}
+
+#[test]
+fn a_restart_while_others_depart_stalls_a_connected_quorum_for_under_five_seconds() {
+    for (seed, member_count) in (0..6).zip([5, 7, 10].into_iter().cycle()) {
+        let mut group = TestGroup::form(member_count as usize, 50.0, seed);
+        group.start_fault(FaultKind::Kill, 0.4, [1]);
+        group.run_for(0.25);
+        group.start_fault(FaultKind::Kill, 60.0, 2 * member_count / 3 + 1..member_count);
+        group.run_for(0.1);
+        group.submit_transfer(0, "probe", 1, 1).unwrap();
+        group.wait_until(5.0, |group| group.get_submission_state(0, "probe") == SubmissionState::Applied);
+        group.wait_until(1.0, |group| group.get_status(1).is_current);
+    }
+}
+
+#[test]
+fn a_paused_node_is_not_current_until_it_has_what_became_final_meanwhile() {
+    for transfers_per_s in [0.0, 20.0] {
+        let mut group = TestGroup::form(5, transfers_per_s, 1);
+        group.start_fault(FaultKind::Pause, 60.0, [4]);
+        group.run_for(20.0);
+        group.submit_transfer(0, "during-pause", 4, 5).unwrap();
+        group.run_for(39.0);
+        let expected_length = group.get_status(0).log_head.length;
+        group.run_for(0.96);
+        group.wait_until(10.0, |group| group.get_status(4).is_current);
+        assert!(group.get_status(4).log_head.length >= expected_length);
+    }
+}

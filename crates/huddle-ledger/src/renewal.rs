@@ -1,0 +1,296 @@
+//! Gives every voter a new id when the quorum needs voters that have lost their stores.
+//!
+//! The voters agree on a [`Cut`] of the DAG, and sign no event beyond it. Each then extends the cut with the same
+//! unsigned *virtual* events until all of it is ordered, and signs the checkpoints that follow. The result keeps every
+//! entry that any member could have seen as final (`docs/safety.md`, theorem 3).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use huddle_consensus::{Consensus, Output, PASSING_VOTER_COUNT};
+use huddle_types::{
+    Certificate, Checkpoint, EntryTag, Event, EventBody, EventId, EventRef, GroupId, Hash, Height, LogRecord,
+    Operation, Payload, PublicKey, RemovalReason, Roster, RosterChange, Signature, Voter, VoterId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::execution::ensure;
+use crate::{BlockOutcome, Ledger};
+
+/// Far more virtual events per voter than a cut needs: each block takes a few, and orders some of every voter.
+const MAX_VIRTUAL_ROUND_COUNT: usize = 4096;
+
+/// The events on which a renewal builds, and the voters that it treats as having lost theirs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The number of blocks that those events decide.
+    pub height: Height,
+    /// Each voter's last complete event in the next block, or its frontier with a hash of zeros.
+    pub tips: Vec<EventRef>,
+    /// The voter ids that the pending checkpoint assigns. No roster has held one from the range's start on.
+    pub pending_voters: Range<VoterId>,
+    /// A salted `Resume` of each voter that cannot use its id. The renewal appends it to that account's entries.
+    pub resumes: BTreeMap<PublicKey, Operation>,
+}
+
+impl Cut {
+    /// Returns the cut of the events that `consensus` holds, with no `resumes`. `ledger` has executed its output.
+    pub fn new(ledger: &Ledger, consensus: &Consensus) -> Self {
+        let get_frontier = |voter: &Voter| {
+            let sequence = ledger.ordering().frontier.get(&voter.id).copied().unwrap_or(0);
+            (voter.id, EventRef { id: EventId { voter: voter.id, sequence }, hash: Hash([0; 32]) })
+        };
+        let mut tips: BTreeMap<_, _> = ledger.roster.voters.iter().map(get_frontier).collect();
+        for event in consensus.iter_complete_events() {
+            tips.entry(event.id().voter).and_modify(|tip| *tip = event.to_ref().max(*tip));
+        }
+        let assigned = ledger.iter_renewal_voters().map(|voter| VoterId(voter.id.0.saturating_add(1)));
+        let pending_voters = ledger.next_voter_id()..assigned.fold(ledger.next_voter_id(), VoterId::max);
+        Self { height: ledger.height(), tips: tips.into_values().collect(), pending_voters, resumes: BTreeMap::new() }
+    }
+
+    /// Returns the digest that a voter signs to endorse this cut.
+    pub fn compute_hash(&self, group: &GroupId) -> Hash {
+        Hash::compute("huddle/renewal-cut", &(group, self))
+    }
+
+    /// Returns whether event `id` lies beyond the cut. That of a voter which was retired before the cut does not.
+    pub fn excludes_event(&self, id: EventId) -> bool {
+        match self.tips.iter().find(|tip| tip.id.voter == id.voter) {
+            Some(tip) => id.sequence > tip.id.sequence,
+            None => id.sequence > 0 && id.voter >= self.pending_voters.start,
+        }
+    }
+
+    /// Returns whether `ledger` shows that the renewal of this cut is complete, or never will be.
+    pub fn is_superseded(&self, ledger: &Ledger) -> bool {
+        let is_excluded = |(&voter, &sequence): (&_, &_)| self.excludes_event(EventId { voter, sequence });
+        ledger.is_closed()
+            || ledger.next_voter_id() > self.pending_voters.end
+            || ledger.ordering().frontier.iter().any(is_excluded)
+    }
+}
+
+/// Returns the most voters of `roster` whose lost stores a renewal tolerates: every quorum must also hold a voter that
+/// is honest and has its store. The argument does not cover a roster in which slots can be passed.
+pub fn get_max_lost_count(roster: &Roster) -> usize {
+    let voter_count = roster.voters.len();
+    if voter_count < PASSING_VOTER_COUNT { (2 * roster.get_quorum()).saturating_sub(voter_count + 1) } else { 0 }
+}
+
+/// Why a cut cannot be renewed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum RenewalError {
+    #[error("the held events do not form the cut")]
+    OtherEvents,
+    #[error("the cut holds a fork")]
+    Fork,
+    #[error("too many voters have lost their stores")]
+    TooManyLost,
+    #[error("the virtual events do not order the cut")]
+    Undecided,
+}
+
+/// The blocks that follow a cut. Their last certificates have no signatures yet.
+pub struct Renewal {
+    /// The keys that must endorse the cut, and then sign [`Self::list_checkpoints`].
+    pub keys: BTreeSet<PublicKey>,
+    /// The ledger after each block, and the outcome with all the records since the previous one.
+    blocks: Vec<(Ledger, BlockOutcome)>,
+    first_unsigned_index: usize,
+}
+
+/// Orders and executes events, and keeps each block's result.
+struct Replay {
+    ledger: Ledger,
+    consensus: Consensus,
+    records: Vec<LogRecord>,
+    blocks: Vec<(Ledger, BlockOutcome)>,
+    first_kept_height: Height,
+}
+
+impl Replay {
+    fn insert_event(&mut self, event: Arc<Event>) {
+        self.consensus.insert_trusted_event(event);
+        while let Some(output) = self.consensus.poll_output() {
+            match output {
+                Output::Ordered(events) => {
+                    self.records.extend(events.iter().flat_map(|event| self.ledger.execute_event(event)));
+                }
+                Output::BlockEnd(ordering) => {
+                    let outcome = self.ledger.finish_block(ordering);
+                    self.consensus.start_block(self.ledger.roster.clone(), self.ledger.next_voter_id());
+                    self.push_block(outcome);
+                }
+            }
+        }
+    }
+
+    fn push_block(&mut self, mut outcome: BlockOutcome) {
+        outcome.records.splice(..0, std::mem::take(&mut self.records));
+        if self.ledger.height() >= self.first_kept_height {
+            self.blocks.push((self.ledger.clone(), outcome));
+        }
+    }
+
+    /// Adds virtual events, each of which descends from all earlier events, until no event of `cut` is live.
+    fn order_cut(&mut self, cut: &Cut) -> Result<(), RenewalError> {
+        let mut tips: BTreeMap<VoterId, EventRef> =
+            cut.tips.iter().filter(|tip| tip.id.sequence > 0).map(|tip| (tip.id.voter, *tip)).collect();
+        for index in 0..MAX_VIRTUAL_ROUND_COUNT * cut.tips.len() {
+            let roster = &self.ledger.roster;
+            let lost_count = roster.voters.iter().filter(|voter| cut.resumes.contains_key(&voter.key)).count();
+            ensure(lost_count <= get_max_lost_count(roster), RenewalError::TooManyLost)?;
+            let is_real = |event: &Arc<Event>| !cut.excludes_event(event.id());
+            if !self.consensus.iter_complete_events().any(is_real) || self.ledger.is_closed() {
+                return Ok(());
+            }
+            let voter = roster.voters[index % roster.voters.len()].id;
+            let body = EventBody {
+                id: EventId { voter, sequence: tips.get(&voter).map_or(0, |tip| tip.id.sequence).saturating_add(1) },
+                timestamp_ms: self.ledger.ordering().block_time_ms,
+                coin: false,
+                parents: tips.values().copied().collect(),
+                payload: Payload::default(),
+            };
+            let event = Event::from_trusted_parts(&self.ledger.group, body, Signature([0; 64]));
+            tips.insert(voter, event.to_ref());
+            self.insert_event(Arc::new(event));
+        }
+        Err(RenewalError::Undecided)
+    }
+}
+
+impl Renewal {
+    /// Computes the renewal of `cut` from `ledger`, which is at a checkpoint, and the `journal` of the events above it.
+    pub fn plan(
+        ledger: Ledger,
+        journal: impl IntoIterator<Item = Arc<Event>>,
+        cut: &Cut,
+    ) -> Result<Self, RenewalError> {
+        let (consensus, first_kept_height) = (ledger.create_consensus(), cut.height.saturating_add(1));
+        let mut replay = Replay { ledger, consensus, records: Vec::new(), blocks: Vec::new(), first_kept_height };
+        journal
+            .into_iter()
+            .filter(|event| !cut.excludes_event(event.id()))
+            .for_each(|event| replay.insert_event(event));
+        let held_cut = Cut { resumes: cut.resumes.clone(), ..Cut::new(&replay.ledger, &replay.consensus) };
+        ensure(held_cut == *cut && !replay.ledger.is_closed(), RenewalError::OtherEvents)?;
+        let live_ids: BTreeSet<EventId> = replay.consensus.iter_live_events().map(|event| event.id()).collect();
+        ensure(live_ids.len() == replay.consensus.get_live_event_count(), RenewalError::Fork)?;
+        let keys = replay.ledger.iter_renewal_voters().map(|voter| voter.key).collect();
+
+        replay.order_cut(cut)?;
+        // No honest voter has signed a checkpoint that only virtual events lead to, so it has no certificate.
+        replay.ledger.pending.take_if(|pending| pending.checkpoint.height > cut.height);
+        let (first_unsigned_index, mut is_replaced) = (replay.blocks.len(), false);
+        while !replay.ledger.is_closed() && !is_replaced {
+            is_replaced = replay.blocks.len() > first_unsigned_index;
+            let outcome = replay.ledger.finish_renewal_block(Some(cut).filter(|_| !is_replaced));
+            replay.push_block(outcome);
+        }
+        // The new roster's first checkpoint stays pending, as in any ledger that is restored from it.
+        if let Some(certificate) = replay.ledger.pending.clone() {
+            replay.push_block(BlockOutcome { certificate: Some(certificate), ..BlockOutcome::default() });
+        }
+        Ok(Self { keys, blocks: replay.blocks, first_unsigned_index })
+    }
+
+    /// Lists the checkpoints that need signatures, oldest first.
+    pub fn list_checkpoints(&self) -> Vec<&Checkpoint> {
+        let outcomes = self.blocks[self.first_unsigned_index..].iter().map(|(_, outcome)| outcome);
+        outcomes.filter_map(|outcome| Some(&outcome.certificate.as_ref()?.checkpoint)).collect()
+    }
+
+    /// Returns the ledger after the renewal.
+    pub fn get_last_ledger(&self) -> &Ledger {
+        &self.blocks.last().expect("a renewal has a block").0
+    }
+
+    /// Returns whether this renewal's log and blocks include all of `ledger`'s.
+    pub fn extends_ledger(&self, ledger: &Ledger) -> bool {
+        let next = self.blocks.iter().find(|(later, _)| later.height() > ledger.height());
+        next.is_some_and(|(later, outcome)| {
+            let Some(records) = get_new_records(ledger, later, &outcome.records) else { return false };
+            let mut log = ledger.log().clone();
+            records.iter().for_each(|record| log.append_leaf(crate::merkle::hash_record(record)));
+            log == *later.log()
+        })
+    }
+
+    /// Returns the blocks after `ledger`, each as the resulting ledger and the outcome to store. `signatures` has each
+    /// key's signatures over [`Self::list_checkpoints`].
+    pub fn into_blocks(
+        mut self,
+        ledger: &Ledger,
+        signatures: &BTreeMap<PublicKey, Vec<Signature>>,
+    ) -> Vec<(Ledger, BlockOutcome)> {
+        let unsigned = self.blocks[self.first_unsigned_index..].iter_mut();
+        for (index, certificate) in unsigned.filter_map(|(_, outcome)| outcome.certificate.as_mut()).enumerate() {
+            let voters = (0..).zip(&certificate.checkpoint.roster.voters);
+            certificate.signatures = voters
+                .filter_map(|(voter_index, voter)| Some((voter_index, signatures.get(&voter.key)?[index])))
+                .collect();
+        }
+        self.blocks.retain(|(later, _)| later.height() > ledger.height());
+        if let Some((later, outcome)) = self.blocks.first_mut() {
+            outcome.records = get_new_records(ledger, later, &outcome.records).unwrap_or_default().to_vec();
+        }
+        self.blocks
+    }
+}
+
+/// Returns those of `records`, with which the log of `later` ends, that `ledger` lacks.
+fn get_new_records<'a>(ledger: &Ledger, later: &Ledger, records: &'a [LogRecord]) -> Option<&'a [LogRecord]> {
+    let new_count = later.log().length().checked_sub(ledger.log().length())?;
+    records.get(records.len().checked_sub(usize::try_from(new_count).ok()?)?..)
+}
+
+impl Ledger {
+    /// Iterates over the roster and the voters that the pending checkpoint adds. A replaced key occurs twice.
+    pub fn iter_renewal_voters(&self) -> impl Iterator<Item = &Voter> {
+        let added = self.get_pending_checkpoint().into_iter().flat_map(|checkpoint| &checkpoint.change.added);
+        self.roster.voters.iter().chain(added)
+    }
+
+    /// Ends a block with no events that certifies the pending checkpoint and starts another. With a `cut`, that one
+    /// replaces every voter id.
+    fn finish_renewal_block(&mut self, cut: Option<&Cut>) -> BlockOutcome {
+        let mut outcome = BlockOutcome::default();
+        self.state.height += 1;
+        if let Some(pending) = self.pending.take() {
+            let certificate = Certificate::new_unsigned(pending.checkpoint);
+            self.apply_certificate(&certificate);
+            outcome.is_roster_changed = certificate.checkpoint.ends_epoch();
+            outcome.certificate = Some(certificate);
+        }
+        if !self.is_closed() {
+            let cut = cut.filter(|_| !self.is_dissolved());
+            let change = cut.map(|cut| self.replace_voter_ids(cut)).unwrap_or_default();
+            self.state.ordering.frontier = self.roster.voters.iter().map(|voter| (voter.id, 0)).collect();
+            self.state.ordering.turn_offsets.clear();
+            outcome.snapshot = Some(self.start_checkpoint(change));
+        }
+        outcome.records = std::mem::take(&mut self.new_records);
+        outcome
+    }
+
+    fn replace_voter_ids(&mut self, cut: &Cut) -> RosterChange {
+        let voters = self.roster.voters.clone();
+        for voter in &voters {
+            if let Some(resume @ Operation::Resume { .. }) = cut.resumes.get(&voter.key)
+                && self.get_account(voter.account).is_some_and(|account| account.is_open())
+            {
+                self.append_entry(voter.account, EntryTag::NONE, resume.clone(), None);
+            }
+        }
+        RosterChange {
+            removed: voters.iter().map(|voter| (voter.id, RemovalReason::Replaced)).collect(),
+            added: (voters.iter().zip(self.next_voter_id().0..))
+                .map(|(voter, id)| Voter { id: VoterId(id), ..*voter })
+                .collect(),
+        }
+    }
+}
