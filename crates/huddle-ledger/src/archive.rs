@@ -1,6 +1,6 @@
 //! Keeps snapshots small by moving dormant accounts into the log.
 
-use huddle_types::{Account, AccountId, ArchivedAccount, Fingerprint, Hash, RecordBody};
+use huddle_types::{Account, AccountId, ArchivedAccount, Fingerprint, Hash, Height, RecordBody, TimestampMs};
 use serde::{Deserialize, Serialize};
 
 use crate::admission::MAX_ACTIVE_ACCOUNTS;
@@ -18,6 +18,20 @@ const RETAINED_DORMANT_COUNT: usize = 4;
 const DORMANCY_BLOCK_COUNT: u64 = 32;
 /// Revivals are refused from this many active accounts on, so that they cannot take the capacity that joins need.
 const MAX_ACTIVE_FOR_REVIVAL: usize = MAX_ACTIVE_ACCOUNTS / 2;
+
+/// A newcomer fetches every active account, so a customer is archived after one to two such intervals without a record.
+const CUSTOMER_INTERVAL_MS: u64 = 30_000;
+/// This many of the most recently active customers are exempt. A revival costs more than a few accounts in a snapshot.
+const RETAINED_CUSTOMER_COUNT: usize = 8;
+/// A segment's root is worth storing for this many accounts.
+const MIN_SEGMENT_LENGTH: usize = 4;
+
+/// The checkpoint at which accounts were last archived, or customers considered for it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CustomerSweep {
+    height: Height,
+    block_time_ms: TimestampMs,
+}
 
 /// What a snapshot retains of archived accounts.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +106,7 @@ impl Archive {
 impl Ledger {
     /// Runs only while no checkpoint is pending, so no account in a pending roster is archived.
     pub(crate) fn archive_dormant_accounts(&mut self) {
+        self.archive_departed_customers();
         let is_dormant = |account: &&Account| {
             let membership = self.get_membership(account.id);
             let inactive_block_count = self.state.height.saturating_sub(account.last_active_height);
@@ -107,7 +122,34 @@ impl Ledger {
             {
                 segment_ids.sort_unstable();
                 self.archive_segment(segment_ids);
+                self.restart_customer_sweep();
             }
+        }
+    }
+
+    /// A customer with a balance stays, so that members keep seeing it.
+    fn archive_departed_customers(&mut self) {
+        let (previous, block_time_ms) = (self.state.extension.customer_sweep, self.state.ordering.block_time_ms);
+        let is_spent = |account: &&Account| account.balance == 0 && self.is_customer(account.id);
+        let mut customers = Vec::from_iter(self.iter_accounts().filter(is_spent));
+        if customers.is_empty() || block_time_ms.abs_diff(previous.block_time_ms) < CUSTOMER_INTERVAL_MS {
+            return;
+        }
+        customers.sort_by_key(|account| account.last_active_height);
+        customers.truncate(customers.len().saturating_sub(RETAINED_CUSTOMER_COUNT));
+        let departed = customers.iter().filter(|account| account.last_active_height < previous.height);
+        let mut ids = Vec::from_iter(departed.map(|account| account.id));
+        ids.sort_unstable();
+        for segment_ids in ids.chunks(SEGMENT_LENGTH).filter(|chunk| chunk.len() >= MIN_SEGMENT_LENGTH) {
+            self.archive_segment(segment_ids);
+        }
+        self.restart_customer_sweep();
+    }
+
+    fn restart_customer_sweep(&mut self) {
+        if self.genesis.is_v3() {
+            let (height, block_time_ms) = (self.state.height, self.state.ordering.block_time_ms);
+            self.state.extension.customer_sweep = CustomerSweep { height, block_time_ms };
         }
     }
 
@@ -117,7 +159,8 @@ impl Ledger {
             // `append_record` cannot count the `Archived` record, which contains the count.
             account.record_count = account.record_count.saturating_add(1);
         }
-        let leaves: Vec<Hash> = accounts.iter().map(hash_account).collect();
+        let mut leaves: Vec<Hash> = accounts.iter().map(hash_account).collect();
+        leaves.resize(SEGMENT_LENGTH, Hash::ZERO);
         let root = leaves.iter().copied().collect::<Accumulator>().compute_root();
         let mut segment = Segment { root, leaves: Vec::new(), revived_mask: 0, credentials: Vec::new() };
         let mut previous_id = 0;

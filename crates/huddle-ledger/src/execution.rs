@@ -1,8 +1,8 @@
 //! Executes an event's items and appends the results to the log.
 
 use huddle_types::{
-    Account, AccountId, DebitEvidence, Entries, EntryDigest, EntryRecord, EntryTag, Event, Item, LogRecord, Operation,
-    RecordBody, Rejection, SignedEntries, TimestampMs,
+    AbridgedPurchases, Account, AccountId, DebitEvidence, Entries, EntryDigest, EntryRecord, EntryTag, Event, Item,
+    LogRecord, Operation, RecordBody, Rejection, SignedEntries, TimestampMs,
 };
 
 use crate::{Ledger, merkle};
@@ -30,6 +30,9 @@ impl Ledger {
                     self.execute_entries(creator.account, entries, &DebitEvidence::Event(*event.signed_header()));
                 }
                 Item::Carried(signed) => self.execute_carried(signed),
+                Item::CarriedPurchases(run) => {
+                    self.expand_purchases(run).iter().for_each(|signed| self.execute_carried(signed));
+                }
                 Item::RequestCheckpoint => self.schedule.is_requested = true,
                 Item::Expel(proof) => self.expel_account(proof),
                 Item::BlockTicket(proof) => self.block_ticket(proof),
@@ -49,7 +52,8 @@ impl Ledger {
             Item::CheckpointSignature { .. } => !self.is_closed(),
             _ if self.state.is_dissolved => false,
             Item::Own(_) => true,
-            Item::Carried(signed) => self.is_executable(signed) && signed.verify(&self.group, &*self.verifier),
+            Item::Carried(signed) => self.is_executable(signed),
+            Item::CarriedPurchases(run) => self.expand_purchases(run).is_some_and(|signed| self.is_executable(&signed)),
             Item::RequestCheckpoint => !self.schedule.is_requested,
             Item::Expel(proof) => self.can_expel(proof),
             Item::BlockTicket(proof) => self.check_double_draw_proof(proof).is_ok(),
@@ -59,15 +63,29 @@ impl Ledger {
         }
     }
 
-    fn is_executable(&self, signed: &SignedEntries) -> bool {
-        match (self.find_account(&signed.key), signed.entries.iter_executable(0, EntryDigest::INITIAL).next()) {
-            (Some(account), _) => {
-                !account.is_expelled()
-                    && signed.entries.iter_executable(account.next_nonce, account.entry_digest).next().is_some()
-            }
-            (None, Some((_, Operation::Join(join)))) => self.check_join(&signed.key, &join.admission).is_ok(),
-            (None, _) => false,
+    /// Returns the shortest item that carries `signed`.
+    pub fn abridge_entries(&self, signed: SignedEntries) -> Item {
+        match self.find_account(&signed.key).and_then(|account| AbridgedPurchases::new(&signed, account)) {
+            Some(run) => Item::CarriedPurchases(Box::new(run)),
+            None => Item::Carried(Box::new(signed)),
         }
+    }
+
+    fn expand_purchases(&self, run: &AbridgedPurchases) -> Option<SignedEntries> {
+        run.expand(self.get_account(run.account)?)
+    }
+
+    fn is_executable(&self, signed: &SignedEntries) -> bool {
+        let is_next =
+            match (self.find_account(&signed.key), signed.entries.iter_executable(0, EntryDigest::INITIAL).next()) {
+                (Some(account), _) => {
+                    !account.is_expelled()
+                        && signed.entries.iter_executable(account.next_nonce, account.entry_digest).next().is_some()
+                }
+                (None, Some((_, Operation::Join(join)))) => self.check_join(&signed.key, &join.admission).is_ok(),
+                (None, _) => false,
+            };
+        is_next && signed.verify(&self.group, &*self.verifier)
     }
 
     fn execute_carried(&mut self, signed: &SignedEntries) {

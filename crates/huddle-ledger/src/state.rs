@@ -6,7 +6,7 @@ use huddle_types::codec::{self, DecodeError};
 use huddle_types::{Account, AccountId, Fingerprint, Hash, Height, OrderingState, PublicKey, Rejection, extension};
 use serde::{Deserialize, Serialize};
 
-use crate::archive::Archive;
+use crate::archive::{Archive, CustomerSweep};
 use crate::clock::GroupClock;
 use crate::merkle::Accumulator;
 use crate::requests::OpenRequests;
@@ -42,6 +42,7 @@ pub(crate) struct State {
 /// The version-3 state of a group. The default takes no bytes, and is the only value in a version-2 group.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StateExtension {
+    pub customer_sweep: CustomerSweep,
     /// The height of the block that ordered the latest `Suspend` or `Leave` of a voter.
     pub notice_height: Height,
     pub clock: GroupClock,

@@ -3,6 +3,7 @@
 #[macro_use]
 mod byte_array;
 
+mod abridged;
 mod account;
 mod amount;
 mod checkpoint;
@@ -29,6 +30,7 @@ mod time;
 mod transport;
 mod typed_amount;
 
+pub use abridged::AbridgedPurchases;
 pub use account::{
     Account, AccountExtension, AccountStatus, ArchivedAccount, Fingerprint, InclusionProof, TicketDraws, TicketReturns,
 };

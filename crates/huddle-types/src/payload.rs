@@ -5,8 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, ArchivedAccount, DoubleDrawProof, EntryDigest, EntryTag, ForkProof, GroupId, Hash, Height,
-    Operation, PublicKey, SecretKey, Signature, SignedHeader, TicketRevocation, Verifier, VoterId, codec,
+    AbridgedPurchases, AccountId, Amount, ArchivedAccount, DoubleDrawProof, EntryDigest, EntryTag, ForkProof, GroupId,
+    Hash, Height, Operation, PublicKey, SecretKey, Signature, SignedHeader, TicketRevocation, Verifier, VoterId, codec,
 };
 
 /// The number of an entry among its account's entries, from 0.
@@ -39,7 +39,7 @@ impl Payload {
 
     /// Returns whether the ledger will execute this payload.
     pub fn is_within_limits(&self) -> bool {
-        let entry_count: usize = self.items.iter().filter_map(Item::get_entries).map(|run| run.operations.len()).sum();
+        let entry_count: usize = self.items.iter().map(Item::count_entries).sum();
         self.items.len() <= Self::MAX_ITEMS
             && entry_count <= Self::MAX_ENTRIES
             && self.items.iter().filter(|item| matches!(item, Item::Own(_))).count() <= 1
@@ -80,6 +80,8 @@ pub enum Item {
     ReportSilence(Vec<VoterId>),
     /// Makes the group refuse a ticket, by its issuer's order.
     RevokeTicket(Box<TicketRevocation>),
+    /// [`Item::Carried`] in its short form.
+    CarriedPurchases(Box<AbridgedPurchases>),
 }
 
 /// How a carried run of entries names its account.
@@ -107,7 +109,19 @@ impl Item {
             Self::Carried(signed) => {
                 Some(CarriedRun { sender: RunSender::Key(signed.key), nonces: signed.entries.get_nonces() })
             }
+            Self::CarriedPurchases(run) => {
+                let nonces = run.first_nonce..run.first_nonce.saturating_add(run.count_purchases() as u64);
+                Some(CarriedRun { sender: RunSender::Account(run.account), nonces })
+            }
             _ => None,
+        }
+    }
+
+    /// Returns the number of account entries in the item.
+    pub fn count_entries(&self) -> usize {
+        match self {
+            Self::CarriedPurchases(run) => run.count_purchases(),
+            _ => self.get_entries().map_or(0, |entries| entries.operations.len()),
         }
     }
 
@@ -116,7 +130,7 @@ impl Item {
         matches!(self, Self::Expel(_) | Self::BlockTicket(_) | Self::RevokeTicket(_))
     }
 
-    /// Returns the item's account entries, own or carried.
+    /// Returns the item's account entries, own or carried, unless they are abridged.
     pub fn get_entries(&self) -> Option<&Entries> {
         match self {
             Self::Own(entries) => Some(entries),

@@ -2,7 +2,7 @@
 
 use huddle_engine::{Hook, HookContext};
 use huddle_gossip::wire::Section;
-use huddle_types::{AccountId, Destination, EventBody, Item};
+use huddle_types::{AccountId, Destination, EventBody};
 
 use super::AttackContext;
 
@@ -14,7 +14,7 @@ pub(super) struct Censor;
 
 impl Hook for Censor {
     fn edit_event(&mut self, context: &mut HookContext, body: &mut EventBody) {
-        body.payload.items.retain(|item| !matches!(item, Item::Carried(_)));
+        body.payload.items.retain(|item| item.get_carried_run().is_none());
         let voters = &context.ledger.roster().voters;
         if let Some(victim) = voters.iter().find(|voter| voter.account == VICTIM).map(|voter| voter.id) {
             let parent_count = body.parents.len();

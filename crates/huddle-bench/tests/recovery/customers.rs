@@ -1,5 +1,7 @@
 //! Customers pay without a vote, so none of them can stop a stall.
 
+use std::time::Duration;
+
 use huddle_bench::backend::NodeId;
 use huddle_bench::scenario::FaultKind;
 use huddle_engine::{MemberState, Phase, Request, SubmissionState};
@@ -49,4 +51,44 @@ fn a_customer_is_current_again_after_a_restart_a_rollback_or_a_lost_disk() {
         assert_eq!(members.iter().filter(|member| member.state == MemberState::Customer).count(), 3);
         assert_eq!(group.assert_convergence().findings.transfers.rejected, 0);
     }
+}
+
+#[test]
+fn idle_customers_stay_archived_until_they_pay_again() {
+    for staff_count in [1, 4] {
+        let mut group = TestGroup::form_stall(staff_count, 16, 0.0, 1);
+        let (regular, absent) = (staff_count + 15, staff_count);
+        for customer in staff_count..regular {
+            group.assert_payment_within(3.0, customer);
+        }
+        group.start_fault(FaultKind::Disconnect, 150.0, [absent]);
+        for _ in 0..30 {
+            group.assert_payment_within(3.0, regular);
+            group.run_for(5.0);
+        }
+        assert_eq!(group.get_engine(0).list_members().len() as u32, staff_count + 8);
+        assert_eq!(group.get_engine(absent + 1).get_phase(), Phase::Following);
+        for customer in [absent, absent + 1] {
+            group.assert_payment_within(3.0, customer);
+        }
+        assert_eq!(group.assert_convergence().findings.transfers.rejected, 0);
+    }
+}
+
+#[test]
+fn a_first_payment_is_ordered_before_the_customer_has_the_ledger() {
+    let mut group = TestGroup::form_stall(4, 8, 5.0, 1);
+    group.run_for(10.0);
+    group.0.groups_mut()[0].set_rate(0.0);
+    group.run_for(5.0);
+    let (takings, newcomer) = (group.get_balance(0), NodeId(12));
+    // Events and the ledger are too large to reach it.
+    group.0.backend.set_delivery_filter(Some(Box::new(move |delivery| {
+        (delivery.receiver != newcomer.to_peer_id() || delivery.payload.len() < 80).then_some(Duration::ZERO)
+    })));
+    group.0.groups_mut()[0].add_newcomer();
+    group.wait_until(3.0, |group| group.get_balance(0) > takings);
+    assert_eq!(group.get_status(newcomer.0).log_head.length, 0);
+    group.0.backend.set_delivery_filter(None);
+    group.assert_convergence();
 }

@@ -35,7 +35,7 @@ impl Engine {
         // After an absence a voter cannot create events until it has caught up, but its nonces still hold.
         let is_following = self.has_ledger() && !self.catch_up.needs_checkpoint();
         let can_order = self.get_signing_voter().is_some() && is_following && !self.watchdog.is_chain_broken;
-        if can_order || !self.recovery.is_ready {
+        if can_order || !(self.recovery.is_ready || self.can_pay_before_sync()) {
             return;
         }
         let proof = self.items.find_proof(|item| self.ledger.has_effect(item));
@@ -43,8 +43,7 @@ impl Engine {
         let is_archived = self.order.own_account.is_some_and(|account| self.ledger.is_archived(account));
         let max_bytes = if is_following { MAX_ENTRY_BYTES } else { MAX_UNREADABLE_ENTRY_BYTES };
         let entries = self.outbox.build_entries(self.get_own_account(), 0, max_bytes).filter(|_| !is_archived);
-        // A joiner's entries are urgent only once they include its payment.
-        if entries.as_ref().is_none_or(|entries| !self.has_ledger() && entries.tags.is_empty()) && items.is_empty() {
+        if entries.is_none() && items.is_empty() {
             return;
         }
         let mut backlog = Backlog {
@@ -58,8 +57,9 @@ impl Engine {
         let mut is_extensible = !is_following;
         if let Some(mut entries) = entries {
             is_extensible |= codec::get_encoded_size(&entries.operations) <= MAX_REPEATED_BYTES;
-            let sign_entries =
-                |entries| Item::Carried(Box::new(SignedEntries::sign(self.ledger.group(), entries, &self.secret_key)));
+            let sign_entries = |entries| {
+                self.ledger.abridge_entries(SignedEntries::sign(self.ledger.group(), entries, &self.secret_key))
+            };
             let mut item = sign_entries(entries.clone());
             if codec::get_encoded_size(&item) > MAX_ITEM_BYTES {
                 entries = self.outbox.build_entries(self.get_own_account(), 0, MAX_ITEM_BYTES).unwrap_or(entries);
@@ -138,6 +138,7 @@ impl Engine {
         }
         let due_at = (rank > 0).then(|| self.now + (self.get_echo_timeout() - self.gossip.get_period()) * rank as u32);
         for item in request.items.into_iter().take(CarryRequest::MAX_ITEMS) {
+            let item = self.find_revival(&item).unwrap_or(item);
             let is_carriable = item.get_carried_run().is_some() || item.is_proof() || matches!(item, Item::Revive(_));
             if self.items.is_full() {
                 self.increment_counter("refused_carry_requests");
@@ -146,6 +147,16 @@ impl Engine {
                 self.creator.is_rule_stale = true;
             }
         }
+    }
+
+    /// Returns the item that revives the sender of `item`, which may not know that it is archived. Its retry succeeds.
+    fn find_revival(&self, item: &Item) -> Option<Item> {
+        let account = match item.get_carried_run()?.sender {
+            RunSender::Key(key) => self.ledger.find_account_id(&key),
+            RunSender::Account(account) => Some(account),
+        };
+        let archived = self.store.find_revival_proof(&self.ledger, account.filter(|&id| self.ledger.is_archived(id))?);
+        Some(Item::Revive(Box::new(archived.ok()??)))
     }
 
     /// Takes over the items that their first carrier has not put into an event.

@@ -8,10 +8,32 @@ use super::Engine;
 impl Engine {
     pub(super) fn is_customer(&self) -> bool {
         match (self.order.own_account, &self.local.join) {
+            (Some(account), _) if self.ledger.is_archived(account) => {
+                let archived = self.store.get_archived_account(account).ok().flatten();
+                archived.is_some_and(|archived| archived.account.extension.is_customer) && !self.ledger.is_host(account)
+            }
             (Some(account), _) => self.ledger.is_customer(account),
             (None, Some(join)) => self.ledger.genesis().admits_as_customer(&join.admission.credential),
             (None, None) => false,
         }
+    }
+
+    /// Returns whether this customer signs and sends a payment while it fetches the ledger, because the stall has
+    /// answered. The payee is in the genesis record. The entries name the digest of those that precede them, so they have
+    /// no effect if the account has a history that this store lacks.
+    pub(super) fn can_pay_before_sync(&self) -> bool {
+        let is_signed = self.outbox.iter_operations(self.get_final_nonce()).any(|entry| entry.get_debit() > 0);
+        let is_answered =
+            self.outbox.get_request_count() > 0 && self.purchases.clock.get_recent_clock_s(self.now).is_some();
+        (is_signed || is_answered) && self.is_customer() && (!self.has_ledger() || self.signer.is_verified())
+    }
+
+    /// Returns whether this node's archived account must be revived. A stall archives idle customers within a minute.
+    pub(super) fn needs_revival(&self) -> bool {
+        !self.is_customer()
+            || !self.recovery.is_fresh
+            || self.local.is_leaving
+            || !self.outbox.list_indices().is_empty()
     }
 
     /// Queues the entry whose ordering shows a customer that its log is current, unless it knows that or one is pending.

@@ -184,14 +184,13 @@ impl Engine {
 
 fn build_event_view(ledger: &Ledger, event: &Event, is_ordered: bool) -> EventView {
     let body = event.body();
-    let runs = body.payload.items.iter().filter_map(Item::get_entries);
     let creator = ledger.roster().find_voter(body.id.voter).and_then(|voter| ledger.get_account(voter.account));
     EventView {
         name: creator.map(|account| account.name.to_string()).unwrap_or_default(),
         voter: body.id.voter.0,
         sequence: body.id.sequence,
         parents: body.parents.iter().map(|parent| [parent.id.voter.0, parent.id.sequence]).collect(),
-        entry_count: runs.map(|entries| entries.operations.len() as u32).sum(),
+        entry_count: body.payload.items.iter().map(Item::count_entries).sum::<usize>() as u32,
         is_ordered,
     }
 }

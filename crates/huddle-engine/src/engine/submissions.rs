@@ -192,7 +192,7 @@ impl Engine {
     fn can_judge_requests(&self) -> bool {
         // A joiner counts as current before it has executed the joins that just preceded its own.
         self.is_current()
-            && self.order.own_account.is_some()
+            && self.get_own_account().is_some()
             && !self.has_unknown_entries()
             && self.progress.is_in_contact(self.now)
     }
@@ -212,7 +212,8 @@ impl Engine {
             return Ok(());
         }
         let is_retry_due = self.check_timer(self.lifecycle.outbox_retry_at);
-        if !self.recovery.is_ready || !(std::mem::take(&mut self.lifecycle.is_outbox_stale) || is_retry_due) {
+        let can_sign = self.recovery.is_ready || self.can_pay_before_sync();
+        if !can_sign || !(std::mem::take(&mut self.lifecycle.is_outbox_stale) || is_retry_due) {
             return Ok(());
         }
         (self.lifecycle.revival, self.lifecycle.outbox_retry_at) = (None, None);
@@ -225,7 +226,9 @@ impl Engine {
         if self.ledger.is_dissolved() {
             self.fail_unexecuted_submissions(&Error::Dissolved);
         } else if let Some(account) = archived_account {
-            self.request_revival(account)?;
+            if self.needs_revival() {
+                self.request_revival(account)?;
+            }
         } else {
             self.queue_join();
             if self.is_account_closed() {
@@ -243,8 +246,7 @@ impl Engine {
     }
 
     fn assign_nonces(&mut self) -> StoreResult<()> {
-        // A ledger from before the join does not show whether the stall refuses the ticket.
-        if self.has_unknown_entries() || self.is_customer() && self.order.own_account.is_none() {
+        if self.has_unknown_entries() {
             return Ok(());
         }
         loop {

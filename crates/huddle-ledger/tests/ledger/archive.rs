@@ -27,6 +27,21 @@ fn stall_with_three_thousand_former_customers_has_a_small_snapshot() {
 }
 
 #[test]
+fn customers_that_have_departed_cost_a_snapshot_a_few_bytes_each() {
+    let mut group = TestGroup::with_verifier(create_genesis(0), Arc::new(AcceptingVerifier));
+    group.block_interval_ms = 6000;
+    serve_customers(&mut group, 100);
+    let max_size = group.snapshots.iter().map(|snapshot| snapshot.bytes.len()).max().unwrap();
+    assert!(max_size < 12_000, "{max_size} bytes");
+    assert_every_snapshot_resumes(&group);
+    assert_eq!(group.carry_item(Item::Revive(find_archived(&group, ALICE))).len(), 1);
+    group.pay_from_ticket(ALICE, &issue_ticket(ALICE.0.into(), 500), 0..400, 100).unwrap();
+    dissolve_group(&mut group);
+    let statement = group.export_statement().verify(&AcceptingVerifier).unwrap();
+    assert_eq!((statement.list_accounts().len(), statement.list_accounts()[0].balance), (101, 30_100));
+}
+
+#[test]
 fn archived_account_keeps_its_credentials_money_and_nonce() {
     let mut group = TestGroup::new(create_genesis(0));
     group.join_by_invite();

@@ -3,8 +3,9 @@
 use huddle_ledger::DrawIndex;
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed, issue_ticket};
 use huddle_types::{
-    Admission, BearerTicket, Currency, DirectVerifier, DoubleDrawProof, Draw, Genesis, GroupDraw, GroupVersion, Item,
-    Join, Operation, Purchase, PurchaseTerms, Rejection, TicketRevocation, Transfer, TransferDetails,
+    Admission, BearerTicket, Currency, DirectVerifier, DoubleDrawProof, Draw, Entries, EntryTag, Genesis, GroupDraw,
+    GroupVersion, Item, Join, Operation, Purchase, PurchaseTerms, Rejection, SignedEntries, TicketRevocation, Transfer,
+    TransferDetails, codec,
 };
 
 use crate::support::{ALICE, assert_every_snapshot_resumes, list_balances};
@@ -184,4 +185,32 @@ fn honest_holder_cannot_be_framed() {
     assert!(!extension.verify(&DirectVerifier));
     extension.draws[1].group = create_genesis(1).compute_group_id();
     assert_eq!(TestGroup::new(create_genesis(0)).carry_item(Item::BlockTicket(Box::new(extension))), []);
+}
+
+#[test]
+fn abridged_purchase_has_the_effect_of_its_full_form_and_only_for_its_signer() {
+    let mut group = TestGroup::new(create_genesis(0));
+    let bearers = [0, 1].map(|index| issue_ticket(index, 1000));
+    let accounts = bearers.each_ref().map(|bearer| group.join_by_ticket(bearer).unwrap());
+    for (account, bearer) in accounts.into_iter().zip(&bearers) {
+        group.pay_from_ticket(account, bearer, 0..100, 100).unwrap();
+    }
+    let (group_id, account) = (*group.ledger.group(), group.get_account(ALICE));
+    let terms = PurchaseTerms { draws: vec![bearers[0].sign_draw(&group_id, &account.key, 0..150)], deadline_s: 60 };
+    let purchase = Purchase { transfer: Transfer { payee: FOUNDER, amount: 50, details: None }, terms };
+    let entries = Entries {
+        tags: vec![EntryTag::NONE],
+        previous_digest: Some(account.entry_digest),
+        ..Entries::new(account.next_nonce, account.spent_total, vec![Operation::Purchase(Box::new(purchase))])
+    };
+    let signed = SignedEntries::sign(&group_id, entries, &derive_key(ALICE));
+    let (full, abridged) = (Item::Carried(Box::new(signed.clone())), group.ledger.abridge_entries(signed));
+    assert!(2 * codec::get_encoded_size(&abridged) < codec::get_encoded_size(&full));
+
+    let Item::CarriedPurchases(mut misattributed) = abridged.clone() else { panic!("{abridged:?} is not abridged") };
+    misattributed.account = accounts[1];
+    assert_eq!(group.carry_item(Item::CarriedPurchases(misattributed)), []);
+    let mut twin = group.clone();
+    assert_eq!(group.carry_item(abridged), twin.carry_item(full));
+    assert_eq!((list_balances(&group), group.get_account(ALICE)), (vec![250, 0, 0], twin.get_account(ALICE)));
 }
