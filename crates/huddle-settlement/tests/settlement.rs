@@ -123,6 +123,58 @@ fn colluders_gain_nothing_by_drawing_one_ticket_in_groups_of_their_own() {
 }
 
 #[test]
+fn holders_statement_clears_it_and_charges_the_vendor_that_uses_a_rejected_draw() {
+    let bearer = issue_ticket(0, 5000);
+    let [mut tacos, mut beer] = [0, 1].map(|index| TestGroup::new(create_genesis(index)));
+    let customer = serve_customer(&mut tacos, &bearer, 0..500);
+    let mut rewritten = tacos.clone();
+    tacos.pay_from_ticket(customer, &bearer, 0..3500, 3001).unwrap_err();
+    tacos.certify_checkpoint();
+    serve_customer(&mut beer, &bearer, 3500..8000);
+
+    // The vendor's log is longer and later, so no pair of certificates shows the rewrite.
+    rewritten.pay_from_ticket(customer, &bearer, 0..3500, 3000).unwrap();
+    (0..20).for_each(|_| drop(rewritten.run_block()));
+    let mut statements = vec![close_group(&mut rewritten), close_group(&mut beer)];
+    let registered_groups = statements.iter().map(|statement| *statement.group()).collect();
+    let terms = Terms { registered_groups, ..create_terms() };
+    let totals = settle(statements.clone(), &terms).currencies[0].totals;
+    assert_eq!((totals.owed, totals.tickets.overdraft), (8000, 3000));
+
+    statements.push(verify_statement(&tacos));
+    let settlement = settle(statements, &terms);
+    let book = &settlement.currencies[0];
+    assert_eq!(book.tickets[0].amounts, TicketAmounts { value: 5000, drawn: 5000, ..TicketAmounts::default() });
+    let charged: Vec<_> = settlement.groups.iter().filter(|group| group.charged_back > 0).collect();
+    assert_eq!((charged[0].group, charged[0].charged_back), (*tacos.ledger.group(), 3000));
+    assert_eq!((book.totals.owed, book.totals.disputed, &book.tickets[0].proof), (5000, 0, &None));
+}
+
+#[test]
+fn holder_cannot_charge_the_vendor_for_a_purchase_that_it_repeated() {
+    let (mut stall, bearer) = (TestGroup::new(create_genesis(0)), issue_ticket(0, 5000));
+    let customer = serve_customer(&mut stall, &bearer, 0..500);
+    stall.pay_from_ticket(customer, &bearer, 0..500, 500).unwrap_err();
+    stall.pay_from_ticket(customer, &bearer, 0..3500, 3001).unwrap_err();
+    stall.certify_checkpoint();
+    let evidence = verify_statement(&stall);
+    stall.pay_from_ticket(customer, &bearer, 3500..6500, 3000).unwrap();
+    let settlement = settle(vec![evidence, close_group(&mut stall)], &create_terms());
+    assert_eq!((settlement.currencies[0].totals.owed, settlement.groups[0].charged_back), (3500, 0));
+}
+
+#[test]
+fn offsets_beyond_the_value_are_disputed_unless_value_came_back() {
+    let bearer = issue_ticket(0, 1000);
+    let [mut first, mut second] = [0, 1].map(|index| TestGroup::new(create_genesis(index)));
+    serve_customer(&mut first, &bearer, 0..1000);
+    serve_customer(&mut second, &bearer, 1000..1400);
+    let settlement = settle(vec![close_group(&mut first), close_group(&mut second)], &create_terms());
+    let totals = settlement.currencies[0].totals;
+    assert_eq!((totals.owed, totals.disputed, totals.tickets.overdraft), (600, 800, 400));
+}
+
+#[test]
 fn withholds_a_group_with_two_histories_and_reserves_its_draws() {
     let mut group = TestGroup::new(create_genesis(0));
     serve_customer(&mut group, &issue_ticket(0, 100), 0..60);

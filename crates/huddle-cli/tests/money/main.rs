@@ -5,6 +5,7 @@ mod common;
 mod dissolution;
 mod festival;
 mod issuing;
+mod requests;
 mod support;
 mod tickets;
 mod vendors;

@@ -20,7 +20,10 @@ async fn unpaid_share_stays_on_the_statement_and_in_the_settlement() {
 
     let details = ann.run_text(&["requests", &position]).await;
     let words = details.split_whitespace().filter(|word| !word.starts_with('@')).collect::<Vec<_>>().join(" ");
-    assert!(words.contains("90.00 EUR in total") && words.ends_with("Ben 30.00 EUR declined Cy 30.00 EUR unpaid"), "{details}");
+    assert!(
+        words.contains("90.00 EUR in total") && words.ends_with("Ben 30.00 EUR declined Cy 30.00 EUR unpaid"),
+        "{details}"
+    );
     assert!(ann.run_text(&["history"]).await.contains("share declined"));
     let statement = ann.run_text(&["statement", "--output", operator.get_path("Camp.json").to_str().unwrap()]).await;
     for text in [statement, operator.run_text("settle Camp.json --output settlement").await] {
