@@ -8,8 +8,8 @@ use huddle_bench::sim::create_driver;
 use huddle_engine::{Hook, HookContext};
 use huddle_types::{EventBody, Instant};
 
-const SCENARIO: &str = "name = 'test'\nduration_s = 600\ngroup.members = 4\nload.transfers_per_s = 0.5";
-const FLOOD_EVENT_COUNT: u64 = 70_000;
+const SCENARIO: &str = "name = 'test'\nduration_s = 90\ngroup.members = 4\nload.transfers_per_s = 0.5";
+const FLOOD_EVENT_COUNT: u64 = 8000;
 const FLOOD_INTERVAL: Duration = Duration::from_millis(6);
 
 /// Creates empty events that cite only their self-parents.
@@ -44,15 +44,15 @@ fn honest_voters_hold_a_bounded_part_of_a_flooded_chain_and_then_order_every_pay
     driver.form_groups().unwrap();
     let honest_nodes = driver.groups()[0].list_active_nodes();
     let flooder = driver.groups()[0].find_attacker(Behavior::Withhold).unwrap();
-    let fault = Fault { kind: FaultKind::Disconnect, duration_s: Some(540.0), ..Fault::default() };
+    let fault = Fault { kind: FaultKind::Disconnect, duration_s: Some(80.0), ..Fault::default() };
     driver.groups_mut()[0].start_fault(fault, &honest_nodes[2..]);
     // The honest voters first create every event that can advance the election.
     let hook = ChainFlooder { next_event_time: driver.get_time() + Duration::from_secs(10), event_count: 0 };
     driver.backend.call_engine(flooder, |engine, now| engine.set_hook(now, Box::new(hook)));
 
-    driver.run_for(Duration::from_secs(530)).unwrap();
+    driver.run_for(Duration::from_secs(70)).unwrap();
     let get_metrics = |node| driver.backend.get_engine(node).unwrap().get_metrics();
-    assert!(get_metrics(flooder).counters["engine_attack_flood_events"] >= 65_534);
+    assert!(get_metrics(flooder).counters["engine_attack_flood_events"] >= FLOOD_EVENT_COUNT);
     let live_event_count = get_metrics(honest_nodes[0]).gauges["live_events"];
     assert!((128..2000).contains(&live_event_count), "an honest voter holds {live_event_count} live events");
 

@@ -50,7 +50,7 @@ pub enum Output {
 /// Counts slots by the rule that decided them at this node.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Statistics {
-    /// Slots decided by every voter's commitment, in two message phases.
+    /// Slots decided by the commitments of all voters, or all but one, in two message phases.
     pub unanimous_slot_count: u64,
     /// Slots decided by a quorum of certified commitments, in three message phases.
     pub certified_slot_count: u64,
@@ -280,6 +280,7 @@ impl Consensus {
                 voter,
                 next_voter: block.get_following_slot(),
                 passing_voter_count: self.passing_voter_count,
+                version: self.version,
             };
             let Some(decision) = election.decide_slot() else {
                 self.is_slot_undecided = true;

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use huddle_types::GroupVersion;
+
 use crate::dag::{Dag, Position, VertexId};
 use crate::rounds::{CertifiedWitnesses, Round, Rounds};
 use crate::voter_set::{VoterIndex, VoterSet};
@@ -30,6 +32,7 @@ pub(crate) struct Election<'a> {
     /// The voter of the next slot. `None` for the last slot, and in the fallback election, which passes no slot.
     pub next_voter: Option<VoterIndex>,
     pub passing_voter_count: usize,
+    pub version: GroupVersion,
 }
 
 impl Election<'_> {
@@ -39,7 +42,8 @@ impl Election<'_> {
     }
 
     fn get_rules(&self) -> VotingRules {
-        VotingRules { stage: self.stage, voter_count: self.dag.scope().voter_count(), quorum: self.dag.scope().quorum }
+        let Self { dag, stage, version, .. } = *self;
+        VotingRules { stage, voter_count: dag.scope().voter_count(), quorum: dag.scope().quorum, version }
     }
 
     fn decide_by_commitments(&self) -> Option<Decision> {
@@ -50,7 +54,7 @@ impl Election<'_> {
         // Counting is worthwhile only once enough voters have seen the candidate, or the one that passes it.
         outcomes.into_iter().flatten().find_map(|(outcome, seen_voter)| {
             let (observer_count, certified_count) = self.rounds.get_commitment_bounds(seen_voter);
-            self.get_rules().check_commitments(observer_count, certified_count)?;
+            self.get_rules().check_commitments(outcome.is_some(), observer_count, certified_count)?;
             Some(Decision { famous: Vec::from_iter(outcome), rule: self.count_commitments(outcome)? })
         })
     }
@@ -76,7 +80,7 @@ impl Election<'_> {
                 return None;
             }
         }
-        self.get_rules().check_commitments(committed.len(), certified.len())
+        self.get_rules().check_commitments(outcome.is_some(), committed.len(), certified.len())
     }
 
     /// Finds the outcome that the first self-ancestor of `id` to see a candidate or to pass the slot has fixed.

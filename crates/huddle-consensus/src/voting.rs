@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod model_check;
 
+use huddle_types::GroupVersion;
+
 use crate::rounds::Round;
 use crate::voter_set::VoterSet;
 
@@ -21,7 +23,7 @@ pub(crate) enum Stage {
 /// The rule that decided a slot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Rule {
-    /// Every voter has committed to the outcome.
+    /// All voters have committed to the outcome, except at most [`VotingRules::get_max_missing_count`].
     UnanimousCommitments,
     /// A quorum's commitments to the outcome are certified.
     CertifiedCommitments,
@@ -49,6 +51,7 @@ pub(crate) struct VotingRules {
     pub stage: Stage,
     pub voter_count: usize,
     pub quorum: usize,
+    pub version: GroupVersion,
 }
 
 impl VotingRules {
@@ -74,14 +77,28 @@ impl VotingRules {
     }
 
     /// Returns the rule that decides a slot, given the number of voters that have a commitment to one outcome
-    /// and the number that have a certified one.
+    /// and the number that have a certified one. The outcome is a candidate if `is_famous`, and otherwise an empty slot.
     ///
-    /// Under either rule, fewer than half a quorum can vote otherwise in round 1 (lemma 4).
-    pub fn check_commitments(self, committed_count: usize, certified_count: usize) -> Option<Rule> {
+    /// Under either rule, too few witnesses can vote otherwise in round 1 to win any vote in round 2 (lemma 4).
+    pub fn check_commitments(self, is_famous: bool, committed_count: usize, certified_count: usize) -> Option<Rule> {
+        let required_count = self.voter_count - self.get_max_missing_count(is_famous);
         match self.stage {
             Stage::Primary if certified_count >= self.quorum => Some(Rule::CertifiedCommitments),
-            Stage::Primary if committed_count >= self.voter_count => Some(Rule::UnanimousCommitments),
+            Stage::Primary if committed_count >= required_count => Some(Rule::UnanimousCommitments),
             _ => None,
+        }
+    }
+
+    /// Returns how many voters' commitments the unanimous rule does not need: 0 or 1.
+    ///
+    /// Those voters and the dishonest ones may all dissent, and must then lose in every quorum, where a tie counts as
+    /// yes. The rest must be a quorum, which certifies a famous candidate.
+    pub fn get_max_missing_count(self, is_famous: bool) -> usize {
+        let max_dishonest_count = self.voter_count - self.quorum;
+        let max_dissenter_count = (self.quorum - usize::from(!is_famous)) / 2;
+        match self.version {
+            GroupVersion::V2 => 0,
+            GroupVersion::V3 => max_dissenter_count.saturating_sub(max_dishonest_count).min(max_dishonest_count),
         }
     }
 

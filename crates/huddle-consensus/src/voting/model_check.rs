@@ -1,11 +1,12 @@
 //! Explores every state that one candidate's election can reach, for any number of rounds.
 //!
-//! The model assumes only lemma 1: a voter has at most one certified witness per round. The adversary chooses which
+//! The model assumes only lemmas 1 and 3: a voter has at most one certified witness per round, which supports at most
+//! one candidate per slot. The adversary chooses which
 //! witnesses exist, which quorum each one strongly sees, and every coin. A node may hold any subset of the witnesses.
 
 use std::collections::BTreeSet;
 
-use huddle_types::get_quorum;
+use huddle_types::{GroupVersion, get_quorum};
 
 use super::{COIN_PERIOD, Round, Stage, Tally, VotingRules};
 
@@ -38,22 +39,36 @@ fn get_dishonest_count(rules: VotingRules) -> usize {
     (rules.voter_count - 1) / 3
 }
 
+/// Lists the round-1 states that can follow a decision on commitments from `committed_count` voters, of which
+/// `certified_count` are certified. The decision is for one candidate if `is_famous`, and otherwise for none.
+fn list_committed_states(
+    rules: VotingRules,
+    is_famous: bool,
+    committed_count: usize,
+    certified_count: usize,
+) -> Vec<State> {
+    let uncommitted_count = rules.voter_count - committed_count;
+    // A dishonest voter can fork to escape a commitment that is not certified.
+    let count_dissenters =
+        |dishonest_count: usize| uncommitted_count + dishonest_count.min(committed_count - certified_count);
+    let mut states = list_first_states(rules, Some(is_famous), count_dissenters(get_dishonest_count(rules)));
+    // A second candidate makes the slot's voter one of the dishonest ones. If a quorum has certified the first, that voter's
+    // own certified witness votes for it (lemma 4).
+    if let Some(other_count) = get_dishonest_count(rules).checked_sub(usize::from(committed_count >= rules.quorum))
+        && is_famous
+    {
+        states.extend(list_first_states(rules, Some(false), count_dissenters(other_count)));
+    }
+    states
+}
+
 /// Lists the unconstrained round-1 states, and those that can follow each decision by commitments.
 fn list_initial_states(rules: VotingRules) -> Vec<State> {
     let mut states = list_first_states(rules, None, rules.voter_count);
-    for committed_count in 0..=rules.voter_count {
-        for certified_count in
-            (0..=committed_count).filter(|&count| rules.check_commitments(committed_count, count).is_some())
-        {
-            // A dishonest voter can fork to escape a commitment that is not certified.
-            let forker_count = get_dishonest_count(rules).min(committed_count - certified_count);
-            for outcome in [true, false] {
-                states.extend(list_first_states(
-                    rules,
-                    Some(outcome),
-                    rules.voter_count - committed_count + forker_count,
-                ));
-            }
+    for (committed_count, is_famous) in (0..=rules.voter_count).flat_map(|count| [(count, true), (count, false)]) {
+        let is_decisive = |&count: &usize| rules.check_commitments(is_famous, committed_count, count).is_some();
+        for certified_count in (0..=committed_count).filter(is_decisive) {
+            states.extend(list_committed_states(rules, is_famous, committed_count, certified_count));
         }
     }
     states
@@ -86,7 +101,12 @@ fn find_conflict(rules: VotingRules, mut stack: Vec<State>) -> Option<State> {
 }
 
 fn list_rules(stage: Stage) -> impl Iterator<Item = VotingRules> {
-    (1..=MAX_VOTER_COUNT).map(move |voter_count| VotingRules { stage, voter_count, quorum: get_quorum(voter_count) })
+    (1..=MAX_VOTER_COUNT).map(move |voter_count| create_rules(stage, voter_count))
+}
+
+/// Version 2 decides on a subset of the same conditions.
+fn create_rules(stage: Stage, voter_count: usize) -> VotingRules {
+    VotingRules { stage, voter_count, quorum: get_quorum(voter_count), version: GroupVersion::V3 }
 }
 
 #[test]
@@ -107,7 +127,16 @@ fn fallback_never_rejects_a_candidate_with_a_quorum_of_commitments() {
 }
 
 #[test]
+fn one_more_missing_commitment_causes_a_conflict() {
+    for (rules, is_famous) in list_rules(Stage::Primary).skip(3).flat_map(|rules| [(rules, true), (rules, false)]) {
+        let committed_count = rules.voter_count - rules.get_max_missing_count(is_famous) - 1;
+        let states = list_committed_states(rules, is_famous, committed_count, 0);
+        assert!(find_conflict(rules, states).is_some(), "{rules:?}, is_famous={is_famous}");
+    }
+}
+
+#[test]
 fn a_quorum_one_too_small_causes_a_conflict() {
-    let rules = VotingRules { stage: Stage::Primary, voter_count: 7, quorum: get_quorum(7) - 1 };
+    let rules = VotingRules { quorum: get_quorum(7) - 1, ..create_rules(Stage::Primary, 7) };
     assert!(find_conflict(rules, list_initial_states(rules)).is_some());
 }

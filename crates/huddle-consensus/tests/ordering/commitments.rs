@@ -1,6 +1,6 @@
 //! Attacks on the two commitment rules in the first slot, at the exact thresholds of each roster size.
 
-use huddle_types::get_quorum;
+use huddle_types::{GroupVersion, get_quorum};
 
 use crate::script::{EventIndex, Script, has_conflict};
 use crate::support::{Membership, Node};
@@ -103,9 +103,43 @@ fn uncertified_commitments_agree_with_the_votes() {
     }
 }
 
+/// Returns whether two phases decide the first slot although `silent_count` voters have created only a candidate.
+fn is_decided_in_two_phases(version: GroupVersion, voter_count: usize, silent_count: usize, is_famous: bool) -> bool {
+    let (mut script, candidates) = Script::with_candidates(voter_count);
+    // The silent voters are the first ones for an empty slot, so that nobody sees the candidate of voter 0.
+    let active = if is_famous { &candidates[..voter_count - silent_count] } else { &candidates[silent_count..] };
+    script.create_layer(active, &[usize::from(!is_famous)]);
+    let mut node =
+        Node::new(Membership { passing_voter_count: (!is_famous).then_some(1), ..Membership::new(voter_count as u32) });
+    node.consensus = node.consensus.with_version(version);
+    script.events.iter().for_each(|event| _ = node.receive_event(event));
+    node.consensus.statistics().unanimous_slot_count > 0
+}
+
+#[test]
+fn two_phases_suffice_with_one_silent_voter_where_the_quorum_has_slack() {
+    let cases = [
+        (3, [false; 2]),
+        (4, [false; 2]),
+        (5, [true, false]),
+        (6, [true; 2]),
+        (79, [false; 2]),
+        (80, [true, false]),
+        (81, [true; 2]),
+    ];
+    for (voter_count, expected) in cases {
+        let list_decisions = |version, silent_count| {
+            [true, false].map(|is_famous| is_decided_in_two_phases(version, voter_count, silent_count, is_famous))
+        };
+        assert_eq!(list_decisions(GroupVersion::V3, 1), expected, "{voter_count} voters");
+        assert_eq!(list_decisions(GroupVersion::V2, 1), [false; 2], "{voter_count} voters");
+        assert!(!list_decisions(GroupVersion::V3, 2)[0], "{voter_count} voters");
+    }
+}
+
 #[test]
 fn one_more_dishonest_voter_defeats_uncertified_commitments() {
-    for voter_count in [7, 10, 79] {
+    for voter_count in [7, 8, 9, 79, 80, 81] {
         assert!(list_setups(voter_count, 1).any(|setup| has_conflict(&setup.run_attack())), "{voter_count} voters");
     }
 }

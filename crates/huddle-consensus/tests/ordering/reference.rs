@@ -183,7 +183,7 @@ impl LiveDag {
     }
 
     /// `outcome` is the famous candidate, or `None` for an empty slot.
-    fn is_decided_by_commitments(&self, outcome: Option<Index>, slot: Slot) -> bool {
+    fn is_decided_by_commitments(&self, outcome: Option<Index>, slot: Slot, coverage: &mut Coverage) -> bool {
         let mut commitments =
             self.list_vertices(|vertex| vertex.self_parent.is_none_or(|parent| self.vertices[parent].round == 0));
         commitments.retain(|&index| {
@@ -191,8 +191,14 @@ impl LiveDag {
                 first.seen.iter().copied().find(|&seen| self.vertices[seen].voter == slot.voter) == outcome
             })
         });
-        self.is_certified_quorum(commitments.iter().copied())
-            || self.count_voters(commitments.into_iter()) == self.voters.len()
+        let committed_count = self.count_voters(commitments.iter().copied());
+        let dissenter_count = (self.voters.len() - committed_count) + (self.voters.len() - 1) / 3;
+        let is_unanimous = committed_count >= self.quorum
+            && (2 * dissenter_count < self.quorum || (outcome.is_some() && 2 * dissenter_count == self.quorum));
+        let is_certified = self.is_certified_quorum(commitments.into_iter());
+        let is_needed = is_unanimous && !is_certified && committed_count < self.voters.len();
+        coverage.record_case("slot that needs the unanimous rule with a missing commitment", is_needed);
+        is_certified || is_unanimous
     }
 
     fn decide_slot(&self, slot: Slot, coverage: &mut Coverage) -> Option<Vec<Index>> {
@@ -204,7 +210,7 @@ impl LiveDag {
         let voted: Option<Vec<Index>> = decisions.map(|famous| famous.into_iter().flatten().collect());
         let outcomes = candidates.iter().copied().map(Some).chain([None]);
         let mut decided =
-            outcomes.filter(|&outcome| !slot.is_fallback && self.is_decided_by_commitments(outcome, slot));
+            outcomes.filter(|&outcome| !slot.is_fallback && self.is_decided_by_commitments(outcome, slot, coverage));
         let Some(early) = decided.next().map(Vec::from_iter) else { return voted };
         assert_eq!(decided.next(), None, "commitments decide two outcomes");
         if let Some(voted) = voted {
