@@ -84,3 +84,18 @@ Drawing slow disks from the generator's shared random stream turned every fixed 
 scenario. The earlier seed 25 stalled because members restored from a checkpoint could not parse events of an earlier epoch; the
 colluder's fork, which was blamed first, was not the cause. It is now the test
 `crates/huddle-bench/tests/bench/collusion_after_restore.toml`.
+
+## Two forkers that were never exposed
+
+Seeds 3020887 and 3063563 at bf86946 were replayed with a log of every event of the forker at every node. Fork detection was not at fault.
+A compact event names its parents without hashes, so its signature can be checked only once all of them are held, and in both runs
+dissemination had collapsed after most voters restarted under a flood.
+
+| Seed | What the honest members held |
+| --- | --- |
+| 3063563 | The forker's chain up to the event before its first fork, and that only 63 s late. Both sides cited honest events that no honest member assembled before the run ended, and every later fork descended from them. |
+| 3020887 | The chain stood one event before the first fork for 51 s. Requests then returned only the side that the forker's engine had stored, and the replay stayed about 75 events behind its new forks, which were dropped as too far ahead. |
+
+The wrong guess was that the flooders had got the forker muted: only they were. A side that no honest member verifies cannot affect the order,
+so the defect is the collapse. `hidden_forks.rs` covers a forker behind a gap of up to 25 s; it passed before any change, so it guards
+the rewrite of gossip and does not reproduce these runs.

@@ -91,8 +91,30 @@ ordinary loss does that, hence a fixed threshold of 36 voters. A collided event 
 Not built: passing after a count of later events. A node that lacks the candidate still sees all events of the next link
 delay, so the count would have to depend on the radio.
 
+## A missing commitment
+
+With one silent voter, no slot was unanimous. The missing and the dishonest voters may all dissent, so the rule can spare
+`t` commitments while `t + f` dissenters lose every round-2 vote. At 80 voters that is one for a candidate and none for an empty slot.
+
+The bound for a candidate rests on the tie, which counts as yes. That looked unsound for the candidate's unseen twin, on which the same
+`t + f` dissenters vote yes and would win the tie. But a twin makes the slot's voter one of the `f`, and its only certified witness
+supports the certified candidate. Hence the further condition that the commitments are a quorum. The model check finds a conflict at
+`t + 1` for every size from 4 to 25.
+
+30 s of `steady.toml` with `min_voters = 80`, simulated on seeds 701 to 703, with builds that differ only in `t`:
+
+| Case | Rule | p50, ms | p99, ms | Slots in two phases |
+| --- | --- | --- | --- | --- |
+| All present | `t = 0` | 673, 677, 673 | 1,196, 909, 899 | 93 to 96% |
+| | `t = 1` | 642, 650, 640 | 818, 1,465, 1,133 | 95 to 98% |
+| One voter killed | `t = 0` | 714, 721, 714 | 1,257, 903, 904 | 0% |
+| | `t = 1` | 650, 649, 648 | 824, 1,089, 858 | 94 to 95% |
+
+The median gains 30 ms with all present and 68 ms with one silent voter. These runs show no effect on p99, which single late events
+dominated in both builds. On the ordering model alone, p50 / p99 fell from 469 / 492 to 452 / 478 ms. Two silent voters, or one in a roster
+of `3f + 1`, still cost the third phase.
+
 ## What is left
 
 Not built: a two-phase rule with a quorum of commitments. It would show that a candidate is famous under `d = 2`, but not that
-its unseen twin is not, so positions could still change. A two-phase rule that tolerates one missing voter holds only for some
-roster sizes.
+its unseen twin is not, so positions could still change.
