@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use huddle_types::extension::vendor::VendorIdentity;
 use huddle_types::{
-    Currency, Genesis, GenesisExtension, GroupId, GroupKey, Hash, Medium, Name, PublicKey, SecretKey, Verifier,
+    Currency, Genesis, GenesisExtension, GroupId, GroupKey, Hash, Medium, Name, PublicKey, SecretKey, VendorIdentity,
+    Verifier,
 };
 use serde::{Deserialize, Serialize};
 

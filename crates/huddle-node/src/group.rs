@@ -8,8 +8,7 @@ use std::time::Duration;
 use huddle_engine::{
     Engine, Notification, Phase, PriceCodeView, Request, Status, SubmissionId, SubmissionState, SubmissionView,
 };
-use huddle_types::extension::vendor::PaymentCode;
-use huddle_types::{GroupId, Instant, Invite};
+use huddle_types::{GroupId, Instant, Invite, PaymentCode};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 

@@ -3,8 +3,7 @@
 use huddle_ledger::VerifiedStatement;
 use huddle_ledger::testing::{TestGroup, create_genesis, derive_seed};
 use huddle_settlement::{Settlement, Terms, Vendor, WithholdingReason, settle};
-use huddle_types::extension::vendor::VendorIdentity;
-use huddle_types::{BearerTicket, Currency, DirectVerifier, Genesis, SecretKey};
+use huddle_types::{BearerTicket, Currency, DirectVerifier, Genesis, SecretKey, VendorIdentity};
 
 fn derive_operator_key() -> SecretKey {
     derive_seed("operator", 0).to_secret_key()

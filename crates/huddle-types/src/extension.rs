@@ -4,9 +4,6 @@
 //! has, followed by the extension. In JSON, the extension is an optional field. Its attribute is
 //! `#[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]`.
 
-#[path = "vendor.rs"]
-pub mod vendor;
-
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Returns whether `value` is the default, which JSON omits.

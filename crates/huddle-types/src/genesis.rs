@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::extension::{self, Extensible, define_extensible_encoding, vendor::VendorProof};
+use crate::extension::{self, Extensible, define_extensible_encoding};
 use crate::{
     AccountId, Amount, Credential, Currency, DirectVerifier, GroupId, Hash, MAX_AMOUNT, MAX_VOTERS, Name, PublicKey,
-    Roster, Ticket, TimestampMs, Voter, VoterId,
+    Roster, Ticket, TimestampMs, VendorProof, Voter, VoterId,
 };
 
 /// A group's immutable parameters. Its hash is the [`GroupId`].

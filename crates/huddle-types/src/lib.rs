@@ -29,6 +29,7 @@ mod ticket;
 mod time;
 mod transport;
 mod typed_amount;
+mod vendor;
 
 pub use abridged::AbridgedPurchases;
 pub use account::{
@@ -63,3 +64,4 @@ pub use ticket::{
 pub use time::{Instant, TimestampMs};
 pub use transport::{ChannelEstimate, Destination, Medium, PeerId, Transmit};
 pub use typed_amount::{AmountError, InvalidAmount};
+pub use vendor::{PaymentCode, Price, VendorIdentity, VendorProof};

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use huddle_api::{NewPrice, NewStall, Order, SalesQuery};
-use huddle_engine::{EntryResult, EntryView, PageQuery, Status};
+use huddle_engine::{EntryPage, EntryResult, EntryView, PageQuery, Status};
 
 use super::context::Context;
 use super::files::read_secret_argument;
@@ -72,7 +72,15 @@ fn report_opening(context: &Context, status: &Status) -> Result<()> {
 
 async fn list_sales(context: &Context, limit: usize, cursor: Option<u64>) -> Result<()> {
     let group = context.connect_group().await?;
-    let page = group.client.read_sales(SalesQuery { order: Order::Descending, cursor, limit: Some(limit) }).await?;
+    let mut page = EntryPage { entries: Vec::new(), next_cursor: cursor.unwrap_or(u64::MAX) };
+    while page.entries.len() < limit {
+        let (cursor, limit) = (Some(page.next_cursor), Some(limit - page.entries.len()));
+        let next_page = group.client.read_sales(SalesQuery { order: Order::Descending, cursor, limit }).await?;
+        page.entries.extend(next_page.entries);
+        if std::mem::replace(&mut page.next_cursor, next_page.next_cursor) == next_page.next_cursor {
+            break;
+        }
+    }
     let build_row = |entry: &EntryView| {
         let amount = i128::from(entry.amount.unwrap_or_default());
         let (kind, customer, amount) = match (entry.refunded_position, entry.result) {

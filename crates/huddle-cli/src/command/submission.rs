@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use huddle_engine::{
     Error, MemberView, PaymentRequestView, Request, Status, SubmissionId, SubmissionState, SubmissionView,
+    format_order_number,
 };
 use huddle_types::{PublicKey, Rejection};
 
@@ -79,7 +80,11 @@ impl WaitOptions {
         match submission.state {
             SubmissionState::Applied => {
                 let position = submission.position.unwrap_or_default();
-                group.output.print_value(&submission, format!("Final: {description} (position {position})."))
+                let mut text = format!("Final: {description} (position {position}).");
+                if matches!(submission.request, Request::Purchase { .. }) && group.status.stall.is_some() {
+                    text += &format!(" Order {}.", format_order_number(position));
+                }
+                group.output.print_value(&submission, text)
             }
             SubmissionState::Pending => {
                 let status = group.client.get_status().await.with_context(|| describe_unknown_outcome(&id))?;

@@ -6,8 +6,7 @@ use anyhow::{Context as _, Result};
 use huddle_api::{Client, GroupSubmission, NewTicket, StallPayment, TicketBlockOrder, TopUpRedemption};
 use huddle_engine::TicketView;
 use huddle_ledger::{Proof, verify_proof_file};
-use huddle_types::extension::vendor::PaymentCode;
-use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, PublicKey};
+use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, PaymentCode, PublicKey};
 
 use super::context::{Context, GroupContext};
 use super::files::{read_file, read_secret_argument, write_file};

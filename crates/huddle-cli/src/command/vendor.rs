@@ -5,8 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use huddle_engine::GroupSettings;
-use huddle_types::extension::vendor::VendorIdentity;
-use huddle_types::{Currency, KeySeed, Name, fold_name};
+use huddle_types::{Currency, KeySeed, Name, VendorIdentity, fold_name};
 use serde_json::json;
 
 use super::context::Context;

@@ -49,6 +49,8 @@ async fn create_price_code(
 }
 
 /// Read a page of the stall's sales and their refunds
+///
+/// A page may be short or empty. There is no more once `next_cursor` stops changing.
 #[utoipa::path(get, path = "/v1/groups/{group_id}/sales", tag = "stalls", params(GroupPath, SalesQuery),
     responses((status = OK, body = EntryPage)))]
 async fn read_sales(

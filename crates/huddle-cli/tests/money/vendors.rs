@@ -24,6 +24,9 @@ async fn staff_refund_and_reopen_and_the_vendor_is_paid_for_both_stalls() {
     let sales = staff.run_line("stall sales").await["entries"].take();
     let order_number = format!("{:03}", position.as_u64().unwrap());
     assert!(sales[0]["order_number"] == order_number && sales[1]["order_number"] == order_number, "{sales}");
+    let newest = staff.run_line("stall sales --limit 1").await;
+    let older = staff.run_line(format!("stall sales --before {}", newest["next_cursor"])).await;
+    assert_eq!([&newest["entries"][0], &older["entries"][0]], [&sales[0], &sales[1]]);
     assert_eq!(sales[1]["reference"], price["reference"]);
     assert_eq!(customer.expect_rejection("stall reopen").await, "permission_denied");
 

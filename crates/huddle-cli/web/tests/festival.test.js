@@ -140,7 +140,6 @@ test("a staff phone refunds a sale, and both sides tie the refund to the order",
   await waitForItem(till, "Sales", firstOrder, "2.50 EUR refunded");
   await waitForItem(ada, "Activity", `Refund of ${firstOrder.toLowerCase()}`, "+2.50 EUR");
   await ada.getByText("Left on your ticket40.00 EUR").waitFor();
-  await till.mouse.wheel(0, 400);
   await saveScreenshot(till, "sales");
   for (const name of ["Home", "Proofs of refunds"]) await clickButton(ada, name);
   const saveButtonName = await ada.getByRole("button", { name: "Save for stall" }).innerText();

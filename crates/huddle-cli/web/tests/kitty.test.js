@@ -63,7 +63,7 @@ test("a split shows its total, memo and each share's state, also afterwards", as
   await (await waitForItem(cleo, "Activity", "You requested")).click();
   await cleo
     .getByRole("dialog")
-    .getByText(/Total100\.00 EURMemo“Groceries”/)
+    .getByText(/Total100\.00 EUROwn part25\.00 EURMemo“Groceries”/)
     .waitFor();
   for (const texts of [
     ["Ann", "Paid"],

@@ -14,7 +14,7 @@ import { createStateBadge, describeReason } from "./states.js";
 /** @import { Schemas } from "../common/http.js" */
 /** @import { EntryFeed } from "./entry-feed.js" */
 /** @import { Group } from "./group.js" */
-/** @typedef {{title: string, amount?: string, memo?: string}} Summary */
+/** @typedef {{title: string, amount?: string, memo?: string, customer?: string}} Summary */
 
 /** The memo that a price code sets, which means nothing to people. */
 const PRICE_REFERENCE = /^price:[0-9a-f]{8}$/;
@@ -119,11 +119,17 @@ function createSubmissionRow(group, { id, request, state, reason, failed_at_ms: 
  * @returns {Element}
  */
 function createEntryRow(group, entry) {
-  const { title, amount, memo } = summarizeEntry(group, entry);
+  const { title, amount, memo, customer } = summarizeEntry(group, entry);
   return createRow({
     key: entry.position,
     title,
-    details: [memo, describeReason(entry.reason), describeRefunds(group, entry), formatTime(entry.unix_time_ms)],
+    details: [
+      customer,
+      memo,
+      describeReason(entry.reason),
+      describeRefunds(group, entry),
+      formatTime(entry.unix_time_ms),
+    ],
     aside: [createAmount(amount, entry.result), createEntryBadge(entry)],
     click: () =>
       entry.kind === "request" && entry.result === "applied"
@@ -230,7 +236,7 @@ function summarizeEntry(group, entry) {
   const signedMoney = `${isOutgoing ? "−" : "+"}${money}`;
   if (orderNumber) {
     const title = `${isRefund ? "Refund of order" : "Order"} ${orderNumber}`;
-    return { title: group.isStaff() ? `${title} · ${party}` : title, amount: signedMoney, memo };
+    return { title, amount: signedMoney, memo, customer: group.isStaff() ? party : undefined };
   }
   const [outgoing, incoming] = isRefund ? ["Refund to", "Refund from"] : ["To", "From"];
   return { title: `${isOutgoing ? outgoing : incoming} ${party}`, amount: signedMoney, memo };
@@ -250,13 +256,14 @@ function formatMemo(reference) {
  * @returns {void}
  */
 function openEntryDialog(group, entry) {
-  const { title, amount, memo } = summarizeEntry(group, entry);
+  const { title, amount, memo, customer } = summarizeEntry(group, entry);
   const { refunded_position: refundedPosition, request_position: requestPosition } = entry;
   const values = {
     State: createEntryBadge(entry),
     Reason: describeReason(entry.reason),
     Amount: amount && createAmount(amount, entry.result),
     Refunded: Boolean(entry.refunded_amount) && group.formatMoney(entry.refunded_amount ?? 0),
+    Customer: customer,
     Memo: memo,
     Time: formatTime(entry.unix_time_ms, "medium"),
     "Log position": String(entry.position),

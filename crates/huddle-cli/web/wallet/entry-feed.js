@@ -15,13 +15,16 @@ export class EntryFeed {
 
   #pageCount = 1;
   #path;
+  #isSparse;
   #requestRefresh;
 
   /**
    * @param {string} path A route that returns an `EntryPage`.
    * @param {() => void} requestRefresh Leads to a call of `loadEntries`.
+   * @param {{isSparse: boolean}} options Whether a page that is not the last can be short.
    */
-  constructor(path, requestRefresh) {
+  constructor(path, requestRefresh, { isSparse }) {
+    this.#isSparse = isSparse;
     this.#path = path;
     this.#requestRefresh = requestRefresh;
   }
@@ -29,20 +32,20 @@ export class EntryFeed {
   /** @returns {Promise<void>} */
   async loadEntries() {
     const entries = [];
-    let [cursorParameter, isIncomplete] = ["", false];
+    let [cursor, isIncomplete] = [Number.MAX_SAFE_INTEGER, false];
     try {
-      while (entries.length < this.#pageCount * PAGE_SIZE) {
+      for (let pageIndex = 0; pageIndex < this.#pageCount && cursor > 0; pageIndex++) {
         /** @type {Schemas["EntryPage"]} */
-        const page = await fetchJson("GET", `${this.#path}?order=descending&limit=${PAGE_SIZE}${cursorParameter}`);
-        if (page.entries.length === 0) break;
+        const page = await fetchJson("GET", `${this.#path}?order=descending&limit=${PAGE_SIZE}&cursor=${cursor}`);
         entries.push(...page.entries);
-        cursorParameter = `&cursor=${page.next_cursor}`;
+        const isLast = this.#isSparse ? page.next_cursor === cursor : page.entries.length < PAGE_SIZE;
+        cursor = isLast ? 0 : page.next_cursor;
       }
     } catch (error) {
       isIncomplete = error instanceof ApiError && error.code === "log_unavailable";
       if (!isIncomplete) throw error;
     }
-    Object.assign(this, { entries, isIncomplete, hasOlderEntries: entries.length >= this.#pageCount * PAGE_SIZE });
+    Object.assign(this, { entries, isIncomplete, hasOlderEntries: cursor > 0 && !isIncomplete });
   }
 
   /** @returns {void} */

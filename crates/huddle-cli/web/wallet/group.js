@@ -51,8 +51,8 @@ export class Group extends EventTarget {
     this.initialSubmission = initialSubmission;
     this.status = status;
     this.path = `/v1/groups/${status.group_id}`;
-    this.history = new EntryFeed(`${this.path}/entries`, () => this.#requestRefresh());
-    this.sales = new EntryFeed(`${this.path}/sales`, () => this.#requestRefresh());
+    this.history = new EntryFeed(`${this.path}/entries`, () => this.#requestRefresh(), { isSparse: false });
+    this.sales = new EntryFeed(`${this.path}/sales`, () => this.#requestRefresh(), { isSparse: true });
   }
 
   /**
@@ -63,6 +63,8 @@ export class Group extends EventTarget {
   async followUpdates(onError) {
     const { signal } = this.#abortController;
     void this.#followStream();
+    // A member that has left fetches later refunds only on request.
+    if (this.status.phase === "left") await this.sendCommand("wake").catch(onError);
     while (!signal.aborted) {
       const refreshRequest = new Promise((resolve) => (this.#requestRefresh = () => resolve(undefined)));
       await this.#loadState().then(

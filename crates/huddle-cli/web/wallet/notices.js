@@ -48,7 +48,12 @@ const PHASE_NOTICES = {
     title: "Leaving",
     text: "Stay in range until the group has recorded your departure.",
   },
-  left: { tone: "neutral", icon: "lock", title: "You left this group", text: "Your closing balance stays on record." },
+  left: {
+    tone: "neutral",
+    icon: "lock",
+    title: "You left this group",
+    text: "Your balance stays on record. Ask a member for the closing statement.",
+  },
   expelled: {
     tone: "rejected",
     icon: "warning",

@@ -65,9 +65,8 @@ function createBalance(group) {
   // A vendor shows this screen to customers, so the takings are in the last tab.
   if (!group.findOwnMember() || group.isVendorStaff()) return [];
   const { final, pending_outgoing: pendingAmount, is_current: isCurrent } = group.balance;
-  const closedLabel = { left: "Balance when you left", expelled: "Closing balance", dissolved: "Closing balance" };
-  const [, label = isCurrent ? "Final balance" : "Last known balance"] =
-    Object.entries(closedLabel).find(([phase]) => phase === group.status.phase) ?? [];
+  const openLabel = isCurrent ? "Final balance" : "Last known balance";
+  const label = ["expelled", "dissolved"].includes(group.status.phase) ? "Closing balance" : openLabel;
   const pendingText = pendingAmount > 0 ? ` · ${group.formatMoney(pendingAmount)} pending` : "";
   return [
     createElement("small", {}, label),

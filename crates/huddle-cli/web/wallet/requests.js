@@ -88,9 +88,11 @@ export function openRequestDialog(group, position) {
   return loadDialog("Request", async () => {
     /** @type {Schemas["PaymentRequestView"]} */
     const request = await fetchJson("GET", `${group.path}/requests/${position}`);
+    const ownPart = request.shares.reduce((rest, share) => rest - share.amount, request.total ?? 0);
     const values = {
       "Asked by": group.formatAccount(request.payee),
       Total: typeof request.total === "number" && group.formatMoney(request.total),
+      "Own part": ownPart > 0 && group.formatMoney(ownPart),
       Memo: quoteMemo(request.reference),
       Time: typeof request.unix_time_ms === "number" && formatTime(request.unix_time_ms),
     };

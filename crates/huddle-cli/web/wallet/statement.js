@@ -76,7 +76,7 @@ function saveStatement(groupId, statement) {
  */
 function createSection(title, rows) {
   const list = createElement("ul", { class: "rows", "aria-label": title }, ...rows);
-  return rows.length > 0 ? [createElement("h2", {}, title), list] : [];
+  return rows.length > 0 ? [createElement("h3", {}, title), list] : [];
 }
 
 /**

@@ -1,13 +1,15 @@
 //! A stall's sales, price codes and vendor identity.
 
-use huddle_types::extension::vendor::{Price, VendorIdentity};
-use huddle_types::{Amount, Instant, Item, KeySeed, Operation, Position};
+use huddle_types::{Amount, Instant, Item, KeySeed, Operation, Position, Price, VendorIdentity};
 use rand::RngExt;
 
 use crate::engine::Engine;
 use crate::engine::requests::check_amount;
 use crate::tables::VENDOR_SEED;
 use crate::{EntryPage, Error, PageQuery, Result};
+
+/// A sale comes with a few other entries, such as its customer's join.
+const SCANNED_ENTRIES_PER_SALE: usize = 8;
 
 impl Engine {
     /// Returns whether this device leaves the vote to the one voter of a vendor's stall. Two or three voters must all
@@ -38,22 +40,18 @@ impl Engine {
         Ok(Price { amount, reference: reference.parse().map_err(Error::for_parameter("reference"))? })
     }
 
-    /// Like [`Self::read_log`], but returns only the entries that have an order number.
+    /// Like [`Self::read_log`], but returns only the entries that have an order number. It scans a bounded part of the
+    /// log, so a page may be short or empty: there is no more only once `next_cursor` stops changing.
     pub fn read_sales(&self, query: PageQuery) -> Result<EntryPage> {
-        let mut page = EntryPage { entries: Vec::new(), next_cursor: query.cursor };
-        loop {
-            let limit = query.limit - page.entries.len();
-            let log_page = match self.read_log(PageQuery { cursor: page.next_cursor, limit, ..query }) {
-                Err(Error::LogUnavailable { .. }) if !page.entries.is_empty() => return Ok(page),
-                result => result?,
-            };
-            let is_at_end = log_page.entries.is_empty();
-            page.next_cursor = log_page.next_cursor;
-            page.entries.extend(log_page.entries.into_iter().filter(|entry| entry.order_number.is_some()));
-            if is_at_end || page.entries.len() == query.limit {
-                return Ok(page);
-            }
+        let scan_count =
+            query.limit.saturating_mul(SCANNED_ENTRIES_PER_SALE).min(PageQuery::MAX_LIMIT).max(query.limit);
+        let mut page = self.read_log(PageQuery { limit: scan_count, ..query })?;
+        page.entries.retain(|entry| entry.order_number.is_some());
+        if let Some(first_omitted) = page.entries.get(query.limit) {
+            page.next_cursor = first_omitted.position + u64::from(query.is_descending);
+            page.entries.truncate(query.limit);
         }
+        Ok(page)
     }
 
     /// Durably stores `seed`, which must be that of this stall's vendor, for invites and [`Self::get_vendor_identity`].

@@ -1,7 +1,6 @@
 //! Stalls, and the codes that their customers scan.
 
-use huddle_types::extension::vendor::PaymentCode;
-use huddle_types::{Genesis, GroupId, Invite, Position, PublicKey};
+use huddle_types::{Genesis, GroupId, Invite, PaymentCode, Position, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, GroupSettings, Result};

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use huddle_engine::{Engine, NewGroup, Phase};
 use huddle_store::MemoryDisk;
-use huddle_types::extension::vendor::VendorIdentity;
-use huddle_types::{Currency, KeySeed, SecretKey};
+use huddle_types::{Currency, KeySeed, SecretKey, VendorIdentity};
 
 use crate::network::Network;
 

@@ -4,7 +4,7 @@ use huddle_ledger::PrepareError;
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed};
 use huddle_types::{
     AccountId, Amount, BearerTicket, Currency, Genesis, GroupVersion, InvalidGenesis, Memo, Operation, Position,
-    Rejection, SecretKey, Transfer, extension::vendor::VendorIdentity,
+    Rejection, SecretKey, Transfer, VendorIdentity,
 };
 
 use crate::support::{ALICE, BOB, CAROL, assert_every_snapshot_resumes, list_balances};

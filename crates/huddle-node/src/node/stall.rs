@@ -1,8 +1,7 @@
 //! Opens stalls, and previews their codes.
 
 use huddle_engine::{CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Phase, parse_payment_code};
-use huddle_types::extension::vendor::VendorIdentity;
-use huddle_types::{GroupId, PublicKey};
+use huddle_types::{GroupId, PublicKey, VendorIdentity};
 
 use super::Node;
 use crate::error::Result;

@@ -11,8 +11,7 @@ use huddle_ledger::Proof;
 use huddle_settlement::{
     GroupSettlement, IssuerSettlement, Settlement, Terms, Vendor, WithholdingReason, read_statements, settle,
 };
-use huddle_types::extension::vendor::VendorIdentity;
-use huddle_types::{BearerTicket, GroupId, PublicKey, parse_ticket_text};
+use huddle_types::{BearerTicket, GroupId, PublicKey, VendorIdentity, parse_ticket_text};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
