@@ -169,7 +169,7 @@ impl GroupClient {
         fetch_json(self.build_request(Method::GET, "/requests")).await
     }
 
-    /// Returns the statement at the latest certified checkpoint.
+    /// Returns the statement of every final entry.
     pub async fn export_statement(&self) -> Result<StatementView> {
         fetch_json(self.build_request(Method::GET, "/statement")).await
     }
@@ -177,6 +177,12 @@ impl GroupClient {
     /// Returns the receipt file of the entry at `position`.
     pub async fn export_receipt(&self, position: u64) -> Result<String> {
         Ok(send_request(self.build_request(Method::GET, &format!("/receipts/{position}"))).await?.text().await?)
+    }
+
+    /// Returns the proof file behind the fault `conflicting_certificates`.
+    pub async fn export_conflict_proof(&self) -> Result<Option<String>> {
+        let text = send_request(self.build_request(Method::GET, "/conflict-proof")).await?.text().await?;
+        Ok(Some(text).filter(|text| text != "null"))
     }
 
     /// Starts downloading the final entries as one file.

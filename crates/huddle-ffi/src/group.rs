@@ -134,13 +134,17 @@ impl HuddleGroup {
         self.read_engine(|engine| Ok(engine.list_fork_proofs()))
     }
 
-    /// Returns the proof file of the final entry at `position`. Until a checkpoint covers the entry, this requests one
-    /// and fails with the retryable code `not_certified`.
+    /// Returns the proof file behind the fault `conflicting_certificates`.
+    pub fn export_conflict_proof(&self) -> Result<Option<String>> {
+        self.read_engine(Engine::export_conflict_proof)
+    }
+
+    /// Returns the proof file of the final entry at `position`. It includes the balances of the active accounts.
     pub fn export_receipt(&self, position: u64) -> Result<String> {
         self.update_engine(|engine, now| engine.export_receipt(now, position))
     }
 
-    /// Returns the statement at the latest certified checkpoint. It needs no quorum.
+    /// Returns the statement of every final entry. It needs no quorum.
     pub fn export_statement(&self) -> Result<StatementView> {
         self.update_engine(Engine::export_statement)
     }

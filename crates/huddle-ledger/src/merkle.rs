@@ -3,6 +3,8 @@
 //! The node at `(level, index)` covers the leaves `index << level .. (index + 1) << level`. A tree of `length` leaves
 //! has one *peak* per set bit of `length`, and its root folds the peaks from right to left.
 
+use std::collections::BTreeMap;
+
 use huddle_types::{Hash, InclusionProof, LogRecord};
 use serde::{Deserialize, Serialize};
 
@@ -52,26 +54,57 @@ impl Accumulator {
         &self.peaks
     }
 
+    /// Iterates over the level, index and hash of each peak.
+    pub fn iter_peaks(&self) -> impl Iterator<Item = ((u32, u64), Hash)> {
+        get_peak_coordinates(self.length).zip(self.peaks.iter().copied())
+    }
+
     /// Appends `leaf`.
     pub fn append_leaf(&mut self, leaf: Hash) {
         self.append_leaf_with(leaf, |_, _, _| {});
     }
 
     /// Appends `leaf` and calls `visit_node(level, index, hash)` for it and for each parent that it completes.
-    pub fn append_leaf_with(&mut self, leaf: Hash, mut visit_node: impl FnMut(u32, u64, &Hash)) {
-        let mut node = leaf;
-        visit_node(0, self.length, &node);
-        for level in 1..=self.length.trailing_ones() {
+    pub fn append_leaf_with(&mut self, leaf: Hash, visit_node: impl FnMut(u32, u64, &Hash)) {
+        self.append_subtree(0, leaf, visit_node);
+    }
+
+    /// The length must be a multiple of `1 << first_level`.
+    fn append_subtree(&mut self, first_level: u32, mut node: Hash, mut visit_node: impl FnMut(u32, u64, &Hash)) {
+        visit_node(first_level, self.length >> first_level, &node);
+        for level in first_level + 1..=first_level + (self.length >> first_level).trailing_ones() {
             node = hash_parent(&self.peaks.pop().expect("there is one peak per set bit of length"), &node);
             visit_node(level, self.length >> level, &node);
         }
         self.peaks.push(node);
-        self.length += 1;
+        self.length += 1 << first_level;
     }
 
     /// Returns the root, which is [`Hash::ZERO`] for an empty tree.
     pub fn compute_root(&self) -> Hash {
         fold_peaks(&self.peaks).unwrap_or(Hash::ZERO)
+    }
+}
+
+/// The level and root of consecutive subtrees that cover a whole tree. They prove its nodes to anyone who knows its peaks.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subtrees(pub Vec<(u32, Hash)>);
+
+/// Nodes by level and index.
+pub type Nodes = BTreeMap<(u32, u64), Hash>;
+
+impl Subtrees {
+    /// Returns the tree, and the subtrees' roots with their ancestors. Returns `None` if a subtree is misaligned.
+    pub fn compute_nodes(&self) -> Option<(Accumulator, Nodes)> {
+        let (mut tree, mut nodes) = (Accumulator::default(), Nodes::new());
+        for &(level, root) in &self.0 {
+            let leaf_count = 1u64.checked_shl(level).filter(|&count| tree.length.is_multiple_of(count))?;
+            tree.length.checked_add(leaf_count)?;
+            tree.append_subtree(level, root, |level, index, hash| {
+                nodes.insert((level, index), *hash);
+            });
+        }
+        Some((tree, nodes))
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::execution::ensure;
-use crate::{AuditError, ChainError, Identity, Receipt, SnapshotError, Statement, VerifiedStatement};
+use crate::{AuditError, ChainError, HistoryConflict, Identity, Receipt, SnapshotError, Statement, VerifiedStatement};
 
 /// Version 1 lacks the events of a statement and the statement of a receipt.
 const VERSION: u32 = 2;
@@ -26,6 +26,8 @@ pub enum Proof<S = Statement> {
     Receipt(Box<Receipt<S>>),
     /// A group had these balances.
     Statement(Box<S>),
+    /// A group's voters made two histories final.
+    HistoryConflict(Box<HistoryConflict<S>>),
 }
 
 /// A proof that passed [`verify_proof_file`]. `Display` states in one line what it shows.
@@ -90,6 +92,7 @@ pub fn verify_proof_file(
         Proof::CertificateConflict(conflict) if conflict.verify(verifier) => Proof::CertificateConflict(conflict),
         Proof::Receipt(receipt) => Proof::Receipt(Box::new(receipt.verify(verifier)?)),
         Proof::Statement(statement) => Proof::Statement(Box::new(statement.verify(verifier)?)),
+        Proof::HistoryConflict(conflict) => Proof::HistoryConflict(Box::new(conflict.verify(verifier)?)),
         _ => return Err(ProofError::Invalid("the two signed values do not conflict, or a signature does not verify")),
     };
     match expected_group {
@@ -107,6 +110,7 @@ impl VerifiedProof {
             Self::CertificateConflict(conflict) => vec![conflict.group],
             Self::Receipt(receipt) => vec![receipt.genesis.compute_group_id()],
             Self::Statement(statement) => vec![*statement.group()],
+            Self::HistoryConflict(conflict) => vec![*conflict.statements[0].group()],
         }
     }
 }
@@ -163,6 +167,14 @@ impl fmt::Display for VerifiedProof {
                 ("receipt", format!("{}, final at position {}", describe_record(receipt), receipt.position))
             }
             Self::Statement(statement) => ("statement", describe_statement(statement)),
+            Self::HistoryConflict(conflict) => {
+                let [first, second] = conflict.statements.each_ref().map(|statement| statement.log().length());
+                let reason = conflict.find_contradiction().map(|reason| reason.to_string()).unwrap_or_default();
+                (
+                    "conflicting histories",
+                    format!("its voters made logs of {first} and {second} records final, and {reason}"),
+                )
+            }
         };
         let groups: Vec<_> = self.list_groups().iter().map(|group| format!("group {group}")).collect();
         write!(formatter, "{kind} in {}: {claim}", groups.join(" and "))

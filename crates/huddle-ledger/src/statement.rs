@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use huddle_types::codec::DecodeError;
 use huddle_types::{
-    Account, AccountId, ArchivedAccount, Certificate, DirectVerifier, Fingerprint, Genesis, GroupId, LogRecord,
-    Position, TimestampMs, Verifier,
+    Account, AccountId, ArchivedAccount, Certificate, DirectVerifier, Fingerprint, Genesis, GroupId, Hash, LogRecord,
+    Position, PublicKey, SecretKey, Signature, TimestampMs, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,9 @@ pub struct Statement {
     pub(crate) chain: Vec<Certificate>,
     #[serde(default, skip_serializing_if = "Tail::is_empty")]
     events: Tail,
+    /// The key of the member whose history this is, and its signature.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    exporter: Option<(PublicKey, Signature)>,
 }
 
 fn select_archived<'a>(state: &State, candidates: impl IntoIterator<Item = &'a ArchivedAccount>) -> ArchivedAccounts {
@@ -65,6 +68,7 @@ impl Statement {
             uncertified_records: Vec::new(),
             chain: Vec::new(),
             events: Tail::default(),
+            exporter: None,
         }
     }
 
@@ -87,6 +91,17 @@ impl Statement {
     pub fn with_tail(self, events: Tail, ledger: &Ledger, archived_accounts: &[ArchivedAccount]) -> Self {
         let archived = select_archived(&ledger.state, archived_accounts);
         Self { is_closed: ledger.is_dissolved(), archived, events, ..self }
+    }
+
+    /// Marks the statement as the history that the holder of `key` saw. If the voters made another history final too,
+    /// settlement follows this one for that member's account.
+    pub fn sign(self, key: &SecretKey) -> Self {
+        Self { exporter: Some((key.get_public_key(), key.sign(&self.compute_digest()))), ..self }
+    }
+
+    fn compute_digest(&self) -> Hash {
+        let checkpoint = self.chain.last().map(|certificate| &certificate.checkpoint);
+        Hash::compute("huddle/statement", &(&self.genesis, checkpoint, self.events.as_bytes()))
     }
 
     /// Returns the active and the included archived accounts by increasing id, and the number of other accounts.
@@ -122,7 +137,9 @@ impl Statement {
             ensure(is_current, ProofError::Invalid("an archived account does not match the snapshot"))?;
             auditor.audit_account(&archived.account)?;
         }
-        let verified = VerifiedStatement { group, source: self, state, tail_records };
+        let is_signed = |(key, signature)| verifier.verify(&key, &self.compute_digest(), &signature);
+        ensure(self.exporter.is_none_or(is_signed), ProofError::Invalid("the exporter's signature does not verify"))?;
+        let verified = VerifiedStatement { group, source: self, state, tail_records, reconciled_accounts: None };
         verified.check_conservation()?;
         Ok(verified)
     }
@@ -136,6 +153,7 @@ pub struct VerifiedStatement {
     pub(crate) state: State,
     /// The last records of the log, which the events decide.
     pub(crate) tail_records: Vec<LogRecord>,
+    pub(crate) reconciled_accounts: Option<Vec<Account>>,
 }
 
 impl VerifiedStatement {
@@ -152,6 +170,11 @@ impl VerifiedStatement {
     /// The certificate of the checkpoint from which the events start, or `None` if they start from genesis.
     pub fn certificate(&self) -> Option<&Certificate> {
         self.source.chain.last()
+    }
+
+    /// Returns the key that signed the statement as its own history.
+    pub fn get_exporter(&self) -> Option<PublicKey> {
+        self.source.exporter.map(|(key, _)| key)
     }
 
     /// The log that the statement proves to be final.
@@ -176,7 +199,8 @@ impl VerifiedStatement {
 
     /// Returns the active and the included archived accounts, by increasing id.
     pub fn list_accounts(&self) -> Vec<&Account> {
-        list_accounts(&self.state, &self.source.archived)
+        let reconciled = self.reconciled_accounts.as_ref().map(|accounts| accounts.iter().collect());
+        reconciled.unwrap_or_else(|| list_accounts(&self.state, &self.source.archived))
     }
 
     /// Returns the fingerprint of each account's key, including those of the missing accounts.

@@ -25,6 +25,10 @@ impl FromIterator<Arc<Event>> for Tail {
 }
 
 impl Tail {
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

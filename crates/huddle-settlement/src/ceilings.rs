@@ -1,7 +1,8 @@
 //! The most that each group may claim of each ticket, according to any of its statements.
 //!
 //! A holder spends refused or refunded value again. Its statement of the group that gave the value back bounds that
-//! group's claim, whatever a later statement of the group says.
+//! group's claim, whatever a later statement of the group says. If the holder exported a statement, another history
+//! in someone else's sets no bound, so that it cannot cancel a payment that the holder saw as final.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,10 +39,20 @@ impl Closing {
     }
 }
 
+/// Where a ceiling comes from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Source {
+    /// The statement by which the group is paid.
+    Settled,
+    /// A collected file, with its exporter's key.
+    File(Option<PublicKey>),
+}
+
 #[derive(Default)]
 pub(crate) struct Ceilings {
-    by_holding: BTreeMap<Holding, BTreeSet<Ceiling>>,
-    closings: BTreeMap<GroupId, Vec<Closing>>,
+    by_holding: BTreeMap<Holding, BTreeSet<(Ceiling, Source)>>,
+    closings: BTreeMap<GroupId, Vec<(Closing, BTreeSet<Source>)>>,
+    sources: BTreeSet<(GroupId, Source)>,
 }
 
 fn iter_ticket_keys(account: &Account) -> impl Iterator<Item = PublicKey> {
@@ -49,21 +60,25 @@ fn iter_ticket_keys(account: &Account) -> impl Iterator<Item = PublicKey> {
 }
 
 impl Ceilings {
-    pub fn add_statement(&mut self, statement: &VerifiedStatement) {
+    pub fn add_statement(&mut self, statement: &VerifiedStatement, source: Source) {
         let (group, accounts) = (*statement.group(), statement.list_accounts());
+        self.sources.insert((group, source));
         if statement.is_closed() {
             let list_draws =
                 |account: &Account| iter_ticket_keys(account).map(|key| (key, account.get_net_drawn(&key))).collect();
             let net_drawn = accounts.iter().map(|account| (account.key, list_draws(account))).collect();
             let closing = Closing { fingerprints: statement.list_key_fingerprints(), net_drawn };
             let closings = self.closings.entry(group).or_default();
-            closings.extend((!closings.contains(&closing)).then_some(closing));
+            match closings.iter_mut().find(|(known, _)| *known == closing) {
+                Some((_, sources)) => sources.extend([source]),
+                None => closings.push((closing, [source].into())),
+            }
         } else if statement.genesis().is_v3() {
             for account in accounts {
                 for key in iter_ticket_keys(account) {
                     let ceiling =
                         Ceiling { end: account.get_next_offset(&key), net_drawn: account.get_net_drawn(&key) };
-                    self.by_holding.entry((group, account.key, key)).or_default().insert(ceiling);
+                    self.by_holding.entry((group, account.key, key)).or_default().insert((ceiling, source));
                 }
             }
         }
@@ -79,9 +94,14 @@ impl Ceilings {
             .map(|(holding, ranges)| {
                 let sum_below =
                     |end| ranges.iter().map(|range| i128::from(range.count_offsets_in(&(0..end)))).sum::<i128>();
-                let closings = self.closings.get(&holding.0).into_iter().flatten();
-                let returned = (self.by_holding.get(&holding).into_iter().flatten().copied())
-                    .chain(closings.filter_map(|closing| closing.find_ceiling(&holding)))
+                let own_source = Source::File(Some(holding.1));
+                let has_own_file = self.sources.contains(&(holding.0, own_source));
+                let is_binding = |source: &Source| !has_own_file || [own_source, Source::Settled].contains(source);
+                let closings = (self.closings.get(&holding.0).into_iter().flatten())
+                    .filter(|(_, sources)| sources.iter().any(is_binding));
+                let returned = (self.by_holding.get(&holding).into_iter().flatten())
+                    .filter_map(|(ceiling, source)| is_binding(source).then_some(*ceiling))
+                    .chain(closings.filter_map(|(closing, _)| closing.find_ceiling(&holding)))
                     .map(|Ceiling { end, net_drawn }| sum_below(end) - net_drawn)
                     .fold(0, i128::max);
                 (holding, sum_below(Amount::MAX) - returned)

@@ -32,10 +32,11 @@ pub struct RefusedFile {
     pub error: FileError,
 }
 
-fn read_statement(path: &Path) -> Result<VerifiedStatement, FileError> {
+fn read_statement(path: &Path) -> Result<Vec<VerifiedStatement>, FileError> {
     match verify_proof_file(&std::fs::read(path)?, None, &DirectVerifier)? {
-        Proof::Statement(statement) => Ok(*statement),
-        Proof::Receipt(receipt) => receipt.statement.ok_or(FileError::NoBalances),
+        Proof::Statement(statement) => Ok(vec![*statement]),
+        Proof::Receipt(receipt) => Ok(vec![receipt.statement.ok_or(FileError::NoBalances)?]),
+        Proof::HistoryConflict(conflict) => Ok(conflict.statements.into()),
         _ => Err(FileError::NotStatement),
     }
 }
@@ -45,9 +46,10 @@ pub fn read_statements(
     paths: &[PathBuf],
     report_progress: impl Fn() + Sync,
 ) -> (Vec<VerifiedStatement>, Vec<RefusedFile>) {
-    paths.par_iter().partition_map(|path| {
+    let (statements, refused): (Vec<_>, _) = paths.par_iter().partition_map(|path| {
         let result = read_statement(path);
         report_progress();
         result.map_or_else(|error| Either::Right(RefusedFile { path: path.clone(), error }), Either::Left)
-    })
+    });
+    (statements.into_iter().flatten().collect(), refused)
 }

@@ -9,7 +9,7 @@ use huddle_types::{
 };
 use serde::Serialize;
 
-use crate::ceilings::Ceilings;
+use crate::ceilings::{Ceilings, Source};
 use crate::{GroupSettlement, Terms};
 
 /// What the statements together show about each account's draws, by group and account key.
@@ -151,7 +151,7 @@ fn measure_conflict<'a>(draw: &GroupDraw, draws: impl Iterator<Item = &'a GroupD
 
 impl IssuerBooks {
     pub fn add_signed_draws(&mut self, statement: &VerifiedStatement) {
-        self.ceilings.add_statement(statement);
+        self.ceilings.add_statement(statement, Source::File(statement.get_exporter()));
         let group = statement.group();
         let mut keys: BTreeMap<AccountId, PublicKey> = BTreeMap::new();
         for account in statement.list_accounts() {
@@ -172,6 +172,7 @@ impl IssuerBooks {
     }
 
     pub fn add_settled_draws(&mut self, statement: &VerifiedStatement) {
+        self.ceilings.add_statement(statement, Source::Settled);
         for account in statement.list_accounts() {
             self.settled_draws.add_account(statement.group(), account);
         }

@@ -1,8 +1,8 @@
 //! Reduces the collected copies of one group's statement to one.
 
-use huddle_ledger::VerifiedStatement;
-use huddle_types::{CertificateConflict, GroupId, Name, codec};
-use serde::Serialize;
+use huddle_ledger::{HistoryConflict, VerifiedStatement};
+use huddle_types::{GroupId, Name, codec};
+use serde::{Serialize, Serializer};
 
 use crate::Terms;
 
@@ -21,9 +21,12 @@ pub struct WithheldGroup {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum WithholdingReason {
-    /// The group certified two histories.
-    #[error("two statements have conflicting certificates")]
-    Conflict(Box<CertificateConflict>),
+    /// The group's voters made two histories final.
+    #[error("its voters made two different histories final")]
+    Conflict(#[serde(serialize_with = "omit_proof")] Box<HistoryConflict>),
+    /// A stall's voters made two histories final. Each customer is settled by the history that it saw.
+    #[error("the stall showed different histories; the payments and refunds of each are settled, at the vendor's risk")]
+    ReconciledConflict(#[serde(serialize_with = "omit_proof")] Box<HistoryConflict>),
     /// No copy holds the records of this many archived accounts. The funds of the others are paid.
     #[error(
         "{0} archived accounts are missing, so only the funds of the others are paid; add a statement from a device that holds the whole log"
@@ -40,13 +43,9 @@ pub enum WithholdingReason {
     Unregistered(String),
 }
 
-fn find_conflict(copies: &[VerifiedStatement]) -> Option<CertificateConflict> {
-    let certificates: Vec<_> = copies.iter().filter_map(VerifiedStatement::certificate).collect();
-    certificates.iter().enumerate().find_map(|(index, &first)| {
-        let second =
-            *certificates[index + 1..].iter().find(|other| first.checkpoint.conflicts_with(&other.checkpoint))?;
-        Some(CertificateConflict { group: *copies[0].group(), certificates: [first.clone(), second.clone()] })
-    })
+/// The proof holds two whole statements, and is written to a file of its own.
+fn omit_proof<S: Serializer>(_: &HistoryConflict, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_unit()
 }
 
 fn check_registration(statement: &VerifiedStatement, terms: &Terms) -> Result<(), WithholdingReason> {
@@ -59,30 +58,42 @@ fn check_registration(statement: &VerifiedStatement, terms: &Terms) -> Result<()
     Ok(())
 }
 
-/// Returns what to pay from the nonempty `copies`: the latest, completed with archived accounts from the others. Also
-/// returns why the group is not paid in full.
-pub(crate) fn select_statement(
+/// Returns what to pay from the nonempty `copies`: the latest, completed from the others. Adds to `reasons` whatever
+/// the operator must know about the group.
+fn merge_copies(
     mut copies: Vec<VerifiedStatement>,
     terms: &Terms,
-) -> (Option<VerifiedStatement>, Option<WithheldGroup>) {
+    reasons: &mut Vec<WithholdingReason>,
+) -> Result<VerifiedStatement, WithholdingReason> {
     copies.sort_by_cached_key(|copy| {
-        let tie_breaker = codec::encode(&(copy.log(), copy.certificate(), copy.uncertified_records()));
+        let tie_breaker =
+            codec::encode(&(copy.log(), copy.certificate(), copy.uncertified_records(), copy.get_exporter()));
         (copy.log().length(), copy.get_time_ms(), copy.uncertified_records().len(), tie_breaker)
     });
-    let conflict = find_conflict(&copies);
     let latest = copies.pop().expect("every group has a statement");
-    let (group, name) = (*latest.group(), latest.genesis().name.clone());
-    let merged = match conflict {
-        Some(conflict) => Err(WithholdingReason::Conflict(Box::new(conflict))),
-        None => (copies.iter().try_fold(latest, VerifiedStatement::merge_archive))
-            .map_err(|error| WithholdingReason::FailedAudit(error.to_string())),
-    };
-    let (statement, reason) = match merged.and_then(|merged| check_registration(&merged, terms).map(|()| merged)) {
-        Ok(merged) => {
-            let missing_count = merged.get_missing_account_count();
-            (Some(merged), (missing_count > 0).then_some(WithholdingReason::MissingAccounts(missing_count)))
+    let mut merged = (copies.iter().try_fold(latest, VerifiedStatement::merge_archive))
+        .map_err(|error| WithholdingReason::FailedAudit(error.to_string()))?;
+    if let Some(conflict) = HistoryConflict::find(&merged, &copies).map(Box::new) {
+        // Debts between members have no signed total that could be shared out.
+        if terms.issuer != Some(merged.genesis().issuer) || merged.genesis().credit_limit > 0 {
+            return Err(WithholdingReason::Conflict(conflict));
         }
-        Err(reason) => (None, Some(reason)),
-    };
-    (statement, reason.map(|reason| WithheldGroup { group, name, reason }))
+        reasons.push(WithholdingReason::ReconciledConflict(conflict));
+        merged = merged.reconcile_histories(&copies);
+    }
+    check_registration(&merged, terms)?;
+    if let missing_count @ 1.. = merged.get_missing_account_count() {
+        reasons.push(WithholdingReason::MissingAccounts(missing_count));
+    }
+    Ok(merged)
+}
+
+/// Returns the statement by which to pay the group of the nonempty `copies`, and why it may not be paid in full.
+pub(crate) fn select_statement(
+    copies: Vec<VerifiedStatement>,
+    terms: &Terms,
+) -> (Option<VerifiedStatement>, Vec<WithheldGroup>) {
+    let (group, name, mut reasons) = (*copies[0].group(), copies[0].genesis().name.clone(), Vec::new());
+    let statement = merge_copies(copies, terms, &mut reasons).map_err(|reason| reasons.push(reason)).ok();
+    (statement, reasons.into_iter().map(|reason| WithheldGroup { group, name: name.clone(), reason }).collect())
 }

@@ -175,23 +175,6 @@ fn offsets_beyond_the_value_are_disputed_unless_value_came_back() {
 }
 
 #[test]
-fn withholds_a_group_with_two_histories_and_reserves_its_draws() {
-    let mut group = TestGroup::new(create_genesis(0));
-    serve_customer(&mut group, &issue_ticket(0, 100), 0..60);
-    let mut fork = group.clone();
-    group.join_by_invite();
-    let settlement = settle(vec![close_group(&mut group), close_group(&mut fork)], &create_terms());
-    assert!(
-        matches!(&settlement.withheld_groups[0].reason, WithholdingReason::Conflict(each) if each.verify(&DirectVerifier))
-    );
-    let totals = settlement.currencies[0].totals;
-    assert_eq!(
-        (settlement.groups.len(), totals.owed, totals.tickets.reserved, totals.tickets.leftover),
-        (0, 0, 60, 40)
-    );
-}
-
-#[test]
 fn withholds_a_look_alike_stall_and_reserves_its_draws() {
     let [mut genuine, mut look_alike] = [0, 1].map(|index| TestGroup::new(create_genesis(index)));
     serve_customer(&mut genuine, &issue_ticket(0, 100), 0..60);

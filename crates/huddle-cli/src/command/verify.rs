@@ -13,20 +13,21 @@ use super::files::read_file;
 use super::format::format_table;
 use super::output::build_error;
 
-/// List the proofs against members who signed conflicting events
+/// List the proofs against members who signed conflicting events or histories
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  huddle proofs\n  huddle proofs --output ./proofs")]
 pub struct ProofsCommand {
-    /// Also write each proof to fork-KEY.json in this directory, for `huddle verify`
+    /// Also write each proof to fork-KEY.json or conflict.json in this directory, for `huddle verify`
     #[arg(long = "output", value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
 }
 
 impl ProofsCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let views = context.connect_group().await?.client.list_fork_proofs().await?;
-        if views.is_empty() {
-            return context.output.print_value(&views, "This node knows of no member who signed conflicting events.");
+        let client = context.connect_group().await?.client;
+        let (views, conflict) = (client.list_fork_proofs().await?, client.export_conflict_proof().await?);
+        if let Some((directory, conflict)) = self.output_directory.as_ref().zip(conflict.as_ref()) {
+            write_proof_text(directory, "conflict.json", conflict)?;
         }
         if let Some(directory) = &self.output_directory {
             for view in &views {
@@ -40,11 +41,17 @@ impl ProofsCommand {
         let rows = views.iter().map(|view| {
             [view.name.clone(), if view.is_expelled { "final" } else { "pending" }.to_owned(), view.accused.to_string()]
         });
-        context.output.print_value(&views, format_table(&["ACCUSED", "EXPULSION", "KEY"], rows))
+        let table = (!views.is_empty()).then(|| format_table(&["ACCUSED", "EXPULSION", "KEY"], rows));
+        let finding = conflict.map(|_| "The voters made two histories final; --output saves conflict.json.".to_owned());
+        let text = finding.into_iter().chain(table).reduce(|finding, table| format!("{finding}\n{table}"));
+        context.output.print_value(
+            &views,
+            text.as_deref().unwrap_or("This node knows of no member who signed conflicting events."),
+        )
     }
 }
 
-/// Check a fork proof, double-draw proof, receipt or statement, with no node and no group state
+/// Check a proof, receipt or statement, with no node and no group state
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  huddle verify fork.json\n  huddle verify receipt.json --group GROUP_ID")]
 pub struct VerifyCommand {
@@ -63,7 +70,11 @@ impl VerifyCommand {
 
 /// Writes `proof` to `file_name` in `directory`, which is created if necessary.
 pub fn write_proof(directory: &Path, file_name: &str, proof: &Proof) -> Result<()> {
+    write_proof_text(directory, file_name, &proof.to_json())
+}
+
+fn write_proof_text(directory: &Path, file_name: &str, text: &str) -> Result<()> {
     let path = directory.join(file_name);
-    (fs::create_dir_all(directory).and_then(|()| fs::write(&path, proof.to_json())))
+    (fs::create_dir_all(directory).and_then(|()| fs::write(&path, text)))
         .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -25,6 +25,7 @@ pub fn build_routes() -> OpenApiRouter<Node> {
         .routes(routes!(get_payment_request))
         .routes(routes!(export_statement))
         .routes(routes!(export_receipt))
+        .routes(routes!(export_conflict_proof))
 }
 
 /// List the open payment requests to or from this account
@@ -66,4 +67,14 @@ async fn get_payment_request(
     Path(path): Path<PositionPath>,
 ) -> ApiResult<Json<PaymentRequestView>> {
     Ok(Json(group.read(|engine, _| engine.get_payment_request(path.position))?))
+}
+
+/// Get the proof behind the fault `conflicting_certificates` as a file for `huddle verify` and `huddle settle`
+///
+/// The body is `null` if this node holds no such proof.
+#[utoipa::path(get, path = "/v1/groups/{group_id}/conflict-proof", tag = "log", params(GroupPath),
+    responses((status = OK, body = Option<Object>)))]
+async fn export_conflict_proof(SelectedGroup(group): SelectedGroup) -> ApiResult<impl IntoResponse> {
+    let file = group.read(|engine, _| engine.export_conflict_proof())?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], file.unwrap_or_else(|| "null".to_owned())))
 }

@@ -8,4 +8,5 @@ mod issuing;
 mod requests;
 mod support;
 mod tickets;
+mod two_histories;
 mod vendors;

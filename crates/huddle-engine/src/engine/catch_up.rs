@@ -222,16 +222,24 @@ impl Engine {
                 Output::CheckpointNeeded if self.creator.voter.is_some() => self.submit_item(Item::RequestCheckpoint),
                 Output::CheckpointNeeded | Output::HistoryExtended => {}
                 Output::CheckpointRequested => self.items.remove_item(&Item::RequestCheckpoint),
-                Output::Restored(ledger, certified) => self.install_checkpoint(*ledger, &certified)?,
+                Output::Restored(ledger, certified) => {
+                    if !self.check_certified_branch(
+                        &ledger,
+                        &certified,
+                        std::slice::from_ref(&certified.certificate),
+                    )? {
+                        self.install_checkpoint(*ledger, &certified)?;
+                    }
+                }
                 Output::Close { log_length } => {
                     self.set_claimed_length(log_length);
                     self.creator.is_rule_stale = true;
                 }
                 Output::RevivalProof(_) => self.lifecycle.is_outbox_stale = true,
-                Output::Conflict(conflict) => self.record_conflict(&conflict),
+                Output::Conflict(conflict) => self.record_conflict(&conflict)?,
             }
         }
-        Ok(())
+        self.check_backfilled_log()
     }
 
     fn install_checkpoint(&mut self, ledger: Ledger, certified: &CertifiedState) -> StoreResult<()> {

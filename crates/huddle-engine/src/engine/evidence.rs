@@ -1,14 +1,16 @@
-//! Keeps and orders proofs of forks, and halts on conflicting certificates.
+//! Keeps and orders proofs of forks.
+
+mod conflicts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_store::{Direction, Result as StoreResult};
-use huddle_types::{CertificateConflict, Event, ForkProof, Hash, Instant, Item, PublicKey};
+use huddle_types::{Event, ForkProof, Hash, Instant, Item, PublicKey};
 
 use super::Engine;
-use crate::tables::{CERTIFICATE_CONFLICT, FORK_PROOFS};
-use crate::{ForkProofView, Result};
+use crate::ForkProofView;
+use crate::tables::FORK_PROOFS;
 
 /// Each proof ranks the voters. A holder submits it after this delay times the square root of its rank, so that most
 /// proofs are sent once, and a sole holder's does not wait long.
@@ -23,6 +25,7 @@ pub(super) struct Evidence {
     submit_at: BTreeMap<PublicKey, Instant>,
     /// The keys whose submission was postponed, which happens once only.
     postponed: BTreeSet<PublicKey>,
+    replaced_histories: conflicts::ReplacedHistories,
 }
 
 impl Engine {
@@ -40,19 +43,11 @@ impl Engine {
         proofs.into_values().map(build_view).collect()
     }
 
-    /// Returns the evidence behind the fault `conflicting_certificates`.
-    pub fn get_certificate_conflict(&self) -> Result<Option<CertificateConflict>> {
-        Ok(self.store.get_row(&CERTIFICATE_CONFLICT, &())?)
-    }
-
     pub(super) fn load_evidence(&mut self) -> StoreResult<()> {
         for (_, proof) in self.store.read_rows(&FORK_PROOFS, .., Direction::Ascending, usize::MAX)? {
             self.schedule_fork_proof(proof);
         }
-        if let Some(conflict) = self.store.get_row(&CERTIFICATE_CONFLICT, &())? {
-            self.halt_for_conflict(&conflict);
-        }
-        Ok(())
+        self.load_conflict()
     }
 
     fn schedule_fork_proof(&mut self, proof: ForkProof) {
@@ -101,22 +96,5 @@ impl Engine {
             self.set_deadline(Some(submit_at));
             self.evidence.submit_at.insert(key, submit_at);
         }
-    }
-
-    /// Keeps `conflict` and halts the group for good.
-    pub(super) fn record_conflict(&mut self, conflict: &CertificateConflict) {
-        self.store.put_row(&CERTIFICATE_CONFLICT, &(), conflict);
-        self.report.request_sync(self.now);
-        self.halt_for_conflict(conflict);
-    }
-
-    fn halt_for_conflict(&mut self, conflict: &CertificateConflict) {
-        let [first, second] = conflict.certificates.each_ref().map(|certificate| certificate.checkpoint.height);
-        let signer_count = conflict.get_accused_keys().len();
-        let message = format!(
-            "{signer_count} keys signed conflicting checkpoints at heights {first} and {second}, so at least a third of \
-             the voters are dishonest"
-        );
-        self.halt("conflicting_certificates", message);
     }
 }

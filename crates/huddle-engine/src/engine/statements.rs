@@ -68,7 +68,7 @@ impl Engine {
             if self.order.own_account.is_some_and(|own| record.get_involved_accounts().contains(&own)) {
                 self.catch_up.request_inclusion_proof(self.now, position);
             }
-            let statement = self.read_certified_statement(&archived_accounts)?;
+            let statement = self.read_certified_statement(&archived_accounts)?.sign(&self.secret_key);
             (self.store.build_inclusion_proof(position, certified_length)?)
                 .and_then(|proof| Receipt::from_checkpoint(statement, (position, record, proof)))
                 .ok_or(Error::LogUnavailable { position })?
@@ -90,10 +90,10 @@ impl Engine {
         }
         let statement = self.read_certified_statement(archived_accounts)?;
         if self.ledger.log().length() == self.get_certified_length() {
-            return Ok(statement);
+            return Ok(statement.sign(&self.secret_key));
         }
         let events = self.store.read_journal()?.collect::<StoreResult<_>>()?;
-        Ok(statement.with_tail(events, &self.ledger, archived_accounts))
+        Ok(statement.with_tail(events, &self.ledger, archived_accounts).sign(&self.secret_key))
     }
 
     fn read_certified_statement(&self, archived_accounts: &[ArchivedAccount]) -> Result<Statement> {

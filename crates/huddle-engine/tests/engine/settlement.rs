@@ -108,7 +108,7 @@ fn statement_says_who_pays_whom_as_settlement_does() {
     assert_eq!(list_debts(&settle_file(&view.file)), payments);
 }
 
-/// A proof file whose events a test replaces.
+/// A proof file whose statement at `pointer` gets other events, and so loses its exporter's signature.
 struct EditableFile {
     json: Value,
     pointer: &'static str,
@@ -117,8 +117,9 @@ struct EditableFile {
 
 impl EditableFile {
     fn parse(group: &GroupId, file: &str, pointer: &'static str) -> Self {
-        let json: Value = serde_json::from_str(file).unwrap();
-        let bytes: Vec<u8> = As::<Base64>::deserialize(json.pointer(pointer).unwrap()).unwrap();
+        let mut json: Value = serde_json::from_str(file).unwrap();
+        json.pointer_mut(pointer).unwrap()["exporter"].take();
+        let bytes: Vec<u8> = As::<Base64>::deserialize(&json.pointer(pointer).unwrap()["events"]).unwrap();
         let (mut codec, mut input, mut events) = (EventCodec::default(), &bytes[..], Vec::new());
         while !input.is_empty() {
             events.push(Arc::new(codec.decode_event(group, &mut input).unwrap()));
@@ -128,7 +129,7 @@ impl EditableFile {
 
     fn verify_with(&self, events: impl IntoIterator<Item = Arc<Event>>) -> Result<VerifiedStatement, ProofError> {
         let mut json = self.json.clone();
-        *json.pointer_mut(self.pointer).unwrap() = serde_json::to_value(Tail::from_iter(events)).unwrap();
+        json.pointer_mut(self.pointer).unwrap()["events"] = serde_json::to_value(Tail::from_iter(events)).unwrap();
         verify_file(&json.to_string())
     }
 }
@@ -161,7 +162,7 @@ fn forged_tail_proves_nothing() {
     let (file, receipt) = (engine.export_statement(now).unwrap().file, engine.export_receipt(now, position).unwrap());
     let genuine = verify_file(&file).unwrap();
     let (group, next_nonce) = (genuine.group(), genuine.list_accounts()[3].next_nonce);
-    let statement = EditableFile::parse(group, &file, "/proof/statement/events");
+    let statement = EditableFile::parse(group, &file, "/proof/statement");
     let is_forgery = |result| matches!(result, Err(ProofError::Event(InvalidEvent::Signature)));
 
     let raise_amount = |event: &Arc<Event>| {
@@ -181,9 +182,11 @@ fn forged_tail_proves_nothing() {
     assert_eq!([get_forger_balance(&[3]), get_forger_balance(&[3, 2])], [0, 0]);
     assert_eq!(get_forger_balance(&[3, 0, 1, 2]), -900, "the rounds must be decisive when every voter signs them");
 
+    let [exporter, other] = [1, 2].map(|index| format!("\"exporter\":[\"{}", derive_key(index).get_public_key()));
+    assert!(matches!(verify_file(&file.replace(&exporter, &other)), Err(ProofError::Invalid(_))));
     let edited = receipt.replace("\"amount\":700", "\"amount\":7000");
     assert!(edited != receipt && matches!(verify_file(&edited), Err(ProofError::Invalid(_))));
-    let receipt = EditableFile::parse(group, &receipt, "/proof/receipt/statement/events");
+    let receipt = EditableFile::parse(group, &receipt, "/proof/receipt/statement");
     let payment_index = receipt.events.iter().rposition(|event| event.body().payload.get_spent_total() == Some(700));
     let undecided = receipt.events[..=payment_index.unwrap()].iter().cloned();
     assert!(matches!(receipt.verify_with(undecided), Err(ProofError::Invalid(_))));

@@ -60,11 +60,12 @@ pub(crate) struct Log {
     state: State,
     /// The records from `state.stored_length` on.
     tail: Vec<LogRecord>,
+    rewritten_prefix: Option<page::RewrittenPrefix>,
 }
 
 impl Log {
     pub fn load(database: &Database) -> Result<Self> {
-        Ok(Self { state: database.get_row(&STATE, &())?.unwrap_or_default(), tail: Vec::new() })
+        Ok(Self { state: database.get_row(&STATE, &())?.unwrap_or_default(), tail: Vec::new(), rewritten_prefix: None })
     }
 
     fn is_own_record(&self, record: &LogRecord) -> bool {

@@ -159,11 +159,13 @@ impl Report {
             write_proof(&proof_directory, &get_proof_file_name(proof), &Proof::DoubleDraw(proof.clone()))?;
         }
         for withheld in &self.settlement.withheld_groups {
-            if let WithholdingReason::Conflict(conflict) = &withheld.reason {
+            if let WithholdingReason::Conflict(conflict) | WithholdingReason::ReconciledConflict(conflict) =
+                &withheld.reason
+            {
                 write_proof(
                     &proof_directory,
                     &format!("conflict-{}.json", withheld.group),
-                    &Proof::CertificateConflict(conflict.clone()),
+                    &Proof::HistoryConflict(conflict.clone()),
                 )?;
             }
         }

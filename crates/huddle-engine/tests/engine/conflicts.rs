@@ -1,0 +1,76 @@
+//! Three of four voters run clones of themselves, and the fourth meets the clones' history.
+
+use std::time::Duration;
+
+use huddle_engine::{Engine, Phase};
+use huddle_ledger::{Proof, verify_proof_file};
+use huddle_types::DirectVerifier;
+
+use crate::network::Network;
+
+const VICTIM: usize = 3;
+
+fn create_branches() -> (Network, Network) {
+    let mut network = Network::form_group(4);
+    network.run_for(Duration::from_secs(30));
+    let mut clones = Network { now: network.now, devices: Vec::new() };
+    network.devices[..VICTIM].iter().for_each(|device| clones.add_device(device.disk.create_copy(), Engine::open));
+    (network, clones)
+}
+
+/// Moves the victim to `clones`, where it must halt and stay halted across a restart. Returns its proof file.
+fn meet_clones(network: &Network, clones: &mut Network) -> String {
+    clones.add_device(network.devices[VICTIM].disk.create_copy(), Engine::open);
+    clones.wait_for_phase(VICTIM, Phase::Halted);
+    let disk = clones.devices.pop().unwrap().disk;
+    clones.add_device(disk.create_copy(), Engine::open);
+    let engine = &mut clones.devices[VICTIM].engine;
+    assert_eq!(engine.get_status(clones.now).fault.unwrap().code, "conflicting_certificates");
+    assert_eq!(engine.poll_transmit(clones.now), None);
+    let file = engine.export_conflict_proof().unwrap().unwrap();
+    let proof = verify_proof_file(file.as_bytes(), None, &DirectVerifier).unwrap();
+    assert!(matches!(proof, Proof::HistoryConflict(_) | Proof::CertificateConflict(_)), "{proof}");
+    file
+}
+
+fn assert_log_is_kept(network: &Network, clones: &Network) {
+    assert_eq!(clones.devices[VICTIM].engine.get_log_head(), network.devices[VICTIM].engine.get_log_head());
+}
+
+#[test]
+fn later_checkpoint_with_a_shorter_log_halts_the_group() {
+    let (mut network, mut clones) = create_branches();
+    for index in 0..500 {
+        network.submit_transfer(0, &format!("original-{index}"), VICTIM, 1);
+    }
+    network.run_for(Duration::from_secs(40));
+    (0..100).for_each(|index| clones.complete_transfer(0, &format!("clone-{index}"), 1, 1));
+    meet_clones(&network, &mut clones);
+    assert_log_is_kept(&network, &clones);
+}
+
+#[test]
+fn longer_log_that_lacks_an_uncertified_payment_halts_the_group() {
+    let (mut network, mut clones) = create_branches();
+    network.complete_transfer(0, "original", VICTIM, 500);
+    network.wait_until(VICTIM, |engine| engine.get_balance().final_balance == 500);
+    (0..200).for_each(|index| clones.complete_transfer(0, &format!("clone-{index}"), 1, 1));
+    meet_clones(&network, &mut clones);
+    assert_log_is_kept(&network, &clones);
+    let statement = clones.devices[VICTIM].engine.export_statement(clones.now).unwrap();
+    assert_eq!(statement.balances[VICTIM].balance, 500);
+}
+
+#[test]
+fn rewritten_log_that_exceeds_every_total_halts_the_group() {
+    let (mut network, mut clones) = create_branches();
+    network.complete_transfer(0, "original", VICTIM, 5);
+    network.wait_until(VICTIM, |engine| engine.get_balance().final_balance == 5);
+    (0..200).for_each(|index| clones.complete_transfer(0, &format!("clone-{index}"), VICTIM, 1));
+    let file = meet_clones(&network, &mut clones);
+
+    let mut json: serde_json::Value = serde_json::from_str(&file).unwrap();
+    let subtrees = json["proof"]["history_conflict"]["subtrees"].as_array_mut().expect("the totals showed the rewrite");
+    subtrees[0][1] = "00".repeat(32).into();
+    assert!(verify_proof_file(json.to_string().as_bytes(), None, &DirectVerifier).is_err());
+}

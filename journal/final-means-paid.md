@@ -1,0 +1,51 @@
+# Settling what a member saw as final
+
+## Problem
+
+A payment is final when a node's events decide it, but settlement paid only what a certified checkpoint covered. Three
+customers paid a stall 36.00, saw "final" and walked off with the quorum; `settle` paid 6.00 and exited 0. A timer that
+requested a checkpoint 20 s after each payment narrowed that window and could not close it.
+
+## Options
+
+| Option | Finding |
+| --- | --- |
+| Report "final" only after a checkpoint | Adds at least a second and a round of signatures to each payment. Not built. |
+| Pay the exporter's listed records | The exporter could invent them. Only a draw is signed, and it does not show that the payment applied. |
+| Carry the journal and replay it | Chosen. It is what a restart does, so it needs no new argument, and a non-voter has the same events. |
+
+The events use the journal's encoding in base64. As JSON objects, an event of 80 voters would take about 8 kB for its
+parents alone. The exporter does not trim the journal to the deciding events, which would take a second election under
+the engine's lock.
+
+A wrong first guess was that exporting only reads. An exported own event is as public as a sent one, so the node syncs first.
+
+## Receipts
+
+A compact receipt (record, Merkle path, two identities) cannot be settled safely. It has no signature of the payer, so a
+vendor could certify a debit of a customer's top-up, and a payment from a balance has no draw at all. A receipt therefore
+includes a statement. The price is that it shows the active accounts, which every member can read anyway. The compact form
+remains as `--parties-only`.
+
+A customer's file lacks the stall's archived accounts, and such a group used to be withheld. It is now paid up to the
+signed funds of the accounts that are present.
+
+## Two histories
+
+Peaks alone cannot show that a longer log extends a shorter one.
+
+| Option | Finding |
+| --- | --- |
+| Require a consistency proof before installing a checkpoint | A round trip per returning member, and a neighbour with a gap cannot give one, so a sync could wait for good. Not built. |
+| Trust the recent roots in the state | A dishonest quorum keeps the old root in that list. |
+| Compare each account: key, nonce, digests, totals | Needs no message, and finds every rewrite that takes money from an active account. It misses one that raises every total. |
+| Compare the Merkle nodes of backfilled pages | Finds the rest, but only after the install, and only if a neighbour serves the page. Pages used to overwrite the own nodes unchecked. |
+
+The last two are used together. The proof is the two statements, because two branches that both changed their roster may
+have no signer in common.
+
+Withholding a stall with two histories would let a vendor block its customers' refunds by forking. So the histories are
+joined per account. Choosing the version that favours the customer failed: a history in which the customer does not appear
+favours it most, and its final payment would go unpaid. Choosing the higher nonce leaves a tie when one history applies an
+entry and the other rejects it, and nothing in two quorum-signed files says which one the customer saw. That is why the
+exporter signs its statement.
