@@ -134,6 +134,8 @@ fn holders_statement_clears_it_and_charges_the_vendor_that_uses_a_rejected_draw(
 
     // The vendor's log is longer and later, so no pair of certificates shows the rewrite.
     rewritten.pay_from_ticket(customer, &bearer, 0..3500, 3000).unwrap();
+    // With one more entry of the holder, settlement takes the account from the vendor's log.
+    rewritten.submit_operation(customer, Operation::Leave).unwrap();
     (0..20).for_each(|_| drop(rewritten.run_block()));
     let mut statements = vec![close_group(&mut rewritten), close_group(&mut beer)];
     let registered_groups = statements.iter().map(|statement| *statement.group()).collect();
@@ -141,7 +143,7 @@ fn holders_statement_clears_it_and_charges_the_vendor_that_uses_a_rejected_draw(
     let totals = settle(statements.clone(), &terms).currencies[0].totals;
     assert_eq!((totals.owed, totals.tickets.overdraft), (8000, 3000));
 
-    statements.push(verify_statement(&tacos));
+    statements.push(tacos.export_statement().sign(&derive_key(customer)).verify(&DirectVerifier).unwrap());
     let settlement = settle(statements, &terms);
     let book = &settlement.currencies[0];
     assert_eq!(book.tickets[0].amounts, TicketAmounts { value: 5000, drawn: 5000, ..TicketAmounts::default() });
