@@ -15,6 +15,9 @@ pub struct HeldTicket {
     pub bearer: BearerTicket,
     /// The issuer's order to refuse the lost ticket that this one replaces.
     pub revocation: Option<TicketRevocation>,
+    /// Whether the ticket was restored from another device, which may have spent any part of it. Nothing is drawn on it.
+    #[serde(skip)]
+    pub is_unverified: bool,
     /// No offset from here on has been signed.
     signed_end: Amount,
     groups: BTreeMap<GroupId, GroupUse>,
@@ -31,7 +34,7 @@ struct GroupUse {
 impl HeldTicket {
     /// Wraps a ticket of which no part has been signed.
     pub fn new(bearer: BearerTicket) -> Self {
-        Self { bearer, revocation: None, signed_end: 0, groups: BTreeMap::new() }
+        Self { bearer, revocation: None, is_unverified: false, signed_end: 0, groups: BTreeMap::new() }
     }
 
     /// Returns the value that any group can still receive.
@@ -63,7 +66,7 @@ impl HeldTicket {
     pub(crate) fn get_spendable_end(&self) -> Amount {
         let ticket = &self.bearer.ticket;
         let end = self.groups.values().map(|used| used.returned).fold(ticket.value, Amount::saturating_add);
-        end.min(ticket.get_offset_limit())
+        if self.is_unverified { 0 } else { end.min(ticket.get_offset_limit()) }
     }
 
     /// Returns the lowest offset from which nothing is signed for a group other than `group`. Signing an offset again for

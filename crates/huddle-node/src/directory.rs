@@ -118,6 +118,10 @@ impl StateDirectory {
         Ok(Self(path))
     }
 
+    pub fn get_ticket_counter_path(&self) -> PathBuf {
+        self.0.join("tickets.counter")
+    }
+
     pub fn get_counter_path(&self, group_id: GroupId) -> PathBuf {
         self.0.join(format!("{group_id}.counter"))
     }

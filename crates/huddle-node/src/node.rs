@@ -2,6 +2,8 @@
 
 mod deletion;
 mod stall;
+#[cfg(test)]
+mod tests;
 mod tickets;
 
 pub use tickets::PurchaseOptions;
@@ -95,7 +97,7 @@ impl Node {
         let secret_key = load_or_create_key(&config.data_directory.join(KEY_FILE_NAME))?;
         let state_directory = StateDirectory::open(config.state_directory, &secret_key.get_public_key())?;
         let (timer, counters) = Default::default();
-        let tickets = Arc::new(TicketFile::open(&config.data_directory)?);
+        let tickets = Arc::new(TicketFile::open(&config.data_directory, state_directory.get_ticket_counter_path())?);
         let runtime = Arc::new(Runtime {
             secret_key,
             directory,

@@ -1,11 +1,13 @@
 //! The file that holds the device's prepaid tickets and how far each is spent.
+//!
+//! A counter in the state directory repeats each ticket's signed offset, so that a restored file signs no offset twice.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use huddle_engine::{HeldTicket, TicketStore};
-use huddle_types::{Amount, BearerTicket, GroupId, Hash, codec};
+use huddle_types::{Amount, BearerTicket, GroupId, Hash, PublicKey, codec};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,6 +22,7 @@ const VERSION: u8 = 2;
 
 pub(crate) struct TicketFile {
     path: PathBuf,
+    counter_path: PathBuf,
     tickets: Mutex<Vec<HeldTicket>>,
 }
 
@@ -56,14 +59,60 @@ fn decode_tickets(bytes: &[u8]) -> io::Result<Vec<HeldTicket>> {
     }
 }
 
+fn encode_checked<T: Serialize>(items: &Vec<T>) -> Vec<u8> {
+    codec::encode(&(VERSION, items, compute_checksum(items)))
+}
+
+fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
+    match std::fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).with_path(path),
+    }
+}
+
 impl TicketFile {
-    pub fn open(data_directory: &Path) -> Result<Self> {
-        let path = data_directory.join(FILE_NAME);
-        let tickets = match std::fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            result => result.and_then(|bytes| decode_tickets(&bytes)).with_path(&path)?,
-        };
-        Ok(Self { path, tickets: Mutex::new(tickets) })
+    pub fn open(data_directory: &Path, counter_path: PathBuf) -> Result<Self> {
+        let file = Self { path: data_directory.join(FILE_NAME), counter_path, tickets: Mutex::default() };
+        let Some(bytes) = read_if_present(&file.path)? else { return Ok(file) };
+        let (mut tickets, counters) = (decode_tickets(&bytes).with_path(&file.path)?, file.read_counters()?);
+        // Version 1 had no counters.
+        let is_migration = bytes.first() == Some(&1);
+        for held in &mut tickets {
+            held.is_unverified = !is_migration && !counters.contains_key(&held.bearer.ticket.key);
+        }
+        file.update_counters(&mut tickets)?;
+        if is_migration {
+            write_private_file(&file.path, &encode_checked(&tickets))?;
+        }
+        *file.tickets.lock() = tickets;
+        Ok(file)
+    }
+
+    fn read_counters(&self) -> Result<BTreeMap<PublicKey, Amount>> {
+        let Some(bytes) = read_if_present(&self.counter_path)? else { return Ok(BTreeMap::new()) };
+        Ok(decode_checked(&bytes).with_path(&self.counter_path)?.into_iter().collect())
+    }
+
+    /// Raises each verified ticket's signed offset and its counter to the higher of the two.
+    fn update_counters(&self, tickets: &mut [HeldTicket]) -> Result<()> {
+        let stored = self.read_counters()?;
+        let mut counters = stored.clone();
+        for held in tickets.iter_mut().filter(|held| !held.is_unverified) {
+            let counter = counters.entry(held.bearer.ticket.key).or_default();
+            held.advance_signed_end(*counter);
+            *counter = held.get_signed_end();
+        }
+        if counters == stored {
+            return Ok(());
+        }
+        write_private_file(&self.counter_path, &encode_checked(&Vec::from_iter(counters)))
+    }
+
+    /// A crash between the writes costs no value: a new ticket gets its counter first, and a draw reaches it last.
+    fn write_tickets(&self, tickets: &mut Vec<HeldTicket>, stored_count: usize) -> Result<()> {
+        self.update_counters(tickets.get_mut(stored_count..).unwrap_or_default())?;
+        write_private_file(&self.path, &encode_checked(tickets))?;
+        self.update_counters(tickets)
     }
 
     /// Returns the group and the text of each saved statement, by group id.
@@ -94,7 +143,7 @@ impl TicketStore for TicketFile {
         let mut updated = tickets.clone();
         update(&mut updated);
         if updated != *tickets {
-            write_private_file(&self.path, &codec::encode(&(VERSION, &updated, compute_checksum(&updated))))
+            self.write_tickets(&mut updated, tickets.len())
                 .map_err(|error| huddle_engine::Error::Storage(error.to_string()))?;
             *tickets = updated;
         }

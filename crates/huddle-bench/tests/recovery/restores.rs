@@ -6,7 +6,8 @@ use std::ops::Range;
 use huddle_bench::backend::NodeId;
 use huddle_bench::scenario::{FaultKind, Scenario};
 use huddle_bench::sim::create_driver;
-use huddle_engine::{Phase, Request, SubmissionState};
+use huddle_engine::{Hook, HookContext, Phase, Request, SubmissionState};
+use huddle_types::{Event, EventBody, EventId, ForkProof, Item, Payload, VoterId};
 
 use crate::TestGroup;
 
@@ -195,5 +196,37 @@ fn a_paused_node_is_not_current_until_it_has_what_became_final_meanwhile() {
         group.run_for(0.96);
         group.wait_until(10.0, |group| group.get_status(4).is_current);
         assert!(group.get_status(4).log_head.length >= expected_length);
+    }
+}
+
+/// Puts its item into the voter's next event.
+struct ItemInjector(Option<Item>);
+
+impl Hook for ItemInjector {
+    fn edit_event(&mut self, _: &mut HookContext, body: &mut EventBody) {
+        body.payload.items.extend(self.0.take());
+    }
+}
+
+#[test]
+fn a_node_that_was_expelled_while_away_resolves_its_submissions_and_has_nothing_to_spend() {
+    for (seed, absence_s) in [(1, 3.0), (2, 40.0), (3, 40.0)] {
+        let mut group = TestGroup::form(5, 100.0, seed);
+        let (group_id, key) = (group.get_status(0).group_id, group.0.backend.get_secret_key(NodeId(4)).clone());
+        let headers = [false, true].map(|coin| {
+            let id = EventId { voter: VoterId(0), sequence: 1 };
+            let body = EventBody { id, timestamp_ms: 0, coin, parents: Vec::new(), payload: Payload::default() };
+            *Event::sign(&group_id, body, &key).signed_header()
+        });
+        let proof = Item::Expel(Box::new(ForkProof::new(group_id, key.get_public_key(), headers)));
+        group.start_fault(FaultKind::Disconnect, absence_s, [4]);
+        group.submit_transfer(4, "pending", 0, 1).unwrap();
+        group.0.backend.call_engine(NodeId(0), |engine, now| engine.set_hook(now, Box::new(ItemInjector(Some(proof)))));
+        group.run_for(absence_s);
+        group.wait_for_phase(4, Phase::Expelled);
+        let balance = group.get_engine(4).get_balance();
+        assert!(balance.final_balance > 0);
+        assert_eq!((balance.spendable, group.get_status(4).pending_count), (0, 0));
+        assert_eq!(group.get_submission_state(4, "pending"), SubmissionState::Failed);
     }
 }

@@ -152,3 +152,37 @@ async fn lost_ticket_is_reissued_once_and_blocked_without_a_proof() {
     assert_eq!(describe(&row["ticket_key"]), ["14.50", "37.50", "0.00", "2.00", "", &issued[1]["ticket_key"]]);
     assert_eq!(describe(&issued[1]["ticket_key"]), ["30.00", "0.00", "7.50", "0.00", "", ""]);
 }
+
+#[tokio::test]
+async fn restored_ticket_is_never_drawn_twice() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let ticket = operator.run_text("issuer ticket 30 --key issuer.key").await;
+    let (tacos, beer) =
+        (operator.open_stall(&network, "Tacos", "Tia").await, operator.open_stall(&network, "Beer", "Bert").await);
+    let mut ada = start_customer(&network, "Ada", &ticket).await;
+    let (data_directory, backup) = (ada.data_directory.clone(), network.directory.path().join("backup"));
+    let copy_directory = |source: &std::path::Path, target: &std::path::Path| {
+        let _ = std::fs::remove_dir_all(target);
+        assert!(std::process::Command::new("cp").arg("-a").args([source, target]).status().unwrap().success());
+    };
+    copy_directory(&data_directory, &backup);
+    tacos.serve_customer(&ada, "20").await;
+
+    ada.process.kill().await.unwrap();
+    copy_directory(&backup, &data_directory);
+    let mut ada = network.start_phone("Ada").await;
+    assert_eq!(get_remaining_value(&ada).await, 1000);
+    beer.serve_customer(&ada, "6").await;
+
+    ada.process.kill().await.unwrap();
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    std::fs::create_dir(&data_directory).unwrap();
+    std::fs::copy(backup.join("identity.key"), data_directory.join("identity.key")).unwrap();
+    let ada = network.start_phone("Ada").await;
+    assert_eq!(ada.run_json(&["ticket", "add", &ticket]).await["remaining"], 400);
+
+    copy_directory(&backup, &network.directory.path().join("New phone"));
+    let new_phone = start_customer(&network, "New phone", &ticket).await;
+    let view = &new_phone.run_line("ticket list").await[0];
+    assert_eq!((&view["remaining"], &view["is_unverified"]), (&0.into(), &true.into()));
+}

@@ -24,13 +24,25 @@ pub struct TicketView {
     pub value: u64,
     /// The part of `value` that this device can still spend.
     pub remaining: u64,
+    /// Whether the ticket was restored from another device's backup. That device may have spent it since, so `remaining`
+    /// is 0, and the issuer has to replace the ticket.
+    #[serde(default)]
+    pub is_unverified: bool,
 }
 
 impl From<HeldTicket> for TicketView {
     fn from(held: HeldTicket) -> Self {
         let (remaining, ticket) = (held.get_remaining_value(), held.bearer.ticket);
         let (currency, decimal_places) = (ticket.currency.code().to_owned(), ticket.currency.minor_digits());
-        Self { key: ticket.key, issuer: ticket.issuer, currency, decimal_places, value: ticket.value, remaining }
+        Self {
+            key: ticket.key,
+            issuer: ticket.issuer,
+            currency,
+            decimal_places,
+            value: ticket.value,
+            remaining,
+            is_unverified: held.is_unverified,
+        }
     }
 }
 

@@ -52,14 +52,13 @@ impl Node {
         }
         let mut held = HeldTicket::new(bearer);
         held.revocation = revocation.filter(|revocation| revocation.verify(&DirectVerifier));
-        self.device.runtime.tickets.update_tickets(&mut |tickets| match tickets
-            .iter()
-            .find(|stored| stored.bearer.ticket.key == held.bearer.ticket.key)
-        {
-            Some(stored) => held = stored.clone(),
-            None => tickets.push(held.clone()),
+        let is_same = |stored: &HeldTicket| stored.bearer.ticket.key == held.bearer.ticket.key;
+        self.device.runtime.tickets.update_tickets(&mut |tickets| {
+            if !tickets.iter().any(is_same) {
+                tickets.push(held.clone());
+            }
         })?;
-        Ok(held)
+        Ok(self.list_tickets().into_iter().find(is_same).unwrap_or(held))
     }
 
     /// Returns this device's tickets, oldest first.
