@@ -93,6 +93,11 @@ impl Auditor<'_> {
         account.deposits.is_sorted_by(|left, right| left.series < right.series)
             && account.deposits.iter().all(|total| total.verify(&self.group, &account.key, issuer, self.verifier))
             && account.draws.iter().all(|drawn| self.are_draws_signed(account, drawn))
+            && account
+                .extension
+                .ticket_returns
+                .keys()
+                .all(|key| self.genesis.is_v3() && account.get_net_drawn(key) >= 0)
     }
 
     fn are_draws_signed(&self, account: &Account, drawn: &TicketDraws) -> bool {

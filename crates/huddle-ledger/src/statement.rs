@@ -248,6 +248,16 @@ mod tests {
     use crate::{AuditError, ProofError};
 
     #[test]
+    fn refund_to_a_ticket_needs_a_draw() {
+        let mut group = TestGroup::new(create_genesis(0));
+        let returns = &mut group.ledger.state.get_account_mut(FOUNDER).extension.ticket_returns;
+        returns.entry(crate::testing::issue_ticket(0, 100).ticket.key).or_default().refunded = 100;
+        group.certify_checkpoint();
+        let result = group.export_statement().verify(&DirectVerifier);
+        assert!(matches!(result, Err(ProofError::Audit(AuditError::Funding(FOUNDER)))));
+    }
+
+    #[test]
     fn false_archive_total_cannot_balance_minted_money() {
         let mut group = TestGroup::new(create_genesis(0));
         group.ledger.state.get_account_mut(FOUNDER).balance += 100;

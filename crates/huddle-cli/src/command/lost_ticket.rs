@@ -84,6 +84,10 @@ impl ReissueCommand {
         let lock_file = std::fs::File::open(&self.lost.key_file)?;
         flock(&lock_file, FlockOperation::LockExclusive)?;
         let (sheet, tickets) = read_sheet(&self.tickets_file, "ticket", |sheet| {
+            ensure!(
+                sheet.header.number == 1,
+                sheet.header.build_error("the file is rewritten, so remove the rows above this header")
+            );
             let tickets = sheet.parse_column("ticket", parse_ticket_text)?;
             Ok((sheet, tickets))
         })?;

@@ -207,6 +207,9 @@ impl Engine {
     fn get_clock_lead_s(&self) -> Option<i64> {
         let is_ordering = self.get_signing_voter().is_some() && !self.ledger.is_dissolved();
         let account = self.order.own_account.filter(|_| is_ordering)?;
+        if !self.ledger.genesis().is_v3() {
+            return Some(0);
+        }
         Some(
             self.ledger.get_voter_clock_s(account, self.get_wall_time_ms())
                 - i64::from(self.ledger.get_block_clock_s()),
