@@ -175,7 +175,8 @@ class Faults:
         self._recorder.append_record("clone", node.index, self._recorder.get_time(), {}, {})
         node.stop_process(signal.SIGKILL)
         shutil.copytree(node.directory, cluster.get_next_directory())
-        # Both challenges must be answered before either copy signs.
+        shutil.copytree(f"{node.directory}.state", f"{cluster.get_next_directory()}.state")
+        # Each copy must sign before it hears the other.
         cluster.relay.set_partition([[node.index], [len(cluster.nodes)]])
         clone = cluster.start_node()
         clone.group_id = node.group_id

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import os
 import shutil
 import subprocess
 import threading
@@ -43,9 +44,17 @@ class Node:
         start = self._recorder.get_time()
         options = ["--supervised", f"--data-dir={self.directory}", f"--transport={self._transport}"]
         pipe = subprocess.PIPE
+        # A released binary that is upgraded later has no `--state-dir`.
+        environment = {**os.environ, "HUDDLE_STATE_DIR": f"{self.directory}.state"}
         # The node inherits an ignored SIGXFSZ and logs to a pipe, so RLIMIT_FSIZE only fails its writes to the store.
         self.process = subprocess.Popen(
-            [self.binary, "node", *options], stdin=pipe, stdout=pipe, stderr=pipe, bufsize=0, restore_signals=False
+            [self.binary, "node", *options],
+            stdin=pipe,
+            stdout=pipe,
+            stderr=pipe,
+            bufsize=0,
+            restore_signals=False,
+            env=environment,
         )
         threading.Thread(target=self._copy_log, args=[self.process.stderr], daemon=True).start()
         if not self.process.stdout or self.process.stdout.readline() != b"ready\n":

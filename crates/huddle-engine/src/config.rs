@@ -18,7 +18,7 @@ pub struct Config {
     pub medium: Medium,
     /// Size of the largest datagram that the transport carries.
     pub max_payload_bytes: usize,
-    /// Seed of all randomness, including encryption nonces and restart challenges. It must be
+    /// Seed of all randomness, including encryption nonces and the salts of entries. It must be
     /// unpredictable and different at every start.
     pub seed: [u8; 32],
     /// Wall-clock time at the `now` passed to the constructor.

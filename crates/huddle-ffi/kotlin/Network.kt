@@ -26,13 +26,14 @@ class Network(val directory: Path) : AutoCloseable {
 
     fun openHostedNode(index: ULong): HuddleNode {
         val transport = HostTransport(Medium.UNICAST, 180u, Sender(index))
-        val node = HuddleNode.openHosted("$directory/$index", transport)
+        val node = HuddleNode.openHosted("$directory/$index", transport, stateDirectory = "$directory/state")
         transports[index] = transport
         return node.also(nodes::add)
     }
 
     fun openUdpNode(name: String): HuddleNode =
-        HuddleNode.openUdp("$directory/$name", "unicast:127.0.0.1:0").also(nodes::add)
+        HuddleNode.openUdp("$directory/$name", "unicast:127.0.0.1:0", stateDirectory = "$directory/state")
+            .also(nodes::add)
 
     override fun close(): Unit = nodes.forEach(HuddleNode::stopNode)
 }

@@ -79,7 +79,11 @@ impl TicketCommand {
 fn format_tickets(views: &[TicketView]) -> Result<String> {
     let build_row = |view: &TicketView| {
         let currency = Currency::new(&view.currency, view.decimal_places)?;
-        Ok([currency.format_money(view.remaining), currency.format_money(view.value), view.key.to_string()])
+        let remaining = match view.is_unverified {
+            true => "unknown: restored from another device; have the issuer replace it".to_owned(),
+            false => currency.format_money(view.remaining),
+        };
+        Ok([remaining, currency.format_money(view.value), view.key.to_string()])
     };
     Ok(format_table(&["REMAINING", "VALUE", "TICKET"], views.iter().map(build_row).collect::<Result<Vec<_>>>()?))
 }

@@ -86,7 +86,7 @@ impl Engine {
         let is_lost = self.check_lost_voter_id();
         let is_stopped = is_lost || self.signer.get_pledge().is_some();
         let is_involved = is_stopped || !self.renewal.negotiation.is_empty();
-        if !is_involved || !self.ledger.genesis().is_v3() || !self.check_timer(self.renewal.next_step_at) {
+        if !is_involved || !self.check_timer(self.renewal.next_step_at) {
             return Ok(());
         }
         self.renewal.next_step_at = self.now + self.get_announcement_interval();

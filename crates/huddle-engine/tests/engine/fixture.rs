@@ -74,3 +74,19 @@ fn group_continues_from_the_stores_of_every_format_version() {
         assert_eq!(get_engine(0).get_balance().final_balance, expected.iter().sum::<u64>().cast_signed());
     }
 }
+
+#[test]
+fn migration_creates_the_counter_that_detects_a_restore_of_the_old_store() {
+    let mut network = Network::default();
+    (0..2).for_each(|index| network.add_device(read_fixture(2, index), Engine::open));
+    network.complete_transfer(1, "before-restore", 0, 1);
+    let (expected_balance, mut disk) = (network.devices[1].engine.get_balance(), network.devices.pop().unwrap().disk);
+    disk.store = read_fixture(2, 1);
+    network.add_device(disk, Engine::open);
+    assert!(network.devices[1].engine.get_status(network.now).store_notice.is_some());
+
+    network.wait_for_phase(1, Phase::Voting);
+    assert_eq!(network.devices[1].engine.get_balance(), expected_balance);
+    network.complete_transfer(1, "after-restore", 0, 1);
+    assert_eq!(network.devices[0].engine.get_metrics().counters["engine_renewals"], 1);
+}
