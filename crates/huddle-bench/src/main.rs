@@ -19,7 +19,7 @@ use huddle_bench::driver::Driver;
 use huddle_bench::history::Record;
 use huddle_bench::process::ProcessBackend;
 use huddle_bench::scenario::{Override, Scenario};
-use huddle_bench::sim::Simulation;
+use huddle_bench::sim::{Simulation, count_useful_threads};
 use huddle_bench::site::{ShardOptions, merge_results, run_shard};
 use huddle_bench::suite::SuiteOptions;
 use tracing_subscriber::EnvFilter;
@@ -29,8 +29,6 @@ use tracing_subscriber::EnvFilter;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
-/// A simulation gains little from a thread that has fewer nodes than this.
-const NODES_PER_THREAD: usize = 10;
 
 /// Runs scenarios against Huddle groups and checks their promises.
 ///
@@ -182,8 +180,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         }
         Command::Sim { options, threads } => {
             let scenario = options.prepare_run()?;
-            let useful_count = scenario.group.members * scenario.group.count / NODES_PER_THREAD;
-            let default_count = std::thread::available_parallelism()?.get().min(useful_count);
+            let default_count = std::thread::available_parallelism()?.get().min(count_useful_threads(&scenario));
             options.run_scenario(&scenario, Simulation::new(&scenario, threads.map_or(default_count, usize::from))?)?
         }
         Command::Suite(options) => options.run_suite()?,

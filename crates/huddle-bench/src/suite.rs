@@ -1,11 +1,13 @@
 //! The `suite` command: several scenarios on several seeds, summarized in one Markdown table.
 
+use std::cmp::Reverse;
 use std::fs;
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::thread::{self, available_parallelism};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
@@ -15,7 +17,7 @@ use crate::driver::Driver;
 use crate::process::ProcessBackend;
 use crate::report::Report;
 use crate::scenario::{Override, Scenario};
-use crate::sim::run_scenario;
+use crate::sim::{Simulation, count_useful_threads};
 
 /// The figures that have a column of their own.
 const COLUMN_KEYS: [&str; 3] = ["latency_ms.p50", "latency_ms.p99", "airtime_ratio"];
@@ -41,7 +43,7 @@ pub struct SuiteOptions {
     /// Runs real processes of this `huddle` binary, one run at a time, instead of simulations
     #[arg(long, value_name = "PATH", conflicts_with = "threads")]
     huddle: Option<PathBuf>,
-    /// Number of concurrent simulations [default: one per core]
+    /// Number of cores to use [default: all]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     /// Fails if any run does not hold: see `sim --strict`
@@ -59,14 +61,23 @@ impl SuiteOptions {
     /// Runs the scenarios, prints the table, and returns whether they pass.
     pub fn run_suite(&self) -> Result<bool> {
         let rows = self.read_rows()?;
-        let runs = rows.iter().enumerate().flat_map(|(row_index, row)| {
-            let seeds = self.seeds.clone().unwrap_or(row.scenario.seed..row.scenario.seed + 1);
-            seeds.map(move |seed| (row_index, seed))
-        });
-        let thread_count = if self.huddle.is_some() { 1 } else { self.threads.map_or(0, usize::from) };
-        let mut results: Vec<_> = ThreadPoolBuilder::new().num_threads(thread_count).build()?.install(|| {
-            runs.par_bridge().map(|(index, seed)| (index, seed, self.run_seed(&rows[index], seed))).collect()
-        });
+        let mut runs = Vec::new();
+        for (row_index, Row { scenario, .. }) in rows.iter().enumerate() {
+            let seeds = self.seeds.clone().unwrap_or(scenario.seed..scenario.seed + 1);
+            runs.extend(seeds.map(|seed| (row_index, Scenario { seed, ..scenario.clone() })));
+        }
+        // The longest runs start first, and one that exceeds a core's share of the work gets several threads.
+        runs.sort_by_key(|(_, scenario)| Reverse(estimate_cost(scenario)));
+        let core_count =
+            if self.huddle.is_some() { 1 } else { self.threads.map_or_else(available_parallelism, Ok)?.get() };
+        let cost_per_core =
+            runs.iter().map(|(_, scenario)| estimate_cost(scenario)).sum::<usize>().div_ceil(core_count);
+        let run_and_report = |(row_index, scenario): (usize, Scenario)| {
+            let thread_count = (estimate_cost(&scenario) / cost_per_core.max(1)).min(count_useful_threads(&scenario));
+            (row_index, scenario.seed, self.run_and_report(&rows[row_index].label, &scenario, thread_count))
+        };
+        let pool = ThreadPoolBuilder::new().num_threads(core_count).build()?;
+        let mut results: Vec<_> = pool.install(|| runs.into_iter().par_bridge().map(run_and_report).collect());
         results.sort_by_key(|&(row_index, seed, _)| (row_index, seed));
 
         println!("| Scenario | p50, ms | p99, ms | Airtime | Other limited figures | Runs that hold |");
@@ -94,26 +105,32 @@ impl SuiteOptions {
     }
 
     /// Prints the run's failures to standard error.
-    fn run_seed(&self, row: &Row, seed: u64) -> Result<Report> {
-        let directory = self.output_directory.join(format!("{}-{seed}", row.label));
-        let result = self.run_and_save(&Scenario { seed, ..row.scenario.clone() }, directory);
+    fn run_and_report(&self, label: &str, scenario: &Scenario, thread_count: usize) -> Result<Report> {
+        let directory = self.output_directory.join(format!("{label}-{}", scenario.seed));
+        // On a thread of the suite's pool, waiting for the simulation's pool would start another run.
+        let result =
+            thread::scope(|scope| scope.spawn(|| self.run_and_save(scenario, &directory, thread_count)).join())
+                .unwrap_or_else(|_| Err(anyhow!("the harness panicked")));
         let failures = result.as_ref().map_or_else(|error| vec![format!("{error:#}")], Report::list_failures);
         let verdict = if failures.is_empty() { "holds".to_owned() } else { failures.join("; ") };
-        eprintln!("{}, seed {seed}: {verdict}", row.label);
+        eprintln!("{label}, seed {}: {verdict}", scenario.seed);
         result
     }
 
-    fn run_and_save(&self, scenario: &Scenario, directory: PathBuf) -> Result<Report> {
-        fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    fn run_and_save(&self, scenario: &Scenario, directory: &Path, thread_count: usize) -> Result<Report> {
+        fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let report = match &self.huddle {
-            Some(program) => {
-                Driver::new(scenario, ProcessBackend::start(scenario, &directory, program)?).run_scenario()
-            }
-            None => run_scenario(scenario),
+            Some(program) => Driver::new(scenario, ProcessBackend::start(scenario, directory, program)?).run_scenario(),
+            None => Driver::new(scenario, Simulation::new(scenario, thread_count)?).run_scenario(),
         }?;
         report.write_file(&directory.join("report.json"))?;
         Ok(report)
     }
+}
+
+/// Returns the device-seconds of `scenario`. On a busy channel each device processes about as many frames per second.
+fn estimate_cost(scenario: &Scenario) -> usize {
+    scenario.group.members * scenario.group.count * scenario.duration_s as usize
 }
 
 impl Row {

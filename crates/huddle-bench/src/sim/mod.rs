@@ -31,8 +31,16 @@ use crate::scenario::Scenario;
 /// The shortest window. With a lower radio latency, a frame arrives up to this much later than the model says.
 const MIN_WINDOW: Duration = Duration::from_millis(1);
 
+/// A simulation gains little from a thread that has fewer nodes than this.
+const NODES_PER_THREAD: usize = 10;
+
 /// Returns the extra delay of a frame at one receiver, or `None` to drop it.
 pub type DeliveryFilter = Box<dyn FnMut(&Delivery) -> Option<Duration> + Send>;
+
+/// Returns the most threads from which a simulation of `scenario` gains.
+pub fn count_useful_threads(scenario: &Scenario) -> usize {
+    scenario.group.members * scenario.group.count / NODES_PER_THREAD
+}
 
 /// Returns a driver for `scenario` on a single-threaded simulation.
 pub fn create_driver(scenario: &Scenario) -> Result<Driver<Simulation>> {

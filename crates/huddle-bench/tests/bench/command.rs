@@ -53,6 +53,12 @@ fn run_survives_disk_faults_and_measures_its_processes() {
 }
 
 #[test]
+fn run_contends_for_an_access_point_in_the_emulator() {
+    let report = run_processes(&["radio={contention=true,relay_interval_ms=100,relay_buffer_frames=128,loss=0.05}"]);
+    assert!(report.findings.transfers.applied > 100 && report.radio.collided_count > 0, "{report}");
+}
+
+#[test]
 fn a_missed_limit_is_printed_and_does_not_change_the_exit_status() {
     let directory = create_directory();
     let limits = ["limits.latency_ms.p99=1", "limits.transfers.pending=0", "limits.rss_bytes_max=1"];
