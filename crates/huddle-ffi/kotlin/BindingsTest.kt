@@ -9,6 +9,7 @@ import huddle.engine.HuddleException
 import huddle.engine.Participant
 import huddle.engine.Phase
 import huddle.engine.Request
+import huddle.engine.ShareState
 import huddle.engine.SubmissionState
 import huddle.formatMoney
 import huddle.formatOrderNumber
@@ -81,6 +82,8 @@ private suspend fun testKitty(network: Network) {
     val payment = ann.subscribeToHistory(paymentPosition).use { it.readNextEntry() }
     assertEquals(EntryKind.TRANSFER to 500uL, payment.kind to payment.amount)
     assertEquals(listOf(payment), ann.readHistory(paymentPosition + 1u, 1u, isDescending = true).entries)
+    val split = ann.getPaymentRequest(position)
+    assertEquals(1001uL to ShareState.PAID, split.total to split.shares.single().state)
     ann.applyRequest(Request.Refund(paymentPosition, 200u, ""))
     zoe.waitForBalance(-300)
 
@@ -127,7 +130,7 @@ private suspend fun testVendor(network: Network, program: String) {
     val (tillNode, staffNode, customer) = listOf("till", "staff", "customer").map(network::openUdpNode)
     val stall = tillNode.openStall(runProgram(program, "issuer", "vendor", "Tacos", "--key", keyFile))
     val staff = staffNode.joinGroup(stall.createInvite(), "Tia")
-    staff.waitForPhase(listOf(Phase.RESUMING, Phase.VOTING))
+    staff.waitForPhase(listOf(Phase.FOLLOWING))
     val price = stall.createPriceCode(450u)
     customer.addTicket(runProgram(program, "issuer", "ticket", "50", "--key", keyFile))
     val preview = customer.previewCode(price.code)
@@ -141,6 +144,29 @@ private suspend fun testVendor(network: Network, program: String) {
 
     tillNode.stopNode()
     assertEquals(stall.getId(), staffNode.reopenStall(staff).getStatus().stall?.previousGroup)
+}
+
+private suspend fun testTicketChoiceAndBlocking(network: Network, program: String) {
+    val keyFile = "${network.directory}/issuer.key"
+    val issuer = runProgram(program, "issuer", "create-key", keyFile)
+    val (tillNode, customer) = listOf("till", "customer").map(network::openUdpNode)
+    val stall = tillNode.createGroup(getDefaultSettings().copy(issuer = issuer))
+    val code = stall.createStallCode()
+    val tickets = List(2) { customer.addTicket(runProgram(program, "issuer", "ticket", "50", "--key", keyFile)) }
+    customer.payStall(code, "", "order-1", 700u, "", ticket = tickets[1].key).waitUntilApplied("order-1")
+    assertEquals(listOf(5000uL, 4300uL), customer.listTickets().map { it.remaining })
+    assertEquals(emptyMap(), customer.listTicketEvidence())
+
+    val order = runProgram(program, "issuer", "block", tickets[1].key, "--key", keyFile)
+    assertFails("invalid_argument") { stall.blockTicket(code) }
+    pollValue { stall.blockTicket(order).takeIf { it } }
+
+    tillNode.stopNode()
+    val latecomer = network.openUdpNode("latecomer")
+    latecomer.addTicket(runProgram(program, "issuer", "ticket", "50", "--key", keyFile))
+    val group = latecomer.payStall(code, "", "order-2", 700u, "", timeoutS = 5u)
+    assertEquals(SubmissionState.FAILED, group.waitForSubmission("order-2").state)
+    assertEquals(listOf("order-2"), group.listFailedSubmissions().map { it.id })
 }
 
 private suspend fun testTimeoutsAndDeletion(network: Network) {
@@ -239,6 +265,7 @@ fun main(arguments: Array<String>): Unit = runBlocking {
         "kitty" to { testKitty(it) },
         "stall" to { testStall(it, program) },
         "vendor" to { testVendor(it, program) },
+        "ticket_choice_and_blocking" to { testTicketChoiceAndBlocking(it, program) },
         "timeouts_and_deletion" to { testTimeoutsAndDeletion(it) },
         "background_and_restart" to { testBackgroundAndRestart(it) },
         "throwing_sender" to { testThrowingSender(it) },

@@ -1,5 +1,6 @@
 //! One group, and its streams of entries and changes.
 
+use huddle_engine::bindings::parse_argument;
 use huddle_engine::{
     Balance, Engine, EntryPage, EntryView, ForkProofView, LogHead, MemberView, Metrics, PageQuery, PaymentRequestView,
     Phase, PriceCodeView, Request, StatementView, Status, SubmissionId, SubmissionView,
@@ -70,6 +71,11 @@ impl HuddleGroup {
         self.read_engine(|engine| Ok(engine.list_pending_submissions()))
     }
 
+    /// Lists the latest submissions that ended without a position in the log.
+    pub fn list_failed_submissions(&self) -> Result<Vec<SubmissionView>> {
+        self.read_engine(Engine::list_failed_submissions)
+    }
+
     /// Waits until the submission `id` is no longer pending, which takes indefinitely long without a quorum.
     /// Neither the timeout nor cancelling the wait cancels the submission.
     #[uniffi::method(default(timeout_ms = None))]
@@ -86,6 +92,17 @@ impl HuddleGroup {
     /// Lists the open payment requests to or from this account, oldest first.
     pub fn list_payment_requests(&self) -> Result<Vec<PaymentRequestView>> {
         self.read_engine(Engine::list_payment_requests)
+    }
+
+    /// Returns the request or split at `position`, with the state of every share, also once it is closed.
+    pub fn get_payment_request(&self, position: u64) -> Result<PaymentRequestView> {
+        self.read_engine(|engine| engine.get_payment_request(position))
+    }
+
+    /// Has the group refuse a ticket by its issuer's `order`, `huddle-block:...`. Repeat the call until it returns true.
+    pub fn block_ticket(&self, order: &str) -> Result<bool> {
+        let revocation = parse_argument("order", order)?;
+        self.update_engine(|engine, now| engine.submit_revocation(now, &revocation))
     }
 
     /// Reads up to `limit` (at most 1,000) final entries that involve this account: those at or above the position

@@ -1,11 +1,12 @@
 //! One device.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use huddle_engine::bindings::parse_argument;
 use huddle_engine::{CodePreview, GroupSettings, Metrics, Request, SubmissionId, TicketView, resolve_payment_code};
 use huddle_ledger::Proof;
-use huddle_node::{Node, NodeConfig, Transport, TransportConfig};
+use huddle_node::{Node, NodeConfig, PurchaseOptions, Transport, TransportConfig};
 use huddle_types::{GroupId, PublicKey, TopUp};
 
 use crate::group::HuddleGroup;
@@ -95,9 +96,9 @@ impl HuddleNode {
         self.0.list_groups().into_iter().map(HuddleGroup).map(Arc::new).collect()
     }
 
-    /// Stores the prepaid `ticket`, `huddle-ticket:...`. Adding it again changes nothing.
+    /// Stores the prepaid `ticket`, `huddle-ticket:...` or `huddle-replacement:...`. Adding it again changes nothing.
     pub fn add_ticket(&self, ticket: &str) -> Result<TicketView> {
-        self.0.add_ticket(parse_argument("ticket", ticket)?).map(TicketView::from).map_err(convert_error)
+        self.0.add_ticket_text(ticket).map(TicketView::from).map_err(convert_error)
     }
 
     /// Lists this device's tickets, oldest first.
@@ -105,9 +106,18 @@ impl HuddleNode {
         self.0.list_tickets().into_iter().map(TicketView::from).collect()
     }
 
+    /// Returns, by group, the statement which proves that the group gave value back to this device's tickets.
+    pub fn list_ticket_evidence(&self) -> Result<HashMap<GroupId, String>> {
+        self.0.list_ticket_evidence().map(HashMap::from_iter).map_err(convert_error)
+    }
+
     /// Joins or wakes the group of the stall's `code` and pays its founder from a ticket. Returns the group in which to
     /// wait for the submission `id`. Repeating a call with the same `id` never pays twice. With a price code,
     /// `amount` must be its price and `reference` must be empty.
+    ///
+    /// `ticket` is the key of the only ticket to draw on. The purchase lapses after `timeout_s`: 5 to 600, or 60.
+    #[uniffi::method(default(ticket = None, timeout_s = None))]
+    #[allow(clippy::too_many_arguments, reason = "Kotlin and Swift name their optional arguments")]
     pub fn pay_stall(
         &self,
         code: &str,
@@ -115,9 +125,12 @@ impl HuddleNode {
         id: SubmissionId,
         amount: u64,
         reference: String,
+        ticket: Option<PublicKey>,
+        timeout_s: Option<u32>,
     ) -> Result<HuddleGroup> {
         let (code, reference) = resolve_payment_code(code, amount, reference)?;
-        self.0.pay_stall(&code, name, id, amount, reference).map_err(convert_error)?;
+        let options = PurchaseOptions { ticket, timeout_s };
+        self.0.pay_stall_with_options(&code, name, id, amount, reference, options).map_err(convert_error)?;
         self.get_group(code.genesis.compute_group_id())
     }
 
