@@ -1,4 +1,7 @@
 //! The points at which a test harness can observe and alter what an engine sends.
+//!
+//! Without the `hook` feature nothing can install a hook, and the calls compile to nothing. A build of the whole
+//! workspace has the feature, but the linker drops `set_hook` from `huddle`, which never calls it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -73,15 +76,22 @@ pub struct HookContext<'a> {
     pub counters: &'a mut BTreeMap<&'static str, u64>,
 }
 
+/// Returns the installed hook. Without the feature it is constantly `None`, which removes every caller's branch.
+#[inline(always)]
+pub(super) fn get_hook(hook: &mut Option<Box<dyn Hook>>) -> Option<&mut (dyn Hook + 'static)> {
+    if cfg!(feature = "hook") { hook.as_deref_mut() } else { None }
+}
+
 impl Engine {
     /// Installs `hook` until the engine stops, replacing any earlier one.
+    #[cfg(feature = "hook")]
     pub fn set_hook(&mut self, now: Instant, hook: Box<dyn Hook>) {
         self.begin_call(now);
         self.hook = Some(hook);
     }
 
     pub(super) fn call_hook<T>(&mut self, call: impl FnOnce(&mut dyn Hook, &mut HookContext) -> T) -> Option<T> {
-        let hook = self.hook.as_deref_mut()?;
+        let hook = get_hook(&mut self.hook)?;
         let mut context = HookContext {
             now: self.now,
             secret_key: &self.secret_key,

@@ -148,7 +148,7 @@ impl Engine {
     }
 
     fn poll_link(&mut self) -> Option<Transmit> {
-        match &mut self.hook {
+        match hook::get_hook(&mut self.hook) {
             Some(hook) => hook.poll_transmit(&mut self.link),
             None => self.link.poll_transmit(),
         }
