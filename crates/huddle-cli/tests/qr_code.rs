@@ -4,15 +4,18 @@ mod common;
 
 use common::{Network, Phone, run_with_timeout};
 use qrcode::{Color, EcLevel, QrCode};
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 
 const SIDE: usize = 1280;
 
-async fn scan_image(phone: &Phone, get_pixel: impl Fn(usize, usize) -> u8) -> Value {
+fn build_scan_request(phone: &Phone, get_pixel: impl Fn(usize, usize) -> u8) -> RequestBuilder {
     let pixels: Vec<_> = (0..SIDE * SIDE).map(|index| get_pixel(index % SIDE, index / SIDE)).collect();
-    let request = phone.process.client().build_request(Method::POST, &format!("/v1/qr-code/scan?width={SIDE}"));
-    run_with_timeout(request.body(pixels).send()).await.unwrap().json().await.unwrap()
+    phone.process.client().build_request(Method::POST, &format!("/v1/qr-code/scan?width={SIDE}")).body(pixels)
+}
+
+async fn scan_image(phone: &Phone, get_pixel: impl Fn(usize, usize) -> u8) -> Value {
+    run_with_timeout(build_scan_request(phone, get_pixel).send()).await.unwrap().json().await.unwrap()
 }
 
 /// Returns the brightness at a pixel of a photo of `code`, which is rotated by `angle`, tilted, and lit from the right.
@@ -46,5 +49,7 @@ async fn image_of_finder_patterns_is_refused_and_does_not_block_shutdown() {
         _ => 0,
     };
     assert_eq!(scan_image(&ann, get_pixel).await["error"]["code"], "unreadable_qr_code");
+    tokio::spawn(build_scan_request(&ann, get_pixel).send());
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     assert!(ann.process.stop().await.unwrap().success());
 }
