@@ -106,8 +106,12 @@ impl ReceiptCommand {
             let file = group.client.export_receipt(self.position).await?;
             Ok(if self.parties_only { remove_statement(&file) } else { Some(file) })
         };
-        let receipt = (self.timeout.poll_request(export_receipt, Option::is_some).await?)
-            .ok_or_else(|| build_error("not_certified", "no checkpoint covers the entry yet; try again later"))?;
+        let receipt = (self.timeout.poll_request(export_receipt, Option::is_some).await?).ok_or_else(|| {
+            build_error(
+                "not_certified",
+                "no checkpoint covers the entry yet; export it on a device that votes, or omit --parties-only",
+            )
+        })?;
         write_file(&self.output_file, receipt)?;
         let (path, group_id) = (self.output_file.display(), group.status.group_id);
         let text = format!("Saved. Check it with `huddle verify {path} --group {group_id}`.");

@@ -47,7 +47,7 @@ impl Engine {
 
     /// Returns whether new entries may be reported, once they are durable.
     pub(super) fn is_caught_up(&self) -> bool {
-        self.recovery.is_ready && self.recovery.is_fresh
+        self.recovery.is_ready && self.recovery.is_fresh && !self.awaits_certificate_chain()
     }
 
     /// Returns whether only catch-up can tell how far the group is.
@@ -87,6 +87,7 @@ impl Engine {
     }
 
     pub(super) fn update_freshness(&mut self) {
+        self.track_certificate_chain();
         if !self.recovery.is_fresh && self.check_freshness() {
             tracing::debug!(log_length = self.ledger.log().length(), "the log is current");
             self.recovery.is_fresh = true;

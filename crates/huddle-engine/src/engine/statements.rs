@@ -11,6 +11,7 @@ use crate::{AccountBalance, AccountLabel, Error, PaymentView, Result, StatementV
 pub(super) struct Certification {
     /// The log's length when this node last requested a checkpoint.
     requested_length: u64,
+    was_awaiting_chain: bool,
 }
 
 impl Engine {
@@ -114,6 +115,22 @@ impl Engine {
             }
             false if position >= self.report.head.length => Err(Error::NotCaughtUp),
             _ => self.store.get_record(position)?.ok_or(Error::LogUnavailable { position }),
+        }
+    }
+
+    /// Returns whether this customer cannot export a statement yet. It walks off as soon as it sees a payment as final,
+    /// so it reports none until then. An invited member stays, and backfills the chain.
+    pub(super) fn awaits_certificate_chain(&self) -> bool {
+        !self.store.get_missing_epochs().is_empty()
+            && self.is_customer()
+            && matches!(self.store.read_chain(&self.ledger.genesis().get_initial_roster()), Ok(None))
+    }
+
+    /// Releases the results that waited for the chain.
+    pub(super) fn track_certificate_chain(&mut self) {
+        let is_awaiting = self.awaits_certificate_chain();
+        if std::mem::replace(&mut self.certification.was_awaiting_chain, is_awaiting) && !is_awaiting {
+            self.report.request_sync(self.now);
         }
     }
 

@@ -9,10 +9,12 @@ use huddle_engine::{
 };
 use huddle_ledger::testing::{FOUNDER, derive_key, issue_ticket};
 use huddle_ledger::{DrawIndex, Proof, verify_proof_file};
+use huddle_settlement::{Terms, settle};
 use huddle_store::MemoryDisk;
 use huddle_types::{Admission, DirectVerifier, GroupId, PublicKey};
 
 use crate::network::Network;
+use crate::settlement::verify_file;
 
 const TWO_HOURS_MS: i64 = 7_200_000;
 
@@ -299,4 +301,38 @@ fn purchase_draws_only_on_the_chosen_ticket_and_otherwise_finds_enough() {
     );
     stall.complete_purchase("large", 1101);
     assert_eq!(wallet.list_remaining(), [0, 1, 1, 1, 0, 0]);
+}
+
+#[test]
+fn customer_that_walks_off_at_the_moment_of_finality_settles_from_its_own_files() {
+    for (staff_count, loss_percent) in [1, 4, 7].into_iter().flat_map(|count| [0, 20, 30].map(|loss| (count, loss))) {
+        let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
+        if staff_count == 7 {
+            // Without the founder's signature, the latest certificate does not follow from genesis by itself.
+            stall.network.devices[0].engine.sleep(stall.network.now).unwrap();
+            stall.run_without(&[stall.customer], 20);
+            assert_eq!(stall.network.devices[0].engine.get_phase(), Phase::Asleep);
+        }
+        stall.submit_purchase("lunch", 1200, None);
+        let (network, delivery_count) = (&mut stall.network, std::cell::Cell::new(0u64));
+        let deadline = network.now + Duration::from_secs(50);
+        let position = loop {
+            let submission = network.devices[stall.customer].engine.get_submission(&"lunch".parse().unwrap()).unwrap();
+            if submission.state == SubmissionState::Applied {
+                break submission.position.unwrap();
+            }
+            assert!(network.now < deadline, "{submission:?}");
+            network.run_with_filter(Duration::from_millis(10), |_, _| {
+                let hash = huddle_types::Hash::compute("loss", &delivery_count.replace(delivery_count.get() + 1));
+                u32::from(hash.0[0]) * 100 >= loss_percent * 256
+            });
+        };
+        let (now, engine) = (network.now, &mut network.devices[stall.customer].engine);
+        assert!(!engine.get_status(now).voters.contains(&engine.get_status(now).key));
+        for file in [engine.export_statement(now).map(|view| view.file), engine.export_receipt(now, position)] {
+            let file = file.unwrap_or_else(|error| panic!("{staff_count} staff, {loss_percent}% loss: {error}"));
+            let terms = Terms { issuer: Some(derive_key(FOUNDER).get_public_key()), ..Terms::default() };
+            assert_eq!(settle(vec![verify_file(&file).unwrap()], &terms).currencies[0].totals.owed, 1200);
+        }
+    }
 }
