@@ -35,6 +35,8 @@ async fn staff_refund_and_reopen_and_the_vendor_is_paid_for_both_stalls() {
     assert_eq!(reopened["stall"]["previous_group"], opened["group_id"]);
     customer.run_line(format!("buy {} 4", staff.run_text(&["invite", "--stall"]).await)).await;
     staff.run_line("dissolve").await;
+    let next_day = staff.run_line(format!("stall open {}", vendor["vendor"])).await;
+    assert_eq!(next_day["stall"]["previous_group"], reopened["group_id"]);
     for (status, file_name) in [(opened, "first.json"), (reopened, "second.json")] {
         let (group_id, path) = (status["group_id"].as_str().unwrap(), operator.get_path(file_name));
         staff.run_line(format!("statement --group {group_id} --output {}", path.display())).await;

@@ -89,6 +89,12 @@ test("a customer scans a price with the camera, and both screens show the same o
   await saveScreenshot(ada, "order-customer");
 });
 
+test("a second scan of the price code says that it is paid", async () => {
+  await clickButton(ada, "Pay a stall");
+  await ada.getByText(`You already paid this codeIt is ${firstOrder.toLowerCase()}`).waitFor();
+  await clickButton(ada, "Close");
+});
+
 test("another customer's payment of the same amount does not complete a price code", async () => {
   await clickButton(sam, "Next customer");
   await submitForm(sam, { Amount: "3" });

@@ -14,10 +14,10 @@ const MIN_REFRESH_INTERVAL_MS = 100;
 /**
  * @param {Schemas["Status"][]} groups
  * @param {string} groupId
- * @returns {Schemas["Status"] | undefined} The stall among `groups` that replaces `groupId`.
+ * @returns {Schemas["Status"] | undefined} The stall among `groups` that replaces `groupId`, if this device is of its staff.
  */
 export function findReplacement(groups, groupId) {
-  return groups.find(({ stall }) => stall?.previous_group === groupId);
+  return groups.find(({ stall, is_customer: isCustomer }) => !isCustomer && stall?.previous_group === groupId);
 }
 
 /** Dispatches `change` after each refresh. */

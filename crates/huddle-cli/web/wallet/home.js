@@ -21,7 +21,7 @@ export function renderHome({ groups, unavailable }, tickets, evidence) {
   document.title = "Huddle wallet";
   updateChildren("title", [createElement("h1", {}, "Huddle")]);
   updateChildren("welcome", tickets.length > 0 ? createRemainders(tickets) : createWelcome());
-  updateChildren("ticket-list", tickets.length > 1 ? tickets.map(createTicketRow) : []);
+  updateChildren("ticket-list", tickets.filter((ticket) => tickets.length > 1 || ticket.is_unverified).map(createTicketRow));
   const evidenceButton = createButton("Proofs of refunds", () => openEvidenceDialog(evidence));
   getElement("ticket-evidence").replaceChildren(...(evidence.length > 0 ? [evidenceButton] : []));
   updateChildren("group-list", [
@@ -75,7 +75,11 @@ function createTicketRow(ticket) {
   return createRow({
     key: ticket.key,
     title: `Ticket ${ticket.key.slice(0, 8)}`,
-    details: [`${formatMoney(ticket.remaining, ticket)} left of ${formatMoney(ticket.value, ticket)}`],
+    details: [
+      ticket.is_unverified
+        ? "It came from a backup, so this device cannot know what is left. Ask the operator to replace it."
+        : `${formatMoney(ticket.remaining, ticket)} left of ${formatMoney(ticket.value, ticket)}`,
+    ],
     aside: [ticket.remaining > 0 && createButton("Pay with it", () => scanCode("stall", ticket.key), "compact")],
   });
 }

@@ -16,7 +16,7 @@ export function openCreateForm() {
   const groupName = createElement("input", { required: true, placeholder: "Camp kitty" });
   const founderName = createElement("input", { required: true });
   const currency = createElement("input", { required: true, value: "EUR", pattern: "[A-Za-z]{3}" });
-  const creditLimit = createElement("input", { required: true, value: "0", inputmode: "decimal" });
+  const creditLimit = createElement("input", { required: true, placeholder: "200", inputmode: "decimal" });
   const fields = [
     createField("Group name", groupName),
     createField("Your name", founderName),
@@ -24,7 +24,7 @@ export function openCreateForm() {
     createField(
       "Credit limit",
       creditLimit,
-      "How far below zero a balance may go. With 0, members spend only deposits.",
+      "The most that a member may owe. With 0, members spend only cash that they gave you. It cannot be changed later.",
     ),
   ];
   const submit = async () => {

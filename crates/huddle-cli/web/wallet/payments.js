@@ -32,7 +32,7 @@ export async function parseAmount(text, settings) {
  */
 export function checkSpendable(amount, spendable, settings) {
   if (amount > spendable)
-    throw new Error(`You can spend at most ${formatMoney(spendable, settings)}. Nothing was sent.`);
+    throw new Error(`You can spend at most ${formatMoney(spendable, settings)}. Pay less, or add money first.`);
 }
 
 /**

@@ -2,7 +2,7 @@
 
 import { createElement } from "../common/dom.js";
 import { formatMoney, formatTime } from "../common/format.js";
-import { fetchJson } from "../common/http.js";
+import { ApiError, fetchJson } from "../common/http.js";
 import { createBadge, createNotice } from "./components.js";
 import { createAlert, openDialog, openForm } from "./dialog.js";
 import { showGroup } from "./navigation.js";
@@ -26,9 +26,10 @@ export function createVerificationBadge(isVerified) {
  * @param {string} code A stall's code or a price code.
  * @param {Schemas["CodePreview"]} preview
  * @param {string} [ticket] The key of the only ticket to draw on.
- * @returns {void}
+ * @returns {Promise<void>}
  */
-export function openPurchaseForm(code, { settings, price, spendable, is_verified: isVerified }, ticket) {
+export async function openPurchaseForm(code, preview, ticket) {
+  const { settings, price, spendable, is_verified: isVerified } = preview;
   const title = "Pay a stall";
   const name = createElement("strong", {}, settings.name);
   if (spendable === 0) {
@@ -43,6 +44,7 @@ export function openPurchaseForm(code, { settings, price, spendable, is_verified
   const fields = [
     createElement("div", { class: "order" }, name, createVerificationBadge(isVerified)),
     !isVerified && createNotice({ tone: "pending", icon: "warning", title: "Check who you pay", text: warning }),
+    await createRepeatNotice(preview),
     price
       ? createElement("div", { class: "order" }, createElement("b", {}, priceText), createElement("small", {}, hint))
       : field,
@@ -52,10 +54,27 @@ export function openPurchaseForm(code, { settings, price, spendable, is_verified
     const amount = price ?? (await readAmount());
     checkSpendable(amount, spendable, settings);
     /** @type {Schemas["GroupSubmission"]} */
-    const result = await fetchJson("POST", "/v1/stall-payments", { id, code, amount, ticket });
+    const result = await fetchJson("POST", "/v1/stall-payments", { id, code, amount, ticket }).catch((error) => {
+      const isClosed = error instanceof ApiError && error.code === "dissolved";
+      throw isClosed ? new Error("This stall is closed. Ask the vendor for its new code.") : error;
+    });
     showGroup(await fetchJson("GET", `/v1/groups/${result.group_id}`), result.submission);
   };
   openForm({ title, fields, submitLabel: `Pay ${priceText}`.trim(), submit });
+}
+
+/**
+ * @param {Schemas["CodePreview"]} preview
+ * @returns {Promise<HTMLElement | undefined>} A warning if this device has recently paid this price code.
+ */
+async function createRepeatNotice({ group_id: groupId, price_reference: reference }) {
+  if (!reference) return undefined;
+  /** @type {Schemas["EntryPage"] | undefined} Absent at a first visit. */
+  const page = await fetchJson("GET", `/v1/groups/${groupId}/entries?order=descending`).catch(() => undefined);
+  const sale = page?.entries.find((entry) => entry.reference === reference && entry.order_number);
+  if (!sale) return undefined;
+  const text = `It is order ${sale.order_number} of ${formatTime(sale.unix_time_ms)}. Pay only if you want a second one.`;
+  return createNotice({ tone: "pending", icon: "warning", title: "You already paid this code", text });
 }
 
 /**
@@ -65,13 +84,14 @@ export function openPurchaseForm(code, { settings, price, spendable, is_verified
  * @returns {HTMLElement}
  */
 export function createOrderCard(group, sale) {
+  const isRefunded = sale.refunded_amount === sale.amount;
   return createElement(
     "div",
-    { class: "order notice final" },
+    { class: `order notice ${isRefunded ? "neutral" : "final"}` },
     createElement("b", {}, `Order ${sale.order_number}`),
     createElement("strong", {}, group.formatMoney(sale.amount ?? 0)),
     createElement("span", {}, formatTime(sale.unix_time_ms, "medium")),
-    createBadge({ text: "Paid", tone: "final", icon: "tick" }),
+    !isRefunded && createBadge({ text: "Paid", tone: "final", icon: "tick" }),
     Boolean(sale.refunded_amount) &&
       createElement("span", {}, `${group.formatMoney(sale.refunded_amount ?? 0)} refunded`),
   );

@@ -1,8 +1,5 @@
 //! Payment requests, split expenses and refunds.
 
-#[path = "stall.rs"]
-mod stall;
-
 use huddle_ledger::split_expense;
 use huddle_types::{AccountId, Amount, Memo, Operation, Position, Split};
 

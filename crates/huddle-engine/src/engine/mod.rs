@@ -24,6 +24,7 @@ mod renewal;
 mod report;
 mod requests;
 mod signing;
+mod stall;
 mod start;
 mod statements;
 mod submissions;

@@ -3,8 +3,8 @@
 use huddle_types::{Amount, Instant, Item, KeySeed, Operation, Position, Price, VendorIdentity};
 use rand::RngExt;
 
-use crate::engine::Engine;
-use crate::engine::requests::check_amount;
+use super::Engine;
+use super::requests::check_amount;
 use crate::tables::VENDOR_SEED;
 use crate::{EntryPage, Error, PageQuery, Result};
 
@@ -14,7 +14,7 @@ const SCANNED_ENTRIES_PER_SALE: usize = 8;
 impl Engine {
     /// Returns whether this device leaves the vote to the one voter of a vendor's stall. Two or three voters must all
     /// stay up, so the staff ask for a vote only once there are `min_voters` of them.
-    pub(in crate::engine) fn is_nonvoting_staff(&self) -> bool {
+    pub(super) fn is_nonvoting_staff(&self) -> bool {
         let (genesis, ledger) = (self.ledger.genesis(), &self.ledger);
         let ([voter], Some(_)) = (&ledger.roster().voters[..], &genesis.extension.vendor) else { return false };
         let staff = ledger.iter_accounts().filter(|account| account.is_open() && ledger.is_host(account.id));
@@ -22,7 +22,7 @@ impl Engine {
     }
 
     /// Has the till start the checkpoint that a refund of the sale at `position` needs, if this device has no vote.
-    pub(in crate::engine) fn request_checkpoint_from_till(&mut self, position: Position) {
+    pub(super) fn request_checkpoint_from_till(&mut self, position: Position) {
         let is_needed = self.is_nonvoting_staff()
             && position >= self.ledger.get_checkpointed_length()
             && self.ledger.has_effect(&Item::RequestCheckpoint)

@@ -61,6 +61,8 @@ pub struct CodePreview {
     pub is_verified: bool,
     /// The amount that a price code asks for, in minor units.
     pub price: Option<u64>,
+    /// The `reference` that a payment with this price code has.
+    pub price_reference: Option<String>,
     /// The value left on the tickets that the group accepts, plus this device's spendable balance there.
     pub spendable: u64,
 }

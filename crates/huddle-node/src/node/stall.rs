@@ -1,7 +1,7 @@
 //! Opens stalls, and previews their codes.
 
 use huddle_engine::{CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Phase, parse_payment_code};
-use huddle_types::{GroupId, PublicKey, VendorIdentity};
+use huddle_types::{GroupId, VendorIdentity};
 
 use super::Node;
 use crate::error::Result;
@@ -9,13 +9,21 @@ use crate::group::Group;
 
 impl Node {
     /// Opens a stall under the operator-signed `identity`, with this device as its till. If this device is already the
-    /// till of an open stall of that vendor, this returns it.
+    /// till of an open stall of that vendor, this returns it. Otherwise the new stall replaces one that has ended here.
     pub fn open_stall(&self, identity: &VendorIdentity) -> Result<Group> {
-        let is_own = |(_, till): &(GroupId, PublicKey)| *till == self.get_public_key();
-        match self.list_open_stalls(identity).into_iter().find(is_own) {
-            Some((group_id, _)) => self.get_group(group_id),
-            None => self.found_stall(identity, None),
+        let mut previous_group = None;
+        for status in self.list_groups().iter().filter_map(|group| group.get_status().ok()) {
+            let Some(stall) = status.stall.filter(|stall| stall.vendor == Some(identity.get_key())) else { continue };
+            if status.is_customer || self.find_replacement(identity, status.group_id).is_some() {
+                continue;
+            }
+            if matches!(status.phase, Phase::Left | Phase::Expelled | Phase::Dissolved | Phase::Halted) {
+                previous_group = Some(status.group_id);
+            } else if stall.till == status.key {
+                return self.get_group(status.group_id);
+            }
         }
+        self.found_stall(identity, previous_group)
     }
 
     /// Opens a stall that replaces `group`, of whose staff this device is, with this device as its till. It needs no
@@ -25,7 +33,7 @@ impl Node {
         let identity = group.read(|engine, _| {
             engine.get_vendor_identity()?.ok_or(EngineError::PermissionDenied { role: "vendor's staff" })
         })?;
-        match self.find_replacement(group.get_id()) {
+        match self.find_replacement(&identity, group.get_id()) {
             Some(replacement) => Ok(replacement),
             None => self.found_stall(&identity, Some(group.get_id())),
         }
@@ -44,25 +52,19 @@ impl Node {
             settings: genesis.into(),
             is_stall_code: code.invite.secret.is_none(),
             is_verified: genesis.extension.vendor.is_some() && !tickets.is_empty(),
-            price: code.price.map(|price| price.amount),
+            price: code.price.as_ref().map(|price| price.amount),
+            price_reference: code.price.map(|price| price.reference.to_string()),
             spendable: tickets.iter().map(HeldTicket::get_remaining_value).fold(spendable, u64::saturating_add),
         })
     }
 
-    /// Returns the id and the till of each stall of `identity` that has neither ended nor been replaced.
-    fn list_open_stalls(&self, identity: &VendorIdentity) -> Vec<(GroupId, PublicKey)> {
-        let statuses = self.list_groups().into_iter().filter_map(|group| group.get_status().ok());
-        statuses
-            .filter(|status| !matches!(status.phase, Phase::Left | Phase::Expelled | Phase::Dissolved | Phase::Halted))
-            .filter_map(|status| Some((status.group_id, status.stall?)))
-            .filter(|(id, stall)| stall.vendor == Some(identity.get_key()) && self.find_replacement(*id).is_none())
-            .map(|(id, stall)| (id, stall.till))
-            .collect()
-    }
-
-    fn find_replacement(&self, group_id: GroupId) -> Option<Group> {
-        let get_previous_group = |group: &Group| group.get_status().ok()?.stall?.previous_group;
-        self.list_groups().into_iter().find(|group| get_previous_group(group) == Some(group_id))
+    /// Returns the stall of `identity` that replaces `group_id`, if this device is of its staff.
+    fn find_replacement(&self, identity: &VendorIdentity, group_id: GroupId) -> Option<Group> {
+        self.list_groups().into_iter().find(|group| {
+            let stall = group.get_status().ok().filter(|status| !status.is_customer).and_then(|status| status.stall);
+            stall
+                .is_some_and(|stall| (stall.vendor, stall.previous_group) == (Some(identity.get_key()), Some(group_id)))
+        })
     }
 
     fn found_stall(&self, identity: &VendorIdentity, previous_group: Option<GroupId>) -> Result<Group> {
