@@ -14,7 +14,7 @@ use super::context::Context;
 use super::files::{read_sheet, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
-use super::settle::{find_statement_files, read_stall_ids};
+use super::settle::{find_statement_files, read_stall_ids, read_vendors};
 use crate::spreadsheet::{Sheet, encode_sheet, escape_text};
 
 #[derive(clap::Args)]
@@ -62,7 +62,7 @@ impl BlockCommand {
 /// Issue a new ticket for what is left of a lost one, and block the lost one
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
-    huddle issuer reissue TICKET_KEY --key issuer.key --tickets tickets.csv --statements statements --stalls stalls.csv")]
+    huddle issuer reissue TICKET_KEY --key issuer.key --tickets tickets.csv --statements statements --vendors vendors.csv")]
 pub struct ReissueCommand {
     #[command(flatten)]
     lost: LostTicket,
@@ -72,7 +72,10 @@ pub struct ReissueCommand {
     /// Recent files from `huddle statement`, or directories with them, which show what the ticket has paid
     #[arg(long, value_name = "PATH", num_args = 1.., required = true)]
     statements: Vec<PathBuf>,
-    /// A CSV file with the id of each stall in a column named "group"; the command then requires a statement of each
+    /// A file from `huddle issuer vendor --csv`; the command then requires a statement of each vendor; may be repeated
+    #[arg(long, value_name = "FILE")]
+    vendors: Vec<PathBuf>,
+    /// Likewise for the stalls that have no vendor identity: a CSV file with their ids in a column named "group"
     #[arg(long, value_name = "FILE")]
     stalls: Option<PathBuf>,
 }
@@ -134,6 +137,7 @@ impl ReissueCommand {
         let terms = Terms {
             issuer: Some(lost.issuer),
             registered_groups,
+            vendors: read_vendors(&self.vendors, Some(lost.issuer))?,
             issued_tickets: vec![lost.clone()],
             ..Terms::default()
         };
@@ -144,6 +148,12 @@ impl ReissueCommand {
             return Err(build_error(
                 "invalid_argument",
                 format!("--statements has no statement of stall {}", stall.group),
+            ));
+        }
+        if let Some(vendor) = settlement.missing_vendors.first() {
+            return Err(build_error(
+                "invalid_argument",
+                format!("--statements has no statement of \"{}\"", vendor.name),
             ));
         }
         let mut tickets = settlement.currencies.iter().flat_map(|book| &book.tickets);

@@ -9,7 +9,10 @@ async fn staff_refund_and_reopen_and_the_vendor_is_paid_for_both_stalls() {
     operator.write_file("applications.csv", "Name;Contact\nTacos;Tia\nCrepes;Cal\n");
     operator.run_text("issuer vendor --csv applications.csv --output vendors.csv --key issuer.key").await;
     let vendor = operator.read_csv("vendors.csv").swap_remove(0);
-    let customer = start_customer(&network, "Ada", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
+    operator.write_file("orders.csv", "amount\n50\n");
+    operator.run_text("issuer ticket --csv orders.csv --output tickets.csv --key issuer.key").await;
+    let ticket = operator.read_csv("tickets.csv").swap_remove(0);
+    let customer = start_customer(&network, "Ada", &ticket["ticket"]).await;
     let (till, staff) = (network.start_phone("Till").await, network.start_phone("Sam").await);
     let opened = till.run_line(format!("stall open {}", vendor["vendor"])).await;
     assert_eq!(till.run_line(format!("stall open {}", vendor["vendor"])).await["group_id"], opened["group_id"]);
@@ -47,6 +50,12 @@ async fn staff_refund_and_reopen_and_the_vendor_is_paid_for_both_stalls() {
     let payouts: Vec<_> = payouts.iter().filter(|row| row["kind"] == "vendor").collect();
     let rows: Vec<_> = payouts.iter().map(|row| [&row["name"], &row["key"], &row["owed"]]).collect();
     assert_eq!(rows, [["Tacos", &vendor["vendor_key"], "14.00"]]);
+
+    let options =
+        "--key issuer.key --tickets tickets.csv --statements first.json second.json --vendors vendors.csv --json";
+    let refusal =
+        operator.run_command(format!("issuer reissue {} {options}", ticket["ticket_key"])).await.expect_json(1);
+    assert_eq!(refusal["error"]["message"], "--statements has no statement of \"Crepes\"");
 }
 
 #[tokio::test]

@@ -21,7 +21,10 @@ export function renderHome({ groups, unavailable }, tickets, evidence) {
   document.title = "Huddle wallet";
   updateChildren("title", [createElement("h1", {}, "Huddle")]);
   updateChildren("welcome", tickets.length > 0 ? createRemainders(tickets) : createWelcome());
-  updateChildren("ticket-list", tickets.filter((ticket) => tickets.length > 1 || ticket.is_unverified).map(createTicketRow));
+  updateChildren(
+    "ticket-list",
+    tickets.filter((ticket) => tickets.length > 1 || ticket.is_unverified).map(createTicketRow),
+  );
   const evidenceButton = createButton("Proofs of refunds", () => openEvidenceDialog(evidence));
   getElement("ticket-evidence").replaceChildren(...(evidence.length > 0 ? [evidenceButton] : []));
   updateChildren("group-list", [

@@ -107,7 +107,12 @@ export function describeCondition(group) {
   }
   if (neededCount === 0 || !["voting", "following", "resuming", "leaving"].includes(phase)) return PHASE_NOTICES[phase];
   if (group.isVendorStaff() && group.status.voter_count === 1)
-    return { tone: "pending", icon: "clock", title: "The till is out of range", text: "No sale or refund completes until it is back." };
+    return {
+      tone: "pending",
+      icon: "clock",
+      title: "The till is out of range",
+      text: "No sale or refund completes until it is back.",
+    };
   const names = missingVoters.slice(0, MAX_LISTED_NAMES).map((voter) => group.formatAccount(voter));
   if (missingVoters.length > names.length) names.push(formatCount(missingVoters.length - names.length, "other"));
   return {

@@ -33,6 +33,11 @@ impl Engine {
         }
     }
 
+    /// Returns whether this device can submit nothing more. After a dissolution that is so before the phase shows it.
+    pub fn has_ended(&self) -> bool {
+        self.check_can_submit().is_err()
+    }
+
     /// Returns a price of `amount` with a new reference.
     pub fn create_price(&mut self, amount: Amount) -> Result<Price> {
         check_amount(amount)?;

@@ -1,6 +1,6 @@
 //! Opens stalls, and previews their codes.
 
-use huddle_engine::{CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Phase, parse_payment_code};
+use huddle_engine::{CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, parse_payment_code};
 use huddle_types::{GroupId, VendorIdentity};
 
 use super::Node;
@@ -17,7 +17,7 @@ impl Node {
             if status.is_customer || self.find_replacement(identity, status.group_id).is_some() {
                 continue;
             }
-            if matches!(status.phase, Phase::Left | Phase::Expelled | Phase::Dissolved | Phase::Halted) {
+            if self.get_group(status.group_id)?.read(|engine, _| Ok(engine.has_ended()))? {
                 previous_group = Some(status.group_id);
             } else if stall.till == status.key {
                 return self.get_group(status.group_id);

@@ -94,18 +94,7 @@ impl SettleCommand {
         if let Some(path) = &self.stalls {
             terms.registered_groups = read_stall_ids(path)?;
         }
-        let parse_vendor = |text: &str| {
-            let identity = text.parse::<VendorIdentity>()?;
-            anyhow::ensure!(
-                Some(identity.issuer) == self.issuer,
-                "its issuer {} differs from --issuer",
-                identity.issuer
-            );
-            Ok(Vendor { key: identity.get_key(), name: identity.name })
-        };
-        for path in &self.vendors {
-            terms.vendors.extend(read_sheet(path, "vendor", |sheet| sheet.parse_column("vendor", parse_vendor))?);
-        }
+        terms.vendors = read_vendors(&self.vendors, self.issuer)?;
         let parse_ticket = |text: &str| {
             let (BearerTicket { ticket, .. }, revocation) = parse_ticket_text(text)?;
             anyhow::ensure!(Some(ticket.issuer) == self.issuer, "its issuer {} differs from --issuer", ticket.issuer);
@@ -120,6 +109,18 @@ impl SettleCommand {
         }
         Ok(terms)
     }
+}
+
+/// Reads the column "vendor" of the CSV files at `paths`, whose identities must be from `issuer`.
+pub fn read_vendors(paths: &[PathBuf], issuer: Option<PublicKey>) -> Result<Vec<Vendor>> {
+    let parse_vendor = |text: &str| {
+        let identity = text.parse::<VendorIdentity>()?;
+        anyhow::ensure!(Some(identity.issuer) == issuer, "it is from another issuer, {}", identity.issuer);
+        Ok(Vendor { key: identity.get_key(), name: identity.name })
+    };
+    let sheets =
+        paths.iter().map(|path| read_sheet(path, "vendor", |sheet| sheet.parse_column("vendor", parse_vendor)));
+    Ok(sheets.collect::<Result<Vec<_>>>()?.concat())
 }
 
 /// Reads the column "group" of the CSV file at `path`.
