@@ -25,11 +25,25 @@ Three details came from working through an outage in which two of four voters re
 - The last staff device to join usually has no ordered event before the stall idles, so its skew is unknown. It asks for a
   checkpoint if its clock differs.
 
+## The query collapsed a busy stall
+
+The first version skipped the query only while the payer executed current blocks. Under load customers lag, so each purchase
+queried, each query drew four answers, and the customers lagged more. Presence now comes from the voters' frames, a reading
+lasts 25 s, and a further transfer no longer resets the backoff. Simulator, one run each:
+
+| | Query unless blocks are current | No check of presence | Frames within 1.5 s |
+| --- | --- | --- | --- |
+| `busy_stall`, 15 s: applied of 2,269 | 1,261 | 2,262 | 2,264 |
+| The same: frames/s | 537 | 208 | 353 |
+| `walk_up`, seeds 11 to 13: p50 in ms | 245, 227, 258 | 130, 134, 132 | 137, 139, 136 |
+
+With several voters, 1.5 s let a customer sign just after two of four had gone, so their frames count for 0.4 s.
+
 ## What remains
 
 An event that holds a purchase and is created just before the quorum is lost executes when the quorum returns. No rule can
-prevent that: the order may already be decided and only unknown. The payer therefore signs only within 1.5 s of a block or of a
-quorum's answers, shows the purchase as pending, and holds back a second attempt.
+prevent that: the order may already be decided and only unknown. The payer therefore signs only just after it has heard a
+quorum, shows the purchase as pending, and holds back a second attempt.
 
-The query costs a first purchase one small round trip unless it overlaps the fetch of the state. Signing with no contact at all
+The query costs a first purchase one small round trip, which overlaps the fetch of the state. Signing with no contact at all
 would lock the value of every purchase that is made out of range.

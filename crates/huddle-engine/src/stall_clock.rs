@@ -1,5 +1,4 @@
-//! What a payer knows of its group's clock. A recent reading shows that the group can order a purchase now, and gives
-//! the purchase its deadline.
+//! What a payer knows of its group's clock, which gives a purchase its deadline, and of whether a quorum is in range.
 //!
 //! Answers are not signed, because a joiner knows no roster. A false one can only make a purchase lapse, or delay its
 //! deadline up to [`huddle_types::PurchaseTerms::MAX_TIMEOUT_S`].
@@ -12,8 +11,10 @@ use huddle_link::MemberId;
 use huddle_types::{Instant, MAX_VOTERS, PublicKey};
 use serde::{Deserialize, Serialize};
 
-/// For how long a block or a quorum's answers show that the group is in range.
-const READING_LIFETIME: Duration = Duration::from_millis(1500);
+/// For how long a quorum's answers show that the group is in range.
+pub(crate) const PRESENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A reading that nothing has confirmed for this long is dropped, because the group's clock may have jumped.
+const READING_LIFETIME: Duration = Duration::from_secs(25);
 /// The answers to one salt count together for this long. It is also the longest interval between queries.
 const ROUND_DURATION: Duration = Duration::from_secs(4);
 /// The interval between queries doubles from this.
@@ -62,24 +63,34 @@ struct Round {
 
 #[derive(Default)]
 pub(crate) struct StallClock {
-    reading: Option<Reading>,
+    /// The reading, and when an answer or a block last confirmed it.
+    reading: Option<(Reading, Instant)>,
+    /// When a quorum's answers last arrived.
+    quorum_heard_at: Option<Instant>,
     round: Option<Round>,
     query_count: u32,
     next_query_at: Instant,
 }
 
 impl StallClock {
-    /// Returns the group's clock, if the group was heard recently.
+    /// Returns the group's clock, if it is known.
+    pub fn get_clock_s(&self, now: Instant) -> Option<u32> {
+        let (reading, _) = self.reading.filter(|&(_, confirmed_at)| now - confirmed_at < READING_LIFETIME)?;
+        Some(reading.extrapolate(now))
+    }
+
+    /// Returns the group's clock, if a quorum's answers arrived within [`PRESENCE_TIMEOUT`].
     pub fn get_recent_clock_s(&self, now: Instant) -> Option<u32> {
-        self.reading.filter(|reading| now - reading.at < READING_LIFETIME).map(|reading| reading.extrapolate(now))
+        self.quorum_heard_at.filter(|&time| now - time < PRESENCE_TIMEOUT).and(self.get_clock_s(now))
     }
 
     /// Records a block that has just been executed. It counts only if the last reading shows that it is not an old one.
     pub fn handle_block(&mut self, now: Instant, clock_s: u32) {
-        if let Some(reading) = &mut self.reading
+        if let Some((reading, _)) = self.reading
             && clock_s.saturating_add(CLOCK_TOLERANCE_S) >= reading.extrapolate(now)
         {
-            *reading = Reading { at: now, clock_s };
+            let reading = if clock_s > reading.extrapolate(now) { Reading { at: now, clock_s } } else { reading };
+            self.reading = Some((reading, now));
         }
     }
 
@@ -105,23 +116,21 @@ impl StallClock {
         )
     }
 
-    /// Records the `reply` of `voter`, and returns whether it completes a quorum.
-    pub fn handle_reply(&mut self, now: Instant, voter: MemberId, reply: ClockReply) -> bool {
+    /// Records the `reply` of `voter`.
+    pub fn handle_reply(&mut self, now: Instant, voter: MemberId, reply: ClockReply) {
         let is_open = |round: &&mut Round| {
             round.salt == reply.salt && now - round.started_at < ROUND_DURATION && round.replies.len() < MAX_VOTERS
         };
-        let Some(Round { replies, .. }) = self.round.as_mut().filter(is_open) else { return false };
-        if replies.insert(voter, (Reading { at: now, clock_s: reply.clock_s }, reply.quorum)).is_none() {
-            // The group is in range, so a missing answer was lost or is queued.
-            (self.query_count, self.next_query_at) = (self.query_count.min(2), now + FIRST_QUERY_INTERVAL);
-        }
-        if replies.len() < get_median(replies.values().map(|&(_, quorum)| quorum)).into() {
-            return false;
-        }
+        let Some(Round { replies, .. }) = self.round.as_mut().filter(is_open) else { return };
+        replies.insert(voter, (Reading { at: now, clock_s: reply.clock_s }, reply.quorum));
         let clock_s = get_median(replies.values().map(|(reading, _)| reading.extrapolate(now)));
-        (self.reading, self.round) = (Some(Reading { at: now, clock_s }), None);
-        self.cancel_backoff();
-        true
+        self.reading = Some((Reading { at: now, clock_s }, now));
+        // While answers arrive, the missing ones are more likely queued than lost.
+        self.next_query_at = self.next_query_at.max(now + FIRST_QUERY_INTERVAL);
+        if replies.len() >= get_median(replies.values().map(|&(_, quorum)| quorum)).into() {
+            (self.quorum_heard_at, self.round) = (Some(now), None);
+            self.cancel_backoff();
+        }
     }
 }
 

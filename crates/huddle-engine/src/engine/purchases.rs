@@ -3,22 +3,29 @@
 //! Such a payment is signed only while the group is in range. Until then it lapses on this device, and afterwards only
 //! by the group's ordered result.
 
+use std::time::Duration;
+
 use huddle_ledger::{CLOCK_TOLERANCE_S, PrepareError};
 use huddle_link::{MemberId, Recipient, Sender};
 use huddle_store::Result as StoreResult;
-use huddle_types::{Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, TimestampMs, VoterId};
+use huddle_types::{Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, TimestampMs, Voter, VoterId};
 use rand::RngExt;
 
 use super::Engine;
 use super::requests::Unprepared;
 use crate::message::Message;
 use crate::outbox::{Expiry, SubmissionIndex};
-use crate::stall_clock::{ClockQuery, ClockReply, StallClock};
+use crate::stall_clock::{ClockQuery, ClockReply, PRESENCE_TIMEOUT, StallClock};
 use crate::{Error, Request, Result, SubmissionState};
+
+/// For how long a voter's frame shows that it is present, if there are several. A purchase that is carried after the
+/// quorum is lost applies when it returns, however late, so this is short.
+const FRAME_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct Purchases {
     pub clock: StallClock,
+    was_clock_known: bool,
     /// The first submission that this run accepted.
     first_index: Option<SubmissionIndex>,
     /// This node's voter id when it last compared its clock with the group's.
@@ -47,9 +54,11 @@ impl Engine {
             Some(Request::Transfer { amount, .. }) if self.needs_draw(*amount) => None,
             _ => return,
         };
+        if self.outbox.iter_expiring().all(|(_, request, _, is_signed)| is_signed || request.is_purchase()) {
+            self.purchases.clock.cancel_backoff();
+        }
         self.get_or_insert_expiry(index, timeout_s);
         self.purchases.first_index.get_or_insert(index);
-        self.purchases.clock.cancel_backoff();
     }
 
     fn get_or_insert_expiry(&mut self, index: SubmissionIndex, timeout_s: Option<u32>) -> Expiry {
@@ -131,11 +140,30 @@ impl Engine {
     /// Returns the group's clock, if a quorum was heard recently.
     fn read_group_clock_s(&self) -> Option<u32> {
         let own_reply = self.build_clock_reply([0; 4]).filter(|reply| reply.quorum == 1);
-        own_reply.map(|reply| reply.clock_s).or(self.purchases.clock.get_recent_clock_s(self.now))
+        let clock = &self.purchases.clock;
+        (own_reply.map(|reply| reply.clock_s).or(clock.get_recent_clock_s(self.now)))
+            .or_else(|| clock.get_clock_s(self.now).filter(|_| self.is_quorum_audible()))
     }
 
-    /// Fails the payments that are not signed and have lapsed or were repeated.
+    /// A busy group has no airtime for queries, and needs none: its frames keep arriving even while this node lags.
+    fn is_quorum_audible(&self) -> bool {
+        let timeout = if self.ledger.roster().voters.len() == 1 { PRESENCE_TIMEOUT } else { FRAME_TIMEOUT };
+        let is_audible = |voter: &&Voter| {
+            voter.key == self.key || self.get_last_heard(voter).is_some_and(|time| self.now - time < timeout)
+        };
+        self.has_ledger()
+            && self.ledger.roster().voters.iter().filter(is_audible).count() >= self.ledger.roster().get_quorum()
+    }
+
+    /// Fails the payments that are not signed and have lapsed or were repeated. Lets the others proceed once the
+    /// group is heard.
     pub(super) fn expire_purchases(&mut self) -> StoreResult<()> {
+        if self.outbox.iter_expiring().next().is_none() {
+            return Ok(());
+        }
+        let is_clock_known = self.read_group_clock_s().is_some();
+        self.lifecycle.is_outbox_stale |=
+            !std::mem::replace(&mut self.purchases.was_clock_known, is_clock_known) && is_clock_known;
         // A later state of a restored store may have signed them. A first visit has no such state.
         let first_index =
             if self.signer.is_verified() { Some(0) } else { self.purchases.first_index.filter(|_| !self.has_ledger()) };
@@ -195,7 +223,8 @@ impl Engine {
     }
 
     pub(super) fn handle_clock_reply(&mut self, voter: MemberId, reply: ClockReply) {
-        self.lifecycle.is_outbox_stale |= self.purchases.clock.handle_reply(self.now, voter, reply);
+        self.purchases.clock.handle_reply(self.now, voter, reply);
+        self.lifecycle.is_outbox_stale = true;
     }
 
     fn build_clock_reply(&self, salt: [u8; 4]) -> Option<ClockReply> {

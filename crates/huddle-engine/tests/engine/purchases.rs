@@ -231,6 +231,30 @@ fn no_draw_is_signed_while_the_stall_or_its_quorum_is_out_of_range() {
 }
 
 #[test]
+fn customer_of_a_busy_stall_needs_no_clock_query() {
+    let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create(&[5000]));
+    stall.complete_purchase("first", 100);
+    let count_queries =
+        |stall: &Stall| stall.network.devices[4].engine.get_metrics().counters["engine_sent_clock_queries"];
+    let (query_count, payee) =
+        (count_queries(&stall), stall.network.devices[0].engine.get_status(stall.network.now).key);
+    for index in 0..40 {
+        stall.submit_request(
+            1,
+            &format!("load-{index}"),
+            Request::Transfer { payee, amount: 1, reference: String::new() },
+        );
+        // The customer hears only a bare quorum, and no voter of it could receive a query.
+        stall.network.run_with_filter(Duration::from_millis(50), |source, destination| {
+            ![(3, 4), (4, 0), (4, 1), (4, 2)].contains(&(source, destination))
+        });
+    }
+    stall.submit_purchase("second", 100, None);
+    stall.network.run_for(Duration::from_millis(10));
+    assert_eq!((count_queries(&stall), stall.wallet.list_remaining()), (query_count, vec![4800]));
+}
+
+#[test]
 fn second_attempt_never_pays_twice() {
     for (delay_s, expected) in [(5, ["applied", "Failed: already_paid"]), (62, ["Rejected: lapsed", "applied"])] {
         let wallet = Wallet::create(&[2500]);
