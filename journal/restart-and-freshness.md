@@ -5,6 +5,8 @@
 A disk cannot tell that it is old. A node must not sign a second event for a sequence, and must not report an old prefix as
 current. A whole group of 80 must still recover from power loss in 5 s.
 
+The challenge and the routine replacement of the voter id have since given way to a [rollback counter](rollback-counter.md).
+
 ## The challenge
 
 | Option | Result |

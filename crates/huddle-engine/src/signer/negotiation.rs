@@ -77,7 +77,8 @@ impl Negotiation {
 
     /// Returns the `Resume` of each other voter that says at `height` that it cannot use its id.
     pub fn collect_resumes(&self, height: Height) -> BTreeMap<PublicKey, Operation> {
-        self.iter_cuts(height).filter_map(|(key, cut)| Some((*key, cut.resumes.get(key)?.clone()))).collect()
+        let resumes = self.iter_cuts(height).filter_map(|(key, cut)| Some((*key, cut.resumes.get(key)?.clone())));
+        resumes.filter(|(_, operation)| matches!(operation, Operation::Resume { .. })).collect()
     }
 
     /// `own_key` is present if this voter signs no events either, and `lost` has the keys that cannot use their ids.
