@@ -2,13 +2,8 @@
 
 #![no_main]
 
-#[path = "../../crates/huddle-store/src/journal/codec.rs"]
-mod event_codec;
-
 use huddle_store::testing::generate_events;
-use huddle_types::{Event, GroupId};
-
-use self::event_codec::EventCodec;
+use huddle_types::{Event, EventCodec, GroupId};
 
 const GROUP: GroupId = GroupId([0; 32]);
 
