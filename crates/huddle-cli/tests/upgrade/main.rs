@@ -127,15 +127,19 @@ async fn stall_continues_with_its_code_tickets_top_up_and_pending_purchase() {
     for release in RELEASES {
         let fixture = Fixture::unpack(&[release]).await;
         let (vendor, ada) = (fixture.0.start_phone("Tia").await, fixture.0.start_phone("Ada").await);
-        ada.run_json(&["wait", "pending"]).await;
+        // From version 3 a purchase lapses within a minute, so an archive cannot hold a pending one.
+        let pending_amount = if release == "v2" { 100 } else { 0 };
+        if pending_amount > 0 {
+            ada.run_json(&["wait", "pending"]).await;
+        }
         ada.run_json(&["top-up", &fixture.read_text("top-up.txt")]).await;
         let newcomer = fixture.0.start_phone("Newcomer").await;
         newcomer.run_json(&["ticket", "add", &fixture.read_text("ticket.txt")]).await;
         newcomer.run_json(&["buy", &fixture.read_text("code.txt"), "9"]).await;
-        vendor.wait_for_balance(1600 + 100 + 900).await;
+        vendor.wait_for_balance(1600 + pending_amount + 900).await;
         fixture.save_statement(&vendor).await;
         let settlement = fixture.settle_statements().await;
-        assert_eq!(["Tia", "Ada"].map(|name| get_payout(&settlement, name)), [2600, 500], "{release}");
+        assert_eq!(["Tia", "Ada"].map(|name| get_payout(&settlement, name)), [2500 + pending_amount, 500], "{release}");
     }
 }
 

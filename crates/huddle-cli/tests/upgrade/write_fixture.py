@@ -13,7 +13,6 @@ import tarfile
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -160,7 +159,6 @@ def write_stalls() -> None:
     position = customer.run_json(f"buy {code} 6 --name Ada")["position"]
     vendor.wait_for_position(position + 1)
     vendor.save_state()
-    customer.run_text(f"buy {code} 1 --name Ada --id pending --no-wait")
     customer.save_state()
 
 
@@ -183,15 +181,11 @@ def write_conflict_proofs() -> None:
 
 
 def write_fork_proof() -> None:
-    """Runs two copies of one voter in range of the others, and has both pay at once in an idle group."""
+    """Runs two copies of one voter in range of the others. Each signs an event as it starts."""
     nodes = form_group("Fork", ["Ida", "Jo", "Kim", "Lou"], "--credit-limit 40")
     time.sleep(3)
     nodes[3].clone_device()
     nodes[3:] = (Node(name, nodes[0].radio_address) for name in ["Lou", "Lou2"])
-    wait_until(lambda: all(node.run_json("status")["phase"] == "voting" for node in nodes))
-    time.sleep(3)
-    with ThreadPoolExecutor() as pool:
-        list(pool.map(lambda amount: nodes[2 + amount].run_text(f"pay Ida {amount} --no-wait"), [1, 2]))
     wait_until(lambda: nodes[0].run_json("proofs --output proofs"))
     for node in nodes:
         node.delete_device()
