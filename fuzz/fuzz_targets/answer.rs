@@ -4,13 +4,13 @@
 
 use std::cell::RefCell;
 
-use huddle_catchup::wire::{Answer, Query};
+use huddle_catchup::wire::{Answer, Piece, Query, Segment};
 use huddle_fuzz::SAMPLE_GROUP;
 use huddle_fuzz::ledger_support::{ALICE, AcceptingVerifier};
 use huddle_ledger::verify_chain;
-use huddle_store::testing::Replica;
+use huddle_store::testing::{Replica, generate_events};
 use huddle_store::{LogPageQuery, SliceQuery, Store};
-use huddle_types::codec;
+use huddle_types::{Hash, codec};
 
 thread_local! {
     static SERVER: Store = {
@@ -29,21 +29,31 @@ fn create_client() -> Store {
 }
 
 fn list_seeds() -> Vec<Vec<u8>> {
-    let chain = Answer::Chain(None, SAMPLE_GROUP.select_chain(&SAMPLE_GROUP.ledger.genesis().get_initial_roster()));
+    let chain = Piece::Chain(None, SAMPLE_GROUP.select_chain(&SAMPLE_GROUP.ledger.genesis().get_initial_roster()));
+    let events = Vec::from_iter(generate_events(*SAMPLE_GROUP.ledger.group(), 4).take(12));
+    let segment = Piece::Segment(Segment::encode(0, events[4..].iter().collect(), |parent| parent.id.voter.0 < 2));
     let runs = Answer::EpochRuns(Vec::from_iter(SERVER.with(|server| server.read_epoch_run(0)).unwrap()));
     let slices = [None, Some((ALICE, 3))].map(|filter| {
         let query = SliceQuery { range: create_client().get_log_gaps()[0].clone(), filter };
         let slice = SERVER.with(|server| server.read_slice(&query)).unwrap().unwrap();
         (Query::Slice(query), Answer::Slice(slice))
     });
-    let others = [chain, runs].map(|answer| (Query::EpochRuns(0..1), answer));
+    let others = [runs].map(|answer| (Query::EpochRuns(0..1), answer));
     let query = LogPageQuery { range: 1..4, tree_length: create_client().get_log_length() };
     let page = Answer::Page(SERVER.with(|server| server.read_page(&query)).unwrap().unwrap());
-    slices.iter().chain(&others).chain([&(Query::Page(query), page)]).map(codec::encode).collect()
+    slices.iter().chain(&others).chain([&(Query::Page(query), page)]).map(codec::encode).chain([chain, segment].iter().map(codec::encode)).collect()
 }
 
 fn check_input(input: &[u8]) {
     let roster = SAMPLE_GROUP.ledger.genesis().get_initial_roster();
+    Piece::parse_blob(input);
+    match codec::decode(input) {
+        Ok(Piece::Chain(pinned, chain)) => {
+            let _ = verify_chain(SAMPLE_GROUP.ledger.group(), pinned.as_ref().unwrap_or(&roster), &chain, &AcceptingVerifier);
+        }
+        Ok(Piece::Segment(segment)) => drop(segment.decode(SAMPLE_GROUP.ledger.group(), |_| Some(Hash::ZERO))),
+        _ => {}
+    }
     match codec::decode(input) {
         Ok((Query::Slice(query), Answer::Slice(slice))) => {
             SERVER.with(|server| server.read_slice(&query)).unwrap();
@@ -64,9 +74,6 @@ fn check_input(input: &[u8]) {
         Ok((Query::History(id, range), _)) => drop(SERVER.with(|server| server.read_history_page(id, range)).unwrap()),
         Ok((Query::Record(range, position), _)) => {
             SERVER.with(|server| server.read_record_slice(range, position)).unwrap();
-        }
-        Ok((_, Answer::Chain(pinned, chain))) => {
-            let _ = verify_chain(SAMPLE_GROUP.ledger.group(), &pinned.unwrap_or(roster), &chain, &AcceptingVerifier);
         }
         Ok((_, Answer::EpochRuns(runs))) => runs.iter().for_each(|run| _ = run.follows_roster(&roster)),
         _ => {}

@@ -13,13 +13,13 @@ use huddle_types::{Checkpoint, codec};
 
 fn list_seeds() -> Vec<Vec<u8>> {
     let encode_snapshot = |Snapshot { checkpoint, bytes }: &Snapshot| {
-        [[codec::encode(checkpoint), bytes.clone()].concat(), Dictionary::default().encode_state(checkpoint, bytes)]
+        [[codec::encode(checkpoint), bytes.clone()].concat(), codec::encode(&Dictionary::default().compress_state(checkpoint, bytes))]
     };
     SAMPLE_GROUP.snapshots.iter().flat_map(encode_snapshot).collect()
 }
 
 fn check_input(mut input: &[u8]) {
-    Dictionary::default().decode_state(input);
+    codec::decode(input).ok().and_then(|state| Dictionary::default().decompress_state(&state));
     let Ok(mut checkpoint) = codec::decode_prefix::<Checkpoint>(&mut input) else { return };
     checkpoint.snapshot_hash = Snapshot::compute_hash(input);
     let genesis = SAMPLE_GROUP.ledger.genesis().clone();

@@ -4,7 +4,7 @@ use std::io::Read;
 
 use flate2::bufread::{ZlibDecoder, ZlibEncoder};
 use flate2::{Compress, Compression, Decompress};
-use huddle_link::MAX_BLOB_BYTES;
+use huddle_link::blob::MAX_BLOB_BYTES;
 use huddle_types::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

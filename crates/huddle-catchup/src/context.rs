@@ -1,61 +1,54 @@
 //! What catch-up borrows from its caller, and what it returns.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_ledger::Ledger;
-use huddle_link::{Link, Recipient};
+use huddle_link::{Link, MemberId, Recipient};
 use huddle_store::{CertifiedState, Store};
 use huddle_types::{
-    ArchivedAccount, CertificateConflict, Checkpoint, Genesis, GroupId, Instant, Medium, PublicKey, Verifier,
+    ArchivedAccount, Certificate, CertificateConflict, Checkpoint, Genesis, GroupId, Instant, Medium, PublicKey,
+    SecretKey, TimestampMs, Verifier,
 };
 use rand::rngs::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
-use crate::wire::SignatureBlob;
-
-/// A little below 1 Mbit/s, so that the error of the estimate changes no timer there.
-const REFERENCE_BYTES_PER_S: f64 = 110_000.0;
-const MAX_SLOWDOWN: f64 = 8.0;
+use crate::journal::JournalIndex;
+use crate::round_trip::RoundTripMeter;
+use crate::wire::Signatures;
 
 /// The parts of a node that one call of [`CatchUp`](crate::CatchUp) uses.
 pub struct Context<'a> {
     /// The time of the call.
     pub now: Instant,
-    /// Publishes and fetches blobs.
+    /// About the time from a message until its reply. Every timeout is a multiple of it.
+    pub round_trip: Duration,
+    /// Whether the node waits for a block that is overdue.
+    pub is_stalled: bool,
+    /// Sends the symbols.
     pub link: &'a mut Link,
-    /// Answers queries and receives fetched records. Catch-up never commits it.
+    /// Answers requests and receives fetched records. Catch-up never commits it.
     pub store: &'a mut Store,
     /// `None` for a newcomer until its first [`Output::Restored`].
     pub ledger: Option<&'a Ledger>,
     /// Returns the unverified signatures of a checkpoint that the node overheard in the voters' events.
-    pub find_overheard_signatures: &'a dyn Fn(&Checkpoint) -> SignatureBlob,
-}
-
-impl Context<'_> {
-    /// Lengthens `duration`, which suits a channel of 1 Mbit/s or more, in proportion to a slower channel's airtime.
-    pub fn scale_duration(&self, duration: Duration) -> Duration {
-        let slowdown = REFERENCE_BYTES_PER_S / self.link.get_channel_estimate().bytes_per_s;
-        duration.mul_f64(slowdown.clamp(1.0, MAX_SLOWDOWN))
-    }
+    pub find_overheard_signatures: &'a dyn Fn(&Checkpoint) -> Signatures,
 }
 
 /// An output of [`CatchUp::poll_output`](crate::CatchUp::poll_output).
 pub enum Output {
     /// Send this control message.
     Message(Recipient, Box<Message>),
-    /// A neighbor needs a fresh checkpoint. A voter puts `Item::RequestCheckpoint` into its next event.
+    /// A new checkpoint is cheaper for a neighbor than the journal. Put `Item::RequestCheckpoint` into the next event.
     CheckpointNeeded,
-    /// An event holds such a request. A second one, if ordered in a later block, would start a second checkpoint.
-    CheckpointRequested,
-    /// Catch-up ended with a verified checkpoint above the own ledger. Pass both to [`Store::install_checkpoint`]
-    /// before executing anything else, and continue with this ledger.
-    Restored(Box<Ledger>, Box<CertifiedState>),
-    /// Catch-up ended because the neighbors are close enough for gossip to supply the missing events.
+    /// A verified checkpoint above the own ledger. Pass the first two to [`Store::install_checkpoint`] before executing
+    /// anything else, and continue with this ledger. The third is the verified chain that ends with its certificate.
+    Restored(Box<Ledger>, Box<CertifiedState>, Vec<Certificate>),
+    /// The ledger has reached the height that a neighbor claimed after the sync began. Nothing authenticates the claim.
     Close {
-        /// The median of the log lengths that they claim. Nothing authenticates it.
+        /// The length of the own log.
         log_length: u64,
     },
     /// [`Store::get_history_length`] rose, so [`Store::read_history`] returns records that the node missed.
@@ -71,29 +64,63 @@ pub enum Output {
 pub struct CatchUpStatistics {
     /// Checkpoints that this node verified and restored.
     pub restored_count: u64,
-    /// Checkpoints, signatures and answers that failed verification.
+    /// Events that it received in segments and verified.
+    pub synced_event_count: u64,
+    /// Blobs and pieces that failed verification.
     pub rejected_count: u64,
-    /// Requests and queries beyond their sender's limit.
-    pub rate_limited_count: u64,
+    /// Requests for which it had data.
+    pub served_request_count: u64,
+    /// Requests that it sent.
+    pub request_count: u64,
+    /// Those of them that were strict.
+    pub strict_request_count: u64,
 }
 
 /// The state that all parts of catch-up share.
 pub(crate) struct Shared {
     pub genesis: Genesis,
     pub group: GroupId,
+    pub secret_key: SecretKey,
     pub key: PublicKey,
     pub verifier: Arc<dyn Verifier>,
     pub medium: Medium,
-    /// How many responders a first attempt selects.
-    pub initial_responder_count: u8,
+    /// The wall clock at the origin of the monotonic one.
+    pub origin_time_ms: TimestampMs,
+    pub journal: JournalIndex,
+    /// When each of the latest senders of catch-up messages was heard, and whether it asked to sync.
+    pub neighbors: BTreeMap<MemberId, (Instant, bool)>,
+    pub round_trip: RoundTripMeter,
     pub rng: ChaCha8Rng,
     pub outputs: VecDeque<Output>,
     pub statistics: CatchUpStatistics,
 }
 
+/// A neighbor counts as syncing for this long after its request.
+const CROWD_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_NEIGHBOR_COUNT: usize = 64;
+
 impl Shared {
-    pub fn send_message(&mut self, recipient: Recipient, message: Message) {
+    /// Sends `message` to all neighbors, or only to `member` where each receiver costs a copy.
+    pub fn send_message(&mut self, member: Option<MemberId>, message: Message) {
         tracing::trace!(content = ?message, "sending a catch-up message");
+        let recipient = member.filter(|_| !self.is_broadcast()).map_or(Recipient::Neighbors, Recipient::Member);
         self.outputs.push_back(Output::Message(recipient, Box::new(message)));
+    }
+
+    pub fn is_broadcast(&self) -> bool {
+        self.medium == Medium::Broadcast
+    }
+
+    pub fn record_neighbor(&mut self, now: Instant, member: MemberId, is_syncing: bool) {
+        self.neighbors.insert(member, (now, is_syncing));
+        if self.neighbors.len() > MAX_NEIGHBOR_COUNT
+            && let Some((&oldest, _)) = self.neighbors.iter().min_by_key(|(_, (time, _))| *time)
+        {
+            self.neighbors.remove(&oldest);
+        }
+    }
+
+    pub fn count_syncing_neighbors(&self, now: Instant) -> usize {
+        self.neighbors.values().filter(|&&(time, is_syncing)| is_syncing && now - time < CROWD_TIMEOUT).count()
     }
 }

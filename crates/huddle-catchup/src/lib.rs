@@ -1,14 +1,17 @@
-//! Brings a member that is new or far behind up to date, and serves others that are. It does no I/O of its own.
+//! Brings a member that waits up to date from any neighbor, and serves others that wait. It does no I/O of its own.
 //!
-//! [`CatchUp`] fetches a fresh certified checkpoint, then the member's own missed records, and then the remainder of
-//! the log and the certificates in spare airtime. `docs/protocol/catch-up.md` specifies the protocol.
+//! [`CatchUp`] fetches a neighbor's checkpoint and journal, then the member's own missed records, and then the
+//! remainder of the log and the certificates in spare airtime. `docs/protocol/catch-up.md` specifies the protocol.
 
 mod catch_up;
 mod client;
 mod compression;
 mod context;
+mod dictionary;
+mod journal;
+mod round_trip;
+mod segment;
 mod server;
-mod state_blob;
 pub mod wire;
 
 pub use catch_up::{CatchUp, CatchUpConfig};

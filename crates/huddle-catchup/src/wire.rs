@@ -1,191 +1,231 @@
-//! The messages and blobs of catch-up. None is authenticated: a client verifies the content that they lead to.
+//! The messages of catch-up and the content of its blobs. A client verifies all content, and takes messages as hints.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
-use huddle_ledger::Ledger;
-use huddle_link::{BlobId, Link, Priority};
+use huddle_link::blob::{Blob, BlobTag, Topic};
+use huddle_link::{MemberId, Priority};
 use huddle_store::{EpochRun, HistoryPage, LogPage, LogPageQuery, LogSlice, SliceQuery};
 use huddle_types::{
-    AccountId, ArchivedAccount, Certificate, Epoch, Hash, Height, Instant, Position, Roster, RosterChange, Signature,
+    AccountId, ArchivedAccount, Certificate, Epoch, GroupId, Hash, Height, Position, PublicKey, Roster, RosterChange,
+    Signature, TimestampMs, codec,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::compression::{compress_value, decompress_value};
-pub use crate::state_blob::{Dictionary, DictionaryId, encode_anchors};
+pub use crate::dictionary::{CompressedState, Dictionary};
+pub use crate::segment::Segment;
 
-/// A list of certificates or runs ends with the element that takes it past this size.
-pub(crate) const CHAIN_PAGE_BYTES: usize = 32 * 1024;
-
-/// The first records of a group are fetched at once, because only its founder holds them until then.
+/// The first records and epochs of a group are fetched at once. Few members hold them, and every receipt needs them.
 const MAX_URGENT_LOG_LENGTH: u64 = 32;
-/// A catch-up that starts this soon after the client's buffer follows an absence.
-pub const RETURN_DURATION: Duration = Duration::from_secs(1);
+const MAX_URGENT_EPOCH: Epoch = 6;
+/// The limit on the pieces of one blob.
+pub(crate) const MAX_PIECE_COUNT: usize = 8;
 
 /// A control message between neighbors.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(clippy::large_enum_variant, reason = "a queued message is boxed as a whole")]
 pub enum Message {
-    /// Asks for [`Offer`]s, and for a fresh checkpoint if the sender is far behind.
-    Request(Request),
-    /// Answers all recent requests at once.
+    /// Asks for symbols. It replaces the sender's last request in the same [`Slot`].
+    Request(Box<Request>),
+    /// Tells requesters who serves them, and tells other servers that they need not.
     Offer(Offer),
-    /// Asks for an [`Answer`].
-    Query(Responders, Query),
-    /// Answers the query with this digest.
-    Reply(Digest, ReplyBody),
 }
 
-/// A short hash that matches messages to each other. Verification never relies on it.
+/// A short hash that matches pieces to each other. Verification never relies on it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Digest([u8; 8]);
 
 impl Digest {
-    pub(crate) const ZERO: Self = Self([0; 8]);
-
-    /// Returns the digest of a query or a checkpoint.
+    /// Returns the digest of `value`.
     pub fn compute(value: &impl Serialize) -> Self {
-        let hash = Hash::compute("huddle/catch-up", value);
-        Self(std::array::from_fn(|index| hash.0[index]))
+        Self(Hash::compute("huddle/catch-up", value).truncate())
     }
 
-    /// Returns a [`Responders::offset`] that all clients with one query share. The first voters of a roster have been
-    /// present the longest, and so are the likeliest to hold what a client missed.
-    pub(crate) fn to_offset(self) -> u16 {
-        u16::from(self.0[0] % 3)
+    pub(crate) fn to_number(self) -> u64 {
+        u64::from_le_bytes(self.0)
     }
 }
 
-/// Selects the members that answer a message: `count` consecutive voters of their own roster.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Responders {
-    /// The roster index of the first one.
-    pub offset: u16,
-    /// Larger values select members outside the roster too, and [`Self::MAX_COUNT`] selects all.
-    pub count: u8,
-}
-
-impl Responders {
-    /// Selects every member.
-    pub const MAX_COUNT: u8 = 128;
-}
-
-/// How far a node has executed.
+/// A member has at most one request open in each slot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Progress {
-    /// Its number of finished blocks.
-    pub height: Height,
-    /// Its roster's epoch.
-    pub epoch: Epoch,
-    /// The length of its log.
-    pub log_length: u64,
-    /// Whether it holds the closing certificate, and so no longer gossips.
-    pub is_closed: bool,
+pub enum Slot {
+    /// A checkpoint and its journal.
+    Sync,
+    /// The member's own records.
+    History,
+    /// A Merkle path or an archived account.
+    Proof,
+    /// The remainder of the log and of the certificates.
+    Backfill,
 }
 
-impl Progress {
-    /// Requesting this many events costs about as much time and airtime as a checkpoint.
-    const MAX_REPLAYED_EVENT_COUNT: u64 = 640;
-    /// The same for a member on which no election relies: see [`prefers_checkpoint`].
-    const MAX_ABSENT_EVENT_COUNT: u64 = 160;
-    /// Under a flood of entries, a few blocks can hold more bytes than a checkpoint.
-    const MAX_REPLAYED_RECORD_COUNT: u64 = 4096;
-    /// A small group has a small checkpoint, so each of its blocks counts as at least this many events.
-    const MIN_BLOCK_COST: usize = 24;
-
-    /// Returns the progress of `ledger`.
-    pub fn from_ledger(ledger: &Ledger) -> Self {
-        Self {
-            height: ledger.height(),
-            epoch: ledger.roster().epoch,
-            log_length: ledger.log().length(),
-            is_closed: ledger.is_closed(),
-        }
-    }
-
-    /// Returns whether gossip cannot cheaply close the distance to `peer`. A block has about one event per voter.
-    pub(crate) fn is_far_behind(self, peer: Self, voter_count: usize, prefers_checkpoint: bool) -> bool {
-        let max_count = if prefers_checkpoint { Self::MAX_ABSENT_EVENT_COUNT } else { Self::MAX_REPLAYED_EVENT_COUNT };
-        peer.height.saturating_sub(self.height).saturating_mul(voter_count.max(Self::MIN_BLOCK_COST) as u64) > max_count
-            || peer.log_length.saturating_sub(self.log_length) > Self::MAX_REPLAYED_RECORD_COUNT
-            || peer.epoch > self.epoch.saturating_add(1)
-            || (peer.is_closed && !self.is_closed)
-    }
-}
-
-/// Returns whether a member that has heard the group for `buffered` is better served by a checkpoint than by a long
-/// replay. A voter that was present all along may be needed for the next election, and unicast transfers are slow.
-pub(crate) fn prefers_checkpoint(link: &Link, is_voter: bool, buffered: Duration) -> bool {
-    link.is_broadcast() && (!is_voter || buffered < RETURN_DURATION)
+/// Selects the members that answer a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Responders {
+    /// Only this one.
+    Member(MemberId),
+    /// The members whose rank is below `count`, each unless it overhears a lower rank's answer.
+    Ranks {
+        /// The roster index of rank 0.
+        offset: u8,
+        /// Members outside the roster have high ranks.
+        count: u8,
+    },
 }
 
 /// The content of [`Message::Request`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
-    /// The value of [`Responders::count`]. The offset follows from the epoch, so that all clients share their servers.
-    pub responder_count: u8,
-    /// `None` for a member without a ledger.
-    pub progress: Option<Progress>,
-    /// The epoch that the sender trusts. It cannot verify a checkpoint of an earlier one.
-    pub min_epoch: Epoch,
-    /// For how long the sender has buffered the events that it overhears.
+    /// Which earlier request this one replaces.
+    pub slot: Slot,
+    /// Counts the sender's requests. The offer repeats it, so that the sender can measure the round trip.
+    pub serial: u8,
+    /// That round trip. The symbols of about this time are not in `held_counts` yet.
+    pub round_trip_ms: u16,
+    /// Who answers.
+    pub responders: Responders,
+    /// `None` withdraws the earlier request.
+    pub subject: Option<Subject>,
+    /// How many symbols the sender holds of some blobs: [`u16::MAX`] for a complete one.
+    pub held_counts: Vec<(BlobTag, u16)>,
+    /// Makes the request *strict*: its symbols are signed, and its events have whole hashes and all sides of each fork.
+    /// The signature covers [`Self::compute_hash`] of the timestamp, which rises with each request.
+    pub authenticator: Option<(TimestampMs, Signature)>,
+}
+
+impl Request {
+    /// Returns the digest that the sender of a strict request signs.
+    pub fn compute_hash(&self, group: &GroupId, timestamp_ms: TimestampMs) -> Hash {
+        let content = (self.slot, self.responders, &self.subject, &self.held_counts);
+        Hash::compute("huddle/catch-up-request", &(group, timestamp_ms, content))
+    }
+}
+
+/// What a request asks for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    /// Whatever brings the sender level with the responder.
+    Sync(SyncState),
+    /// An [`Answer`].
+    Query(Query),
+}
+
+impl Subject {
+    /// Returns the topic of the symbols that answer the request. All members that sync share one.
+    pub fn get_topic(&self) -> Topic {
+        match self {
+            Self::Sync(_) => Topic::default(),
+            Self::Query(query) => Topic((Digest::compute(query).to_number() as u16).max(1).to_le_bytes()),
+        }
+    }
+
+    /// Returns the priority of those symbols.
+    pub fn get_priority(&self) -> Priority {
+        match self {
+            Self::Query(Query::Page(query)) if query.range.end > MAX_URGENT_LOG_LENGTH => Priority::Spare,
+            Self::Query(Query::EpochRuns(epochs) | Query::RosterChanges(epochs)) if epochs.end > MAX_URGENT_EPOCH => {
+                Priority::Spare
+            }
+            Self::Query(Query::Slice(SliceQuery { filter: None | Some((_, 0)), .. })) => Priority::Spare,
+            _ => Priority::Urgent,
+        }
+    }
+}
+
+/// What a member that syncs holds already.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncState {
+    /// `None` without a ledger.
+    pub summary: Option<Summary>,
+    /// The latest epoch whose roster it trusts.
+    pub trusted_epoch: Epoch,
+    /// Whether it holds only the hash of that roster.
+    pub needs_roster: bool,
+    /// Its chunks of the [`Dictionary`].
+    pub chunk_tags: Vec<BlobTag>,
+    /// For how long it has overheard the group. It presumably has the events of that time.
     pub buffered_ms: u32,
-    /// The largest dictionary that the sender has.
-    pub dictionary: DictionaryId,
+}
+
+/// The events that a member holds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// It knows the hashes of the events of later blocks.
+    pub first_height: Height,
+    /// Its number of finished blocks.
+    pub height: Height,
+    /// For each voter of its roster, how many consecutive unordered events it holds.
+    pub live_counts: Vec<u32>,
+    /// In a strict request, a checksum of those events of each voter, which tells the sides of a fork apart.
+    pub live_checksums: Vec<u16>,
 }
 
 /// The content of [`Message::Offer`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
-    /// The sender's monotonic clock, from which a client infers how long the offer was queued.
-    pub clock_ms: u32,
-    /// How far the sender has executed.
-    pub progress: Progress,
-    /// Whether the sender is catching up itself, so that the group may be further.
-    pub is_catching_up: bool,
-    /// Whether the sender finishes no blocks although it was asked for a checkpoint.
-    pub is_stalled: bool,
-    /// Its certified and its pending checkpoint, if they may be of use.
-    pub checkpoints: [Option<CheckpointOffer>; 2],
+    /// The topic of the requests.
+    pub topic: Topic,
+    /// The sender's rank, which is 0 for a member that was named.
+    pub rank: u8,
+    /// Its number of finished blocks, or [`Height::MAX`] if its group is closed.
+    pub height: Height,
+    /// Whether it has something that the requesters lack.
+    pub has_data: bool,
+    /// The members that it answers, each with its [`Request::serial`].
+    pub requesters: Vec<(MemberId, u8)>,
+    /// The key that signs its symbols, if a request was strict.
+    pub key: Option<PublicKey>,
 }
 
-/// A checkpoint that a neighbor can send.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckpointOffer {
-    /// The digest of the checkpoint.
-    pub digest: Digest,
-    /// Its height.
-    pub height: Height,
-    /// The epoch of its roster.
-    pub epoch: Epoch,
-    /// For how long a client must have buffered events to continue from it.
-    pub required_buffer_ms: u32,
-    /// The output of [`Dictionary::encode_state`].
-    pub state: BlobId,
-    /// The dictionary of `state`.
-    pub dictionary: DictionaryId,
-    /// The output of [`encode_anchors`].
-    pub anchors: BlobId,
-    /// A [`SignatureBlob`], once at least a quorum has signed.
-    pub signatures: Option<BlobId>,
+impl Offer {
+    /// Returns the serial of the request of `member` that the offer answers.
+    pub(crate) fn find_serial(&self, member: MemberId) -> Option<u8> {
+        self.requesters.iter().find(|(other, _)| *other == member).map(|&(_, serial)| serial)
+    }
 }
 
 /// The value of [`Certificate::signatures`].
-pub type SignatureBlob = BTreeMap<u8, Signature>;
+pub type Signatures = BTreeMap<u8, Signature>;
+
+/// A self-contained part of a response. A blob is one piece, or several short ones.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Piece {
+    /// A newcomer's pinned roster, and certificates that carry trust onward.
+    Chain(Option<Roster>, Vec<Certificate>),
+    /// Chunks of the [`Dictionary`].
+    Chunks(Vec<Vec<u8>>),
+    /// A checkpoint and its snapshot.
+    State(CompressedState),
+    /// What gossip needs to continue from the checkpoint with this digest.
+    Anchors(Digest, Vec<u8>),
+    /// Signatures of the checkpoint with this digest.
+    Signatures(Digest, Signatures),
+    /// Events.
+    Segment(Segment),
+    /// The answer to the query with this digest.
+    Answer(Digest, Answer),
+}
+
+impl Piece {
+    /// Returns the blob of this piece alone. The concatenation of such blobs is a blob too.
+    pub fn to_blob(&self) -> Blob {
+        Blob::new(codec::encode(&compress_value(self, &[])))
+    }
+
+    /// Returns the pieces of `blob` up to the first malformed one, each with the tag of its own blob.
+    pub fn parse_blob(mut blob: &[u8]) -> Vec<(BlobTag, Self)> {
+        let parse_piece = || {
+            let start = blob;
+            let piece = decompress_value(codec::decode_prefix(&mut blob).ok()?, &[])?;
+            Some((BlobTag::compute(&start[..start.len() - blob.len()]), piece))
+        };
+        std::iter::from_fn(parse_piece).take(MAX_PIECE_COUNT).collect()
+    }
+}
 
 /// What a client asks of a neighbor's store.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
-    /// The certificates that carry trust onward from the roster of `epoch`.
-    Chain {
-        /// The epoch that the client trusts.
-        epoch: Epoch,
-        /// Whether the client holds only the hash of that epoch's roster.
-        needs_roster: bool,
-        /// The epoch to reach. Without it, the chain ends at the first roster that endorses the latest certificate.
-        target_epoch: Option<Epoch>,
-    },
     /// An account's records in a range of the log, without proofs.
     History(AccountId, Range<Position>),
     /// The record at a position, with the Merkle nodes of the range around it. The answer is [`Answer::Slice`].
@@ -198,48 +238,13 @@ pub enum Query {
     RevivalProof(AccountId),
     /// The consecutive runs that cover these epochs, or the first of them.
     EpochRuns(Range<Epoch>),
-    /// Some signatures of the pending or the latest certified checkpoint.
-    Signatures {
-        /// The checkpoint's height.
-        height: Height,
-        /// The roster indices of the signers that the client can use.
-        indices: Vec<u8>,
-        /// How many of them it needs.
-        count: u8,
-    },
-    /// The keys and deposits, which a newcomer lacks.
-    Dictionary,
     /// The change that ends each of these epochs.
     RosterChanges(Range<Epoch>),
-}
-
-impl Query {
-    pub(crate) fn get_priority(&self) -> Priority {
-        match self {
-            Self::Page(query) if query.range.end <= MAX_URGENT_LOG_LENGTH => Priority::Urgent,
-            Self::Slice(SliceQuery { filter: None | Some((_, 0)), .. })
-            | Self::Page(_)
-            | Self::EpochRuns(_)
-            | Self::RosterChanges(_) => Priority::Spare,
-            _ => Priority::Urgent,
-        }
-    }
-}
-
-/// The output of [`Answer::to_bytes`], or the blob that holds it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ReplyBody {
-    /// A short answer.
-    Inline(Vec<u8>),
-    /// A long answer.
-    Blob(BlobId),
 }
 
 /// The answer to the [`Query`] of the same name.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// The roster if the client needs it, and the chain or its start.
-    Chain(Option<Roster>, Vec<Certificate>),
     /// An account's records.
     History(HistoryPage),
     /// Consecutive records and their proof.
@@ -250,30 +255,6 @@ pub enum Answer {
     RevivalProof(Box<ArchivedAccount>),
     /// At least one run.
     EpochRuns(Vec<EpochRun>),
-    /// Signatures by roster index.
-    Signatures(SignatureBlob),
-    /// It is empty in a small group.
-    Dictionary(Dictionary),
     /// One change per epoch.
     RosterChanges(Vec<RosterChange>),
-}
-
-impl Answer {
-    /// Returns the compressed encoding. Consecutive certificates repeat most keys, and records most fields.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        compress_value(self, &[])
-    }
-
-    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        decompress_value(bytes, &[])
-    }
-}
-
-pub(crate) fn to_milliseconds(duration: Duration) -> u32 {
-    duration.as_millis().try_into().unwrap_or(u32::MAX)
-}
-
-/// Returns the time `milliseconds` before `now`.
-pub(crate) fn subtract_milliseconds(now: Instant, milliseconds: u32) -> Option<Instant> {
-    now.0.checked_sub(u64::from(milliseconds) * 1000).filter(|_| milliseconds != u32::MAX).map(Instant)
 }

@@ -16,7 +16,6 @@ mod presence;
 mod request;
 mod signer;
 mod silence;
-mod solicitations;
 mod stall_clock;
 mod tables;
 mod ticket_store;

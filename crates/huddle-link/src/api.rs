@@ -1,7 +1,9 @@
 //! The inputs and outputs of a [`Link`](crate::Link).
 
-use huddle_types::{GroupKey, Hash, Medium, PeerId, PublicKey};
+use huddle_types::{GroupKey, Medium, PeerId, PublicKey};
 use serde::{Deserialize, Serialize};
+
+use crate::blob::Symbol;
 
 /// The smallest supported [`LinkConfig::max_payload_bytes`].
 pub const MIN_PAYLOAD_BYTES: usize = 128;
@@ -9,10 +11,6 @@ pub const MIN_PAYLOAD_BYTES: usize = 128;
 pub const MAX_GOSSIP_BYTES: usize = 32 * 1024;
 /// The size limit of a control message.
 pub const MAX_MESSAGE_BYTES: usize = 8 * 1024;
-/// The size limit of a blob.
-pub const MAX_BLOB_BYTES: usize = 1024 * 1024;
-/// The limit on simultaneous blob fetches.
-pub const MAX_FETCH_COUNT: usize = 8;
 
 /// The parameters of a [`Link`](crate::Link).
 #[derive(Clone)]
@@ -68,21 +66,6 @@ pub struct Sender {
     pub peer: PeerId,
 }
 
-/// Identifies a blob by its content. Members with the same payload limit derive the same id from the same bytes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BlobId {
-    pub(crate) hash: Hash,
-    pub(crate) length: u32,
-    pub(crate) symbol_bytes: u16,
-}
-
-impl BlobId {
-    /// Returns the blob's length in bytes.
-    pub fn get_length(&self) -> usize {
-        self.length as usize
-    }
-}
-
 /// How much airtime a blob transfer may use.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {
@@ -122,15 +105,6 @@ impl From<Priority> for TrafficClass {
     }
 }
 
-/// Why a fetch ended without its blob.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum FetchError {
-    /// The source sent nothing, or sent too slowly. Fetching the same id from another source resumes the transfer.
-    Timeout,
-    /// The symbols from the source alone decode to bytes with another hash, so the source is dishonest.
-    Corrupt,
-}
-
 /// An output of [`Link::poll_event`](crate::Link::poll_event).
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum LinkEvent {
@@ -148,14 +122,12 @@ pub enum LinkEvent {
         /// The plaintext.
         payload: Vec<u8>,
     },
-    /// The end of a fetch.
-    Blob {
-        /// The argument of [`Link::fetch_blob`](crate::Link::fetch_blob).
-        id: BlobId,
-        /// The member that was asked for the blob.
-        source: Sender,
-        /// The blob's bytes, which match `id`.
-        result: Result<Vec<u8>, FetchError>,
+    /// A neighbor's symbol of a blob.
+    Symbol {
+        /// The neighbor.
+        peer: PeerId,
+        /// The symbol.
+        symbol: Symbol,
     },
 }
 
@@ -165,7 +137,7 @@ pub enum LinkError {
     /// The transport's datagrams are too small.
     #[error("max_payload_bytes is {0}, but must be at least {MIN_PAYLOAD_BYTES}")]
     PayloadLimitTooSmall(usize),
-    /// A frame, message or blob is too large.
+    /// A frame or message is too large.
     #[error("length is {length} bytes, but must be at most {limit}")]
     TooLarge {
         /// Its length.
@@ -173,12 +145,6 @@ pub enum LinkError {
         /// The limit for its kind.
         limit: usize,
     },
-    /// No member can have derived the id with [`Link::publish_blob`](crate::Link::publish_blob).
-    #[error("blob id has an invalid length or symbol size")]
-    InvalidBlobId,
-    /// Too many fetches are in progress.
-    #[error("{MAX_FETCH_COUNT} blob fetches are already in progress")]
-    TooManyFetches,
 }
 
 /// Counts of dropped input, by cause.
@@ -190,8 +156,6 @@ pub struct DropCounts {
     pub wrong_key: u64,
     /// Datagrams that are truncated, or authentic but invalid.
     pub malformed: u64,
-    /// Fragments and blob requests beyond their sender's limit.
-    pub rate_limited: u64,
 }
 
 /// Cumulative counters of a link.

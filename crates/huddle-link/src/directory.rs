@@ -21,9 +21,6 @@ const NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(600);
 const MESH_LINK_TIMEOUT: Duration = Duration::from_secs(30);
 /// A relayed copy arrives at most this long after the direct one.
 const MAX_RELAY_DELAY: Duration = Duration::from_millis(500);
-/// How many members of a crowd fetch blobs from one node at a time, on its own link and on a shared channel.
-const MAX_SERVED_COUNTS: (usize, usize) = (24, 4);
-const SERVICE_TIMEOUT: Duration = Duration::from_millis(200);
 const BYPASS_PROBABILITY: f64 = 0.1;
 /// A request entitles its sender to this many replies from one node, within this time.
 const REPLIES_PER_REQUEST: u8 = 2;
@@ -50,8 +47,6 @@ struct Neighbor {
     is_voter: Option<bool>,
     requested_at: Option<Instant>,
     reply_count: u8,
-    /// When it was last admitted to fetch a blob, or sent an urgent symbol.
-    served_at: Option<Instant>,
 }
 
 impl Neighbor {
@@ -176,26 +171,6 @@ impl Directory {
     fn is_crowded(&self) -> bool {
         let voter_count = self.count_by_role(true);
         (voter_count > 0 || self.is_voter) && self.count_non_voters() > MAX_ASKED_NON_VOTER_COUNT.max(voter_count)
-    }
-
-    /// Returns whether to serve a blob to `peer`. Shared by a whole crowd, the symbols would come so slowly that
-    /// every fetch timed out.
-    pub fn admit_fetch(&mut self, now: Instant, peer: PeerId) -> bool {
-        let is_served = |neighbor: &Neighbor| neighbor.served_at.is_some_and(|at| now - at < SERVICE_TIMEOUT);
-        if self.neighbors.get_mut(peer).is_some_and(|neighbor| is_served(neighbor)) {
-            return true;
-        }
-        let max_count = if self.medium == Medium::Unicast { MAX_SERVED_COUNTS.0 } else { MAX_SERVED_COUNTS.1 };
-        let is_admitted =
-            !self.is_crowded() || self.neighbors.values().filter(|neighbor| is_served(neighbor)).count() < max_count;
-        if is_admitted {
-            self.record_service(now, peer);
-        }
-        is_admitted
-    }
-
-    pub fn record_service(&mut self, now: Instant, peer: PeerId) {
-        self.neighbors.get_mut(peer).into_iter().for_each(|neighbor| neighbor.served_at = Some(now));
     }
 
     pub fn remove_expired(&mut self, now: Instant) {

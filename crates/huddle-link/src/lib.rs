@@ -6,13 +6,13 @@
 //! | --- | --- | --- |
 //! | Gossip frames | One hop | Best effort |
 //! | Control messages | One hop or several | Best effort: callers retry |
-//! | Blobs | One hop | Retried until the bytes match their hash, or the fetch fails |
+//! | Blobs | One hop | Rateless: callers order more symbols |
 //!
 //! The group key is the only authentication here. Any member can put any [`MemberId`] on a message, and anyone can
 //! replay a datagram, so callers sign what matters and handle duplicates.
 
 mod api;
-mod blob;
+pub mod blob;
 mod channel;
 mod directory;
 mod fair_queue;

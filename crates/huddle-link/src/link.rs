@@ -8,7 +8,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use crate::api::*;
-use crate::blob::{BlobClient, BlobServer};
+use crate::blob::{BlobSender, Symbol};
 use crate::channel::{ChannelEstimator, ProbeHeader, Topology};
 use crate::directory::{Directory, Identity};
 use crate::fair_queue::FairQueue;
@@ -57,8 +57,7 @@ pub struct Link {
     router: Router,
     /// `None` on a broadcast medium.
     directory: Option<Directory>,
-    blob_server: BlobServer,
-    blob_client: BlobClient,
+    blob_sender: BlobSender,
     reassemblers: PeerTable<Reassembler>,
     next_packet_id: u8,
     messages: FairQueue<Requester, QueuedMessage>,
@@ -87,8 +86,7 @@ impl Link {
             channel: ChannelEstimator::new(now, config.medium, Xoshiro256PlusPlus::from_rng(&mut rng)),
             router: Router::new(config.member, Xoshiro256PlusPlus::from_rng(&mut rng)),
             directory: (config.medium != Medium::Broadcast).then(|| Directory::new(config.medium)),
-            blob_server: BlobServer::default(),
-            blob_client: BlobClient::default(),
+            blob_sender: BlobSender::new(config.max_payload_bytes - SEAL_OVERHEAD_BYTES, rng.random()),
             reassemblers: PeerTable::default(),
             next_packet_id: rng.random(),
             messages: FairQueue::new(MAX_QUEUED_MESSAGES),
@@ -124,7 +122,6 @@ impl Link {
                 match self.handle_plaintext(now, peer, content, plaintext) {
                     Ok(()) => {}
                     Err(Rejection::Malformed) => self.statistics.drops.malformed += 1,
-                    Err(Rejection::RateLimited) => self.statistics.drops.rate_limited += 1,
                 }
             }
             Err(error) => {
@@ -146,23 +143,15 @@ impl Link {
     /// Sends what is due at `now`.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.run_maintenance(now);
-        self.blob_client.handle_timeout(now, &mut self.events);
-        while let Some((peer, request)) = self.blob_client.poll_request(now, self.channel.get_delivery_ratio()) {
-            let packet = encode_packet(Header::SymbolRequest(request), &[]);
-            self.queue_message(Requester::Peer(peer), vec![(Destination::Peer(peer), packet)]);
-        }
         self.send_granted_messages();
         for priority in [Priority::Urgent, Priority::Spare] {
             while self.is_granted(priority.into())
-                && let Some((destination, header, symbol)) = self.blob_server.poll_symbol(now, priority)
+                && let Some((destination, symbol)) = self.blob_sender.build_symbol(now, priority)
             {
                 let previous_bytes = self.statistics.sent_bytes;
-                let packet = encode_packet(Header::Symbol(header), &symbol);
+                let packet = encode_packet(Header::Symbol(priority), &symbol);
                 self.send_plaintext(destination, priority.into(), Content::Packet, &packet);
                 if priority == Priority::Urgent {
-                    if let (Some(directory), Destination::Peer(peer)) = (&mut self.directory, destination) {
-                        directory.record_service(now, peer);
-                    }
                     self.statistics.sent_urgent_bytes += self.statistics.sent_bytes - previous_bytes;
                 }
             }
@@ -230,51 +219,20 @@ impl Link {
         Ok(())
     }
 
-    /// Lets neighbors fetch `bytes` at up to `priority`. Nothing is sent until one does, so pass the id to them in a
-    /// message. The blob is dropped after 30 s without a transfer, or when newer blobs need its memory.
-    pub fn publish_blob(&mut self, now: Instant, bytes: &[u8], priority: Priority) -> Result<BlobId, LinkError> {
-        check_length(bytes, MAX_BLOB_BYTES)?;
-        Ok(self.blob_server.publish_blob(now, bytes, priority, self.get_max_frame_bytes(), self.rng.random()))
-    }
-
-    /// Starts fetching a blob that the neighbor `source` published, or moves a fetch of `id` to `source`. The fetch
-    /// ends with one [`LinkEvent::Blob`]. Members that fetch one blob at the same time share its transmission.
-    pub fn fetch_blob(
-        &mut self,
-        now: Instant,
-        id: BlobId,
-        source: Sender,
-        priority: Priority,
-    ) -> Result<(), LinkError> {
-        self.blob_client.start_fetch(now, id, source, priority, &self.channel, self.rng.random())?;
-        self.handle_timeout(now);
-        Ok(())
-    }
-
-    /// Sets how many neighbors probably fetch the same urgent blobs. Each request then waits for theirs.
-    pub fn set_competitor_count(&mut self, competitor_count: usize) {
-        self.blob_client.competitor_count = competitor_count as u32;
+    /// The orders whose symbols this link sends.
+    pub fn blob_sender(&mut self) -> &mut BlobSender {
+        self.blob_sender.delivery_ratio = self.channel.get_delivery_ratio();
+        &mut self.blob_sender
     }
 
     /// Returns whether a neighbor has requested symbols that this node has yet to send.
     pub fn is_sending_blob(&self) -> bool {
-        self.blob_server.has_symbol(Priority::Urgent) || self.blob_server.has_symbol(Priority::Spare)
+        self.blob_sender.has_symbol(Priority::Urgent) || self.blob_sender.has_symbol(Priority::Spare)
     }
 
     /// Sends no symbol during `interval`, so that none is queued ahead of the gossip frame that follows it.
     pub fn reserve_interval(&mut self, interval: std::ops::Range<Instant>) {
         self.channel.scheduler.reserved = interval;
-    }
-
-    /// Ends the fetch of `id`, if there is one, without an event.
-    pub fn cancel_fetch(&mut self, id: &BlobId) {
-        self.blob_client.cancel_fetch(id);
-    }
-
-    /// Returns when the transfers of `priority` in range are presumed to have ended. Starting a fetch only then keeps
-    /// the number of simultaneous senders low, each of which has a minimum rate.
-    pub fn get_airtime_free_time(&self, priority: Priority) -> Instant {
-        self.blob_server.get_free_time(priority)
     }
 
     /// Returns the next output for the layers above.
@@ -291,12 +249,11 @@ impl Link {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let waiting_classes = [
             (TrafficClass::Message, !self.messages.is_empty() || !self.message_datagrams.is_empty()),
-            (TrafficClass::Sync, self.blob_server.has_symbol(Priority::Urgent)),
-            (TrafficClass::Backfill, self.blob_server.has_symbol(Priority::Spare)),
+            (TrafficClass::Sync, self.blob_sender.has_symbol(Priority::Urgent)),
+            (TrafficClass::Backfill, self.blob_sender.has_symbol(Priority::Spare)),
         ];
         let waiting_classes = waiting_classes.into_iter().filter(|&(_, is_waiting)| is_waiting);
-        let grant_times = waiting_classes.map(|(class, _)| self.get_grant_time(class).max(self.now));
-        grant_times.chain(self.blob_client.poll_timeout()).min()
+        waiting_classes.map(|(class, _)| self.get_grant_time(class).max(self.now)).min()
     }
 
     /// Returns the length of the largest gossip frame that takes one datagram.
@@ -371,8 +328,6 @@ impl Link {
         self.channel.update_estimate(now, elapsed);
         self.router.remove_expired(now);
         self.directory.iter_mut().for_each(|directory| directory.remove_expired(now));
-        self.blob_server.remove_expired(now);
-        self.blob_client.remove_expired(now);
         self.reassemblers.remove_expired(now);
     }
 
@@ -399,31 +354,12 @@ impl Link {
                     None => Ok(()),
                 }
             }
-            (Header::SymbolRequest(request), _) if request.source != self.member => {
-                self.blob_client.handle_overheard_request(now, request);
-                Ok(())
-            }
-            (Header::SymbolRequest(_), _)
-                if self.directory.as_mut().is_some_and(|directory| !directory.admit_fetch(now, peer)) =>
-            {
-                Err(Rejection::RateLimited)
-            }
-            (Header::SymbolRequest(request), _) => {
-                self.blob_server.handle_request(
-                    now,
-                    peer,
-                    self.resolve_destination(Destination::Peer(peer)),
-                    request,
-                )?;
-                self.handle_timeout(now);
-                Ok(())
-            }
-            (Header::Symbol(header), symbol) => {
-                let interval = self.channel.get_symbol_interval(header.priority, symbol.len());
+            (Header::Symbol(_), bytes) => {
+                let symbol = Symbol::parse(bytes).ok_or(Rejection::Malformed)?;
                 if self.medium == Medium::Broadcast {
-                    self.blob_server.handle_overheard_symbol(now, header, symbol.len(), &self.channel);
+                    self.blob_sender.handle_overheard_symbol(now, &symbol);
                 }
-                self.events.extend(self.blob_client.handle_symbol(now, peer, header, symbol, interval)?);
+                self.events.push_back(LinkEvent::Symbol { peer, symbol });
                 Ok(())
             }
             (Header::Probe(header), _) => {

@@ -3,8 +3,7 @@
 use huddle_types::codec;
 use serde::{Deserialize, Serialize};
 
-use crate::api::TrafficClass;
-use crate::blob::{SymbolHeader, SymbolRequest};
+use crate::api::{Priority, TrafficClass};
 use crate::channel::{ProbeHeader, Report};
 use crate::directory::Identity;
 use crate::fragment::FragmentHeader;
@@ -24,10 +23,8 @@ pub(crate) enum Header {
     Message(MessageHeader),
     /// The body is a symbol of a `Gossip` or `Message` packet that exceeds one datagram.
     Fragment(FragmentHeader),
-    /// The body is empty.
-    SymbolRequest(SymbolRequest),
     /// The body is a symbol of a blob.
-    Symbol(SymbolHeader),
+    Symbol(Priority),
     /// The body is padding.
     Probe(ProbeHeader),
     /// The body is a gossip frame. Only unicast media use it.
@@ -42,8 +39,8 @@ impl Header {
             Self::Gossip(_) | Self::Identity(_) => TrafficClass::Turn,
             Self::Probe(_) => TrafficClass::Excess,
             Self::Frame(class) | Self::Fragment(FragmentHeader { class, .. }) => class,
-            Self::Symbol(header) => header.priority.into(),
-            Self::Message(_) | Self::SymbolRequest(_) => TrafficClass::Message,
+            Self::Symbol(priority) => priority.into(),
+            Self::Message(_) => TrafficClass::Message,
         }
     }
 }
@@ -52,7 +49,6 @@ impl Header {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Rejection {
     Malformed,
-    RateLimited,
 }
 
 pub(crate) fn encode_packet(header: Header, body: &[u8]) -> Vec<u8> {

@@ -41,20 +41,23 @@ impl Replica {
 
     /// Executes and saves the remaining inputs of `group`, without committing.
     pub fn follow_group(&mut self, group: &TestGroup) {
-        for input in &group.inputs[self.next_input..] {
-            match input {
-                Input::Event(event) => {
-                    self.store.append_event(event);
-                    let records = self.ledger.execute_event(event);
-                    self.store.append_records(&self.ledger, &records).unwrap();
-                }
-                Input::BlockEnd(ordering) => {
-                    let outcome = self.ledger.finish_block(ordering.clone());
-                    self.store.save_block(&self.ledger, &outcome, Vec::new).unwrap();
-                }
+        group.inputs[self.next_input..].iter().for_each(|input| self.execute_input(input));
+    }
+
+    /// Executes and saves `input`, which is the next one of its group.
+    pub fn execute_input(&mut self, input: &Input) {
+        match input {
+            Input::Event(event) => {
+                self.store.append_event(event);
+                let records = self.ledger.execute_event(event);
+                self.store.append_records(&self.ledger, &records).unwrap();
+            }
+            Input::BlockEnd(ordering) => {
+                let outcome = self.ledger.finish_block(ordering.clone());
+                self.store.save_block(&self.ledger, &outcome, Vec::new).unwrap();
             }
         }
-        self.next_input = group.inputs.len();
+        self.next_input += 1;
     }
 
     /// Skips ahead to `certified`, which is a checkpoint of `group`.

@@ -1,6 +1,6 @@
 //! An attempt to exhaust airtime, memory, disk and CPU.
 
-use huddle_catchup::wire::{self, Query, Responders};
+use huddle_catchup::wire::{self, Query, Responders, Slot, Subject, SyncState};
 use huddle_engine::message::Message;
 use huddle_engine::{Hook, HookContext};
 use huddle_gossip::wire::{Detail, Frame, Request, RequestedRange, Section};
@@ -157,25 +157,27 @@ fn request_events(context: &mut HookContext, relay: Voter) {
         .send_frame(Destination::Broadcast, &Frame { sections: vec![Section::Request(request)], ..Frame::default() });
 }
 
-fn send_catch_up_message(context: &mut HookContext, message: wire::Message) {
-    context.send_message(Recipient::Neighbors, &Message::CatchUp(Box::new(message)));
+fn send_request(context: &mut HookContext, slot: Slot, subject: Subject) {
+    let responders = Responders::Ranks { offset: context.rng.random(), count: u8::MAX };
+    let request = wire::Request {
+        slot,
+        serial: 0,
+        round_trip_ms: 0,
+        responders,
+        subject: Some(subject),
+        held_counts: Vec::new(),
+        authenticator: None,
+    };
+    context.send_message(Recipient::Neighbors, &Message::CatchUp(Box::new(wire::Message::Request(Box::new(request)))));
 }
 
 fn request_checkpoint(context: &mut HookContext, _: Voter) {
-    let request = wire::Request {
-        responder_count: Responders::MAX_COUNT,
-        dictionary: wire::Dictionary::default().compute_id(),
-        progress: None,
-        buffered_ms: 0,
-        min_epoch: 0,
-    };
-    (0..REQUESTS_PER_BURST).for_each(|_| send_catch_up_message(context, wire::Message::Request(request)));
+    (0..REQUESTS_PER_BURST).for_each(|_| send_request(context, Slot::Sync, Subject::Sync(SyncState::default())));
 }
 
 fn request_log(context: &mut HookContext, victim: Voter) {
     let query = SliceQuery { range: 0..context.ledger.log().length() / 2, filter: Some((victim.account, u64::MAX)) };
-    let responders = Responders { offset: 0, count: Responders::MAX_COUNT };
-    send_catch_up_message(context, wire::Message::Query(responders, Query::Slice(query)));
+    send_request(context, Slot::History, Subject::Query(Query::Slice(query)));
 }
 
 fn request_replies(context: &mut HookContext, victim: Voter) {

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_catchup::wire::{self, Answer, CheckpointOffer, Dictionary, Digest, Offer, Progress, Query, ReplyBody};
+use huddle_catchup::wire::{self, Answer, Dictionary, Digest, Offer, Piece, Query, Subject};
 use huddle_engine::message::Message;
 use huddle_engine::{Hook, HookContext};
 use huddle_ledger::{Ledger, Snapshot, merkle};
-use huddle_link::{Link, LinkEvent, Priority, Recipient};
+use huddle_link::blob::{Order, Requester};
+use huddle_link::{Link, LinkEvent, MemberId, Recipient, Sender};
 use huddle_store::CertifiedState;
 use huddle_types::{Certificate, Destination, DirectVerifier, Hash, Instant, SecretKey, Transmit, codec};
 use rand::RngExt;
@@ -30,10 +31,6 @@ pub(super) struct HistoryRewriter {
     replayed_datagram: Option<Vec<u8>>,
 }
 
-pub(super) fn is_catch_up_service(message: &Message) -> bool {
-    matches!(message, Message::CatchUp(inner) if matches!(**inner, wire::Message::Offer(_) | wire::Message::Reply(..)))
-}
-
 impl Hook for HistoryRewriter {
     fn observe_datagram(&mut self, datagram: &[u8]) {
         datagram.clone_into(&mut self.last_datagram);
@@ -42,26 +39,23 @@ impl Hook for HistoryRewriter {
     fn observe_input(&mut self, context: &mut HookContext, input: &LinkEvent) {
         let LinkEvent::Message { sender, payload } = input else { return };
         let Ok(Message::CatchUp(message)) = codec::decode(payload) else { return };
-        let (recipient, forgery) = match *message {
-            wire::Message::Request(_) if context.now >= self.next_offer_time => {
-                self.next_offer_time = context.now + OFFER_INTERVAL;
-                (Recipient::Neighbors, forge_offer(context))
+        let (wire::Message::Request(request), true) = (*message, context.now >= self.next_offer_time) else { return };
+        let Some(subject) = &request.subject else { return };
+        let pieces = match subject {
+            Subject::Sync(_) => forge_checkpoint(context),
+            Subject::Query(query) => {
+                forge_answer(context, query).map(|answer| vec![Piece::Answer(Digest::compute(query), answer)])
             }
-            // Others' offers reveal a request that was lost. Reacting to every offer would never end among colluders.
-            wire::Message::Offer(_) if !context.counters.contains_key("attack_forged_answers") => {
-                (Recipient::Neighbors, forge_offer(context))
-            }
-            wire::Message::Query(_, query) => (Recipient::Member(sender.member), forge_reply(context, &query)),
-            _ => return,
         };
-        if let Some(forgery) = forgery {
-            context.send_message(recipient, &Message::CatchUp(Box::new(forgery)));
+        if let Some(pieces) = pieces {
+            self.next_offer_time = context.now + OFFER_INTERVAL;
+            send_pieces(context, *sender, &request, subject, &pieces);
             context.increment_counter("attack_forged_answers");
         }
     }
 
-    fn filter_message(&mut self, message: &Message) -> bool {
-        !is_catch_up_service(message)
+    fn should_serve_requests(&self) -> bool {
+        false
     }
 
     fn run_timers(&mut self, context: &mut HookContext) -> Option<Instant> {
@@ -83,28 +77,51 @@ impl Hook for HistoryRewriter {
     }
 }
 
-fn forge_offer(context: &mut HookContext) -> Option<wire::Message> {
-    let CertifiedState { certificate: Certificate { checkpoint, signatures }, state } = forge_state(context)?;
-    let mut publish = |bytes: Vec<u8>| context.link.publish_blob(context.now, &bytes, Priority::Urgent).ok();
-    let offered = CheckpointOffer {
-        digest: Digest::compute(&checkpoint),
-        height: checkpoint.height,
-        epoch: checkpoint.roster.epoch,
-        required_buffer_ms: 0,
-        state: publish(Dictionary::default().encode_state(&checkpoint, &state.snapshot))?,
-        anchors: publish(wire::encode_anchors(&state.anchors))?,
-        dictionary: Dictionary::default().compute_id(),
-        signatures: publish(codec::encode(&signatures)),
+/// Offers and sends `pieces` as the best placed server would.
+fn send_pieces(
+    context: &mut HookContext,
+    sender: Sender,
+    request: &wire::Request,
+    subject: &Subject,
+    pieces: &[Piece],
+) {
+    let signing_key = request.authenticator.map(|_| context.secret_key.clone());
+    let (topic, key) = (subject.get_topic(), signing_key.as_ref().map(SecretKey::get_public_key));
+    let offer = Offer {
+        topic,
+        rank: 0,
+        height: context.ledger.height(),
+        has_data: true,
+        requesters: vec![(sender.member, request.serial)],
+        key,
     };
-    let ledger = context.ledger;
-    let progress = Progress::from_ledger(ledger);
-    Some(wire::Message::Offer(Offer {
-        clock_ms: 0,
-        progress,
-        is_catching_up: false,
-        is_stalled: false,
-        checkpoints: [Some(offered), None],
-    }))
+    let is_broadcast = context.link.is_broadcast();
+    let recipient = if is_broadcast { Recipient::Neighbors } else { Recipient::Member(sender.member) };
+    context.send_message(recipient, &Message::CatchUp(Box::new(wire::Message::Offer(offer))));
+    let order = Order {
+        topic,
+        destination: if is_broadcast { Destination::Broadcast } else { Destination::Peer(sender.peer) },
+        priority: subject.get_priority(),
+        blobs: pieces.iter().map(|piece| (piece.to_blob(), 0)).collect(),
+        report_time: context.now,
+        signing_key,
+    };
+    // The engine never charges an order to this requester, so it replaces none of the forgeries.
+    let requester = Requester::Account(MemberId::from(&context.secret_key.get_public_key()));
+    context.link.blob_sender().set_order(context.now, requester, request.slot as u8, order);
+}
+
+fn forge_checkpoint(context: &HookContext) -> Option<Vec<Piece>> {
+    let CertifiedState { certificate: Certificate { checkpoint, signatures }, state } = forge_state(context)?;
+    let mut invented = context.store.get_certified_state()?.certificate.clone();
+    sign_with_invented_roster(context, &mut invented);
+    let digest = Digest::compute(&checkpoint);
+    Some(vec![
+        Piece::Anchors(digest, state.anchors.clone()),
+        Piece::Signatures(digest, signatures),
+        Piece::State(Dictionary::default().compress_state(&checkpoint, &state.snapshot)),
+        Piece::Chain(Some(invented.checkpoint.roster.clone()), vec![invented]),
+    ])
 }
 
 /// Returns the latest certified state with another log. Each kind of forgery passes all but one of a client's checks.
@@ -143,8 +160,8 @@ fn sign_with_invented_roster(context: &HookContext, certificate: &mut Certificat
     certificate.signatures = (0..).zip(&keys).map(|(index, key)| (index, key.sign(&digest))).collect();
 }
 
-fn forge_reply(context: &mut HookContext, query: &Query) -> Option<wire::Message> {
-    let answer = match query {
+fn forge_answer(context: &HookContext, query: &Query) -> Option<Answer> {
+    Some(match query {
         Query::Slice(slice_query) => {
             let mut slice = context.store.read_slice(slice_query).ok()??;
             slice.records.reverse();
@@ -161,13 +178,6 @@ fn forge_reply(context: &mut HookContext, query: &Query) -> Option<wire::Message
             page.slice.records.iter_mut().for_each(|(_, record)| record.elapsed_s ^= 1);
             Answer::Page(page)
         }
-        Query::Chain { needs_roster, .. } => {
-            let mut certificate = context.store.get_certified_state()?.certificate.clone();
-            sign_with_invented_roster(context, &mut certificate);
-            Answer::Chain(needs_roster.then(|| certificate.checkpoint.roster.clone()), vec![certificate])
-        }
         _ => return None,
-    };
-    let blob = context.link.publish_blob(context.now, &answer.to_bytes(), Priority::Urgent).ok()?;
-    Some(wire::Message::Reply(Digest::compute(query), ReplyBody::Blob(blob)))
+    })
 }

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use huddle_engine::message::Message;
 use huddle_engine::{Hook, HookContext};
 use huddle_gossip::wire::{Frame, Section};
 use huddle_link::Link;
@@ -43,8 +42,8 @@ impl Hook for Withholder {
         false
     }
 
-    fn filter_message(&mut self, message: &Message) -> bool {
-        !super::rewrite_history::is_catch_up_service(message)
+    fn should_serve_requests(&self) -> bool {
+        false
     }
 
     fn run_timers(&mut self, context: &mut HookContext) -> Option<Instant> {

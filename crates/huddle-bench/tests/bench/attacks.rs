@@ -38,7 +38,7 @@ fn assert_attack_arrived(behavior: Behavior, report: &Report) {
                 get_honest_count("engine_muted_datagrams"),
             ]
         }
-        Behavior::ValidFlood => vec![ordered_count, get_honest_count("catch_up_rate_limited_count")],
+        Behavior::ValidFlood => vec![ordered_count, get_honest_count("catch_up_served_request_count")],
         Behavior::Silent => vec![get_attacker_count("engine_attack_suspensions")],
         Behavior::Censor => vec![ordered_count, get_attacker_count("engine_attack_omitted_parents")],
         Behavior::FalseFeedback => vec![ordered_count, get_attacker_count("engine_attack_false_reports")],

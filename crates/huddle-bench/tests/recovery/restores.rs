@@ -41,10 +41,13 @@ fn a_group_whose_quorum_needs_the_lost_stores_renews_its_voter_ids() {
         for (seed, kind) in (0..4).zip([FaultKind::WipeDisk, FaultKind::RollbackDisk].into_iter().cycle()) {
             let mut group = TestGroup::form(member_count as usize, 30.0, seed);
             group.lose_stores(kind, member_count - lost_count..member_count);
-            group.wait_until(30.0, |group| group.get_counter(0, "engine_renewals") == 1);
+            // A member that misses the last signature gets the renewal's checkpoint from another.
+            let count_renewals =
+                |group: &TestGroup| (0..member_count).map(|node| group.get_counter(node, "engine_renewals")).max();
+            group.wait_until(30.0, |group| count_renewals(group) == Some(1));
             group.wait_for_voters(0..member_count);
             group.run_for(2.0);
-            assert_eq!((group.get_notice_code(0), group.get_counter(0, "engine_renewals")), (None, 1));
+            assert_eq!((group.get_notice_code(0), count_renewals(&group)), (None, Some(1)));
             group.assert_convergence();
         }
     }

@@ -3,6 +3,7 @@
 //! The member that lacks the least asks first, and every member that lacks the same part takes it from the same
 //! broadcast. So the transmissions cycle through the log, and a newcomer has all of it after one cycle.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use huddle_link::Priority;
@@ -10,49 +11,38 @@ use huddle_store::{EpochRun, LogPageQuery, Result, SliceQuery, Store};
 use huddle_types::{Epoch, Instant, Position};
 use rand::RngExt;
 
-use super::requester::Requester;
+use super::query::QueryClient;
 use crate::Context;
 use crate::context::Shared;
-use crate::wire::{Answer, Query, Responders};
+use crate::wire::{Answer, Query, Slot, Subject};
 
-/// The time from a neighbor's query until the symbols that answer it occupy the channel.
-const TRANSFER_SETUP_DURATION: Duration = Duration::from_millis(800);
-/// A member waits this much longer for the channel each time that the size of what it lacks doubles.
-const DELAY_PER_DOUBLING: Duration = Duration::from_millis(80);
-/// The longest random delay per voter, which separates members that lack as much.
-const JITTER_PER_VOTER: Duration = Duration::from_millis(6);
+/// After a neighbor's request, a member sends no new query for this long.
+const TRANSFER_DURATION: Duration = Duration::from_secs(4);
+/// A member waits this much longer for the channel, per voter, each time that what it lacks doubles.
+const DELAY_PER_VOTER: Duration = Duration::from_millis(4);
 /// An epoch's part of the certificates has about the size of this many records.
 const RECORDS_PER_EPOCH: u64 = 24;
 /// About the number of records in a page.
 const PAGE_LENGTH: u64 = 1024;
-/// When a whole group restarts, its members must not all begin to backfill while they recover.
-const INITIAL_DELAY: Duration = Duration::from_secs(5);
-/// About the time from a restore until the certificate that adds the member to the roster.
-const RESUME_DURATION: Duration = Duration::from_secs(5);
-/// The pause after a query that no member could answer. It doubles with each further one.
-const PAUSE: Duration = Duration::from_secs(2);
-const MAX_PAUSE_DOUBLING_COUNT: u32 = 8;
+/// The pause after a start or a restore. The certificate that adds the member to the roster then makes others
+/// unnecessary. It is also the pause after a query that no member could answer, which doubles with each further one.
+const PAUSE: Duration = Duration::from_secs(4);
 const MAX_PAUSE_PER_VOTER: Duration = Duration::from_secs(6);
 
 pub(super) struct BackfillClient {
-    pub requester: Requester,
-    /// The query in progress. It stays the same while the log grows.
-    query: Option<Query>,
-    /// Whether a neighbor sent `query`. This node then never repeats it.
+    /// Its query stays the same while the log grows.
+    pub client: QueryClient,
+    /// Whether a neighbor sent that query, and no symbol has come yet. This node then never repeats it.
     is_overheard: bool,
     /// The next page starts at the first missing position from this one on.
     cursor: Position,
     /// How many of the kinds of query are skipped because no member could answer them.
     skipped_count: usize,
     failure_count: u32,
-    /// No query is sent before this time.
+    /// No query of spare priority starts before this time.
     free_time: Instant,
-    /// Whether `query` has had its delay since the channel was last busy.
-    is_delayed: bool,
-    /// How many members caught up together with this one. They need not be voters yet.
-    other_client_count: u32,
-    /// Until this time a short range of epochs waits for a certificate that makes its runs unnecessary.
-    certificate_deadline: Instant,
+    /// When the next one starts, once its random delay is drawn.
+    start_time: Option<Instant>,
     /// The first missing epoch, if its changes alone did not link it.
     unlinked_epoch: Option<Epoch>,
 }
@@ -60,81 +50,78 @@ pub(super) struct BackfillClient {
 impl BackfillClient {
     pub fn new(now: Instant) -> Self {
         Self {
-            requester: Requester::default(),
-            query: None,
+            client: QueryClient::new(Slot::Backfill),
             is_overheard: false,
             cursor: 0,
             skipped_count: 0,
             failure_count: 0,
-            free_time: now + INITIAL_DELAY,
-            is_delayed: false,
-            certificate_deadline: now + RESUME_DURATION,
+            free_time: now + PAUSE,
+            start_time: None,
             unlinked_epoch: None,
-            other_client_count: 0,
         }
     }
 
-    /// Catch-up has just succeeded, so the group is not restarting, and its members may hold what others lacked.
-    pub fn handle_restore(&mut self, now: Instant, other_client_count: u32) {
-        *self = Self {
-            requester: std::mem::take(&mut self.requester),
-            free_time: now,
-            other_client_count,
-            ..Self::new(now)
-        };
+    /// The group has evidently moved on, and its members may hold what others lacked.
+    pub fn handle_restore(&mut self, now: Instant) {
+        *self = Self::new(now);
     }
 
-    pub fn handle_overheard_query(&mut self, context: &mut Context, responders: Responders, query: &Query) {
-        self.free_time = self.free_time.max(context.now + TRANSFER_SETUP_DURATION);
-        // Two members that kept adopting each other's first attempts would never select more responders.
-        if context.link.is_broadcast() && !self.requester.is_in_progress() && is_useful(context.store, query) {
-            if self.requester.set_query(context.now, context.link, Some(query.clone())) {
-                (self.query, self.is_overheard) = (Some(query.clone()), true);
-            }
-            self.requester.handle_overheard_query(context.now, responders, query);
+    pub fn handle_overheard_query(&mut self, context: &Context, shared: &mut Shared, query: &Query) {
+        (self.free_time, self.start_time) = (self.free_time.max(context.now + TRANSFER_DURATION), None);
+        if self.client.get_query().is_none() && is_useful(context.store, query) {
+            self.client.set_query(context.now, shared, Some(query.clone()));
+            self.is_overheard = true;
         }
+        if self.client.get_query() == Some(query) {
+            self.client.exchange.skip_request(context, shared);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.client.exchange.poll_timeout().or(self.start_time)
     }
 
     /// Returns whether it processed an answer.
     pub fn advance(&mut self, context: &mut Context, shared: &mut Shared, voter_count: usize) -> Result<bool> {
         let now = context.now;
-        if self.requester.is_send_due(now) && self.is_overheard {
-            self.query = None;
-        } else if self.requester.is_exhausted(now) {
+        if self.is_overheard && self.client.exchange.is_request_due(now) && !self.client.exchange.has_partial_blobs() {
+            self.client.set_query(now, shared, None);
+        } else if self.client.is_exhausted(now) {
             self.handle_failure(context, shared, voter_count);
         }
-        let is_short_run = matches!(&self.query, Some(Query::EpochRuns(epochs)) if epochs.len() < EpochRun::MAX_LENGTH && epochs.start > 0);
-        if is_short_run && self.requester.is_send_due(now) {
-            if now < self.certificate_deadline {
-                self.free_time = self.free_time.max(self.certificate_deadline);
-            } else if matches!(self.select_epoch_query(context.store)?, Some(Query::RosterChanges(_)) | None) {
-                self.query = None;
-            }
+        if self.client.get_query().is_none() && self.start_time.is_none_or(|time| time <= now) {
+            self.start_query(context, shared, voter_count)?;
         }
-        if self.query.is_none() {
-            (self.query, self.is_overheard, self.is_delayed) = (self.select_query(context.store)?, false, false);
-            self.requester.cancel_query(context.link);
-            self.requester.set_query(now, context.link, self.query.clone());
-        }
-        let free_time = self.free_time.max(context.link.get_airtime_free_time(Priority::Spare));
-        if self.requester.is_send_due(now) && (now < free_time || !self.is_delayed) {
-            let jitter =
-                (JITTER_PER_VOTER * (voter_count as u32).max(self.other_client_count)).mul_f64(shared.rng.random());
-            self.requester.postpone_send(free_time.max(now) + compute_delay(context.store) + jitter);
-            self.is_delayed = true;
-        }
-        let Some((_, answer)) = self.requester.poll_answer(context, shared) else { return Ok(false) };
+        let Some((source, answer)) = self.client.poll_answer(context, shared) else { return Ok(false) };
         let is_accepted = self.insert_answer(context.store, shared, answer)?;
-        tracing::debug!(query = ?self.query, is_accepted, missing_count = count_missing_records(context.store), "received backfill");
-        self.requester.finish_answer(now, shared, is_accepted);
+        tracing::debug!(query = ?self.client.get_query(), is_accepted, "received backfill");
+        self.client.finish_answer(now, shared, source, is_accepted);
         if is_accepted {
-            (self.query, self.failure_count) = (None, 0);
+            // The member that asked goes on first, so that the others overhear its next query too.
+            (self.failure_count, self.free_time) = (0, now + context.round_trip * 4 * self.is_overheard.into());
         }
         Ok(true)
     }
 
+    /// Starts the next query if its delay has passed, and otherwise draws the delay.
+    fn start_query(&mut self, context: &Context, shared: &mut Shared, voter_count: usize) -> Result<()> {
+        let is_due = self.start_time.take().is_some();
+        let Some(query) = self.select_query(context.store)? else { return Ok(()) };
+        let is_urgent = Subject::Query(query.clone()).get_priority() == Priority::Urgent && self.failure_count == 0;
+        if is_due {
+            self.is_overheard = false;
+            self.client.set_query(context.now, shared, Some(query));
+        } else {
+            let member_count = voter_count + shared.count_syncing_neighbors(context.now);
+            let factor = count_doublings(context.store) + 4.0 * shared.rng.random::<f64>();
+            let earliest = if is_urgent { context.now } else { self.free_time.max(context.now) };
+            self.start_time = Some(earliest + (DELAY_PER_VOTER * member_count as u32).mul_f64(factor));
+        }
+        Ok(())
+    }
+
     fn insert_answer(&mut self, store: &mut Store, shared: &Shared, answer: Answer) -> Result<bool> {
-        match (&self.query, answer) {
+        match (self.client.get_query(), answer) {
             (Some(Query::Page(query)), Answer::Page(page)) => {
                 self.cursor = query.range.start;
                 store.insert_page(query, page)
@@ -164,12 +151,11 @@ impl BackfillClient {
 
     /// Moves on to another kind of query and to a random part of the log, so that a lost part delays no other.
     fn handle_failure(&mut self, context: &Context, shared: &mut Shared, voter_count: usize) {
-        self.requester.readmit_peers();
-        self.query = None;
+        self.client.set_query(context.now, shared, None);
         self.skipped_count += 1;
-        self.free_time =
-            context.now + (PAUSE * (1 << self.failure_count)).min(MAX_PAUSE_PER_VOTER * voter_count as u32);
-        self.failure_count = (self.failure_count + 1).min(MAX_PAUSE_DOUBLING_COUNT);
+        let pause = PAUSE.saturating_mul(2_u32.saturating_pow(self.failure_count));
+        self.free_time = context.now + pause.min(MAX_PAUSE_PER_VOTER * voter_count as u32);
+        self.failure_count += 1;
         let gaps = context.store.get_log_gaps();
         if !gaps.is_empty() {
             let gap = gaps[shared.rng.random_range(0..gaps.len())].clone();
@@ -188,11 +174,9 @@ impl BackfillClient {
             store.find_unlinked_gap()?.filter(|gap| gaps.is_empty() || gap.end - gap.start > PAGE_LENGTH);
         let link =
             unlinked_gap.zip(store.get_own_account()).map(|(range, id)| SliceQuery { range, filter: Some((id, 0)) });
-        let mut queries = [link.map(Query::Slice), self.select_epoch_query(store)?, page.map(Query::Page)];
-        // Under load many pages may never all arrive, so only a single one goes before the certificates.
-        if count_missing_records(store) <= PAGE_LENGTH {
-            queries.rotate_right(1);
-        }
+        let mut queries = [self.select_epoch_query(store)?, link.map(Query::Slice), page.map(Query::Page)];
+        // The sort is stable. Under load the pages may never all arrive, so they come last.
+        queries.sort_by_key(|query| query.clone().map(|query| Reverse(Subject::Query(query).get_priority())));
         self.skipped_count %= queries.len();
         let mut candidates = queries.iter().cycle().skip(self.skipped_count).take(queries.len());
         let Some(offset) = candidates.position(Option::is_some) else { return Ok(None) };
@@ -221,9 +205,9 @@ fn count_missing_records(store: &Store) -> u64 {
     store.get_log_gaps().iter().map(|gap| gap.end - gap.start).sum()
 }
 
-fn compute_delay(store: &Store) -> Duration {
+fn count_doublings(store: &Store) -> f64 {
     let missing_size = count_missing_records(store) + RECORDS_PER_EPOCH * store.get_missing_epochs().len() as u64;
-    DELAY_PER_DOUBLING.mul_f64((1.0 + 4.0 * missing_size as f64 / PAGE_LENGTH as f64).log2())
+    (1.0 + 4.0 * missing_size as f64 / PAGE_LENGTH as f64).log2()
 }
 
 /// Saves `runs` up to the first that does not continue the store's linked epochs. Returns whether all do.

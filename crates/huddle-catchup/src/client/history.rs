@@ -5,34 +5,22 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
 use huddle_ledger::{Ledger, merkle};
-use huddle_link::Priority;
 use huddle_store::{HistoryPage, Result, SliceQuery, Store};
-use huddle_types::{AccountId, Hash, Instant, PeerId, Position, PublicKey, codec};
-use rand::RngExt;
+use huddle_types::{AccountId, Hash, Position, PublicKey, codec};
 
-use super::requester::Requester;
+use super::exchange::Source;
+use super::query::QueryClient;
 use crate::Context;
 use crate::context::Shared;
-use crate::wire::{Answer, Query};
+use crate::wire::{Answer, Query, Slot};
 
 /// Bounds the memory of unverified pages, which hold about 200,000 transfers at this size.
 const MAX_UNVERIFIED_BYTES: usize = 4 * 1024 * 1024;
-/// How long a neighbor's query delays the own one. A short answer takes no longer, and a long one occupies the channel.
-const QUERY_DURATION: Duration = Duration::from_millis(120);
-/// The longest random delay of a query, per member that caught up at the same time.
-const JITTER_PER_CLIENT: Duration = Duration::from_millis(40);
-/// How long, per such member, a query yields to other transfers at most.
-const DEFERRAL_PER_CLIENT: Duration = Duration::from_secs(2);
-/// A history of up to this many records fits in a reply, and does not wait for other members' transfers.
-const MAX_SHORT_RECORD_COUNT: u64 = 64;
-/// How long a neighbor's request for a checkpoint delays the next page of a long history.
-const CHECKPOINT_DURATION: Duration = Duration::from_millis(2500);
 
 /// An account's records in a range of the log, for which its hash chain is known at both ends.
-pub(crate) struct MissedHistory {
+struct MissedHistory {
     account: AccountId,
     /// The part that is not fetched yet, and the record count and digest at its start and end.
     range: Range<Position>,
@@ -40,12 +28,12 @@ pub(crate) struct MissedHistory {
     expected_chain: (u64, Hash),
     /// Encoded, because a decoded record takes ten times the memory.
     pages: Vec<Vec<u8>>,
-    sources: BTreeSet<PeerId>,
+    sources: BTreeSet<Source>,
 }
 
 impl MissedHistory {
     /// Returns what the account of `key` missed from `old` to `new`, unless it is nothing or the account is archived.
-    pub fn find(old: Option<&Ledger>, new: &Ledger, key: &PublicKey) -> Option<Self> {
+    fn find(old: Option<&Ledger>, new: &Ledger, key: &PublicKey) -> Option<Self> {
         let account = new.find_account(key).filter(|account| old.is_none_or(|old| !old.is_archived(account.id)))?;
         let old_account = old.and_then(|old| old.get_account(account.id));
         let missed = Self {
@@ -60,7 +48,7 @@ impl MissedHistory {
     }
 
     /// Returns false, and changes nothing, if `page` does not continue the range.
-    fn append_page(&mut self, source: PeerId, page: &HistoryPage) -> bool {
+    fn append_page(&mut self, source: Source, page: &HistoryPage) -> bool {
         if page.end <= self.range.start || page.end > self.range.end {
             return false;
         }
@@ -81,56 +69,38 @@ impl MissedHistory {
     }
 }
 
-#[derive(Default)]
 pub(super) struct HistoryClient {
-    pub requester: Requester,
+    pub client: QueryClient,
     missed: VecDeque<MissedHistory>,
     /// The gaps below this position were searched for own records with proofs in this pass.
     cursor: Position,
-    /// The peers that answered in this pass.
-    sources: BTreeSet<PeerId>,
-    /// Until `deferral_deadline`, no query is sent before `free_time` or during other members' transfers.
-    free_time: Instant,
-    deferral_deadline: Instant,
-    max_jitter: Duration,
-    /// When the checkpoint of the last overheard request has presumably arrived.
-    checkpoint_end: Instant,
+    /// The servers that answered in this pass.
+    sources: BTreeSet<Source>,
+    /// Whether records were wrong or omitted, which only a signed answer can be blamed for.
+    is_strict: bool,
 }
 
 impl HistoryClient {
-    /// Makes this client and `other_client_count` others that share its checkpoint take turns. Together they would
-    /// overload the channel.
-    pub fn handle_restore(&mut self, now: Instant, missed: Option<MissedHistory>, other_client_count: u32) {
-        self.missed.extend(missed);
-        self.max_jitter = JITTER_PER_CLIENT * other_client_count;
-        self.free_time = now + Duration::from_micros(1);
-        self.deferral_deadline = now + DEFERRAL_PER_CLIENT * other_client_count;
-        self.checkpoint_end = now;
+    pub fn new() -> Self {
+        let (missed, sources) = Default::default();
+        Self { client: QueryClient::new(Slot::History), missed, cursor: 0, sources, is_strict: false }
     }
 
-    pub fn handle_overheard_query(&mut self, now: Instant) {
-        self.free_time = now + QUERY_DURATION;
-    }
-
-    pub fn handle_overheard_request(&mut self, now: Instant) {
-        self.checkpoint_end = now + CHECKPOINT_DURATION;
+    /// Notes what the account of `key` misses when the ledger `new` replaces `old`.
+    pub fn handle_restore(&mut self, old: Option<&Ledger>, new: &Ledger, key: &PublicKey) {
+        self.missed.extend(MissedHistory::find(old, new, key));
     }
 
     /// Returns whether it processed an answer.
     pub fn advance(&mut self, context: &mut Context, shared: &mut Shared) -> Result<bool> {
         let (now, query) = (context.now, self.select_query(context.store));
-        let is_long = self.missed.front().is_some_and(|missed| !missed.pages.is_empty());
-        if self.requester.set_query(now, context.link, query.clone()) && is_long {
-            self.requester.postpone_send(self.checkpoint_end);
+        self.client.set_query(now, shared, query.clone());
+        if self.is_strict {
+            self.client.exchange.require_strict_request();
         }
-        let is_short = context.store.get_missing_history_count().is_some_and(|count| count <= MAX_SHORT_RECORD_COUNT);
-        let transfer_end = if is_short { now } else { context.link.get_airtime_free_time(Priority::Urgent) };
-        let free_time = self.free_time.max(transfer_end);
-        if now < self.deferral_deadline.min(free_time) && self.requester.is_send_due(now) {
-            self.requester.postpone_send(free_time + self.max_jitter.mul_f64(shared.rng.random()));
-        }
-        let Some((source, answer)) = self.requester.poll_answer(context, shared) else { return Ok(false) };
+        let Some((source, answer)) = self.client.poll_answer(context, shared) else { return Ok(false) };
         let is_accepted = match (query, answer, self.missed.front_mut()) {
+            _ if !self.client.exchange.is_credible(source) => false,
             (_, Answer::History(page), Some(missed)) => missed.append_page(source, &page),
             (Some(Query::Slice(query)), Answer::Slice(slice), _) => {
                 let end = slice.end;
@@ -143,7 +113,7 @@ impl HistoryClient {
             }
             _ => false,
         };
-        self.requester.finish_answer(now, shared, is_accepted);
+        self.client.finish_answer(now, shared, source, is_accepted);
         if let Some(missed) = self.missed.pop_front_if(|missed| missed.is_finished()) {
             self.save_history(context.store, missed)?;
         }
@@ -154,7 +124,7 @@ impl HistoryClient {
         if missed.chain != missed.expected_chain {
             // The chain omits `Archived` records, so the sources may be honest.
             tracing::debug!(sources = ?missed.sources, "the own records do not match history_digest");
-            self.requester.exclude_peers(missed.sources);
+            missed.sources.into_iter().for_each(|source| self.client.exchange.avoid_source(source));
             return Ok(());
         }
         let mut pages = missed.pages.iter().map(|bytes| codec::decode(bytes).expect("this node encoded the page"));
@@ -164,8 +134,7 @@ impl HistoryClient {
     fn select_query(&mut self, store: &Store) -> Option<Query> {
         let history_length = store.get_history_length();
         if history_length == store.get_log_length() {
-            self.missed.clear();
-            self.sources.clear();
+            (self.missed, self.sources, self.is_strict) = Default::default();
             return None;
         }
         if let Some(missed) = self.missed.front() {
@@ -174,8 +143,8 @@ impl HistoryClient {
         let filter = Some((store.get_own_account()?, store.get_missing_history_count()?));
         if store.get_log_gaps().last()?.end <= self.cursor {
             // The pass found too few records, so one of its sources omitted some.
-            self.cursor = 0;
-            self.requester.exclude_peers(std::mem::take(&mut self.sources));
+            (self.cursor, self.is_strict) = (0, self.is_strict || !self.sources.is_empty());
+            std::mem::take(&mut self.sources).into_iter().for_each(|source| self.client.exchange.avoid_source(source));
         }
         let start = self.cursor.max(history_length);
         let gap = store.get_log_gaps().iter().find(|gap| gap.end > start)?;

@@ -1,15 +1,17 @@
 //! Composes the clients that fetch what the store lacks below its checkpoint.
 
-use huddle_link::{BlobId, Priority, Sender};
+use huddle_ledger::Ledger;
+use huddle_link::Sender;
+use huddle_link::blob::Symbol;
 use huddle_store::Result;
-use huddle_types::Instant;
+use huddle_types::{Instant, PeerId};
 
 use super::backfill::BackfillClient;
-use super::history::{HistoryClient, MissedHistory};
-use super::proofs::{ProofClient, Subject};
-use super::requester::Requester;
+use super::history::HistoryClient;
+use super::proofs::{ProofClient, ProofSubject};
+use super::query::QueryClient;
 use crate::context::Shared;
-use crate::wire::{Digest, Query, ReplyBody, Responders};
+use crate::wire::{Offer, Request, Slot, Subject};
 use crate::{Context, Output};
 
 pub(crate) struct RecordClient {
@@ -20,47 +22,46 @@ pub(crate) struct RecordClient {
 
 impl RecordClient {
     pub fn new(now: Instant) -> Self {
-        Self { proofs: ProofClient::default(), history: HistoryClient::default(), backfill: BackfillClient::new(now) }
+        Self { proofs: ProofClient::new(), history: HistoryClient::new(), backfill: BackfillClient::new(now) }
     }
 
     /// Returns whether `subject` is new.
-    pub fn request_proof(&mut self, subject: Subject) -> bool {
+    pub fn request_proof(&mut self, subject: ProofSubject) -> bool {
         self.proofs.add_subject(subject)
     }
 
-    /// Notes a checkpoint that skips `missed`, and that `other_client_count` neighbors fetched too.
-    pub fn handle_restore(&mut self, now: Instant, missed: Option<MissedHistory>, other_client_count: u32) {
-        self.history.handle_restore(now, missed, other_client_count);
-        self.backfill.handle_restore(now, other_client_count);
+    /// Notes that `restored` is about to replace the ledger.
+    pub fn handle_restore(&mut self, context: &Context, shared: &Shared, restored: &Ledger) {
+        self.history.handle_restore(context.ledger, restored, &shared.key);
+        self.backfill.handle_restore(context.now);
     }
 
-    pub fn handle_overheard_request(&mut self, now: Instant) {
-        self.history.handle_overheard_request(now);
-    }
-
-    pub fn handle_overheard_query(&mut self, context: &mut Context, responders: Responders, query: &Query) {
-        if query.get_priority() == Priority::Spare || matches!(query, Query::Page(_)) {
-            self.backfill.handle_overheard_query(context, responders, query);
-        } else if matches!(query, Query::Slice(_) | Query::History(..)) {
-            self.history.handle_overheard_query(context.now);
+    pub fn handle_overheard_request(&mut self, context: &Context, shared: &mut Shared, request: &Request) {
+        if let (Slot::Backfill, Some(Subject::Query(query)), true) =
+            (request.slot, &request.subject, shared.is_broadcast())
+        {
+            self.backfill.handle_overheard_query(context, shared, query);
         }
     }
 
-    fn list_requesters(&mut self) -> [&mut Requester; 3] {
-        [&mut self.proofs.requester, &mut self.history.requester, &mut self.backfill.requester]
+    fn list_clients(&mut self) -> [&mut QueryClient; 3] {
+        [&mut self.proofs.client, &mut self.history.client, &mut self.backfill.client]
     }
 
-    pub fn handle_reply(&mut self, now: Instant, sender: Sender, digest: Digest, body: &ReplyBody) {
-        self.list_requesters().into_iter().for_each(|requester| requester.handle_reply(now, sender, digest, body));
+    pub fn handle_offer(&mut self, context: &Context, shared: &mut Shared, sender: Sender, offer: &Offer) {
+        for client in self.list_clients() {
+            client.exchange.handle_offer(context, shared, sender, offer);
+        }
     }
 
-    pub fn handle_blob(&mut self, now: Instant, id: BlobId, bytes: Option<&[u8]>) {
-        self.list_requesters().into_iter().for_each(|requester| requester.handle_blob(now, id, bytes));
+    /// Returns whether `symbol` completes an answer.
+    pub fn handle_symbol(&mut self, context: &Context, shared: &mut Shared, peer: PeerId, symbol: &Symbol) -> bool {
+        self.list_clients().map(|client| client.handle_symbol(context, shared, peer, symbol)).contains(&true)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let requesters = [&self.proofs.requester, &self.history.requester, &self.backfill.requester];
-        requesters.into_iter().filter_map(Requester::poll_timeout).min()
+        let timeouts = [&self.proofs.client, &self.history.client].map(|client| client.exchange.poll_timeout());
+        timeouts.into_iter().chain([self.backfill.poll_timeout()]).flatten().min()
     }
 
     pub fn advance(&mut self, context: &mut Context, shared: &mut Shared) -> Result<()> {

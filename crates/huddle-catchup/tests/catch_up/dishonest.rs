@@ -1,9 +1,9 @@
-use huddle_catchup::wire::{Answer, CheckpointOffer, Dictionary, Digest, Query, ReplyBody, Request, Responders};
+use huddle_catchup::wire::{Answer, Dictionary, Digest, Piece, Query, Request, Responders, Slot, Subject, SyncState};
 use huddle_catchup::{Message, Output};
 use huddle_ledger::testing::{TestGroup, derive_key};
 use huddle_link::Recipient;
 use huddle_store::testing::{create_group, pay_accounts, replace_voters};
-use huddle_store::{Direction, SliceQuery};
+use huddle_store::{Direction, SliceQuery, Store};
 use huddle_types::{AccountId, Hash, codec};
 
 use crate::honest::{RETURNER, create_absence};
@@ -21,13 +21,25 @@ fn create_forged_group() -> TestGroup {
     group
 }
 
-/// Makes a node answer every request and query, selected or not.
-fn select_all(message: &mut Message) {
-    match message {
-        Message::Request(request) => request.responder_count = Responders::MAX_COUNT,
-        Message::Query(responders, _) => responders.count = Responders::MAX_COUNT,
-        _ => {}
-    }
+/// Returns the pieces of the certified checkpoint of `store`: its state, its anchors and its signatures.
+fn list_checkpoint_pieces(store: &Store) -> Vec<Piece> {
+    let certified = store.get_certified_state().unwrap();
+    let (checkpoint, digest) = (&certified.certificate.checkpoint, Digest::compute(&certified.certificate.checkpoint));
+    vec![
+        Piece::State(Dictionary::default().compress_state(checkpoint, &certified.state.snapshot)),
+        Piece::Anchors(digest, certified.state.anchors.clone()),
+        Piece::Signatures(digest, certified.certificate.signatures.clone()),
+    ]
+}
+
+/// Makes node `index` serve its checkpoint honestly, and answer each query with the result of `forge_answer`.
+fn forge_answers(network: &mut Network, index: usize, forge_answer: fn(&Store, &Query) -> Option<Answer>) {
+    network.nodes[index].forger = Some(Box::new(move |store, subject| match subject {
+        Subject::Sync(_) => list_checkpoint_pieces(store),
+        Subject::Query(query) => {
+            Vec::from_iter(forge_answer(store, query).map(|answer| Piece::Answer(Digest::compute(query), answer)))
+        }
+    }));
 }
 
 /// Lets only the nodes `first` answer for 3 s, so that the client certainly receives their data.
@@ -49,12 +61,14 @@ fn checkpoint_signed_only_by_its_own_roster_is_refused() {
         (0..3).for_each(|index| network.disconnect_node(index));
         let forgers = network.add_group(create_forged_group());
         assert!(network.groups[1].ledger.roster().epoch > network.groups[0].ledger.roster().epoch);
+        for &index in &forgers {
+            network.nodes[index].forger = Some(Box::new(|store, _| list_checkpoint_pieces(store)));
+        }
         start_with_servers(&mut network, client, &forgers);
         assert!(forgers.iter().any(|&index| network.nodes[index].link.get_statistics().sent_urgent_bytes > 0));
         assert!(network.nodes[client].results.is_empty());
         network.run_until(5, |network| network.nodes[client].is_following);
         network.wait_for_backfill(client, 60);
-        assert!(network.nodes[client].catch_up.get_statistics().rejected_count > 0);
     }
 }
 
@@ -63,27 +77,17 @@ fn omitted_own_records_are_fetched_from_other_peers() {
     for seed in 0..4 {
         let mut network = create_absence(13, seed);
         // Backfill would supply the omitted records too.
-        network.nodes[RETURNER].alter_message = Box::new(|message| {
-            if let Message::Query(_, Query::Page(query)) = message {
-                query.range = 0..0;
-            }
-        });
+        network.hide_pages(RETURNER, 0..u64::MAX);
         for index in [4, 5, 6, 7] {
-            let mut original_digest = None;
-            network.nodes[index].alter_message = Box::new(move |message| {
-                select_all(message);
-                match message {
-                    Message::Query(_, query) => {
-                        original_digest = Some(Digest::compute(query));
-                        if let Query::Slice(SliceQuery { filter: Some((account, _)), .. })
-                        | Query::History(account, _) = query
-                        {
-                            *account = AccountId(999);
-                        }
-                    }
-                    Message::Reply(digest, _) => *digest = original_digest.unwrap_or(*digest),
-                    _ => {}
+            forge_answers(&mut network, index, |store, query| match query.clone() {
+                Query::History(_, range) => {
+                    store.read_history_page(AccountId(999), range).unwrap().map(Answer::History)
                 }
+                Query::Slice(SliceQuery { range, filter: Some((_, count)) }) => {
+                    let query = SliceQuery { range, filter: Some((AccountId(999), count)) };
+                    store.read_slice(&query).unwrap().map(Answer::Slice)
+                }
+                _ => None,
             });
         }
         start_with_servers(&mut network, RETURNER, &[4, 5, 6, 7]);
@@ -93,16 +97,10 @@ fn omitted_own_records_are_fetched_from_other_peers() {
 }
 
 #[test]
-fn malformed_and_mismatched_answers_are_rejected() {
+fn missing_and_mismatched_answers_only_cost_time() {
     let mut network = create_absence(13, 0);
-    network.nodes[4].alter_message = Box::new(|message| match message {
-        Message::Reply(_, body) => *body = ReplyBody::Inline(vec![0xff; 9]),
-        _ => select_all(message),
-    });
-    network.nodes[5].alter_message = Box::new(|message| match message {
-        Message::Reply(_, body) => *body = ReplyBody::Inline(Answer::EpochRuns(Vec::new()).to_bytes()),
-        _ => select_all(message),
-    });
+    forge_answers(&mut network, 4, |_, _| None);
+    forge_answers(&mut network, 5, |_, _| Some(Answer::EpochRuns(Vec::new())));
     start_with_servers(&mut network, RETURNER, &[4, 5]);
     assert!(network.nodes[RETURNER].catch_up.get_statistics().rejected_count >= 2);
     network.wait_for_history(RETURNER, 6);
@@ -110,21 +108,17 @@ fn malformed_and_mismatched_answers_are_rejected() {
 }
 
 #[test]
-fn server_that_swaps_blobs_or_withholds_signatures_only_costs_time() {
+fn server_that_alters_the_snapshot_or_withholds_signatures_only_costs_time() {
     let mut network = create_absence(13, 0);
-    network.nodes[4].alter_message = Box::new(|message| match message {
-        Message::Offer(offer) => {
-            let swap_blobs =
-                |each: CheckpointOffer| Some(CheckpointOffer { state: each.signatures?, signatures: None, ..each });
-            offer.checkpoints = offer.checkpoints.map(|each| each.and_then(swap_blobs));
-        }
-        _ => select_all(message),
-    });
-    network.nodes[5].alter_message = Box::new(|message| match message {
-        Message::Offer(offer) => offer.checkpoints.iter_mut().flatten().for_each(|each| each.signatures = None),
-        _ => select_all(message),
-    });
+    network.nodes[4].forger = Some(Box::new(|store, _| {
+        let checkpoint = &store.get_certified_state().unwrap().certificate.checkpoint;
+        let state = Piece::State(Dictionary::default().compress_state(checkpoint, &[1, 2, 3]));
+        [&[state], &list_checkpoint_pieces(store)[1..]].concat()
+    }));
+    network.nodes[5].forger = Some(Box::new(|store, _| list_checkpoint_pieces(store)[..2].to_vec()));
     start_with_servers(&mut network, RETURNER, &[4]);
+    network.nodes[4].is_online = false;
+    network.nodes[RETURNER].catch_up.stop();
     start_with_servers(&mut network, RETURNER, &[5, RETURNER]);
     assert!(network.nodes[RETURNER].catch_up.get_statistics().rejected_count > 0);
     assert!(network.nodes[RETURNER].results.is_empty());
@@ -154,17 +148,22 @@ fn flooding_peer_gets_bounded_service_and_does_not_block_others() {
     let flooder = network.add_newcomer(AccountId(100));
     network.nodes[flooder].is_online = true;
     network.start_catch_up(&[RETURNER]);
-    let responders = Responders { offset: u16::MAX, count: u8::MAX };
+    let responders = Responders::Ranks { offset: 0, count: u8::MAX };
     for start in 0..400 {
-        let request = Message::Request(Request {
-            responder_count: u8::MAX,
-            dictionary: Dictionary::default().compute_id(),
-            progress: None,
-            min_epoch: u32::MAX,
-            buffered_ms: u32::MAX,
-        });
         let query = Query::Slice(SliceQuery { range: start..6000, filter: Some((AccountId(1), u64::MAX)) });
-        for message in [request, Message::Query(responders, query)] {
+        for (slot, subject) in
+            [(Slot::Sync, Subject::Sync(SyncState::default())), (Slot::History, Subject::Query(query))]
+        {
+            let request = Request {
+                slot,
+                serial: 0,
+                round_trip_ms: 0,
+                responders,
+                subject: Some(subject),
+                held_counts: Vec::new(),
+                authenticator: None,
+            };
+            let message = Message::Request(Box::new(request));
             let now = network.now;
             network.nodes[flooder]
                 .link
@@ -174,27 +173,22 @@ fn flooding_peer_gets_bounded_service_and_does_not_block_others() {
         network.run_for(0.025);
     }
     network.wait_for_history(RETURNER, 0);
-    assert!(network.nodes[0].catch_up.get_statistics().rate_limited_count > 500);
-    assert!(network.nodes[0].link.get_statistics().sent_count < 120);
+    let sent_bytes = network.nodes.iter().map(|node| node.link.get_statistics().sent_urgent_bytes);
+    assert!(sent_bytes.max() < Some(600_000));
 }
 
 #[test]
 fn altered_own_records_fail_the_hash_chain_and_are_fetched_with_proofs() {
     let mut network = create_absence(13, 0);
     let gap_start = network.get_store(RETURNER).get_log_length();
-    network.run_for(0.1);
-    let range = gap_start..network.get_store(4).get_log_length();
-    let mut page = network.get_store(4).read_history_page(AccountId(RETURNER as u32), range).unwrap().unwrap();
-    page.records[7].1.elapsed_s += 1;
-    let mut digest = None;
-    network.nodes[RETURNER].alter_message = Box::new(move |message| match message {
-        Message::Query(_, query @ Query::History(..)) => digest = Some(Digest::compute(query)),
-        Message::Reply(replied, body) if Some(*replied) == digest => {
-            *body = ReplyBody::Inline(Answer::History(page.clone()).to_bytes());
-        }
-        _ => {}
+    network.hide_pages(RETURNER, 0..u64::MAX);
+    forge_answers(&mut network, 4, |store, query| {
+        let Query::History(account, range) = query.clone() else { return None };
+        let mut page = store.read_history_page(account, range).unwrap()?;
+        page.records[7].1.elapsed_s += 1;
+        Some(Answer::History(page))
     });
-    network.start_catch_up(&[RETURNER]);
+    start_with_servers(&mut network, RETURNER, &[4]);
     network.wait_for_history(RETURNER, 6);
     let store = network.get_store(RETURNER);
     let (position, _) = store.read_history(gap_start, Direction::Ascending, 8).unwrap().pop().unwrap();
@@ -205,7 +199,7 @@ fn altered_own_records_fail_the_hash_chain_and_are_fetched_with_proofs() {
 fn overheard_signatures_replace_the_fetch_only_if_all_are_valid() {
     for forged_count in [0, 1] {
         let mut network = create_absence(30, 0);
-        network.hide_signature_blobs(RETURNER);
+        network.nodes[4].forger = Some(Box::new(|store, _| list_checkpoint_pieces(store)[..2].to_vec()));
         let group = *network.groups[0].ledger.group();
         network.nodes[RETURNER].find_overheard_signatures = Box::new(move |checkpoint| {
             let digests =
@@ -213,36 +207,45 @@ fn overheard_signatures_replace_the_fetch_only_if_all_are_valid() {
             let voters = checkpoint.roster.voters.iter().zip(digests);
             (0..).zip(voters.map(|(voter, digest)| derive_key(voter.account).sign(&digest))).collect()
         });
-        network.start_catch_up(&[RETURNER]);
-        network.run_for(3.0);
+        start_with_servers(&mut network, RETURNER, &[4]);
         assert_eq!(network.nodes[RETURNER].is_following, forged_count == 0);
     }
 }
 
 #[test]
-fn second_catch_up_avoids_the_sources_of_the_first() {
-    let measure_sent_bytes = |network: &Network, earlier: &[u64]| -> Vec<u64> {
-        let sent = network.nodes.iter().map(|node| node.link.get_statistics().sent_urgent_bytes);
-        sent.zip(earlier.iter().chain(std::iter::repeat(&0))).map(|(now, earlier)| now - earlier).collect()
-    };
+fn second_sync_avoids_the_source_of_anchors_that_no_block_followed() {
     for seed in 0..4 {
         let mut network = create_absence(13, seed);
-        // Only node 12 offers a checkpoint that looks fresh at once.
-        (0..12).filter(|&index| index != RETURNER).for_each(|index| {
-            network.nodes[index].alter_message = Box::new(|message| {
-                if let Message::Offer(offer) = message {
-                    offer.checkpoints.iter_mut().flatten().for_each(|each| each.required_buffer_ms += 300);
-                }
-            });
-        });
-        network.nodes[12].alter_message = Box::new(select_all);
+        network.nodes[12].forger = Some(Box::new(|store, _| {
+            let mut pieces = list_checkpoint_pieces(store);
+            pieces[1] =
+                Piece::Anchors(Digest::compute(&store.get_certified_state().unwrap().certificate.checkpoint), vec![1]);
+            pieces
+        }));
+        network.nodes[RETURNER].follows_after_restore = false;
         start_with_servers(&mut network, RETURNER, &[12]);
-        network.wait_for_history(RETURNER, 6);
-        network.disconnect_node(RETURNER);
-        (0..40).for_each(|_| drop(network.groups[0].run_block()));
-        let earlier = measure_sent_bytes(&network, &[]);
+        let has_wrong_anchors =
+            |network: &Network| network.get_store(RETURNER).get_certified_state().unwrap().state.anchors == [1];
+        assert!(has_wrong_anchors(&network));
+        network.nodes[RETURNER].catch_up.stop();
+        network.groups[0].certify_checkpoint();
+        network.nodes[RETURNER].follows_after_restore = true;
         network.start_catch_up(&[RETURNER]);
-        network.run_until(5, |network| network.nodes[RETURNER].is_following);
-        assert!(earlier[12] > 0 && measure_sent_bytes(&network, &earlier)[12] < 1000, "seed {seed}");
+        network.run_until(15, |network| network.nodes[RETURNER].is_following);
+        assert!(!has_wrong_anchors(&network), "seed {seed}");
+    }
+}
+
+#[test]
+fn offers_and_wrong_symbols_under_the_servers_address_cannot_stop_a_sync() {
+    for seed in 0..4 {
+        let mut network = create_absence(8, seed);
+        (0..40).for_each(|_| _ = network.groups[0].join_by_invite());
+        network.groups[0].certify_checkpoint();
+        network.nodes[7].forger = Some(Box::new(|_, _| Vec::new()));
+        network.nodes[RETURNER].spoils_symbols = true;
+        network.start_catch_up(&[RETURNER]);
+        network.run_until(30, |network| network.nodes[RETURNER].is_following);
+        assert!(network.nodes[RETURNER].catch_up.get_statistics().strict_request_count > 0);
     }
 }

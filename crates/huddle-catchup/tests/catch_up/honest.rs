@@ -1,9 +1,9 @@
-use huddle_catchup::wire::Query;
-use huddle_catchup::{Message, Output};
+use huddle_catchup::Output;
+use huddle_catchup::wire::Segment;
 use huddle_ledger::testing::{Input, derive_key};
 use huddle_store::Direction;
-use huddle_store::testing::{create_group, pay_accounts, replace_voters};
-use huddle_types::{AccountId, Item, Operation};
+use huddle_store::testing::{create_group, generate_events, pay_accounts, replace_voters};
+use huddle_types::{AccountId, Event, EventBody, Item, Operation};
 
 use crate::network::Network;
 
@@ -23,30 +23,86 @@ pub fn create_absence(voter_count: usize, seed: u64) -> Network {
 fn returner_fetches_a_checkpoint_then_its_records_then_the_log_and_becomes_idle() {
     for seed in 0..8 {
         let mut network = create_absence(8, seed);
-        let returning_height = network.groups[0].ledger.height();
         (0..20).for_each(|_| drop(network.groups[0].run_block()));
         network.start_catch_up(&[RETURNER]);
         network.wait_for_history(RETURNER, 4);
         let store = network.get_store(RETURNER);
-        assert!(store.get_certified_state().unwrap().certificate.checkpoint.height > returning_height + 20);
+        assert_eq!(network.nodes[RETURNER].catch_up.get_statistics().restored_count, 1);
         assert_eq!(store.get_log_gaps().len(), 1);
         network.wait_for_backfill(RETURNER, 30);
-        assert!(network.nodes.iter().all(|node| node.catch_up.poll_timeout().is_none()));
+        network.run_until(1, |network| network.nodes.iter().all(|node| node.catch_up.poll_timeout().is_none()));
         assert_eq!(network.nodes[RETURNER].catch_up.get_statistics().rejected_count, 0);
     }
 }
 
 #[test]
-fn member_that_is_close_causes_no_checkpoint() {
+fn member_that_is_close_gets_the_journal_and_causes_no_checkpoint() {
     let mut network = Network::new(create_group(5), 0);
     network.disconnect_node(RETURNER);
     pay_accounts(&mut network.groups[0], 0, [1, 2]);
+    let Some(Input::Event(expected)) = network.groups[0].inputs.last().cloned() else { panic!("expected an event") };
     let snapshot_count = network.groups[0].snapshots.len();
-    network.start_catch_up(&[0, 1, 2, 3, 4]);
-    network.run_until(2, |network| network.nodes.iter().all(|node| !node.catch_up.is_catching_up()));
-    let expected = network.groups[0].log.len() as u64;
-    assert!(matches!(network.nodes[RETURNER].results[..], [Output::Close { log_length }] if log_length == expected));
+    network.start_catch_up(&[RETURNER]);
+    network.run_until(2, |network| !network.nodes[RETURNER].synced_events.is_empty());
+    assert_eq!(network.nodes[RETURNER].synced_events[0].hash(), expected.hash());
     assert_eq!(network.groups[0].snapshots.len(), snapshot_count);
+}
+
+#[test]
+fn members_that_are_level_learn_so_and_fall_silent() {
+    let mut network = Network::new(create_group(5), 0);
+    network.start_catch_up(&[0, 1, 2, 3, 4]);
+    network.run_until(2, |network| network.nodes.iter().all(|node| node.catch_up.poll_timeout().is_none()));
+    assert!(network.nodes.iter().all(|node| matches!(node.results[..], [Output::Close { .. }])));
+    assert!(network.nodes.iter().all(|node| node.link.get_statistics().sent_urgent_bytes == 0));
+}
+
+#[test]
+fn member_out_of_range_backs_off_and_never_gives_up() {
+    let mut network = create_absence(8, 0);
+    network.run_for(0.1);
+    network.nodes.iter_mut().for_each(|node| node.is_online = false);
+    network.start_catch_up(&[RETURNER]);
+    network.run_for(600.0);
+    assert!(network.nodes[RETURNER].link.get_statistics().sent_count < 60);
+    network.nodes.iter_mut().for_each(|node| node.is_online = true);
+    network.wait_for_history(RETURNER, 20);
+}
+
+#[test]
+fn newcomer_at_a_group_of_one_needs_one_request_and_a_few_kilobytes() {
+    let mut single_request_count = 0;
+    for seed in 0..10 {
+        let mut group = create_group(1);
+        (0..3).for_each(|_| _ = group.join_by_invite());
+        group.certify_checkpoint();
+        let mut network = Network::new(group, seed);
+        let newcomer = network.add_newcomer(AccountId(100));
+        network.start_catch_up(&[newcomer]);
+        network.run_until(3, |network| network.nodes[newcomer].is_following);
+        assert!(network.nodes[0].link.get_statistics().sent_bytes < 6000);
+        single_request_count += u32::from(network.nodes[newcomer].catch_up.get_statistics().request_count == 1);
+    }
+    // A fifth of the requests are lost.
+    assert!(single_request_count >= 6, "{single_request_count}");
+}
+
+#[test]
+fn segment_is_canonical_and_keeps_the_sides_of_a_fork_apart() {
+    let group = *create_group(1).ledger.group();
+    let mut events = Vec::from_iter(generate_events(group, 20).take(100));
+    let sign_event = |body| Event::sign(&group, body, &derive_key(AccountId(0)));
+    let side = sign_event(EventBody { coin: false, ..events[60].body().clone() });
+    let mut child = events[80].body().clone();
+    child.parents[0] = side.to_ref();
+    events.extend([side, sign_event(child)]);
+    let (earlier, later) = events.split_at(40);
+    let segment = Segment::encode(0, later.iter().collect(), |_| true);
+    assert_eq!(segment, Segment::encode(0, later.iter().rev().collect(), |_| true));
+    assert_eq!(segment.decode(&group, |_| None), None);
+    let decoded = segment.decode(&group, |id| earlier.iter().find(|event| event.id() == id).map(Event::hash)).unwrap();
+    assert!(decoded.len() == later.len() && later.iter().all(|event| decoded.contains(event)));
+    assert_eq!(Segment::encode(0, later.iter().collect(), |_| false).decode(&group, |_| None), Some(decoded));
 }
 
 #[test]
@@ -160,11 +216,7 @@ fn archived_member_with_an_empty_disk_gets_its_history_and_revival_proofs() {
 #[test]
 fn own_records_arrive_without_proofs_and_get_one_on_demand() {
     let mut network = create_absence(8, 0);
-    network.nodes[RETURNER].alter_message = Box::new(|message| {
-        if let Message::Query(_, Query::Page(query)) = message {
-            query.range = 0..0;
-        }
-    });
+    network.hide_pages(RETURNER, 0..u64::MAX);
     network.start_catch_up(&[RETURNER]);
     network.wait_for_history(RETURNER, 4);
     let store = network.get_store(RETURNER);
@@ -202,44 +254,8 @@ fn backfill_passes_over_records_that_no_member_holds() {
     let mut network = create_absence(8, 0);
     let lost = network.get_store(RETURNER).get_log_length()..3000;
     let lost_start = lost.start;
-    network.nodes[RETURNER].alter_message = Box::new(move |message| match message {
-        Message::Query(_, Query::Page(query)) if lost.contains(&query.range.start) => query.range = 0..0,
-        _ => {}
-    });
+    network.hide_pages(RETURNER, lost);
     network.start_catch_up(&[RETURNER]);
     network.run_until(300, |network| network.get_store(RETURNER).get_record(6000).unwrap().is_some());
     assert_eq!(network.get_store(RETURNER).get_log_gaps()[0].start, lost_start);
-}
-
-#[test]
-fn signatures_that_were_not_overheard_are_queried() {
-    let mut network = create_absence(36, 0);
-    network.hide_signature_blobs(RETURNER);
-    network.start_catch_up(&[RETURNER]);
-    let group = *network.groups[0].ledger.group();
-    network.nodes[RETURNER].find_overheard_signatures = Box::new(move |checkpoint| {
-        let keys = checkpoint.roster.voters.iter().map(|voter| derive_key(voter.account));
-        (0..15).zip(keys.map(|key| key.sign(&checkpoint.compute_hash(&group)))).collect()
-    });
-    network.wait_for_history(RETURNER, 4);
-}
-
-#[test]
-fn server_withdraws_its_checkpoint_request_for_only_the_first_in_another_event() {
-    let mut network = create_absence(8, 0);
-    network.is_stalled = true;
-    network.start_catch_up(&[RETURNER]);
-    let mut group = network.groups[0].clone();
-    group.carry_item(Item::RequestCheckpoint);
-    let Some(Input::Event(event)) = group.inputs.iter().rfind(|input| matches!(input, Input::Event(_))) else {
-        panic!("expected an event");
-    };
-    for is_first in [true, false] {
-        network.run_for(1.5);
-        let outputs = network.nodes.iter_mut().map(|node| {
-            node.catch_up.handle_event(network.now, event);
-            matches!(node.catch_up.poll_output(), Some(Output::CheckpointRequested))
-        });
-        assert_eq!(outputs.filter(|&is_withdrawn| is_withdrawn).count() > 0, is_first);
-    }
 }

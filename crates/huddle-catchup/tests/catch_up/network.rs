@@ -1,19 +1,33 @@
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_catchup::wire::SignatureBlob;
+use huddle_catchup::wire::{Offer, Piece, Query, Request, Signatures, Subject};
 use huddle_catchup::{CatchUp, CatchUpConfig, Context, Message, Output};
 use huddle_ledger::testing::{Input, TestGroup, derive_key};
-use huddle_link::{Link, LinkConfig, LinkEvent, MemberId};
+use huddle_link::blob::{Order, Requester, Symbol};
+use huddle_link::{Link, LinkConfig, LinkEvent, MemberId, Recipient, Sender};
 use huddle_radio::{Placement, Radio, RadioConfig};
 use huddle_store::testing::Replica;
 use huddle_store::{Direction, Store};
-use huddle_types::{AccountId, Checkpoint, DirectVerifier, GroupKey, Instant, Item, Medium, PeerId, RosterPin, codec};
+use huddle_types::{
+    AccountId, Checkpoint, Destination, DirectVerifier, Event, GroupKey, Instant, Item, Medium, PeerId, RosterPin,
+    SecretKey, codec,
+};
 
 const STEP: Duration = Duration::from_millis(2);
 const BLOCK_INTERVAL_US: u64 = 250_000;
 
+/// Returns the pieces with which a dishonest node answers a request.
+pub type Forger = Box<dyn Fn(&Store, &Subject) -> Vec<Piece>>;
+
 pub struct Node {
+    secret_key: SecretKey,
+    /// Replaces the node's answers.
+    pub forger: Option<Forger>,
+    /// The events that it received in segments.
+    pub synced_events: Vec<Arc<Event>>,
+    is_stalled: bool,
     pub replica: Replica,
     pub link: Link,
     pub catch_up: CatchUp,
@@ -22,10 +36,13 @@ pub struct Node {
     pub has_ledger: bool,
     /// Whether the node executes each block of its group at once.
     pub is_following: bool,
+    pub follows_after_restore: bool,
     pub is_online: bool,
+    /// Whether an altered copy precedes each symbol that the node receives, from the same address.
+    pub spoils_symbols: bool,
     /// Alters the messages that the node receives and sends.
     pub alter_message: Box<dyn FnMut(&mut Message)>,
-    pub find_overheard_signatures: Box<dyn Fn(&Checkpoint) -> SignatureBlob>,
+    pub find_overheard_signatures: Box<dyn Fn(&Checkpoint) -> Signatures>,
     /// The outputs other than messages and requests for a checkpoint.
     pub results: Vec<Output>,
 }
@@ -46,20 +63,43 @@ impl Node {
         let Replica { ledger, store, .. } = &mut self.replica;
         let ledger = self.has_ledger.then_some(&*ledger);
         let find_overheard_signatures = &*self.find_overheard_signatures;
-        call(&mut self.catch_up, &mut Context { now, link: &mut self.link, store, ledger, find_overheard_signatures })
+        let (round_trip, is_stalled, link) = (self.catch_up.get_round_trip(), self.is_stalled, &mut self.link);
+        call(
+            &mut self.catch_up,
+            &mut Context { now, round_trip, is_stalled, link, store, ledger, find_overheard_signatures },
+        )
     }
 
     fn follow_group(&mut self, now: Instant, group: &TestGroup) {
-        if !self.is_following || self.replica.next_input == group.inputs.len() {
-            return;
-        }
-        for input in &group.inputs[self.replica.next_input..] {
-            if let Input::Event(event) = input {
-                self.catch_up.handle_event(now, event);
+        for input in
+            group.inputs[self.replica.next_input..].iter().take_while(|_| self.is_following).collect::<Vec<_>>()
+        {
+            self.replica.execute_input(input);
+            match input {
+                Input::Event(event) => self.catch_up.handle_event(now, event),
+                Input::BlockEnd(_) => self.call_catch_up(now, CatchUp::handle_block),
             }
         }
-        self.replica.follow_group(group);
-        self.call_catch_up(now, CatchUp::handle_block);
+    }
+
+    /// Answers `request` at once, whether or not it selects this node.
+    fn send_forgery(&mut self, now: Instant, sender: Sender, request: &Request) {
+        let (Some(forger), Some(subject)) = (&self.forger, &request.subject) else { return };
+        let signing_key = request.authenticator.map(|_| self.secret_key.clone());
+        let (topic, key) = (subject.get_topic(), signing_key.as_ref().map(SecretKey::get_public_key));
+        let offer = Offer {
+            topic,
+            rank: 0,
+            height: self.replica.ledger.height(),
+            has_data: true,
+            requesters: vec![(sender.member, request.serial)],
+            key,
+        };
+        let blobs = Vec::from_iter(forger(&self.replica.store, subject).iter().map(|piece| (piece.to_blob(), 0)));
+        self.link.send_message(now, Recipient::Neighbors, &codec::encode(&Message::Offer(offer))).unwrap();
+        let (destination, priority) = (Destination::Broadcast, subject.get_priority());
+        let order = Order { topic, destination, priority, blobs, report_time: now, signing_key };
+        self.link.blob_sender().set_order(now, Requester::Address(sender.peer), request.slot as u8, order);
     }
 
     fn handle_inputs(&mut self, now: Instant) {
@@ -70,10 +110,19 @@ impl Node {
             Some(LinkEvent::Message { sender, payload }) => {
                 let mut message = codec::decode(&payload).unwrap();
                 (self.alter_message)(&mut message);
-                self.call_catch_up(now, |catch_up, context| catch_up.handle_message(context, sender, message)).unwrap();
+                match message {
+                    Message::Request(request) if self.forger.is_some() => self.send_forgery(now, sender, &request),
+                    _ => self.call_catch_up(now, |catch_up, context| catch_up.handle_message(context, sender, message)),
+                }
             }
-            Some(LinkEvent::Blob { id, result, .. }) => {
-                self.call_catch_up(now, |catch_up, context| catch_up.handle_blob(context, id, result)).unwrap();
+            Some(LinkEvent::Symbol { peer, symbol }) => {
+                let mut altered = symbol.encode();
+                *altered.last_mut().unwrap() ^= 1;
+                let altered = Symbol::parse(&altered).filter(|_| self.spoils_symbols);
+                for symbol in altered.into_iter().chain([symbol]) {
+                    self.call_catch_up(now, |catch_up, context| catch_up.handle_symbol(context, peer, &symbol))
+                        .unwrap();
+                }
             }
             _ if self.catch_up.poll_timeout().is_some_and(|time| time <= now) => {
                 self.call_catch_up(now, CatchUp::handle_timeout).unwrap();
@@ -83,6 +132,10 @@ impl Node {
     }
 
     fn handle_outputs(&mut self, now: Instant, group: &mut TestGroup, is_stalled: bool) {
+        self.is_stalled = is_stalled && self.is_following;
+        while let Some((event, _)) = self.call_catch_up(now, CatchUp::poll_event) {
+            self.synced_events.push(event);
+        }
         while let Some(output) = self.catch_up.poll_output() {
             match output {
                 Output::Message(recipient, mut message) => {
@@ -90,14 +143,14 @@ impl Node {
                     self.link.send_message(now, recipient, &codec::encode(&message)).unwrap();
                 }
                 Output::CheckpointNeeded if is_stalled => {}
-                Output::CheckpointRequested => {}
                 Output::CheckpointNeeded => drop(group.carry_item(Item::RequestCheckpoint)),
-                Output::Restored(_, ref certified) => {
+                Output::Restored(_, ref certified, _) => {
                     let checkpoint = &certified.certificate.checkpoint;
                     let is_authentic = group.snapshots.iter().any(|snapshot| snapshot.checkpoint == *checkpoint);
                     assert!(is_authentic, "a forged checkpoint was restored");
                     self.replica.install_checkpoint(group, certified);
-                    (self.has_ledger, self.is_following) = (true, true);
+                    self.catch_up.reset_journal(now, &self.replica.ledger);
+                    (self.has_ledger, self.is_following) = (true, self.follows_after_restore);
                     self.results.push(output);
                 }
                 _ => self.results.push(output),
@@ -135,19 +188,28 @@ impl Network {
         let member = MemberId::from(&key);
         let link_config = LinkConfig { group_key: GroupKey([1; 32]), member, medium, max_payload_bytes: 1400, seed };
         let (genesis, pin) = (group.ledger.genesis().clone(), RosterPin::new(group.ledger.roster()));
-        let config = CatchUpConfig { genesis, key, pin, medium, verifier: Arc::new(DirectVerifier), seed };
+        let (secret_key, verifier) = (derive_key(account), Arc::new(DirectVerifier));
+        let config =
+            CatchUpConfig { genesis, secret_key: secret_key.clone(), pin, medium, verifier, unix_time_ms: 0, seed };
         let mut node = Node {
+            secret_key,
+            forger: None,
+            synced_events: Vec::new(),
+            is_stalled: false,
             replica: Replica::new(group, account),
             link: Link::new(link_config, self.now).unwrap(),
             catch_up: CatchUp::new(config, self.now),
             group_index,
             has_ledger: is_member,
             is_following: is_member,
+            follows_after_restore: true,
             is_online: is_member,
+            spoils_symbols: false,
             alter_message: Box::new(|_| {}),
-            find_overheard_signatures: Box::new(|_| SignatureBlob::new()),
+            find_overheard_signatures: Box::new(|_| Signatures::new()),
             results: Vec::new(),
         };
+        node.catch_up.reset_journal(self.now, &node.replica.ledger);
         node.follow_group(self.now, group);
         self.nodes.push(node);
         self.radio.add_station(self.now, PeerId(index as u64), Placement::default());
@@ -163,14 +225,18 @@ impl Network {
         self.run_for(1.0);
         for &index in indices {
             self.nodes[index].is_online = true;
-            self.nodes[index].catch_up.start(self.now, self.now);
+            self.nodes[index].catch_up.start(self.now);
         }
     }
 
-    pub fn hide_signature_blobs(&mut self, index: usize) {
-        self.nodes[index].alter_message = Box::new(|message| {
-            if let Message::Offer(offer) = message {
-                offer.checkpoints.iter_mut().flatten().for_each(|each| each.signatures = None);
+    /// Makes the queries of node `index` for pages that start in `range` unanswerable.
+    pub fn hide_pages(&mut self, index: usize, range: Range<u64>) {
+        self.nodes[index].alter_message = Box::new(move |message| {
+            if let Message::Request(request) = message
+                && let Some(Subject::Query(Query::Page(query))) = &mut request.subject
+                && range.contains(&query.range.start)
+            {
+                query.range = 0..0;
             }
         });
     }

@@ -1,55 +1,44 @@
-//! Decides when to catch up, and applies what catch-up fetches.
+//! Decides when to sync, and applies what catch-up fetches.
+//!
+//! There is one trigger: the node waits for a block, and none has come for [`MIN_BLOCK_TIMEOUT`] and
+//! [`BLOCK_TIMEOUT_PERIODS`]. After a start, a sleep or a pause it does not wait for that timeout.
 
 use std::time::Duration;
 
-use huddle_catchup::wire::RETURN_DURATION;
 use huddle_catchup::{CatchUp, Context, Output};
 use huddle_ledger::Ledger;
 use huddle_store::{CertifiedState, Direction, Result as StoreResult};
-use huddle_types::{Height, Instant, Item, PeerId};
-use rand::RngExt;
+use huddle_types::{Instant, Item, PeerId};
 
 use super::Engine;
 use crate::message::Message;
 
-/// After this long without a frame, the node may have been out of range.
-const CONTACT_TIMEOUT: Duration = Duration::from_millis(1200);
-/// Peers can fake the signs of being behind, so they start a catch-up at most this often.
-const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// While ordering is stalled, each member adds this much to the interval between a node's checks.
-const STALLED_CHECK_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(250);
-/// On a slow channel a block takes several periods, which is no reason for a check.
-const STALLED_CHECK_PERIODS: u32 = 4;
+const MIN_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const BLOCK_TIMEOUT_PERIODS: u32 = 4;
+/// A process that is called this much later than it asked for was stopped.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(3);
 const SOCKET_DRAIN_TIME: Duration = Duration::from_millis(20);
-/// If no block follows a checkpoint for this long and [`RESTORE_TIMEOUT_PERIODS`], another checkpoint is quicker than
-/// the events that gossip lacks. That does not hold for a crowd, whose requests share their answers.
-const RESTORE_TIMEOUT: Duration = Duration::from_millis(800);
-const RESTORE_TIMEOUT_PERIODS: u32 = 4;
-const MAX_UNCROWDED_COUNT: usize = 4;
 /// About how long a symbol waits on a busy channel. It is at most a sixth of the period.
 const MAX_TURN_GUARD_TIME: Duration = Duration::from_millis(50);
 const MISSED_RECORD_BATCH: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Contact {
-    /// Since when frames have been arriving without a long interruption.
-    since: Instant,
-    last_frame_at: Instant,
-    /// When the last long interval without frames ended, unless the group was idle.
-    returned_at: Option<Instant>,
     /// Datagrams before this time waited in the socket while the process was stopped.
     pub stale_until: Instant,
-    /// Until this time, a catch-up that follows a stop suspends this node's turns.
-    turns_suspended_until: Instant,
-    /// The height of the last restored checkpoint, and when to check again if it is still the ledger's.
-    restore_deadline: Option<(Height, Instant)>,
-    /// When a catch-up was last in progress.
-    checked_at: Option<Instant>,
-    /// From 0 to 1. It spreads the checks of members that stalled at the same moment.
-    jitter: f64,
-    /// Whether the present catch-up follows an absence.
-    is_probably_behind: bool,
+    /// Until this time, a sync that follows an absence presumes that the node is far behind.
+    returning_until: Instant,
+    /// Since when the node has waited without a block.
+    waiting_since: Option<Instant>,
+    last_block_at: Instant,
+    is_stalled: bool,
+    was_returning: bool,
+}
+
+impl Contact {
+    pub fn record_block(&mut self, now: Instant) {
+        (self.last_block_at, self.waiting_since, self.is_stalled) = (now, None, false);
+    }
 }
 
 impl Engine {
@@ -59,32 +48,23 @@ impl Engine {
     }
 
     pub(super) fn call_catch_up<T>(&mut self, call: impl FnOnce(&mut CatchUp, &mut Context) -> T) -> T {
-        let ledger = self.has_ledger().then_some(&self.ledger);
-        let find_overheard_signatures = &|checkpoint: &_| self.gossip.find_overheard_signatures(checkpoint);
-        let (now, link, store) = (self.now, &mut self.link, &mut self.store);
-        call(&mut self.catch_up, &mut Context { now, link, store, ledger, find_overheard_signatures })
-    }
-
-    /// Ends any catch-up, and makes the next rely on no frame heard before now.
-    pub(super) fn reset_contact(&mut self) {
-        self.contact = Contact {
-            stale_until: self.contact.stale_until,
-            turns_suspended_until: self.contact.turns_suspended_until,
-            since: self.now,
-            last_frame_at: self.now,
-            returned_at: None,
-            restore_deadline: None,
-            checked_at: None,
-            jitter: self.rng.random(),
-            is_probably_behind: false,
+        let mut context = Context {
+            now: self.now,
+            round_trip: self.gossip.get_round_trip().max(self.catch_up.get_round_trip()),
+            is_stalled: self.contact.is_stalled,
+            ledger: self.has_ledger().then_some(&self.ledger),
+            link: &mut self.link,
+            store: &mut self.store,
+            find_overheard_signatures: &|checkpoint| self.gossip.find_overheard_signatures(checkpoint),
         };
-        self.call_catch_up(CatchUp::stop);
+        call(&mut self.catch_up, &mut context)
     }
 
+    /// Syncs at once, because the node was absent.
     pub(super) fn start_catch_up(&mut self) {
-        tracing::debug!(height = self.ledger.height(), "checking whether the group is ahead");
-        self.catch_up.start(self.now, self.contact.since);
-        self.contact.is_probably_behind = self.contact.since == self.now || !self.recovery.is_ready;
+        self.catch_up.stop();
+        self.catch_up.start(self.now);
+        self.contact.returning_until = self.now + MIN_BLOCK_TIMEOUT;
     }
 
     /// Drops the datagrams that the socket buffered during a long stop. They would pass for recent ones.
@@ -92,85 +72,57 @@ impl Engine {
         self.contact.stale_until = self.now + SOCKET_DRAIN_TIME;
     }
 
-    /// Checks at once how far the group is, if the process was stopped for longer than gossip can make up for.
     pub(super) fn detect_pause(&mut self, previous_call_at: Instant) {
-        let timeout = PAUSE_TIMEOUT.max(4 * self.gossip.get_period());
         // Around a commit the timers of turns are not set, but a node that is ordering events is called again at once.
-        let wait_duration = self.progress.get_wait_duration(previous_call_at);
-        let is_ordering = self.progress.get_stall_time().is_some() && wait_duration < CONTACT_TIMEOUT;
-        let deadline = if self.commits.is_running() || is_ordering && self.link.is_broadcast() {
-            Some(previous_call_at)
-        } else {
-            self.deadline
-        };
-        if deadline.is_some_and(|deadline| self.now - deadline.max(previous_call_at) > timeout) && self.is_radio_on() {
+        let is_ordering = self.contact.waiting_since.is_some()
+            && self.progress.get_wait_duration(previous_call_at) < MIN_BLOCK_TIMEOUT;
+        let deadline = if self.commits.is_running() || is_ordering { Some(previous_call_at) } else { self.deadline };
+        let is_late = |deadline: Instant| self.now - deadline.max(previous_call_at) > PAUSE_TIMEOUT;
+        if deadline.is_some_and(is_late) && self.is_radio_on() {
             self.skip_buffered_datagrams();
             self.expire_freshness();
-            self.reset_contact();
             self.start_catch_up();
-            self.contact.turns_suspended_until = self.now + PAUSE_TIMEOUT;
         }
     }
 
-    /// Returns whether this node has just continued after a stop. Its voter id is then probably retired, and the turns
-    /// of a crowd of such nodes would take the airtime of their checkpoint.
-    pub(super) fn are_turns_suspended(&self) -> bool {
-        self.catch_up.is_catching_up() && self.now < self.contact.turns_suspended_until
-    }
-
-    /// Returns whether a catch-up that follows an absence is in progress.
+    /// Returns whether this node is probably far behind. It then takes no turn and requests no single event, which
+    /// would only take airtime from its sync.
     pub(super) fn is_returning(&self) -> bool {
-        self.contact.is_probably_behind && self.catch_up.is_catching_up()
+        self.catch_up.needs_checkpoint() || self.catch_up.is_catching_up() && self.now < self.contact.returning_until
     }
 
     pub(super) fn handle_gossip_frame(&mut self, peer: PeerId, frame: &[u8]) {
-        let was_far_ahead = self.gossip.is_group_far_ahead(self.now);
         self.gossip.handle_frame(self.now, peer, frame);
-        // The members on this side of a partition were audible all along, but the rest of the group was not.
-        // After an absence, frames can pass for those of an old epoch for seconds, and the buffer is complete anyway.
-        let is_known_ahead = was_far_ahead || self.contact.is_probably_behind && self.catch_up.needs_checkpoint();
-        let is_first_from_ahead = !is_known_ahead && self.gossip.is_group_far_ahead(self.now);
-        let last_contact = if is_first_from_ahead { self.contact.since } else { self.contact.last_frame_at };
-        let timeout = CONTACT_TIMEOUT.max(4 * self.gossip.get_period());
-        if self.now - std::mem::replace(&mut self.contact.last_frame_at, self.now) > timeout
-            && self.progress.get_wait_duration(self.now) > timeout
-        {
-            self.contact.returned_at = Some(self.now);
-        }
-        if self.now - last_contact > timeout {
-            self.contact.since = self.now;
-            // An idle group is silent too, and each new start would wake it for another checkpoint.
-            if self.catch_up.is_catching_up()
-                && (self.recovery.is_ready || is_first_from_ahead)
-                && !self.catch_up.continue_transfer(self.now)
-            {
-                self.reset_contact();
-                self.start_catch_up();
-            }
-        }
+        self.catch_up.handle_frame(self.now);
         self.creator.is_rule_stale = true;
     }
 
+    /// Returns whether the node waits for a block that is overdue.
+    fn check_block_timeout(&mut self) -> bool {
+        let is_far_behind = self.gossip.is_group_far_ahead(self.now);
+        let is_waiting = self.progress.get_stall_time().is_some() || is_far_behind || self.gossip.is_lagging(self.now);
+        let since = self.contact.waiting_since.or(Some(self.now)).filter(|_| is_waiting && !self.ledger.is_closed());
+        self.contact.waiting_since = since;
+        let timeout = MIN_BLOCK_TIMEOUT.max(BLOCK_TIMEOUT_PERIODS * self.gossip.get_period());
+        self.check_timer(since.map(|since| if is_far_behind { self.contact.last_block_at } else { since } + timeout))
+    }
+
     pub(super) fn run_catch_up(&mut self) -> StoreResult<()> {
-        if self.catch_up.is_catching_up() {
-            self.contact.checked_at = Some(self.now);
-        } else if self.lags_after_absence() {
-            self.start_catch_up();
-            (self.contact.is_probably_behind, self.contact.turns_suspended_until) = (true, self.now + PAUSE_TIMEOUT);
-        } else if self.is_catch_up_due() {
-            self.start_catch_up();
-        }
+        self.contact.is_stalled = self.check_block_timeout();
         // Nothing can be ahead of a closed ledger or of the only voter.
         if self.ledger.is_closed() || self.ledger.roster().voters.len() == 1 && self.get_signing_voter().is_some() {
-            self.call_catch_up(CatchUp::stop);
+            self.catch_up.stop();
+        } else if self.contact.is_stalled {
+            self.catch_up.start(self.now);
         }
-        self.handle_catch_up_outputs()?;
         if self.catch_up.poll_timeout().is_some_and(|time| time <= self.now) {
             self.call_catch_up(CatchUp::handle_timeout)?;
-            self.handle_catch_up_outputs()?;
         }
-        // A crowd would request thousands of events before the first offer shows that a checkpoint is cheaper.
-        self.gossip.set_catching_up(self.is_returning() || self.catch_up.needs_checkpoint());
+        self.handle_catch_up_outputs()?;
+        let is_returning = self.is_returning();
+        self.creator.is_rule_stale |= std::mem::replace(&mut self.contact.was_returning, is_returning) != is_returning;
+        self.set_deadline(Some(self.contact.returning_until).filter(|&time| is_returning && time > self.now));
+        self.gossip.set_catching_up(is_returning);
         self.reserve_next_turn();
         self.process_missed_records()
     }
@@ -186,48 +138,14 @@ impl Engine {
         }
     }
 
-    /// Returns whether this node has just regained contact, cannot follow the group, and has not checked why. A replay
-    /// of more than a second's events is slower than a checkpoint, and delays the group's elections.
-    fn lags_after_absence(&self) -> bool {
-        self.contact.returned_at.is_some_and(|time| self.now - time < RETURN_DURATION)
-            && self.contact.checked_at < self.contact.returned_at
-            && self.recovery.is_ready
-            && self.link.is_broadcast()
-            && (self.gossip.is_lagging(self.now) || self.gossip.is_group_far_ahead(self.now))
-    }
-
-    fn is_catch_up_due(&mut self) -> bool {
-        let earliest = self.contact.checked_at.map_or(self.contact.since, |time| time + MIN_CHECK_INTERVAL);
-        let is_behind = self.gossip.is_behind(self.now)
-            || !self.recovery.is_ready && (self.gossip.is_group_far_ahead(self.now) || self.lacks_target());
-        let restore_deadline = self.contact.restore_deadline.filter(|&(height, _)| height == self.ledger.height());
-        if is_behind && self.check_timer(earliest) || self.check_timer(restore_deadline.map(|(_, time)| time)) {
-            self.contact.restore_deadline = None;
-            return true;
-        }
-        let stall_time = self.progress.get_stall_time().filter(|_| !self.ledger.is_closed());
-        let Some(stall_time) = stall_time.filter(|&time| self.check_timer(time)) else { return false };
-        // On unicast media the link limits the checks, and a joiner may learn of its admission only from one.
-        let non_voter_count = if self.link.is_broadcast() { self.count_other_non_voters() } else { 0 };
-        let member_count = self.ledger.roster().voters.len() + non_voter_count;
-        let stall_delay = STALLED_CHECK_INTERVAL_PER_MEMBER.mul_f64(member_count as f64 * (0.5 + self.contact.jitter))
-            + STALLED_CHECK_PERIODS * self.gossip.get_period();
-        self.check_timer(stall_time.max(earliest) + stall_delay)
-    }
-
     pub(super) fn handle_catch_up_outputs(&mut self) -> StoreResult<()> {
         while let Some(output) = self.catch_up.poll_output() {
             match output {
                 Output::Message(recipient, message) => self.send_message(recipient, &Message::CatchUp(message)),
                 Output::CheckpointNeeded if self.creator.voter.is_some() => self.submit_item(Item::RequestCheckpoint),
                 Output::CheckpointNeeded | Output::HistoryExtended => {}
-                Output::CheckpointRequested => self.items.remove_item(&Item::RequestCheckpoint),
-                Output::Restored(ledger, certified) => {
-                    if !self.check_certified_branch(
-                        &ledger,
-                        &certified,
-                        std::slice::from_ref(&certified.certificate),
-                    )? {
+                Output::Restored(ledger, certified, chain) => {
+                    if !self.check_certified_branch(&ledger, &certified, &chain)? {
                         self.install_checkpoint(*ledger, &certified)?;
                     }
                 }
@@ -248,7 +166,7 @@ impl Engine {
         self.store.install_checkpoint(&ledger, certified)?;
         self.detect_unknown_entries(&ledger);
         self.ledger = ledger;
-        self.set_claimed_length(missed.end);
+        self.contact.record_block(self.now);
         self.local.missed_ranges.push(missed);
         self.save_local_state();
         self.progress.record_ordered(self.now);
@@ -260,10 +178,6 @@ impl Engine {
             // A timer that expired during the absence may have queued it, and it would start a checkpoint after the resume.
             self.items.remove_item(&Item::RequestCheckpoint);
         }
-        let is_alone = self.link.is_broadcast() && self.count_other_non_voters() <= MAX_UNCROWDED_COUNT;
-        let deadline = self.now + RESTORE_TIMEOUT + RESTORE_TIMEOUT_PERIODS * self.gossip.get_period();
-        let height = certified.certificate.checkpoint.height;
-        self.contact.restore_deadline = (is_alone && self.creator.voter.is_none()).then_some((height, deadline));
         Ok(())
     }
 

@@ -53,10 +53,8 @@ impl Engine {
             return Ok(());
         }
         let has_payload = self.has_payload();
-        let voter = self
-            .get_signing_voter()
-            .filter(|_| !self.ledger.is_closed() && !self.are_turns_suspended())
-            .filter(|&voter| {
+        let voter =
+            self.get_signing_voter().filter(|_| !self.ledger.is_closed() && !self.is_returning()).filter(|&voter| {
                 self.consensus.should_create_event(voter, has_payload)
                     || self.order.needs_blocks && self.consensus.can_advance_agreement(voter)
                     || self.is_lagging_behind_quorum(voter)

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use huddle_catchup::Message;
 use huddle_types::{Instant, Item, RemovalReason, RosterChange, get_quorum};
 
 use super::Engine;
@@ -12,16 +11,12 @@ use crate::Phase;
 const HANDOVER_TIME: Duration = Duration::from_secs(2);
 /// Up to this roster size, a node that leaves may be the last holder of events or records.
 const MAX_SMALL_VOTER_COUNT: usize = 9;
-/// A member selects this many responders once two attempts have found none.
-const UNANSWERED_RESPONDER_COUNT: u8 = 12;
 /// Longer than the interval between a member's attempts at one query.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(6);
 const MAX_EXTENSION: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Handover {
-    /// When a neighbor last asked in vain for a checkpoint or for records.
-    fetch_heard_at: Option<Instant>,
     extension_deadline: Option<Instant>,
     deadline: Option<Instant>,
 }
@@ -29,17 +24,6 @@ pub(super) struct Handover {
 impl Handover {
     pub fn is_gossip_stopped(&self, now: Instant) -> bool {
         self.deadline.is_some_and(|deadline| deadline <= now)
-    }
-
-    pub fn record_message(&mut self, now: Instant, message: &Message) {
-        let responder_count = match message {
-            Message::Request(request) => request.responder_count,
-            Message::Query(responders, _) => responders.count,
-            _ => 0,
-        };
-        if responder_count >= UNANSWERED_RESPONDER_COUNT {
-            self.fetch_heard_at = Some(now);
-        }
     }
 }
 
@@ -60,15 +44,17 @@ impl Engine {
     /// holds the events by certifying a checkpoint without this node, and the records by no longer asking.
     fn check_extension(&mut self) -> bool {
         let (roster, certified) = (self.ledger.roster(), self.store.get_certified_state());
-        if roster.voters.len() > MAX_SMALL_VOTER_COUNT && !self.is_handover_unconfirmed() {
+        // This node may also lack own records, which it cannot fetch later.
+        let has_history = self.local.missed_ranges.is_empty();
+        if roster.voters.len() > MAX_SMALL_VOTER_COUNT && !self.is_handover_unconfirmed() && has_history {
             return false;
         }
         let is_confirmed =
             certified.is_some_and(|state| state.certificate.checkpoint.roster.find_voter_by_key(&self.key).is_none());
         let handover = &mut self.lifecycle.handover;
         let deadline = *handover.extension_deadline.get_or_insert(self.now + MAX_EXTENSION);
-        let fetch_deadline = handover.fetch_heard_at.map_or(self.now, |time| time + FETCH_TIMEOUT);
-        !self.check_timer(if is_confirmed { deadline.min(fetch_deadline) } else { deadline })
+        let fetch_deadline = self.catch_up.get_last_service_time().map_or(self.now, |time| time + FETCH_TIMEOUT);
+        !self.check_timer(if is_confirmed && has_history { deadline.min(fetch_deadline) } else { deadline })
     }
 
     /// Returns whether this node's notice has ended the last epoch, and the next roster has yet to confirm that it

@@ -22,7 +22,7 @@ pub trait Hook: Send {
     /// Sees each received datagram, still encrypted.
     fn observe_datagram(&mut self, datagram: &[u8]) {}
 
-    /// Sees each received frame, message and blob before the engine does.
+    /// Sees each received frame, message and symbol before the engine does.
     fn observe_input(&mut self, context: &mut HookContext, input: &LinkEvent) {}
 
     /// Returns whether a voter should create an event now, whatever the creation rule and its turn.
@@ -40,6 +40,11 @@ pub trait Hook: Send {
 
     /// Returns whether the engine should send this message.
     fn filter_message(&mut self, message: &Message) -> bool {
+        true
+    }
+
+    /// Returns whether the engine should answer its neighbors' catch-up requests.
+    fn should_serve_requests(&self) -> bool {
         true
     }
 

@@ -50,7 +50,6 @@ use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::presence::Progress;
 use crate::signer::Signer;
-use crate::solicitations::{SolicitationLimits, is_catch_up_reply};
 use crate::tables::{LOCAL_STATE, LocalState};
 use crate::{Fault, Notification, Phase, TicketStore};
 
@@ -85,7 +84,6 @@ pub struct Engine {
     items: ItemQueue,
     carry_schedule: CarrySchedule,
     signer: Signer,
-    solicitations: SolicitationLimits,
     progress: Progress,
     certification: statements::Certification,
     commits: commits::Commits,
@@ -264,8 +262,8 @@ impl Engine {
     fn handle_link_event(&mut self, event: LinkEvent) -> StoreResult<()> {
         match event {
             LinkEvent::Gossip { peer, frame } => self.handle_gossip_frame(peer, &frame),
-            LinkEvent::Blob { id, result, .. } => {
-                self.call_catch_up(|catch_up, context| catch_up.handle_blob(context, id, result))?
+            LinkEvent::Symbol { peer, symbol } => {
+                self.call_catch_up(|catch_up, context| catch_up.handle_symbol(context, peer, &symbol))?
             }
             LinkEvent::Message { sender, payload } => self.handle_message(sender, &payload)?,
         }
@@ -274,14 +272,12 @@ impl Engine {
 
     fn handle_message(&mut self, sender: Sender, payload: &[u8]) -> StoreResult<()> {
         self.record_heard_member(sender);
-        let voter_count = self.ledger.roster().voters.len();
         match codec::decode(payload) {
-            Ok(message) if !self.solicitations.admit_message(self.now, sender.peer, &message, voter_count) => {
-                self.increment_counter("refused_solicitations")
-            }
+            Ok(Message::CatchUp(message))
+                if matches!(*message, huddle_catchup::Message::Request(_))
+                    && self.hook.as_ref().is_some_and(|hook| !hook.should_serve_requests()) => {}
             Ok(Message::CatchUp(message)) => {
-                self.lifecycle.handover.record_message(self.now, &message);
-                self.call_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message))?
+                self.call_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message))
             }
             Ok(Message::Carry(request)) => self.handle_carry_request(request),
             Ok(Message::Renewal(announcement)) => self.handle_announcement(*announcement),
@@ -296,21 +292,11 @@ impl Engine {
 
     fn send_message(&mut self, recipient: Recipient, message: &Message) {
         let payload = codec::encode(message);
-        if is_catch_up_reply(message) && !self.admit_reply(payload.len()) {
-            self.increment_counter("dropped_replies");
-        } else if self.call_hook(|hook, _| hook.filter_message(message)).unwrap_or(true)
+        if self.call_hook(|hook, _| hook.filter_message(message)).unwrap_or(true)
             && let Err(error) = self.link.send_message(self.now, recipient, &payload)
         {
             tracing::warn!(%error, "dropped an outgoing message");
         }
-    }
-
-    /// On a flooded channel a voter's replies queue ahead of its events, which a quorum may need.
-    fn admit_reply(&mut self, byte_count: usize) -> bool {
-        let (channel, voter_count) = (self.link.get_channel_estimate(), self.ledger.roster().voters.len());
-        !self.link.is_broadcast()
-            || !self.gossip.is_own_event_delayed(self.now)
-                && self.solicitations.admit_reply(self.now, byte_count, channel, voter_count)
     }
 
     fn send_gossip_frames(&mut self) {

@@ -22,17 +22,12 @@ const EARLY_PING_LEAD: Duration = Duration::from_secs(1);
 const NEIGHBOR_PING_COUNT: u32 = 4;
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PING_COUNT: u32 = 9;
-const NON_VOTER_TIMEOUT: Duration = Duration::from_secs(8);
-/// A joiner of a crowd sends about once in the time that the channel takes for this many bytes.
-const NON_VOTER_TIMEOUT_BYTES: f64 = 800_000.0;
 const PING_LIMIT: RateLimit = RateLimit { tokens_per_s: 4.0, burst_tokens: 8.0 };
 
 #[derive(Default)]
 pub(super) struct Monitor {
     /// When a message last came from each voter.
     heard_at: BTreeMap<MemberId, Option<Instant>>,
-    /// The origin and time of each peer's last message.
-    senders: PeerTable<Option<(MemberId, Instant)>>,
     successor: Option<Voter>,
     /// The start of the successor's silence, and the number of pings since.
     silent_since: Instant,
@@ -59,16 +54,7 @@ impl Monitor {
 
 impl Engine {
     pub(super) fn record_heard_member(&mut self, sender: Sender) {
-        *self.monitor.senders.get_or_insert(self.now, sender.peer) = Some((sender.member, self.now));
         self.monitor.heard_at.entry(sender.member).and_modify(|heard_at| *heard_at = Some(self.now));
-    }
-
-    /// Estimates how many other members are joining or returning at the same time as this one.
-    pub(super) fn count_other_non_voters(&self) -> usize {
-        let airtime = Duration::from_secs_f64(NON_VOTER_TIMEOUT_BYTES / self.link.get_channel_estimate().bytes_per_s);
-        let timeout = NON_VOTER_TIMEOUT.max(airtime);
-        let recent = self.monitor.senders.values().flatten().filter(|(_, heard_at)| self.now - *heard_at < timeout);
-        recent.filter(|(member, _)| !self.monitor.heard_at.contains_key(member)).count()
     }
 
     pub(super) fn get_last_heard(&self, voter: &Voter) -> Option<Instant> {

@@ -51,6 +51,7 @@ impl Engine {
         self.order.needs_blocks = self.ledger.needs_blocks();
         self.report.mark_all_changed(&self.ledger);
         self.apply_roster();
+        self.catch_up.reset_journal(self.now, &self.ledger);
         for event in self.store.read_journal()? {
             let event = event?;
             self.record_stored_event(&event);
@@ -70,30 +71,47 @@ impl Engine {
         if self.now - self.order.missing_requested_at >= MISSING_EVENT_INTERVAL {
             self.request_missing_events();
         }
-        while let Some(event) = self.take_admitted_event().or_else(|| self.gossip.poll_event()) {
-            if event.id().voter >= self.ledger.next_voter_id() && event.id().sequence <= MAX_EARLY_SEQUENCE {
-                self.order.early_events.insert(event.id(), event);
-                continue;
+        loop {
+            if let Some(event) = self.take_admitted_event().or_else(|| self.gossip.poll_event()) {
+                if event.id().voter >= self.ledger.next_voter_id() && event.id().sequence <= MAX_EARLY_SEQUENCE {
+                    self.order.early_events.insert(event.id(), event);
+                    continue;
+                }
+                let insertion = self.consensus.insert_event(event.clone());
+                self.process_insertion(&event, insertion)?;
+            } else if let Some((event, server)) = self.call_catch_up(CatchUp::poll_event) {
+                let insertion = match server {
+                    Some(server) => self.consensus.insert_served_event(event.clone(), server),
+                    None => self.consensus.insert_event(event.clone()),
+                };
+                if insertion == Insertion::Accepted {
+                    self.gossip.insert_stored_event(self.now, event.clone());
+                }
+                self.process_insertion(&event, insertion)?;
+            } else {
+                return Ok(());
             }
-            self.check_for_unknown_own_event(event.id());
-            let insertion = self.consensus.insert_event(event.clone());
-            match insertion {
-                Insertion::Accepted => self.store.append_event(&event),
-                Insertion::Refused => self.record_refused_event(event.id()),
-                Insertion::Duplicate | Insertion::Obsolete => continue,
+        }
+    }
+
+    fn process_insertion(&mut self, event: &Arc<Event>, insertion: Insertion) -> StoreResult<()> {
+        self.check_for_unknown_own_event(event.id());
+        match insertion {
+            Insertion::Accepted => {
+                self.store.append_event(event);
+                self.catch_up.handle_event(self.now, event);
             }
-            self.catch_up.handle_event(self.now, &event);
-            self.record_carried_entries(&event);
-            self.record_carried_proofs(&event);
-            self.creator.budget.record_payload(&event.body().payload);
-            self.execute_ordered_events()?;
-            // A chain of refused events is admitted from its end, each event revealing the next. An event that is
-            // refused again stays missing, and requesting it at once would never end.
-            if matches!(insertion, Insertion::Accepted)
-                && self.order.missing_events.binary_search(&event.to_ref()).is_ok()
-            {
-                self.request_missing_events();
-            }
+            Insertion::Refused => self.record_refused_event(event.id()),
+            Insertion::Duplicate | Insertion::Obsolete => return Ok(()),
+        }
+        self.record_carried_entries(event);
+        self.record_carried_proofs(event);
+        self.creator.budget.record_payload(&event.body().payload);
+        self.execute_ordered_events()?;
+        // A chain of refused events is admitted from its end, each event revealing the next. An event that is
+        // refused again stays missing, and requesting it at once would never end.
+        if insertion == Insertion::Accepted && self.order.missing_events.binary_search(&event.to_ref()).is_ok() {
+            self.request_missing_events();
         }
         Ok(())
     }
@@ -163,6 +181,7 @@ impl Engine {
         self.store.save_block(&self.ledger, &outcome, || self.gossip.export_anchors(frontier))?;
         self.consensus.start_block(self.ledger.roster().clone(), self.ledger.next_voter_id());
         self.retry_refused_events();
+        self.contact.record_block(self.now);
         self.call_catch_up(CatchUp::handle_block);
         if let Some(certificate) = &outcome.certificate {
             self.confirm_handover(&certificate.checkpoint.change);

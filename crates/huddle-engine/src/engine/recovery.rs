@@ -26,9 +26,10 @@ impl Engine {
     pub(super) fn start_recovery(&mut self) {
         self.expire_freshness();
         (self.recovery.is_ready, self.recovery.target_length) = (false, None);
-        self.reset_contact();
-        // A voter catches up only if it finds the group ahead. After a whole group restarts, none does.
-        if self.creator.voter.is_some() { self.become_ready() } else { self.start_catch_up() }
+        self.start_catch_up();
+        if self.creator.voter.is_some() {
+            self.become_ready();
+        }
     }
 
     /// Stops calling the ledger current until the order shows that it is, because this process has not run for a while.
@@ -48,11 +49,6 @@ impl Engine {
     /// Returns whether new entries may be reported, once they are durable.
     pub(super) fn is_caught_up(&self) -> bool {
         self.recovery.is_ready && self.recovery.is_fresh && !self.awaits_certificate_chain()
-    }
-
-    /// Returns whether only catch-up can tell how far the group is.
-    pub(super) fn lacks_target(&self) -> bool {
-        self.recovery.target_length.is_none()
     }
 
     /// Sets the prefix to reach from what neighbors claim.

@@ -123,7 +123,8 @@ impl Engine {
         let gossip_config = GossipConfig { group: *ledger.group(), medium, max_frame_bytes, seed: rng.random() };
         let catch_up_config = CatchUpConfig {
             genesis: genesis.clone(),
-            key,
+            secret_key: secret_key.clone(),
+            unix_time_ms,
             pin: local.pin,
             medium,
             verifier: verifier.clone(),
@@ -140,7 +141,6 @@ impl Engine {
             items: Default::default(),
             carry_schedule: Default::default(),
             signer: store.get_row(&SIGNER, &())?.unwrap_or_else(|| Signer::new(0, local.min_voter_id)),
-            solicitations: Default::default(),
             certification: Default::default(),
             commits: Default::default(),
             contact: Default::default(),

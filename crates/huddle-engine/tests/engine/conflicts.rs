@@ -66,6 +66,8 @@ fn rewritten_log_that_exceeds_every_total_halts_the_group() {
     let (mut network, mut clones) = create_branches();
     network.complete_transfer(0, "original", VICTIM, 5);
     network.wait_until(VICTIM, |engine| engine.get_balance().final_balance == 5);
+    // One block orders two payments, so no checkpoint has the length of the victim's log, whose root would show it.
+    clones.submit_transfer(0, "first", VICTIM, 1);
     (0..200).for_each(|index| clones.complete_transfer(0, &format!("clone-{index}"), VICTIM, 1));
     let file = meet_clones(&network, &mut clones);
 

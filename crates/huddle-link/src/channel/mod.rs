@@ -26,7 +26,7 @@ use traffic::{AirtimeModel, Traffic};
 pub(crate) use train::ProbeHeader;
 use train::{MAX_PROBE_COUNT, MIN_PROBE_COUNT, TrainReceiver, TrainSample};
 
-use crate::api::{Priority, TrafficClass};
+use crate::api::TrafficClass;
 use crate::peer_table::PeerTable;
 use crate::scheduler::Scheduler;
 use crate::seal::SEAL_OVERHEAD_BYTES;
@@ -361,21 +361,6 @@ impl ChannelEstimator {
     /// Returns the fraction of a typical neighbor's datagrams that arrive.
     pub fn get_delivery_ratio(&self) -> f64 {
         self.delivery_ratio
-    }
-
-    pub fn get_airtime(&self, datagram_bytes: usize) -> Duration {
-        Duration::from_secs_f64(self.compute_airtime_s(Traffic::from_datagram(datagram_bytes)))
-    }
-
-    /// Returns the interval at which symbols of `symbol_bytes` use the share of `priority`.
-    pub fn get_symbol_interval(&self, priority: Priority, symbol_bytes: usize) -> Duration {
-        let share = match (priority, self.shares.service) {
-            (Priority::Spare, service) => service.backfill,
-            (Priority::Urgent, service) => {
-                (service.total - self.compute_airtime_s(self.load.get_rate(TrafficClass::Turn))).max(service.guaranteed)
-            }
-        };
-        self.get_airtime(symbol_bytes).div_f64(share)
     }
 
     fn compute_probe_count(&self, probe: Traffic) -> u8 {

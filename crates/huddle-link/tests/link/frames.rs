@@ -43,7 +43,7 @@ fn every_flipped_bit_and_truncation_is_a_counted_drop() {
         invalid.push(copy);
     }
     assert_eq!(open_datagrams(&mut receiver, &invalid), []);
-    let expected = DropCounts { unknown_version: 2, wrong_key: 11 + 158, malformed: 9, rate_limited: 0 };
+    let expected = DropCounts { unknown_version: 2, wrong_key: 11 + 158, malformed: 9 };
     assert_eq!(receiver.get_statistics().drops, expected);
 }
 

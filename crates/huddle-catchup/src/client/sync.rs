@@ -1,0 +1,309 @@
+//! Asks the neighbors for whatever this member lacks, until it is level with one and no longer stalled.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_ledger::Ledger;
+use huddle_link::blob::Symbol;
+use huddle_link::{MemberId, Sender};
+use huddle_store::Result;
+use huddle_types::{Event, EventId, EventRef, Hash, Height, Instant, PeerId, RosterPin, VoterId};
+
+use super::assembly::{Assembly, Restored};
+use super::exchange::{Exchange, HEIGHT_TOLERANCE, Source};
+use crate::context::Shared;
+use crate::journal::is_obsolete;
+use crate::segment::MAX_SEGMENT_LENGTH;
+use crate::wire::{Offer, Piece, Request, Segment, Slot, Subject, Summary, SyncState};
+use crate::{Context, Output};
+
+/// While a stalled member is told that it lacks nothing, one in this many requests is strict. Only those reveal forks.
+const PROBES_PER_STRICT_PROBE: u32 = 4;
+/// After this long without a frame, the member may have been out of range.
+const CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(crate) struct SyncClient {
+    pub exchange: Exchange,
+    assembly: Assembly,
+    /// The member has presumably overheard the group since this time.
+    buffer_start: Instant,
+    last_frame_at: Instant,
+    /// The height that a neighbor claimed in this attempt.
+    target_height: Option<Height>,
+    has_reached_target: bool,
+    is_far_behind: bool,
+    probe_count: u32,
+    /// The height of the last restored checkpoint, until a later sync finds that no block has followed it.
+    restored_height: Option<Height>,
+    /// The decoded events that wait for their turn or for their voter's admission.
+    unverified: VecDeque<(Event, Source)>,
+    /// The hashes of the decoded events, which later segments omit.
+    hashes: BTreeMap<EventId, Hash>,
+    /// Whether a piece or a block may have made a segment decodable.
+    has_input: bool,
+    last_event: Option<EventRef>,
+}
+
+impl SyncClient {
+    pub fn new(pin: RosterPin) -> Self {
+        Self {
+            exchange: Exchange::new(Slot::Sync),
+            assembly: Assembly::new(pin),
+            buffer_start: Instant::default(),
+            last_frame_at: Instant::default(),
+            target_height: None,
+            has_reached_target: false,
+            is_far_behind: false,
+            probe_count: 0,
+            restored_height: None,
+            unverified: VecDeque::new(),
+            hashes: BTreeMap::new(),
+            has_input: false,
+            last_event: None,
+        }
+    }
+
+    pub fn start(&mut self, now: Instant) {
+        self.exchange.start(now, &Subject::Sync(SyncState::default()));
+        (self.buffer_start, self.target_height, self.has_reached_target, self.probe_count) = (now, None, false, 0);
+    }
+
+    pub fn stop(&mut self, shared: &mut Shared) {
+        self.exchange.stop(shared);
+        self.exchange.record_success();
+        self.assembly.clear();
+        (self.unverified, self.hashes, self.is_far_behind) = Default::default();
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.exchange.is_active()
+    }
+
+    pub fn is_far_behind(&self) -> bool {
+        self.is_far_behind
+    }
+
+    pub fn handle_frame(&mut self, now: Instant) {
+        if now - std::mem::replace(&mut self.last_frame_at, now) > CONTACT_TIMEOUT && !self.exchange.has_server() {
+            self.buffer_start = now;
+        }
+        self.exchange.handle_frame(now);
+    }
+
+    /// Relies on a neighbor's request if that neighbor holds the same events.
+    pub fn handle_overheard_request(&mut self, context: &Context, shared: &mut Shared, request: &Request) {
+        let (true, Some(Subject::Sync(other))) = (self.is_active() && shared.is_broadcast(), &request.subject) else {
+            return;
+        };
+        let is_same = |other: &Summary| {
+            let own = shared.journal.build_summary(false);
+            (own.height, &own.live_counts) == (other.height, &other.live_counts)
+        };
+        let is_probing = self.has_reached_target && !self.exchange.has_server() && !self.exchange.is_strict();
+        if is_probing && other.summary.as_ref().is_some_and(is_same) {
+            self.exchange.skip_request(context, shared);
+        }
+    }
+
+    pub fn handle_offer(&mut self, context: &Context, shared: &mut Shared, sender: Sender, offer: &Offer) {
+        if !self.exchange.handle_offer(context, shared, sender, offer) {
+            return;
+        }
+        let is_addressed = offer.find_serial(MemberId::from(&shared.key)).is_some();
+        let is_ahead = context.ledger.is_none_or(|ledger| offer.height > ledger.height() + HEIGHT_TOLERANCE);
+        if is_addressed || is_ahead {
+            // The first claim counts, or the target would move with the group. A lower one ends a false claim.
+            let replaces = |target: Height| match self.exchange.is_strict() || !offer.has_data {
+                true => offer.height < target,
+                false => is_ahead && context.ledger.is_some_and(|ledger| ledger.height() >= target),
+            };
+            self.target_height = self.target_height.filter(|&target| !replaces(target)).or(Some(offer.height));
+        }
+        if is_ahead && !self.exchange.has_server() && (offer.has_data || !is_addressed) {
+            self.exchange.record_progress(context);
+            self.exchange.advance_request(context, shared);
+        } else if is_addressed && !offer.has_data {
+            self.handle_empty_offer(
+                context,
+                sender,
+                context.ledger.is_none_or(|ledger| ledger.height() < offer.height),
+            );
+        }
+    }
+
+    /// A server has nothing for the time before the buffer, so the buffer must be incomplete or the group stalled.
+    fn handle_empty_offer(&mut self, context: &Context, sender: Sender, is_below: bool) {
+        if self.exchange.is_served_by_other(sender) {
+            return;
+        }
+        self.buffer_start = context.now;
+        self.exchange.end_attempt();
+        self.probe_count += 1;
+        if self.probe_count.is_multiple_of(PROBES_PER_STRICT_PROBE) {
+            self.exchange.require_strict_request();
+        } else if self.assembly.has_segment() || is_below && self.assembly.iter_tags().next().is_some() {
+            // The server counts on pieces that this member cannot use.
+            self.fail_attempt(context.now);
+        } else {
+            self.exchange.record_success();
+        }
+    }
+
+    fn fail_attempt(&mut self, now: Instant) {
+        self.exchange.fail_attempt(now, false);
+        self.forget_attempt(now);
+    }
+
+    fn forget_attempt(&mut self, now: Instant) {
+        self.assembly.clear_pieces();
+        (self.buffer_start, self.target_height) = (now, None);
+        (self.unverified, self.hashes) = Default::default();
+    }
+
+    pub fn handle_symbol(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        peer: PeerId,
+        symbol: &Symbol,
+    ) -> Result<Option<Restored>> {
+        let mut may_complete_checkpoint = false;
+        for (tag, piece, source) in self.exchange.handle_symbol(context, shared, peer, symbol) {
+            self.has_input = true;
+            may_complete_checkpoint |= !matches!(piece, Piece::Segment(_));
+            match piece {
+                Piece::Chain(pinned, chain) => match self.assembly.follow_chain(context, shared, pinned, chain)? {
+                    Some(true) => self.exchange.record_progress(context),
+                    Some(false) => {}
+                    None => self.exchange.blame_source(shared, source),
+                },
+                piece => self.assembly.insert_piece(tag, piece, source),
+            }
+        }
+        let restored =
+            may_complete_checkpoint.then(|| self.assembly.assemble_checkpoint(context, shared, &mut self.exchange));
+        let restored = restored.flatten();
+        if let Some((ledger, ..)) = &restored {
+            self.exchange.record_progress(context);
+            self.restored_height = Some(ledger.height());
+            self.target_height.get_or_insert(ledger.height());
+        }
+        Ok(restored)
+    }
+
+    pub fn poll_event(&mut self, context: &Context, shared: &mut Shared) -> Option<(Arc<Event>, Option<VoterId>)> {
+        let ledger = context.ledger.filter(|_| self.has_input)?;
+        // An event that consensus refuses is no progress.
+        if self.last_event.take().is_some_and(|event| shared.journal.is_live(&event) || is_obsolete(ledger, event.id)) {
+            self.exchange.record_progress(context);
+        }
+        loop {
+            let Some(index) = self.unverified.iter().position(|(event, _)| event.id().voter < ledger.next_voter_id())
+            else {
+                self.has_input = self.decode_segment(ledger, shared);
+                if self.has_input {
+                    continue;
+                }
+                return None;
+            };
+            let (event, source) = self.unverified.remove(index)?;
+            let is_new = !is_obsolete(ledger, event.id()) && !shared.journal.is_live(&event.to_ref());
+            let Some(voter) = ledger.roster().find_voter(event.id().voter).filter(|_| is_new) else { continue };
+            match Event::verify(
+                &shared.group,
+                event.body().clone(),
+                event.signed_header().signature,
+                &voter.key,
+                &*shared.verifier,
+            ) {
+                Ok(event) => {
+                    shared.statistics.synced_event_count += 1;
+                    self.last_event = Some(event.to_ref());
+                    let server = source.signer.and_then(|key| ledger.roster().find_voter_by_key(&key));
+                    return Some((Arc::new(event), server.map(|server| server.id)));
+                }
+                // Without whole hashes, an honest server's event fails too if this member holds another side of a fork.
+                Err(_) if source.signer.is_none() && !self.exchange.is_strict() => {
+                    self.exchange.fail_attempt(context.now, true)
+                }
+                Err(_) => self.exchange.blame_source(shared, source),
+            }
+            self.unverified.retain(|(_, other)| *other != source);
+            self.hashes.clear();
+        }
+    }
+
+    /// Queues the events of a segment whose parents have come. Returns false if there is none.
+    fn decode_segment(&mut self, ledger: &Ledger, shared: &Shared) -> bool {
+        let journal_hashes = std::cell::LazyCell::new(|| shared.journal.collect_hashes());
+        let find_hash = |id| self.hashes.get(&id).or_else(|| journal_hashes.get(&id)).copied();
+        // A dishonest voter can cite an event that does not exist, so a parent is awaited only while blobs arrive.
+        let awaits_parents = self.exchange.has_partial_blobs();
+        let decode = |segment: &Segment| {
+            let is_missing = |id| !is_obsolete(ledger, id) && find_hash(id).is_none();
+            let is_early = segment.min_height > ledger.height()
+                || awaits_parents && segment.iter_external_parents().any(is_missing);
+            if is_early { None } else { segment.decode(&shared.group, find_hash) }
+        };
+        let Some((events, source)) = self.assembly.take_segment(decode) else { return false };
+        if self.hashes.len() > 8 * MAX_SEGMENT_LENGTH {
+            self.hashes.clear();
+        }
+        self.hashes.extend(events.iter().map(|event| (event.id(), event.hash())));
+        self.unverified.truncate(MAX_SEGMENT_LENGTH);
+        self.unverified.extend(events.into_iter().map(|event| (event, source)));
+        true
+    }
+
+    pub fn advance(&mut self, context: &Context, shared: &mut Shared) {
+        if !self.is_active() {
+            return;
+        }
+        if self.exchange.check_deadline(context.now) {
+            self.forget_attempt(context.now);
+        }
+        self.has_input = true;
+        let height = context.ledger.map(|ledger| if ledger.is_closed() { Height::MAX } else { ledger.height() });
+        if let Some(ledger) = context.ledger.filter(|_| self.target_height.is_some() && height >= self.target_height) {
+            if !std::mem::replace(&mut self.has_reached_target, true) {
+                shared.outputs.push_back(Output::Close { log_length: ledger.log().length() });
+            }
+            if !context.is_stalled {
+                return self.stop(shared);
+            }
+        }
+        let is_far_below =
+            |target: Height| height.is_none_or(|height| target > height.saturating_add(HEIGHT_TOLERANCE));
+        self.is_far_behind = !self.exchange.is_strict()
+            && self.exchange.has_server()
+            && (self.target_height.is_some_and(is_far_below)
+                || context.is_stalled && self.exchange.has_partial_blobs());
+        if self.exchange.is_request_due(context.now) {
+            self.send_request(context, shared, height);
+        }
+    }
+
+    fn send_request(&mut self, context: &Context, shared: &mut Shared, height: Option<Height>) {
+        // No block has followed the last checkpoint, whose anchors may be wrong.
+        if !self.exchange.has_server()
+            && self.restored_height.take() == height
+            && let Some(source) = self.assembly.anchor_source.take()
+        {
+            self.exchange.avoid_source(source);
+        }
+        let is_in_range = self.probe_count == 0 && context.now - self.last_frame_at < context.round_trip;
+        if !shared.is_broadcast() || !self.exchange.has_server() && !is_in_range {
+            self.buffer_start = context.now;
+        }
+        let (trusted_epoch, needs_roster) = self.assembly.update_trust(context.ledger);
+        let state = SyncState {
+            summary: context.ledger.map(|_| shared.journal.build_summary(self.exchange.is_strict())),
+            trusted_epoch,
+            needs_roster,
+            chunk_tags: self.assembly.build_dictionary(context.ledger).list_tags(),
+            buffered_ms: (context.now - self.buffer_start).as_millis().try_into().unwrap_or(u32::MAX),
+        };
+        self.exchange.send_request(context, shared, Subject::Sync(state), self.assembly.iter_tags());
+    }
+}

@@ -1,0 +1,308 @@
+//! Chooses the cheapest way to bring a requester level: the journal alone, a held checkpoint and the journal after it,
+//! or a new checkpoint.
+
+use std::time::Duration;
+
+use huddle_link::blob::Blob;
+use huddle_store::{Result, Store};
+use huddle_types::{Certificate, Epoch, Height, Instant, Roster, codec};
+
+use super::cache::{PIN_TIMEOUT, PieceCache};
+use super::checkpoints::ServedCheckpoint;
+use super::query::PAGE_BYTES;
+use super::segments::{Gap, Segments, Selection};
+use super::{Demand, Response};
+use crate::Context;
+use crate::client::is_endorsed;
+use crate::context::Shared;
+use crate::wire::{Dictionary, Piece, SyncState};
+
+/// What a new checkpoint costs beyond its snapshot, as bytes per voter: in a busy group its signatures and the time
+/// until it starts, and in an idle one also the blocks that order them.
+const CHECKPOINT_BYTES_PER_VOTER: (usize, usize) = (192, 2048);
+const MIN_CHECKPOINT_BYTES: usize = 6 * 1024;
+/// An older checkpoint must be cheaper by this much, so that members that have not started share the newest.
+const PREFERENCE_BYTES: usize = 2048;
+/// The limit on checkpoints that stay pinned after the store has dropped them, and on the index below the store's.
+const MAX_CHECKPOINT_COUNT: usize = 6;
+
+/// One way to answer a request.
+struct Plan {
+    /// An index in [`SyncServer::checkpoints`].
+    checkpoint: Option<usize>,
+    gap: Gap,
+    selection: Selection,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct SyncServer {
+    /// By increasing height.
+    checkpoints: Vec<ServedCheckpoint>,
+    segments: Segments,
+    /// The height at which this node last asked for a checkpoint, until one starts.
+    requested_height: Option<Height>,
+    is_request_due: bool,
+}
+
+fn read_roster(context: &Context, epoch: Epoch) -> Result<Option<Roster>> {
+    match context.ledger.map(|ledger| ledger.roster()).filter(|roster| roster.epoch == epoch) {
+        Some(roster) => Ok(Some(roster.clone())),
+        None => context.store.read_roster(epoch),
+    }
+}
+
+/// Returns the certificates that lead from `trusted` to a roster that endorses `target`.
+fn read_chain(store: &Store, trusted: &Roster, target: &Certificate) -> Result<Option<Vec<Certificate>>> {
+    if is_endorsed(target, trusted) {
+        return Ok(Some(Vec::new()));
+    }
+    Ok(store.read_chain_to(trusted, target)?.map(|chain| chain[..chain.len() - 1].to_vec()))
+}
+
+fn get_buffer_start(demand: &Demand, state: &SyncState) -> Instant {
+    demand.received_at.saturating_sub(Duration::from_millis(state.buffered_ms.into()))
+}
+
+/// Returns the gap above the requester's own ledger, if the index reaches it.
+fn find_own_gap(shared: &Shared, demand: &Demand, state: &SyncState) -> Option<Gap> {
+    let summary = state.summary.as_ref()?;
+    let held = shared.journal.expand_summary(summary)?;
+    Some(Gap {
+        height: summary.height,
+        first_height: summary.first_height,
+        held,
+        buffer_start: get_buffer_start(demand, state),
+    })
+}
+
+impl SyncServer {
+    /// Returns whether this node holds the rosters from the requester's on.
+    pub fn has_chain(context: &Context, state: &SyncState) -> bool {
+        let missing = context.store.get_missing_epochs();
+        let has_certificates = |trusted: Roster| context.store.read_chain(&trusted).is_ok_and(|chain| chain.is_some());
+        missing.is_empty()
+            || missing.end <= state.trusted_epoch
+            || read_roster(context, state.trusted_epoch).ok().flatten().is_some_and(has_certificates)
+    }
+
+    /// Returns whether this node holds a block or an event that the requester lacks.
+    pub fn is_ahead(context: &Context, shared: &Shared, demand: &Demand, state: &SyncState) -> bool {
+        context.ledger.is_some_and(|ledger| {
+            ledger.is_closed()
+                || state.summary.as_ref().is_none_or(|summary| summary.height < ledger.height())
+                || find_own_gap(shared, demand, state).is_some_and(|gap| gap.iter_entries(shared).next().is_some())
+        })
+    }
+
+    pub fn take_checkpoint_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_request_due)
+    }
+
+    pub fn handle_block(&mut self, context: &Context, shared: &mut Shared) {
+        self.follow_store(context);
+        self.segments.remove_expired(context.now);
+        if let Some(oldest) = self.checkpoints.first().filter(|_| context.store.get_certified_state().is_some()) {
+            shared.journal.prune(oldest.get_height());
+        }
+    }
+
+    /// Makes `checkpoints` those of the store, and the earlier ones that are still being sent.
+    fn follow_store(&mut self, context: &Context) {
+        let is_new =
+            |checkpoints: &[ServedCheckpoint], height| checkpoints.last().is_none_or(|last| last.get_height() < height);
+        if let Some(stored) = context.store.get_certified_state() {
+            let height = stored.certificate.checkpoint.height;
+            if is_new(&self.checkpoints, height) {
+                self.checkpoints.push(ServedCheckpoint::new(stored.certificate.clone(), stored.state.clone()));
+            }
+            self.checkpoints.iter_mut().for_each(|served| served.merge_signatures(&stored.certificate));
+            let is_pinned =
+                |served: &ServedCheckpoint| served.used_at.is_some_and(|time| context.now - time < PIN_TIMEOUT);
+            self.checkpoints.retain(|served| served.get_height() >= height || is_pinned(served));
+        }
+        if let Some((checkpoint, state, _)) = context.store.get_pending_state()
+            && is_new(&self.checkpoints, checkpoint.height)
+        {
+            self.checkpoints.push(ServedCheckpoint::new(Certificate::new_unsigned(checkpoint.clone()), state.clone()));
+            self.requested_height = None;
+        }
+        if self.checkpoints.len() > MAX_CHECKPOINT_COUNT {
+            self.checkpoints.remove(0);
+        }
+    }
+
+    fn create_plan(
+        &mut self,
+        context: &mut Context,
+        shared: &Shared,
+        demand: &Demand,
+        checkpoint: Option<usize>,
+        gap: Gap,
+    ) -> Option<Plan> {
+        let selection = self.segments.select(context, shared, demand, &gap)?;
+        let encoded = checkpoint.map(|index| self.checkpoints[index].encode_state(shared));
+        let blobs = encoded.into_iter().flat_map(|encoded| [encoded.state, encoded.anchors]);
+        let order = demand.create_order(shared, blobs.chain(selection.pinned.iter().map(|(_, blob)| blob.clone())));
+        let byte_count = context.link.blob_sender().estimate_remaining_bytes(&order) + selection.count_unpinned_bytes();
+        Some(Plan { checkpoint, gap, selection, byte_count })
+    }
+
+    /// Returns the cheapest plan from what this node holds now.
+    fn select_plan(
+        &mut self,
+        context: &mut Context,
+        shared: &Shared,
+        demand: &Demand,
+        state: &SyncState,
+    ) -> Option<Plan> {
+        let is_closed = context.ledger?.is_closed();
+        let own_gap = find_own_gap(shared, demand, state).filter(|_| !is_closed);
+        let mut best = own_gap.and_then(|gap| self.create_plan(context, shared, demand, None, gap));
+        for index in 0..self.checkpoints.len() {
+            let served = &mut self.checkpoints[index];
+            let (checkpoint, height) = (&served.certificate.checkpoint, served.get_height());
+            let is_above = state.summary.as_ref().is_none_or(|summary| summary.height < height);
+            let begins_trusted_epoch = || {
+                let next_roster = checkpoint.get_next_roster();
+                next_roster.epoch == state.trusted_epoch && is_endorsed(&served.certificate, &next_roster)
+            };
+            let is_usable = match is_closed {
+                true => checkpoint.is_closing,
+                false => is_above && (checkpoint.roster.epoch >= state.trusted_epoch || begins_trusted_epoch()),
+            };
+            if !is_usable
+                || best.as_ref().is_some_and(|best| best.checkpoint.is_none() && best.byte_count < MIN_CHECKPOINT_BYTES)
+            {
+                continue;
+            }
+            served.collect_live_signatures(shared);
+            if context.is_stalled && !served.has_quorum() {
+                continue;
+            }
+            let buffer_start = if is_closed { Instant::default() } else { get_buffer_start(demand, state) };
+            let gap = Gap { height, first_height: height, held: Default::default(), buffer_start };
+            let plan = self.create_plan(context, shared, demand, Some(index), gap);
+            let is_better =
+                |plan: &Plan| best.as_ref().is_none_or(|best| plan.byte_count < best.byte_count + PREFERENCE_BYTES);
+            best = plan.filter(is_better).or(best);
+        }
+        best
+    }
+
+    /// Returns whether a new checkpoint would be cheaper than `plan`, and this node can have the group start one.
+    fn should_await_checkpoint(&mut self, context: &Context, shared: &Shared, plan: Option<&Plan>) -> bool {
+        let Some(ledger) = context.ledger.filter(|ledger| !context.is_stalled && !ledger.is_dissolved()) else {
+            return false;
+        };
+        let is_busy =
+            shared.journal.iter_live_events().any(|event| !event.body().payload.is_empty()) || ledger.needs_blocks();
+        let bytes_per_voter = if is_busy { CHECKPOINT_BYTES_PER_VOTER.0 } else { CHECKPOINT_BYTES_PER_VOTER.1 };
+        let start_bytes = (bytes_per_voter * ledger.roster().voters.len()).max(MIN_CHECKPOINT_BYTES);
+        let mut count_state_bytes =
+            || self.checkpoints.last_mut().map_or(0, |served| served.encode_state(shared).get_size());
+        ledger.roster().find_voter_by_key(&shared.key).is_some()
+            && plan
+                .is_none_or(|plan| plan.byte_count > start_bytes && plan.byte_count > start_bytes + count_state_bytes())
+    }
+
+    pub fn plan_response(
+        &mut self,
+        context: &mut Context,
+        shared: &Shared,
+        cache: &mut PieceCache,
+        demand: &Demand,
+        state: &SyncState,
+    ) -> Result<Response> {
+        let Some(ledger) = context.ledger.filter(|_| Self::is_ahead(context, shared, demand, state)) else {
+            return Ok(Response::default());
+        };
+        self.follow_store(context);
+        let plan = self.select_plan(context, shared, demand, state);
+        let mut response = Response::default();
+        if self.should_await_checkpoint(context, shared, plan.as_ref()) {
+            // The request can be lost with its event, or be consumed by a checkpoint that started meanwhile.
+            if self.requested_height.is_none_or(|height| ledger.height() > height + MAX_CHECKPOINT_COUNT as Height) {
+                (self.requested_height, self.is_request_due) = (Some(ledger.height()), true);
+            }
+            // Under a stream of arrivals, one transmission with the checkpoint serves all that have come by then.
+            if shared.count_syncing_neighbors(context.now) <= 2 {
+                response.blobs.extend(build_chunks(context, cache, &Dictionary::from_ledger(ledger), state)?);
+            }
+            if let Some(certified) = context.store.get_certified_state() {
+                response.blobs.extend(build_chain(context, cache, state, &certified.certificate)?.0);
+            }
+            return Ok(Response { is_incomplete: true, ..response });
+        }
+        let Some(Plan { checkpoint, gap, selection, .. }) = plan else { return Ok(response) };
+        if let Some(index) = checkpoint {
+            response = self.build_checkpoint(context, shared, cache, state, index)?;
+        }
+        response.blobs.extend(self.segments.build_blobs(context, shared, demand, &gap, selection)?);
+        Ok(response)
+    }
+
+    fn build_checkpoint(
+        &mut self,
+        context: &Context,
+        shared: &Shared,
+        cache: &mut PieceCache,
+        state: &SyncState,
+        index: usize,
+    ) -> Result<Response> {
+        let served = &mut self.checkpoints[index];
+        served.used_at = Some(context.now);
+        let encoded = served.encode_state(shared);
+        // More signatures may soon make a step of the chain unnecessary, so a pending checkpoint gets none of its own.
+        let certified = context.store.get_certified_state().map(|certified| &certified.certificate);
+        let is_pending = certified.is_none_or(|certified| certified.checkpoint.height < served.get_height());
+        let target = certified.filter(|_| is_pending && !context.is_stalled).unwrap_or(&served.certificate);
+        let (chain, trusted) = build_chain(context, cache, state, target)?;
+        let signatures =
+            served.select_signatures(&trusted.unwrap_or_else(|| served.certificate.checkpoint.roster.clone()));
+        let is_incomplete = signatures.is_none() && is_pending && !context.is_stalled;
+        let chunks = build_chunks(context, cache, &encoded.dictionary, state)?;
+        let blobs = [chunks, chain, Some(encoded.state), Some(encoded.anchors), signatures];
+        Ok(Response { blobs: blobs.into_iter().flatten().collect(), is_incomplete })
+    }
+}
+
+fn build_chunks(
+    context: &Context,
+    cache: &mut PieceCache,
+    dictionary: &Dictionary,
+    state: &SyncState,
+) -> Result<Option<Blob>> {
+    let chunks = dictionary.list_other_chunks(&state.chunk_tags);
+    cache.get_or_build(context.now, &chunks, || Ok((!chunks.is_empty()).then(|| Piece::Chunks(chunks.clone()))))
+}
+
+/// Returns the start of the chain from the requester's roster to `target`, and the roster at its end.
+fn build_chain(
+    context: &Context,
+    cache: &mut PieceCache,
+    state: &SyncState,
+    target: &Certificate,
+) -> Result<(Option<Blob>, Option<Roster>)> {
+    let Some(trusted) = read_roster(context, state.trusted_epoch)? else { return Ok((None, None)) };
+    let Some(mut chain) = read_chain(context.store, &trusted, target)? else { return Ok((None, None)) };
+    let last_roster = chain.last().map_or_else(|| trusted.clone(), |last| last.checkpoint.get_next_roster());
+    let mut page_bytes = 0;
+    chain.retain(|certificate| {
+        let has_room = page_bytes < PAGE_BYTES;
+        page_bytes += codec::get_encoded_size(certificate);
+        has_room
+    });
+    // A newcomer finds its pinned roster in any checkpoint of that epoch.
+    let pinned = (state.needs_roster && trusted.epoch < target.checkpoint.get_next_roster().epoch).then_some(trusted);
+    let key = (
+        pinned.as_ref().map(|roster| roster.epoch),
+        Vec::from_iter(chain.iter().map(|each| each.checkpoint.height)),
+        "chain",
+    );
+    let is_empty = pinned.is_none() && chain.is_empty();
+    Ok((
+        cache.get_or_build(context.now, &key, || Ok((!is_empty).then_some(Piece::Chain(pinned, chain))))?,
+        Some(last_roster),
+    ))
+}

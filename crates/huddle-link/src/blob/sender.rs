@@ -1,0 +1,244 @@
+//! The sending side of blob transfers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use huddle_types::{Destination, Instant, PeerId, SecretKey};
+
+use super::{Blob, BlobTag, MAX_BLOB_BYTES, Symbol, SymbolHeader, Topic};
+use crate::api::{MemberId, Priority};
+use crate::fountain::{self, Encoder, Layout};
+
+const MAX_ORDER_COUNT: usize = 512;
+/// An order allows for the symbols of this many earlier transmissions, which may have crossed its request.
+const HISTORY_LENGTH: usize = 1024;
+/// The margin for loss, in standard deviations, of an order's last blob. A shortfall in an earlier blob is reported
+/// while later ones are being sent, and costs no round trip.
+const LAST_MARGIN_SIGMAS: f64 = 2.0;
+/// Requesters whose recent service differs by less than this are served oldest first, so that few wait for all.
+const QUANTUM_BYTES: f64 = 64.0 * 1024.0;
+/// Beyond this much recent service, a requester's orders have [`Priority::Spare`].
+const MAX_URGENT_SERVICE_BYTES: f64 = 8.0 * QUANTUM_BYTES;
+const SERVICE_HALF_LIFE: Duration = Duration::from_secs(60);
+
+/// Whom an order is charged to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Requester {
+    /// An account that signed a fresh request.
+    Account(MemberId),
+    /// The source address of any other request. All of these together get every second symbol.
+    Address(PeerId),
+}
+
+/// The blobs that answer one request.
+pub struct Order {
+    /// The topic of their symbols.
+    pub topic: Topic,
+    /// The receiver. Orders with one destination share their symbols.
+    pub destination: Destination,
+    /// The class of their airtime.
+    pub priority: Priority,
+    /// The blobs in the order of transmission, each with how many of its symbols the requester held.
+    pub blobs: Vec<(Blob, u16)>,
+    /// The held counts do not reflect the symbols that were sent from this time on.
+    pub report_time: Instant,
+    /// Signs each symbol, if there is one.
+    pub signing_key: Option<SecretKey>,
+}
+
+/// A blob's tag, and whether its symbols are signed and therefore shorter.
+type EncodingId = (BlobTag, bool);
+
+struct ActiveOrder {
+    requester: Requester,
+    slot: u8,
+    /// Each blob's count is the number of symbols that remain to be sent. The first is positive.
+    order: Order,
+}
+
+impl ActiveOrder {
+    fn iter_counts(&mut self, id: EncodingId, destination: Destination) -> impl Iterator<Item = &mut u16> {
+        let is_shared = self.order.destination == destination && self.order.signing_key.is_some() == id.1;
+        self.order.blobs.iter_mut().filter(move |(blob, _)| is_shared && blob.tag == id.0).map(|(_, count)| count)
+    }
+}
+
+/// Holds each requester's orders, and builds their symbols when the link grants a datagram.
+pub struct BlobSender {
+    max_packet_bytes: usize,
+    /// The delivery ratio for which an order is sized. A receiver that loses more asks again.
+    pub(crate) delivery_ratio: f64,
+    /// Oldest first.
+    orders: Vec<ActiveOrder>,
+    encoders: BTreeMap<EncodingId, Encoder>,
+    /// One counter for all blobs. It starts at random, so that different senders send different symbols.
+    next_index: u16,
+    /// The latest symbols that were sent or overheard.
+    history: VecDeque<(Instant, EncodingId, Destination)>,
+    /// The bytes recently sent for each requester.
+    service_bytes: BTreeMap<Requester, f64>,
+    decay_time: Instant,
+    is_account_preferred: bool,
+}
+
+impl BlobSender {
+    /// Creates a sender whose symbols fit in packets of `max_packet_bytes`. `first_index` must be random.
+    pub fn new(max_packet_bytes: usize, first_index: u16) -> Self {
+        Self {
+            max_packet_bytes,
+            delivery_ratio: 1.0,
+            orders: Vec::new(),
+            encoders: BTreeMap::new(),
+            next_index: first_index,
+            history: VecDeque::new(),
+            service_bytes: BTreeMap::new(),
+            decay_time: Instant::default(),
+            is_account_preferred: false,
+        }
+    }
+
+    fn get_layout(&self, blob: &Blob, is_signed: bool) -> Layout {
+        Layout::from_limit(blob.bytes.len(), self.max_packet_bytes - Symbol::get_overhead_bytes(is_signed))
+    }
+
+    /// Returns how many symbols of `blob` the requester of `order` lacked, and how many were sent to it since.
+    fn count_symbols(&self, order: &Order, blob: &Blob, held_count: u16) -> (usize, usize) {
+        let id = (blob.tag, order.signing_key.is_some());
+        let recent = self.history.iter().rev().take_while(|(time, ..)| *time >= order.report_time);
+        let sent_count =
+            recent.filter(|&&(_, other, destination)| (other, destination) == (id, order.destination)).count();
+        let missing_count = self.get_layout(blob, id.1).symbol_count.saturating_sub(held_count.into()).max(1);
+        (missing_count, sent_count)
+    }
+
+    /// Returns about how many bytes of `order` have yet to reach its requester.
+    pub fn estimate_remaining_bytes(&self, order: &Order) -> usize {
+        let estimate = |(blob, held_count): &(Blob, u16)| {
+            let (missing_count, sent_count) = self.count_symbols(order, blob, *held_count);
+            let symbol_bytes = self.get_layout(blob, order.signing_key.is_some()).symbol_bytes;
+            ((missing_count as f64 - self.delivery_ratio * sent_count as f64) * f64::from(symbol_bytes)) as usize
+        };
+        order.blobs.iter().map(estimate).sum()
+    }
+
+    /// Replaces the order that `requester` has in `slot`. The new one keeps its position in the queue.
+    pub fn set_order(&mut self, now: Instant, requester: Requester, slot: u8, mut order: Order) {
+        self.decay_service(now);
+        let blobs = std::mem::take(&mut order.blobs);
+        // The slowest of many receivers lacks more, and is slow to say so.
+        let crowd_sigmas = (self
+            .orders
+            .iter()
+            .filter(|other| {
+                other.requester != requester
+                    && other.order.destination == order.destination
+                    && other.order.topic == order.topic
+            })
+            .count() as f64)
+            .ln_1p()
+            / 2.0;
+        let last_index = blobs.len().saturating_sub(1);
+        for (index, (blob, held_count)) in blobs.into_iter().enumerate() {
+            let (missing_count, sent_count) = self.count_symbols(&order, &blob, held_count);
+            let margin_sigmas = LAST_MARGIN_SIGMAS * if index == last_index { 1.0 } else { 0.25 } + crowd_sigmas;
+            // The count is rounded down, which would leave a blob of one symbol almost no margin.
+            let extra_count = usize::from(index == last_index && missing_count == 1 && self.delivery_ratio < 1.0);
+            let count = (fountain::compute_send_count(missing_count, self.delivery_ratio, margin_sigmas) + extra_count)
+                .saturating_sub(sent_count);
+            if count > 0 && blob.bytes.len() <= MAX_BLOB_BYTES {
+                order.blobs.push((blob, count.try_into().unwrap_or(u16::MAX)));
+            }
+        }
+        if self.get_service_bytes(requester) > MAX_URGENT_SERVICE_BYTES {
+            order.priority = Priority::Spare;
+        }
+        match self.orders.iter_mut().find(|active| (active.requester, active.slot) == (requester, slot)) {
+            Some(active) => active.order = order,
+            None => self.orders.push(ActiveOrder { requester, slot, order }),
+        }
+        if self.orders.len() > MAX_ORDER_COUNT {
+            let oldest_unsigned =
+                self.orders.iter().position(|active| matches!(active.requester, Requester::Address(_)));
+            self.orders.remove(oldest_unsigned.unwrap_or(0));
+        }
+        self.remove_finished();
+    }
+
+    /// Drops the order that `requester` has in `slot`, if there is one.
+    pub fn cancel_order(&mut self, requester: Requester, slot: u8) {
+        self.orders.retain(|active| (active.requester, active.slot) != (requester, slot));
+        self.remove_finished();
+    }
+
+    fn get_service_bytes(&self, requester: Requester) -> f64 {
+        self.service_bytes.get(&requester).copied().unwrap_or(0.0)
+    }
+
+    fn decay_service(&mut self, now: Instant) {
+        let factor = 0.5_f64.powf((now - self.decay_time).div_duration_f64(SERVICE_HALF_LIFE));
+        self.decay_time = self.decay_time.max(now);
+        self.service_bytes.values_mut().for_each(|byte_count| *byte_count *= factor);
+        let min_bytes = if self.service_bytes.len() > MAX_ORDER_COUNT { QUANTUM_BYTES } else { 1.0 };
+        self.service_bytes.retain(|_, byte_count| *byte_count >= min_bytes);
+    }
+
+    fn remove_finished(&mut self) {
+        self.orders.iter_mut().for_each(|active| active.order.blobs.retain(|(_, count)| *count > 0));
+        self.orders.retain(|active| !active.order.blobs.is_empty());
+        let blobs = self.orders.iter().flat_map(|active| &active.order.blobs);
+        self.encoders.retain(|(tag, _), _| blobs.clone().any(|(blob, _)| blob.tag == *tag));
+    }
+
+    /// Returns whether [`Self::build_symbol`] has a symbol of `priority`.
+    pub fn has_symbol(&self, priority: Priority) -> bool {
+        self.orders.iter().any(|active| active.order.priority == priority)
+    }
+
+    /// Builds the next symbol of `priority`, for the requester that has had the least service.
+    pub fn build_symbol(&mut self, now: Instant, priority: Priority) -> Option<(Destination, Vec<u8>)> {
+        self.is_account_preferred ^= true;
+        let candidates = self.orders.iter().filter(|active| active.order.priority == priority);
+        let ActiveOrder { order, .. } = candidates.min_by_key(|active| {
+            let is_preferred = matches!(active.requester, Requester::Account(_)) == self.is_account_preferred;
+            (!is_preferred, (self.get_service_bytes(active.requester) / QUANTUM_BYTES) as u64)
+        })?;
+        let (blob, signing_key) = (order.blobs[0].0.clone(), order.signing_key.clone());
+        let (topic, destination, id) = (order.topic, order.destination, (blob.tag, signing_key.is_some()));
+        let layout = self.get_layout(&blob, id.1);
+        self.next_index = self.next_index.wrapping_add(1);
+        let encoder = self.encoders.entry(id).or_insert_with(|| Encoder::new(&blob.bytes, layout));
+        let data = encoder.encode_symbol(self.next_index);
+        let remaining_count = self.count_symbol(now, id, destination, data.len()).try_into().unwrap_or(u8::MAX);
+        let blob_bytes = blob.bytes.len() as u32;
+        let header = SymbolHeader { topic, tag: blob.tag, blob_bytes, index: self.next_index, remaining_count };
+        let mut symbol = Symbol { header, signature: None, data };
+        symbol.signature = signing_key.map(|key| ((&key.get_public_key()).into(), key.sign(&symbol.compute_digest())));
+        Some((destination, symbol.encode()))
+    }
+
+    /// Counts another sender's broadcast toward the unsigned orders, whose requesters hear it too.
+    pub fn handle_overheard_symbol(&mut self, now: Instant, symbol: &Symbol) {
+        if symbol.signature.is_none() {
+            self.count_symbol(now, (symbol.header.tag, false), Destination::Broadcast, 0);
+        }
+    }
+
+    /// Counts a symbol toward every order that shares it, and returns the largest count that remains.
+    fn count_symbol(&mut self, now: Instant, id: EncodingId, destination: Destination, charged_bytes: usize) -> u16 {
+        if self.history.len() == HISTORY_LENGTH {
+            self.history.pop_front();
+        }
+        self.history.push_back((now, id, destination));
+        let mut remaining_count = 0;
+        for active in &mut self.orders {
+            let requester = active.requester;
+            for count in active.iter_counts(id, destination) {
+                *count -= 1;
+                remaining_count = remaining_count.max(*count);
+                *self.service_bytes.entry(requester).or_default() += charged_bytes as f64;
+            }
+        }
+        self.remove_finished();
+        remaining_count
+    }
+}
