@@ -53,7 +53,9 @@ export function formatCount(count, singular) {
  * @returns {string}
  */
 export function formatError(error) {
-  return capitalizeText(error instanceof Error ? error.message : String(error));
+  const message = error instanceof Error ? error.message : String(error);
+  // The forms label these parameters of the API differently.
+  return capitalizeText(message.replace(/^invalid founder_name/, "invalid name").replace(/^invalid reference/, "invalid memo"));
 }
 
 /**

@@ -37,7 +37,10 @@ test("one wallet creates a group, and another joins from a photo of the QR code"
   await ann.getByText("Pay the people around you").waitFor();
   await saveScreenshot(ann, "welcome");
   await clickButton(ann, "Create a group");
-  await submitForm(ann, { "Group name": "Camp kitty", "Your name": "Ann", "Credit limit": "0" });
+  await submitForm(ann, { "Group name": "Camp kitty", "Your name": " ", "Credit limit": "0" });
+  await ann.getByRole("alert").getByText("Invalid name: the name is blank").waitFor();
+  await saveScreenshot(ann, "create");
+  await submitForm(ann, { "Your name": "Ann" });
   await clickButton(ann, "Invite");
   await ann.getByRole("img", { name: "QR code" }).waitFor();
   await saveScreenshot(ann, "invite");

@@ -239,7 +239,8 @@ function summarizeEntry(group, entry) {
     return { title, amount: signedMoney, memo, customer: group.isStaff() ? party : undefined };
   }
   const [outgoing, incoming] = isRefund ? ["Refund to", "Refund from"] : ["To", "From"];
-  return { title: `${isOutgoing ? outgoing : incoming} ${party}`, amount: signedMoney, memo };
+  const purpose = typeof entry.request_position === "number" ? "Share of a request" : undefined;
+  return { title: `${isOutgoing ? outgoing : incoming} ${party}`, amount: signedMoney, memo: memo || purpose };
 }
 
 /**
