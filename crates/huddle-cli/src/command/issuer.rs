@@ -56,24 +56,39 @@ pub struct IssueOptions {
     /// The value in major units, such as 12.50 or 12,50
     #[arg(allow_negative_numbers = true, required_unless_present = "csv", conflicts_with_all = ["csv", "output_file"])]
     amount: Option<String>,
-    /// The file from `huddle issuer create-key`
-    #[arg(long = "key", env = "HUDDLE_ISSUER_KEY_FILE", value_name = "FILE")]
-    key_file: PathBuf,
+    #[command(flatten)]
+    signing: SigningOptions,
     /// Issue one for each row of this file, which needs a column named "amount"
     #[arg(long, value_name = "FILE", requires = "output_file")]
     csv: Option<PathBuf>,
     /// With --csv, the file to create: the input's columns, and what was issued for each row
     #[arg(long = "output", value_name = "FILE", requires = "csv")]
     output_file: Option<PathBuf>,
-    /// The currency's code, which must equal the group's
+    /// Also draw the text as a QR code
+    #[arg(long, conflicts_with = "csv")]
+    qr: bool,
+}
+
+/// The key that signs, and the currency that it signs for.
+#[derive(clap::Args)]
+pub struct SigningOptions {
+    /// The file from `huddle issuer create-key`
+    #[arg(long = "key", env = "HUDDLE_ISSUER_KEY_FILE", value_name = "FILE")]
+    key_file: PathBuf,
+    /// The currency's code, which must be the same for tickets, vendors and groups
     #[arg(long, default_value_t = GroupSettings::default().currency, value_name = "CODE")]
     currency: String,
     /// The currency's number of decimal digits [default: as in ISO 4217, or 2]
     #[arg(long, value_name = "COUNT")]
     decimal_places: Option<u8>,
-    /// Also draw the text as a QR code
-    #[arg(long, conflicts_with = "csv")]
-    qr: bool,
+}
+
+impl SigningOptions {
+    pub fn load_key_and_currency(&self) -> Result<(SecretKey, Currency)> {
+        let currency = Currency::from_code(&self.currency, self.decimal_places)
+            .map_err(|error| build_error("invalid_argument", error))?;
+        Ok((huddle_node::load_key(&self.key_file)?, currency))
+    }
 }
 
 impl IssuerCommand {
@@ -105,9 +120,8 @@ struct Issuer<'a> {
 
 impl<'a> Issuer<'a> {
     fn new(context: &'a Context, options: IssueOptions) -> Result<Self> {
-        let currency = Currency::from_code(&options.currency, options.decimal_places)
-            .map_err(|error| build_error("invalid_argument", error))?;
-        Ok(Self { context, key: huddle_node::load_key(&options.key_file)?, currency, options })
+        let (key, currency) = options.signing.load_key_and_currency()?;
+        Ok(Self { context, key, currency, options })
     }
 
     fn issue_tickets(&self) -> Result<()> {
@@ -237,13 +251,15 @@ pub fn parse_id<T: std::str::FromStr>(text: &str) -> Result<T, &'static str> {
     text.parse().map_err(|_| "expected 64 hexadecimal digits")
 }
 
+pub fn is_total_label(cell: &str) -> bool {
+    TOTAL_LABELS.iter().any(|label| cell.trim_end_matches(':').eq_ignore_ascii_case(label))
+}
+
 /// Returns a row that is labeled as a total, or a last row that sums the others and has fewer filled cells than each.
 fn find_total_row<'a>(sheet: &'a Sheet, amounts: &[Amount]) -> Option<&'a Row> {
-    let is_label =
-        |cell: &String| TOTAL_LABELS.iter().any(|label| cell.trim_end_matches(':').eq_ignore_ascii_case(label));
     let count_filled = |row: &Row| row.cells.iter().filter(|cell| !cell.is_empty()).count();
     let ((last_row, other_rows), (&last_amount, other_amounts)) = (sheet.rows.split_last()?, amounts.split_last()?);
     let is_sum = other_amounts.iter().copied().fold(0, Amount::saturating_add) == last_amount
         && other_rows.iter().all(|row| count_filled(row) > count_filled(last_row));
-    sheet.rows.iter().find(|row| row.cells.iter().any(is_label)).or(is_sum.then_some(last_row))
+    sheet.rows.iter().find(|row| row.cells.iter().any(|cell| is_total_label(cell))).or(is_sum.then_some(last_row))
 }

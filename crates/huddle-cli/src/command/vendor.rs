@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use huddle_engine::GroupSettings;
-use huddle_types::{Currency, KeySeed, Name, VendorIdentity, fold_name};
+use huddle_types::{KeySeed, Name, VendorIdentity, fold_name};
 use serde_json::json;
 
 use super::context::Context;
 use super::files::{check_absent, read_sheet, write_file};
+use super::issuer::{SigningOptions, is_total_label};
 use super::membership::render_qr_code;
 use super::output::build_error;
 use crate::spreadsheet::{Sheet, encode_sheet, escape_text};
@@ -24,22 +25,15 @@ pub struct VendorCommand {
     /// The stall's name, which customers see as verified
     #[arg(required_unless_present = "csv", conflicts_with_all = ["csv", "output_file"])]
     name: Option<String>,
-    /// The file from `huddle issuer create-key`
-    #[arg(long = "key", env = "HUDDLE_ISSUER_KEY_FILE", value_name = "FILE")]
-    key_file: PathBuf,
+    #[command(flatten)]
+    signing: SigningOptions,
     /// Issue one for each row of this file, which needs a column named "name"
     #[arg(long, value_name = "FILE", requires = "output_file")]
     csv: Option<PathBuf>,
     /// With --csv, the file to create, with the columns "name", "vendor_key" and "vendor"
     #[arg(long = "output", value_name = "FILE", requires = "csv")]
     output_file: Option<PathBuf>,
-    /// The currency's code, which must equal the tickets'
-    #[arg(long, default_value_t = GroupSettings::default().currency, value_name = "CODE")]
-    currency: String,
-    /// The currency's number of decimal digits [default: as in ISO 4217, or 2]
-    #[arg(long, value_name = "COUNT")]
-    decimal_places: Option<u8>,
-    /// The most that one prepaid ticket may spend at the stall, in major units
+    /// The most that one payment may draw from tickets, in major units [default: 10,000 minor units]
     #[arg(long, value_name = "AMOUNT")]
     draw_limit: Option<String>,
     /// Also draw the text as a QR code
@@ -49,12 +43,10 @@ pub struct VendorCommand {
 
 impl VendorCommand {
     pub fn run(self, context: &Context) -> Result<()> {
-        let currency = Currency::from_code(&self.currency, self.decimal_places)
-            .map_err(|error| build_error("invalid_argument", error))?;
+        let (key, currency) = self.signing.load_key_and_currency()?;
         let draw_limit = self.draw_limit.as_deref().map(|text| currency.parse_amount(text)).transpose();
         let draw_limit = draw_limit.map_err(|error| build_error("invalid_amount", error))?;
         let draw_limit = draw_limit.unwrap_or(GroupSettings::default().draw_limit);
-        let key = huddle_node::load_key(&self.key_file)?;
         let issue = |name| VendorIdentity::issue(name, currency.clone(), draw_limit, KeySeed(rand::random()), &key);
         if let Some((input_file, output_file)) = self.csv.as_ref().zip(self.output_file.as_ref()) {
             check_absent(output_file)?;
@@ -74,6 +66,7 @@ fn parse_names(sheet: Sheet) -> Result<Vec<Name>> {
     ensure!(sheet.find_column("vendor_key")?.is_none(), sheet.header.build_error(cause));
     let (names, mut folded_names) = (sheet.parse_column(NAME_COLUMN, Name::parse_required)?, BTreeSet::new());
     for (row, name) in sheet.rows.iter().zip(&names) {
+        ensure!(!is_total_label(name.as_str()), row.build_error("it looks like a total of other rows; delete it"));
         let cause = format!("an earlier row also has the name \"{name}\"; customers could not tell the stalls apart");
         ensure!(folded_names.insert(fold_name(name.as_str())), row.build_error(cause));
     }

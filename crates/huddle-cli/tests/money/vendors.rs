@@ -59,11 +59,12 @@ async fn staff_refund_and_reopen_and_the_vendor_is_paid_for_both_stalls() {
 }
 
 #[tokio::test]
-async fn a_list_with_two_vendors_of_one_name_issues_nothing() {
+async fn a_list_with_a_repeated_name_or_a_total_issues_nothing() {
     let operator = Operator::create().await;
-    operator.write_file("applications.csv", "name\nTacos\nTACOS \n");
-    let output =
-        operator.run_command("issuer vendor --csv applications.csv --output out.csv --key issuer.key --json").await;
-    assert_eq!(output.expect_json(1)["error"]["code"], "invalid_csv");
-    assert!(!operator.get_path("out.csv").exists());
+    for content in ["name\nTacos\nTACOS \n", "name,fee\nTacos,20\nTotal,20\n"] {
+        operator.write_file("applications.csv", content);
+        let line = "issuer vendor --csv applications.csv --output out.csv --key issuer.key --json";
+        assert_eq!(operator.run_command(line).await.expect_json(1)["error"]["code"], "invalid_csv");
+        assert!(!operator.get_path("out.csv").exists());
+    }
 }

@@ -55,7 +55,9 @@ export function formatCount(count, singular) {
 export function formatError(error) {
   const message = error instanceof Error ? error.message : String(error);
   // The forms label these parameters of the API differently.
-  return capitalizeText(message.replace(/^invalid founder_name/, "invalid name").replace(/^invalid reference/, "invalid memo"));
+  return capitalizeText(
+    message.replace(/^invalid founder_name/, "invalid name").replace(/^invalid reference/, "invalid memo"),
+  );
 }
 
 /**
