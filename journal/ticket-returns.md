@@ -41,7 +41,11 @@ the old account no longer holds them. The issuer reissues the remainder instead.
 prevent a second reissue, but two values under one key would escape the double-draw check. So the command appends to the
 issuer's own ticket file, which `settle` reads anyway.
 
-## Wrong guess
+## Wrong guesses
+
+Extending a pending draw seemed harmless, because rejections are rare. After an outage of 90 s the oldest queued payment lapsed
+just after it was signed, and the 17 behind it were rejected, since each signature covered its offsets. A payment now starts a
+new range if the one before it is within 10 s of its deadline.
 
 A joiner seemed to know enough before it signed. It may hold a checkpoint from before another account used its ticket. Its
 join is then refused with no record, and the draw could never be given back: a test lost 1.00 that way. The clock query now

@@ -53,6 +53,13 @@ impl GroupAnalysis {
         self.transfers.by_id.get(&id).is_some_and(|transfer| transfer.state == transfers::State::Pending)
     }
 
+    /// Returns whether transfer `id` is old enough at `time_us` to have lapsed, if it draws on a ticket.
+    pub fn can_have_lapsed(&self, id: TransferId, time_us: u64) -> bool {
+        // A node reads its wall clock in steps, so it may count up to a second more.
+        let timeout_us = u64::from(huddle_engine::Request::DEFAULT_PURCHASE_TIMEOUT_S - 1) * 1_000_000;
+        self.transfers.by_id.get(&id).is_some_and(|transfer| transfer.submit_us + timeout_us <= time_us)
+    }
+
     /// Returns the length of the longest log that any honest node reported.
     pub fn get_log_length(&self) -> u64 {
         self.members.log_length

@@ -101,8 +101,8 @@ impl Group {
             }
             _ => {}
         }
-        if phase == Phase::Dissolved && pending_count == 0 {
-            self.query_unresolved_transfers(node);
+        if pending_count == 0 && (phase == Phase::Dissolved || self.is_stall()) {
+            self.query_unresolved_transfers(time, node, phase);
         }
     }
 

@@ -46,10 +46,11 @@ impl Group {
         Request::Transfer { payee: self.get_key(payment.payee), amount: payment.amount, reference: String::new() }
     }
 
-    /// Repeats the acknowledged transfers of `payer` that are not final, to learn whether they have failed.
-    pub(super) fn query_unresolved_transfers(&mut self, payer: NodeId) {
+    /// Repeats the acknowledged transfers of `payer` that are not final and may have failed, to learn whether they have.
+    pub(super) fn query_unresolved_transfers(&mut self, time: Instant, payer: NodeId, phase: Phase) {
         for (payment, id) in self.matcher.list_unmatched(payer) {
-            if self.analysis.is_pending(id) && !self.members[&payer].unacknowledged.contains(&id) {
+            let can_have_failed = phase == Phase::Dissolved || self.analysis.can_have_lapsed(id, time.0);
+            if can_have_failed && self.analysis.is_pending(id) && !self.members[&payer].unacknowledged.contains(&id) {
                 self.send_command(payer, Command::Submit(create_submission_id(id), self.build_request(payment)));
             }
         }
@@ -95,7 +96,9 @@ impl Group {
             return;
         };
         let payee = self.nodes_by_key[&payee];
-        let is_permanent = is_dissolved || code == "unknown_account" && self.members[&payee].presence == Presence::Gone;
+        let is_lapsed = code == "lapsed" && self.analysis.can_have_lapsed(id, time.0);
+        let is_permanent =
+            is_dissolved || is_lapsed || code == "unknown_account" && self.members[&payee].presence == Presence::Gone;
         self.add_record(time, node, Content::Refusal { id, code, is_permanent });
         let payer = self.get_member_mut(node);
         if is_permanent {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use huddle_bench::backend::NodeId;
 use huddle_bench::scenario::FaultKind;
-use huddle_engine::{MemberState, Phase, Request, SubmissionState};
+use huddle_engine::{EntryKind, MemberState, PageQuery, Phase, Request, SubmissionState};
 
 use crate::TestGroup;
 
@@ -91,4 +91,22 @@ fn a_first_payment_is_ordered_before_the_customer_has_the_ledger() {
     assert_eq!(group.get_status(newcomer.0).log_head.length, 0);
     group.0.backend.set_delivery_filter(None);
     group.assert_convergence();
+}
+
+#[test]
+fn purchases_lapse_while_the_quorum_is_away_and_later_ones_apply() {
+    for (seed, kind) in [(1, FaultKind::Disconnect), (2, FaultKind::Pause), (3, FaultKind::PowerLoss)] {
+        let mut group = TestGroup::form_stall(4, 6, 1.0, seed);
+        group.run_for(5.0);
+        group.start_fault(kind, 90.0, 2..4);
+        group.run_for(110.0);
+        group.assert_payment_within(3.0, 4);
+        let query = PageQuery { cursor: 0, limit: PageQuery::MAX_LIMIT, is_descending: false };
+        let entries = group.get_engine(0).read_log(query).unwrap().entries;
+        let mut reasons =
+            entries.iter().filter(|entry| entry.kind == EntryKind::Transfer).flat_map(|entry| &entry.reason);
+        assert_eq!(reasons.find(|&reason| reason != "lapsed"), None, "{kind:?}");
+        let transfers = group.assert_convergence().findings.transfers;
+        assert!(transfers.rejected > 0 && transfers.applied > transfers.rejected, "{kind:?}: {transfers:?}");
+    }
 }

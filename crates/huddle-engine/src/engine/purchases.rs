@@ -8,7 +8,9 @@ use std::time::Duration;
 use huddle_ledger::{CLOCK_TOLERANCE_S, PrepareError};
 use huddle_link::{MemberId, Recipient, Sender};
 use huddle_store::Result as StoreResult;
-use huddle_types::{Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, TimestampMs, Voter, VoterId};
+use huddle_types::{
+    Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, Ticket, TimestampMs, Voter, VoterId,
+};
 use rand::RngExt;
 
 use super::Engine;
@@ -135,6 +137,14 @@ impl Engine {
             transfer.details.get_or_insert_default().draw = Some(draw);
         }
         Ok(Operation::Transfer(transfer))
+    }
+
+    /// Returns whether the last pending draw on `ticket` is in a purchase that may lapse before it is ordered.
+    pub(super) fn is_last_draw_expiring(&self, ticket: &Ticket) -> bool {
+        let clock_s = self.purchases.clock.get_clock_s(self.now).unwrap_or(self.ledger.get_block_clock_s());
+        let mut pending = self.outbox.iter_operations(self.get_final_nonce());
+        let last = pending.rfind(|operation| operation.get_draws().iter().any(|draw| draw.ticket == *ticket));
+        matches!(last, Some(Operation::Purchase(purchase)) if purchase.terms.deadline_s.saturating_sub(clock_s) <= CLOCK_TOLERANCE_S)
     }
 
     /// Returns the group's clock, if a quorum was heard recently.

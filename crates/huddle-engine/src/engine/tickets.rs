@@ -102,7 +102,9 @@ impl Engine {
             if part == 0 || draws.len() == max_count {
                 continue;
             }
-            let draw = held.bearer.sign_draw(group, &self.key, range.start..range.end + part);
+            // The group rejects a draw that extends a rejected one.
+            let start = if self.is_last_draw_expiring(&held.bearer.ticket) { range.end } else { range.start };
+            let draw = held.bearer.sign_draw(group, &self.key, start..range.end + part);
             match self.ledger.check_next_draw(&self.key, &draw) {
                 Ok(()) => {
                     draws.push(draw);
