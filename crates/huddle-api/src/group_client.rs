@@ -1,8 +1,8 @@
 //! Requests that concern one group.
 
 use huddle_engine::{
-    Balance, EntryPage, Error as EngineError, EventView, ForkProofView, LogHead, MemberView, Metrics, Phase, Request,
-    Status, SubmissionId, SubmissionState, SubmissionView,
+    Balance, EntryPage, Error as EngineError, EventView, ForkProofView, LogHead, MemberView, Metrics, PendingJoin,
+    Phase, Request, Status, SubmissionId, SubmissionState, SubmissionView,
 };
 use huddle_types::GroupId;
 use reqwest::{Method, RequestBuilder};
@@ -58,6 +58,11 @@ impl GroupClient {
     /// Returns the account's final and spendable balance.
     pub async fn get_balance(&self) -> Result<Balance> {
         fetch_json(self.build_request(Method::GET, "/balance")).await
+    }
+
+    /// Returns the newcomers whose joins are not final at the node.
+    pub async fn list_pending_joins(&self) -> Result<Vec<PendingJoin>> {
+        fetch_json(self.build_request(Method::GET, "/pending-joins")).await
     }
 
     /// Returns the accounts that are not archived.

@@ -3,7 +3,7 @@
 use huddle_engine::bindings::parse_argument;
 use huddle_engine::{
     Balance, Engine, EntryPage, EntryView, ForkProofView, LogHead, MemberView, Metrics, PageQuery, PaymentRequestView,
-    Phase, PriceCodeView, Request, StatementView, Status, SubmissionId, SubmissionView,
+    PendingJoin, Phase, PriceCodeView, Request, StatementView, Status, SubmissionId, SubmissionView,
 };
 use huddle_node::{Feed, Group, Subscription};
 use huddle_types::{GroupId, Instant};
@@ -38,6 +38,11 @@ impl HuddleGroup {
     /// Lists the accounts that are not archived.
     pub fn list_members(&self) -> Result<Vec<MemberView>> {
         self.read_engine(|engine| Ok(engine.list_members()))
+    }
+
+    /// Lists the newcomers whose joins are not final here. To select a member by name, read these and then the members.
+    pub fn list_pending_joins(&self) -> Result<Vec<PendingJoin>> {
+        self.read_engine(|engine| Ok(engine.list_pending_joins()))
     }
 
     /// Signs a single-use invite, as a host.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use huddle_api::{Client, GroupClient, GroupList};
-use huddle_engine::{MemberView, Phase, Status};
+use huddle_engine::{MemberView, PendingJoin, Phase, Status};
 use huddle_types::{Currency, GroupId, PublicKey, are_names_confusable, fold_name};
 
 use super::format::format_account;
@@ -101,12 +101,15 @@ impl GroupContext {
     pub async fn resolve_member(&self, selector: &str) -> Result<PublicKey> {
         match selector.parse() {
             Ok(key) => Ok(key),
-            Err(_) => find_member(&self.client.list_members().await?, selector),
+            Err(_) => {
+                let joins = self.client.list_pending_joins().await?;
+                find_member(&self.client.list_members().await?, &joins, selector)
+            }
         }
     }
 }
 
-fn find_member(members: &[MemberView], selector: &str) -> Result<PublicKey> {
+fn find_member(members: &[MemberView], joins: &[PendingJoin], selector: &str) -> Result<PublicKey> {
     // Members choose their own names, so a name must never shadow an account id.
     let account_id = selector.strip_prefix('@').and_then(|digits| digits.parse::<u32>().ok());
     let name = fold_name(selector);
@@ -118,6 +121,15 @@ fn find_member(members: &[MemberView], selector: &str) -> Result<PublicKey> {
     match members.iter().filter(is_match).collect::<Vec<_>>().as_slice() {
         _ if name.is_empty() => Err(build_error("invalid_argument", "expected a member's name, @id or key")),
         [] => Err(build_error("unknown_account", format!("no member matches {selector:?}; see `huddle members`"))),
+        [member]
+            if account_id.is_none()
+                && joins.iter().any(|join| join.key != member.key && are_names_confusable(&join.name, selector)) =>
+        {
+            let choice = format_account(&member.name, member.id);
+            let message =
+                format!("{selector:?} matches {choice} and a member that is joining; pass the @id or the key");
+            Err(build_error("ambiguous_account", message))
+        }
         [member] => Ok(member.key),
         matches => {
             let choices: Vec<_> = matches.iter().map(|member| format_account(&member.name, member.id)).collect();

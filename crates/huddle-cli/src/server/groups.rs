@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use huddle_api::{DeletionQuery, InviteView};
-use huddle_engine::{Balance, Engine, EventView, ForkProofView, MemberView, Status};
+use huddle_engine::{Balance, Engine, EventView, ForkProofView, MemberView, PendingJoin, Status};
 use huddle_ledger::Proof;
 use huddle_node::Node;
 use huddle_types::PublicKey;
@@ -31,6 +31,7 @@ pub fn build_routes() -> OpenApiRouter<Node> {
         .routes(routes!(get_status, delete_group))
         .routes(routes!(get_balance))
         .routes(routes!(list_members))
+        .routes(routes!(list_pending_joins))
         .routes(routes!(list_fork_proofs))
         .routes(routes!(export_fork_proof))
         .routes(routes!(list_recent_events))
@@ -132,4 +133,13 @@ async fn delete_group(
 ) -> ApiResult<StatusCode> {
     node.delete_group(group.get_id(), query.discard_records)?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// List the newcomers whose joins are not final at this node
+///
+/// To select a member by name, read these and then the members: a namesake's join may be final at its own node.
+#[utoipa::path(get, path = "/v1/groups/{group_id}/pending-joins", tag = "group", params(GroupPath),
+    responses((status = OK, body = Vec<PendingJoin>)))]
+async fn list_pending_joins(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec<PendingJoin>>> {
+    Ok(Json(group.read(|engine, _| Ok(engine.list_pending_joins()))?))
 }

@@ -17,6 +17,7 @@ mod membership;
 mod monitor;
 mod ordering;
 mod payment_requests;
+mod pending_joins;
 mod purchases;
 mod queries;
 mod recovery;

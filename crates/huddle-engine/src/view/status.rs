@@ -174,6 +174,18 @@ pub struct MemberView {
     pub balance: i64,
 }
 
+/// A newcomer whose join is not final at this node, and may still be rejected.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct PendingJoin {
+    /// The newcomer's key.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub key: PublicKey,
+    /// The display name that it chose.
+    pub name: String,
+}
+
 /// Evidence that a key signed two conflicting events.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

@@ -38,3 +38,15 @@ fn archived_accounts_are_revived_to_pay_and_to_be_paid() {
     network.wait_for_phase(payee, Phase::Voting);
     assert_eq!(network.devices[payee].engine.get_balance().final_balance, 75);
 }
+
+#[test]
+fn voter_knows_of_a_newcomer_before_its_join_is_final_anywhere() {
+    let mut network = Network::form_group(3);
+    network.start_member();
+    let key = network::derive_key(3).get_public_key();
+    let is_member = |engine: &huddle_engine::Engine| engine.list_members().iter().any(|member| member.key == key);
+    network.wait_until(0, |engine| engine.list_pending_joins().iter().any(|join| join.key == key));
+    assert!(!network.devices.iter().any(|device| is_member(&device.engine)));
+    network.wait_until(0, |engine| engine.list_pending_joins().is_empty());
+    assert!(is_member(&network.devices[0].engine));
+}
