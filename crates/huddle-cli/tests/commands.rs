@@ -20,7 +20,8 @@ async fn payment_is_final_at_both_ends_and_a_retry_pays_once() {
         let entry = &phone.run_json(&["history", "--limit", "1"]).await["entries"][0];
         assert_eq!((&entry["position"], &entry["amount"]), (&payment["position"], &json!(1250)));
     }
-    let expected_balance = json!({ "final": 8750, "pending_outgoing": 0, "spendable": 8750, "is_current": true });
+    let expected_balance =
+        json!({ "final": 8750, "pending_outgoing": 0, "spendable": 8750, "is_current": true, "is_refreshing": false });
     assert_eq!(ann.run_json(&["balance"]).await, expected_balance);
     for (command, expected_text) in [
         ("history", "Tacos"),
