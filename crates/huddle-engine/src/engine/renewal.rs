@@ -6,8 +6,9 @@ use std::time::Duration;
 use huddle_ledger::{Cut, Renewal, get_max_lost_count};
 use huddle_link::Recipient;
 use huddle_store::Result as StoreResult;
-use huddle_types::{Hash, Height, Instant, Operation, PublicKey, Signature, Voter};
+use huddle_types::{Hash, Height, Instant, Medium, Operation, PublicKey, Signature, Voter};
 use rand::RngExt;
+use rand::seq::SliceRandom;
 
 use super::Engine;
 use super::start::load_ledger;
@@ -111,7 +112,9 @@ impl Engine {
     }
 
     fn get_announcement_interval(&self) -> Duration {
-        ANNOUNCEMENT_INTERVAL_PER_VOTER * self.ledger.roster().voters.len() as u32
+        let voter_count = self.ledger.roster().voters.len() as u32;
+        let copy_count = if self.medium == Medium::SharedUnicast { voter_count.div_ceil(2) } else { 1 };
+        ANNOUNCEMENT_INTERVAL_PER_VOTER * voter_count * copy_count
     }
 
     /// Returns whether this voter cannot use its id, and the group has not replaced it in time.
@@ -237,7 +240,13 @@ impl Engine {
             self.renewal.next_step_at = self.now + self.get_announcement_interval();
         }
         self.renewal.is_announcement_due = false;
-        self.send_message(Recipient::All, &message);
+        if self.link.is_broadcast() {
+            return self.send_message(Recipient::All, &message);
+        }
+        // A message to all would be relayed to each voter several times. A slow link drops the last copies.
+        let mut others = Vec::from_iter(self.list_renewal_keys().into_iter().filter(|key| *key != self.key));
+        others.shuffle(&mut self.rng);
+        others.iter().for_each(|key| self.send_message(Recipient::Member(key.into()), &message));
     }
 
     /// Says why this node or its group waits, if a lost or restored store is the cause.
