@@ -1,0 +1,42 @@
+# Recovering when the quorum needs a lost store
+
+## Problem
+
+A voter without its store must not sign under its id, and gets another only through the order. So one lost store froze a group of 2 or 3 for good, and two
+froze a group of 5 or 6, with everyone connected.
+
+## Options
+
+| Option | Finding |
+| --- | --- |
+| Continue under the old id after the highest event that any voter holds | Not built. A customer that overheard the lost event holds a valid fork proof against an honest voter. |
+| The same, and pardon such proofs | Not built. A proof would no longer verify from its own bytes. |
+| Sign with an incarnation number | Not built. It changes the event format, and lets a cheat fork without a proof. |
+| All voters sign the longest log that any of them holds | Unsound. The lost run may have decided more with events that nobody else received. In each size of the random test, at least 10 of 150 DAGs do. |
+| Extend the common DAG with deterministic unsigned events, and all sign the result (chosen) | Keeps those entries too, and changes no ordering rule and no format. |
+
+The first argument treated a voter that lost its store as a forker. That allows `f + 1` faulty voters in all, so no cheat beside the two lost stores of five, and the
+two-phase rule with a missing commitment uses up even that. But a lost event is not an ordinary fork: no remaining voter descends from it, so it can never be certified. The
+same holds for whatever a cheat hides, once a cut with a visible fork is refused. That gives `u + f < q` with all `f` cheats, and also covers 2 of 3 and 3 of 6.
+Rosters with `n mod 3 = 1` gain nothing.
+
+Details that were wrong at first:
+
+- **Restoring from the checkpoint that replaces the ids.** A restored ledger orders that checkpoint's signatures again, under the lost ids. The voters also sign
+  the new roster's first checkpoint, and everyone restores from that.
+- **Dropping a pending checkpoint.** A joiner may have assembled its certificate from overheard signatures, and the renewal would conflict with it.
+- **Signing as soon as the own cut has all endorsements.** A lost event that turns up moves the others to a later cut, and the renewal deadlocks. A voter now follows one that has signed.
+- **Ending the freeze at the next epoch.** The virtual events can cross an epoch. It ends when the order holds an event outside the cut.
+- **Learning the result by catch-up.** The checkpoint showed an entry that the outbox lacked, the renewal's own `Resume`, so the node gave up its new id and a second renewal followed.
+  The simulator found this one with 2 of 3 wiped.
+
+## Results
+
+On real processes a payment is final 3 to 5 s after the victims restart, for 1 of 2, 1 of 3, 2 of 5 and 2 of 6. Of that, 2 s is the wait for an ordinary `Resume`.
+
+The random campaign never loses more stores than a quorum replaces, so 200 further scenarios lost that many or more of 2 to 12 voters, on all three media, with up to two other
+faults. None had a violation, and 166 needed a renewal. Their longest stall was 6.4 s at the median and 14 s at the 90th percentile, including the other faults.
+
+Twelve missed the deadline, all with 9 or more voters on `shared_unicast`. There each announcement costs a copy per voter, and the link's share for messages always dropped the last
+copies. With shuffled recipients three of six of those runs finish, after 27 to 46 s, and the others are still slower. Announcing a digest in place of the cut would reduce
+the bytes to a third, and was not built.
