@@ -37,7 +37,8 @@ lasts 25 s, and a further transfer no longer resets the backoff. Simulator, one 
 | The same: frames/s | 537 | 208 | 353 |
 | `walk_up`, seeds 11 to 13: p50 in ms | 245, 227, 258 | 130, 134, 132 | 137, 139, 136 |
 
-With several voters, 1.5 s let a customer sign just after two of four had gone, so their frames count for 0.4 s.
+With several voters, 1.5 s let a customer sign just after two of four had gone, so their frames count for 0.4 s. Even that
+let it sign in an idle stall whose voters had just pinged each other, so they count only while the stall is ordering.
 
 ## What remains
 

@@ -18,7 +18,10 @@ const TICKET_COUNT: u64 = 60_000;
 const PRICE: u64 = 350;
 
 fn write_statement(directory: &Path, group_index: u64) -> PathBuf {
-    let mut group = TestGroup::with_voters(create_genesis(group_index.into()), 4);
+    let mut genesis = create_genesis(group_index.into());
+    // Voting customers give the longest certificate chains.
+    genesis.extension.can_ticket_holders_vote = true;
+    let mut group = TestGroup::with_voters(genesis, 4);
     let mut customers = std::collections::VecDeque::new();
     for visit in group_index * CUSTOMERS_PER_GROUP..(group_index + 1) * CUSTOMERS_PER_GROUP {
         let bearer = issue_ticket(visit % TICKET_COUNT, 10_000);

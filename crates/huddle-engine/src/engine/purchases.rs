@@ -20,8 +20,8 @@ use crate::outbox::{Expiry, SubmissionIndex};
 use crate::stall_clock::{ClockQuery, ClockReply, PRESENCE_TIMEOUT, StallClock};
 use crate::{Error, Request, Result, SubmissionState};
 
-/// For how long a voter's frame shows that it is present, if there are several. A purchase that is carried after the
-/// quorum is lost applies when it returns, however late, so this is short.
+/// For how long a voter's frame shows that it is present, in a busy group of several. A purchase that is carried
+/// after the quorum is lost applies when it returns, however late, so this is short, and an idle group is always asked.
 const FRAME_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
@@ -157,7 +157,11 @@ impl Engine {
 
     /// A busy group has no airtime for queries, and needs none: its frames keep arriving even while this node lags.
     fn is_quorum_audible(&self) -> bool {
-        let timeout = if self.ledger.roster().voters.len() == 1 { PRESENCE_TIMEOUT } else { FRAME_TIMEOUT };
+        let timeout = match self.ledger.roster().voters.len() {
+            1 => PRESENCE_TIMEOUT,
+            _ if self.consensus.has_unordered_payload() || self.gossip.is_lagging(self.now) => FRAME_TIMEOUT,
+            _ => return false,
+        };
         let is_audible = |voter: &&Voter| {
             voter.key == self.key || self.get_last_heard(voter).is_some_and(|time| self.now - time < timeout)
         };
