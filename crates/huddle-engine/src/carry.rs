@@ -12,8 +12,13 @@ const FULL_PAYLOAD_BYTES: usize = 700;
 /// Each unanswered request lengthens the interval by this factor, which also thins out a crowd of joiners.
 const BACKOFF_FACTOR: f64 = 1.5;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// A node that lags cannot tell whether its request was carried, and repeats it at no more than this rate. A full group
+/// of such nodes then leaves most of the channel to the events that they lack.
+const UNREADABLE_BYTES_PER_S: f64 = 150.0;
 /// Replaces [`MAX_RETRY_INTERVAL`] while no voter is heard.
 const MAX_OUT_OF_RANGE_INTERVAL: Duration = Duration::from_secs(16);
+/// Newer entries may follow operations of up to this size before those are final. Repeating them costs less than a frame.
+const MAX_EXTENSIBLE_BYTES: usize = 128;
 /// How long entries that an event carries may take to be ordered before they are sent again.
 const ORDERING_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -125,8 +130,8 @@ fn is_needed(carried_runs: &VecDeque<(Item, EventId)>, item: &Item, has_effect: 
 pub(crate) struct Backlog {
     /// From the account's final nonce to the end of the run.
     pub nonces: Range<Nonce>,
-    /// How long a voter takes to answer with an event that this node can read.
-    pub echo_timeout: Duration,
+    /// How long a voter takes to answer with an event. `None` while this node cannot read the latest events.
+    pub echo_timeout: Option<Duration>,
     /// When any voter was last heard.
     pub heard_at: Option<Instant>,
 }
@@ -141,8 +146,8 @@ pub(crate) struct CarrySchedule {
     /// The end of the nonces that were last sent, and of those seen in an event.
     sent_end: Nonce,
     carried_end: Nonce,
-    /// Whether newer entries may follow the last request before it is final.
-    is_extensible: bool,
+    /// The size of the last request's operations.
+    sent_bytes: usize,
     /// The requests since the last progress.
     attempt_count: u32,
     /// From 0 to 1.
@@ -155,8 +160,10 @@ impl CarrySchedule {
         if self.is_complete(nonces) {
             return self.sent_at;
         }
-        if nonces.end > self.sent_end && self.is_extensible && self.attempt_count <= 1 {
-            return self.sent_at + echo_timeout.min(MAX_RETRY_INTERVAL) / 4;
+        let unreadable_timeout = Duration::from_secs_f64(self.sent_bytes as f64 / UNREADABLE_BYTES_PER_S);
+        let echo_timeout = echo_timeout.unwrap_or(unreadable_timeout.max(MAX_RETRY_INTERVAL));
+        if nonces.end > self.sent_end && self.sent_bytes <= MAX_EXTENSIBLE_BYTES && self.attempt_count <= 1 {
+            return self.sent_at + echo_timeout.min(MAX_RETRY_INTERVAL) / 8;
         }
         let is_carried = !nonces.is_empty() && self.carried_end >= self.sent_end;
         let timeout = if is_carried { ORDERING_TIMEOUT.max(6 * echo_timeout) } else { echo_timeout };
@@ -171,10 +178,10 @@ impl CarrySchedule {
     }
 
     /// Records a request for `nonces`, and returns how many unanswered ones preceded it.
-    pub fn record_sent(&mut self, now: Instant, nonces: &Range<Nonce>, is_extensible: bool, jitter: f64) -> u32 {
+    pub fn record_sent(&mut self, now: Instant, nonces: &Range<Nonce>, sent_bytes: usize, jitter: f64) -> u32 {
         let retry_count = if self.is_complete(nonces) { 0 } else { self.attempt_count };
         let attempt_count = retry_count.saturating_add(1);
-        *self = Self { sent_at: now, sent_end: nonces.end, is_extensible, attempt_count, jitter, ..*self };
+        *self = Self { sent_at: now, sent_end: nonces.end, sent_bytes, attempt_count, jitter, ..*self };
         retry_count
     }
 
@@ -192,13 +199,13 @@ mod tests {
     const START: Instant = Instant(1_000_000);
 
     fn create_backlog(nonces: Range<Nonce>, heard_at: Option<Instant>) -> Backlog {
-        Backlog { nonces, echo_timeout: Duration::from_millis(200), heard_at }
+        Backlog { nonces, echo_timeout: Some(Duration::from_millis(200)), heard_at }
     }
 
     #[test]
     fn entries_after_a_costly_request_wait_until_it_is_final() {
         let mut schedule = CarrySchedule::default();
-        schedule.record_sent(START, &(0..1), false, 0.0);
+        schedule.record_sent(START, &(0..1), 200, 0.0);
         schedule.record_carried(1);
         assert_eq!(schedule.get_send_time(&create_backlog(0..5, None)), START + ORDERING_TIMEOUT);
         assert_eq!(schedule.get_send_time(&create_backlog(1..5, None)), START);
@@ -209,7 +216,7 @@ mod tests {
         let (mut schedule, mut now) = (CarrySchedule::default(), START);
         for _ in 0..100 {
             now = now.max(schedule.get_send_time(&create_backlog(0..1, None)));
-            schedule.record_sent(now, &(0..1), false, 0.0);
+            schedule.record_sent(now, &(0..1), 200, 0.0);
         }
         let get_interval = |heard_at| schedule.get_send_time(&create_backlog(0..1, heard_at)) - now;
         assert_eq!(get_interval(Some(START)), MAX_OUT_OF_RANGE_INTERVAL);

@@ -17,14 +17,18 @@ pub(crate) const PRESENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 const READING_LIFETIME: Duration = Duration::from_secs(25);
 /// The answers to one salt count together for this long. It is also the longest interval between queries.
 const ROUND_DURATION: Duration = Duration::from_secs(4);
-/// The interval between queries doubles from this.
-const FIRST_QUERY_INTERVAL: Duration = Duration::from_millis(80);
+/// The interval between queries is about a round trip, and doubles once they are relayed.
+const FIRST_QUERY_INTERVAL: Duration = Duration::from_millis(150);
+/// Later queries are relayed, in case the voters are several hops away.
+const NEIGHBOR_QUERY_COUNT: u32 = 4;
 
 /// Asks each voter for a [`ClockReply`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClockQuery {
     /// Makes the answers useless for any later round.
     pub salt: [u8; 4],
+    /// Whether the query goes beyond the sender's neighbors, so that a reply needs a route.
+    pub is_relayed: bool,
     /// The voters that need not answer again.
     pub answered: Vec<MemberId>,
     /// The key of the credential with which the sender is joining. A voter that would refuse it does not answer, because
@@ -104,20 +108,22 @@ impl StallClock {
         (self.query_count, self.next_query_at) = (0, Instant::default());
     }
 
-    /// Returns the next query, and whether it repeats an earlier one. `salt` must be unpredictable.
-    pub fn create_query(&mut self, now: Instant, salt: [u8; 4], credential: Option<PublicKey>) -> (ClockQuery, bool) {
+    /// Returns the next query. `salt` must be unpredictable.
+    pub fn create_query(&mut self, now: Instant, salt: [u8; 4], credential: Option<PublicKey>) -> ClockQuery {
         self.round.take_if(|round| now - round.started_at >= ROUND_DURATION);
         let round = self.round.get_or_insert(Round { salt, started_at: now, replies: BTreeMap::new() });
-        self.next_query_at = now + (FIRST_QUERY_INTERVAL * (1 << self.query_count.min(8))).min(ROUND_DURATION);
         self.query_count = self.query_count.saturating_add(1);
-        (
-            ClockQuery { salt: round.salt, answered: round.replies.keys().copied().collect(), credential },
-            self.query_count > 1,
-        )
+        let relayed_count = self.query_count.saturating_sub(NEIGHBOR_QUERY_COUNT);
+        self.next_query_at = now + (FIRST_QUERY_INTERVAL * (1 << relayed_count.min(8))).min(ROUND_DURATION);
+        let answered = round.replies.keys().copied().collect();
+        ClockQuery { salt: round.salt, is_relayed: relayed_count > 0, answered, credential }
     }
 
-    /// Records the `reply` of `voter`.
+    /// Records the `reply` of `voter`. One that answers another payer gives a reading too, so a crowd needs few queries.
     pub fn handle_reply(&mut self, now: Instant, voter: MemberId, reply: ClockReply) {
+        if self.get_clock_s(now).is_none() {
+            self.reading = Some((Reading { at: now, clock_s: reply.clock_s }, now));
+        }
         let is_open = |round: &&mut Round| {
             round.salt == reply.salt && now - round.started_at < ROUND_DURATION && round.replies.len() < MAX_VOTERS
         };
@@ -126,7 +132,7 @@ impl StallClock {
         let clock_s = get_median(replies.values().map(|(reading, _)| reading.extrapolate(now)));
         self.reading = Some((Reading { at: now, clock_s }, now));
         // While answers arrive, the missing ones are more likely queued than lost.
-        self.next_query_at = self.next_query_at.max(now + FIRST_QUERY_INTERVAL);
+        self.next_query_at = self.next_query_at.max(now + FIRST_QUERY_INTERVAL / 2);
         if replies.len() >= get_median(replies.values().map(|&(_, quorum)| quorum)).into() {
             (self.quorum_heard_at, self.round) = (Some(now), None);
             self.cancel_backoff();

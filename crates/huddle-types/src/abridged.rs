@@ -4,11 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Account, AccountId, Amount, Draw, Entries, EntryDigest, EntryTag, Nonce, Operation, Purchase, PurchaseTerms,
-    Signature, SignedEntries, SignedRange, Transfer,
+    Signature, SignedEntries, SignedRange, Ticket, Transfer,
 };
 
-/// [`SignedEntries`] whose operations are all purchases from one ticket that the account has drawn on before. A single
-/// purchase takes about 160 bytes instead of 340.
+/// [`SignedEntries`] whose operations are all purchases from one ticket. A single purchase takes about 160 bytes
+/// instead of 340 once the account has drawn on that ticket, and each further one 80.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AbridgedPurchases {
     /// The signer's account.
@@ -17,11 +17,17 @@ pub struct AbridgedPurchases {
     pub first_nonce: Nonce,
     spent_total: Amount,
     previous_digest: EntryDigest,
-    /// The index in [`Account::draws`].
-    ticket_index: u8,
+    ticket: TicketReference,
     purchases: Vec<AbridgedPurchase>,
     /// The signature over the expanded entries.
     signature: Signature,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+enum TicketReference {
+    /// An index in [`Account::draws`].
+    Drawn(u8),
+    New(Box<Ticket>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +53,10 @@ impl AbridgedPurchases {
             first_nonce,
             spent_total,
             previous_digest: previous_digest?,
-            ticket_index: account.draws.iter().position(|drawn| drawn.ticket == *ticket)?.try_into().ok()?,
+            ticket: match account.draws.iter().position(|drawn| drawn.ticket == *ticket) {
+                Some(index) => TicketReference::Drawn(index.try_into().ok()?),
+                None => TicketReference::New(Box::new(ticket.clone())),
+            },
             purchases: operations.iter().zip(tags).map(abridge_purchase).collect::<Option<_>>()?,
             signature: signed.signature,
         };
@@ -56,7 +65,10 @@ impl AbridgedPurchases {
 
     /// Restores the signed entries, or returns `None` if `account` lacks the ticket. It checks no signature.
     pub fn expand(&self, account: &Account) -> Option<SignedEntries> {
-        let ticket = &account.draws.get(usize::from(self.ticket_index))?.ticket;
+        let ticket = match &self.ticket {
+            TicketReference::Drawn(index) => &account.draws.get(usize::from(*index))?.ticket,
+            TicketReference::New(ticket) => &**ticket,
+        };
         let expand_purchase = |purchase: &AbridgedPurchase| {
             let draws = vec![Draw { ticket: ticket.clone(), range: purchase.range }];
             let terms = PurchaseTerms { draws, deadline_s: purchase.deadline_s };

@@ -21,11 +21,8 @@ const BROADCAST_COUNT: u32 = 3;
 /// The limit on the entries of one request, before they are abridged.
 const MAX_ENTRY_BYTES: usize = 3072;
 const MAX_ITEM_BYTES: usize = 1200;
-/// The limit while this node cannot read the events, and repeats its request at [`UNREADABLE_ECHO_TIMEOUT`].
-const MAX_UNREADABLE_ENTRY_BYTES: usize = 640;
-const UNREADABLE_ECHO_TIMEOUT: Duration = Duration::from_secs(2);
-/// Up to this size, repeating a request's operations costs less than the frame that holds them.
-const MAX_REPEATED_BYTES: usize = 128;
+/// The limit while this node fetches a checkpoint.
+const MAX_SYNCING_ENTRY_BYTES: usize = 640;
 /// How much likelier a voter that was just heard is to be asked than another, and again one that is in range.
 const PRESENT_WEIGHT: u32 = 64;
 
@@ -41,25 +38,25 @@ impl Engine {
         let proof = self.items.find_proof(|item| self.ledger.has_effect(item));
         let mut items = Vec::from_iter(self.lifecycle.revival.clone().map(Item::Revive).into_iter().chain(proof));
         let is_archived = self.order.own_account.is_some_and(|account| self.ledger.is_archived(account));
-        let max_bytes = if is_following { MAX_ENTRY_BYTES } else { MAX_UNREADABLE_ENTRY_BYTES };
+        let max_bytes = if is_following { MAX_ENTRY_BYTES } else { MAX_SYNCING_ENTRY_BYTES };
         let entries = self.outbox.build_entries(self.get_own_account(), 0, max_bytes).filter(|_| !is_archived);
         if entries.is_none() && items.is_empty() {
             return;
         }
         let mut backlog = Backlog {
             nonces: entries.as_ref().map_or(0..0, |entries| entries.get_nonces()),
-            echo_timeout: if is_following { self.get_echo_timeout() } else { UNREADABLE_ECHO_TIMEOUT },
+            echo_timeout: (is_following && !self.gossip.is_lagging(self.now)).then(|| self.get_echo_timeout()),
             heard_at: self.ledger.roster().voters.iter().filter_map(|voter| self.get_last_heard(voter)).max(),
         };
         if !self.check_timer(self.carry_schedule.get_send_time(&backlog)) {
             return;
         }
-        let mut is_extensible = !is_following;
+        let mut sent_bytes = 0;
         if let Some(mut entries) = entries {
-            is_extensible |= codec::get_encoded_size(&entries.operations) <= MAX_REPEATED_BYTES;
             let sign_entries = |entries| {
                 self.ledger.abridge_entries(SignedEntries::sign(self.ledger.group(), entries, &self.secret_key))
             };
+            sent_bytes = codec::get_encoded_size(&entries.operations).min(MAX_ITEM_BYTES);
             let mut item = sign_entries(entries.clone());
             if codec::get_encoded_size(&item) > MAX_ITEM_BYTES {
                 entries = self.outbox.build_entries(self.get_own_account(), 0, MAX_ITEM_BYTES).unwrap_or(entries);
@@ -68,13 +65,20 @@ impl Engine {
             }
             items.push(item);
         }
-        let retry_count = self.carry_schedule.record_sent(self.now, &backlog.nonces, is_extensible, self.rng.random());
+        let retry_count = self.carry_schedule.record_sent(self.now, &backlog.nonces, sent_bytes, self.rng.random());
         self.check_timer(self.carry_schedule.get_send_time(&backlog));
         self.send_carry_request(items, retry_count);
     }
 
+    /// Returns how long a carrier takes to answer with an event.
+    fn get_carrier_delay(&self) -> Duration {
+        self.gossip.get_round_trip() + self.gossip.get_period()
+    }
+
+    /// Allows for one backup, if there is one.
     fn get_echo_timeout(&self) -> Duration {
-        self.gossip.get_round_trip() + 2 * self.gossip.get_period()
+        let has_backup = self.link.is_broadcast() && self.ledger.roster().voters.len() > 1;
+        self.get_carrier_delay() * (1 + u32::from(has_backup)) + self.gossip.get_period()
     }
 
     fn send_carry_request(&mut self, items: Vec<Item>, retry_count: u32) {
@@ -136,7 +140,7 @@ impl Engine {
         if rank >= CARRIER_COUNT {
             return;
         }
-        let due_at = (rank > 0).then(|| self.now + (self.get_echo_timeout() - self.gossip.get_period()) * rank as u32);
+        let due_at = (rank > 0).then(|| self.now + self.get_carrier_delay() * (rank * (rank + 1) / 2) as u32);
         for item in request.items.into_iter().take(CarryRequest::MAX_ITEMS) {
             let item = self.find_revival(&item).unwrap_or(item);
             let is_carriable = item.get_carried_run().is_some() || item.is_proof() || matches!(item, Item::Revive(_));
@@ -161,6 +165,10 @@ impl Engine {
 
     /// Takes over the items that their first carrier has not put into an event.
     pub(super) fn release_backup_items(&mut self) {
+        // The events that this node cannot read yet probably carry them, and duplicates would add to the congestion.
+        if self.gossip.is_lagging(self.now) {
+            return;
+        }
         let (has_released, due_at) = self.items.release_items(self.now, |item| self.ledger.has_effect(item));
         self.creator.is_rule_stale |= has_released;
         self.set_deadline(due_at);

@@ -165,7 +165,8 @@ impl Engine {
         let is_audible = |voter: &&Voter| {
             voter.key == self.key || self.get_last_heard(voter).is_some_and(|time| self.now - time < timeout)
         };
-        self.has_ledger()
+        // A joiner needs the answers to its own query, which show that its credential is accepted.
+        self.order.own_account.is_some()
             && self.ledger.roster().voters.iter().filter(is_audible).count() >= self.ledger.roster().get_quorum()
     }
 
@@ -215,11 +216,12 @@ impl Engine {
         }
         let join = self.local.join.as_ref().filter(|_| self.order.own_account.is_none());
         let credential = join.map(|join| *join.admission.credential.get_key());
-        let (query, is_repeated) = self.purchases.clock.create_query(self.now, self.rng.random(), credential);
+        let query = self.purchases.clock.create_query(self.now, self.rng.random(), credential);
         if let Some(own_reply) = self.build_clock_reply(query.salt) {
             self.handle_clock_reply((&self.key).into(), own_reply);
         }
-        self.send_message(if is_repeated { Recipient::All } else { Recipient::Neighbors }, &Message::ClockQuery(query));
+        let recipient = if query.is_relayed { Recipient::All } else { Recipient::Neighbors };
+        self.send_message(recipient, &Message::ClockQuery(query));
         self.increment_counter("sent_clock_queries");
         self.set_deadline(Some(self.purchases.clock.get_query_time()));
     }
@@ -232,13 +234,15 @@ impl Engine {
             && !query.answered.contains(&(&self.key).into())
             && query.credential.is_none_or(|key| self.ledger.can_admit_credential(&key))
         {
-            self.send_message(Recipient::Member(sender.member), &Message::ClockReply(reply));
+            let is_overheard = self.link.is_broadcast() && !query.is_relayed;
+            let recipient = if is_overheard { Recipient::Requesters } else { Recipient::Member(sender.member) };
+            self.send_message(recipient, &Message::ClockReply(reply));
         }
     }
 
     pub(super) fn handle_clock_reply(&mut self, voter: MemberId, reply: ClockReply) {
         self.purchases.clock.handle_reply(self.now, voter, reply);
-        self.lifecycle.is_outbox_stale = true;
+        self.lifecycle.is_outbox_stale |= self.outbox.get_request_count() > 0;
     }
 
     fn build_clock_reply(&self, salt: [u8; 4]) -> Option<ClockReply> {

@@ -69,6 +69,7 @@ impl Engine {
 
     pub(super) fn update_readiness(&mut self) {
         let has_reached_target = self.recovery.target_length.is_some_and(|target| self.ledger.log().length() >= target);
+        let has_reached_target = has_reached_target || self.recovery.has_ordered_entry;
         if !self.recovery.is_ready && (has_reached_target || self.creator.voter.is_some() || self.ledger.is_closed()) {
             self.become_ready();
         }
