@@ -10,7 +10,8 @@ use crate::parse_scenario;
 #[test]
 fn every_bundled_scenario_is_valid() {
     let entries = std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")).unwrap();
-    let paths = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file());
+    let paths =
+        entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension().is_some_and(|name| name == "toml"));
     let names = Vec::from_iter(paths.map(|path| Scenario::read_file(&path, &[]).unwrap().name));
     assert!(names.contains(&"peak".to_owned()));
 }
