@@ -7,7 +7,8 @@ use huddle_bench::backend::NodeId;
 use huddle_bench::scenario::{FaultKind, Scenario};
 use huddle_bench::sim::create_driver;
 use huddle_engine::{Hook, HookContext, Phase, Request, SubmissionState};
-use huddle_types::{Event, EventBody, EventId, ForkProof, Item, Payload, VoterId};
+use huddle_ledger::verify_proof_file;
+use huddle_types::{DirectVerifier, Event, EventBody, EventId, ForkProof, Item, Payload, VoterId};
 
 use crate::TestGroup;
 
@@ -44,7 +45,7 @@ fn a_group_whose_quorum_needs_the_lost_stores_renews_its_voter_ids() {
             // A member that misses the last signature gets the renewal's checkpoint from another.
             let count_renewals =
                 |group: &TestGroup| (0..member_count).map(|node| group.get_counter(node, "engine_renewals")).max();
-            group.wait_until(30.0, |group| count_renewals(group) == Some(1));
+            group.wait_until(12.0, |group| count_renewals(group) == Some(1));
             group.wait_for_voters(0..member_count);
             group.run_for(2.0);
             assert_eq!((group.get_notice_code(0), count_renewals(&group)), (None, Some(1)));
@@ -231,5 +232,21 @@ fn a_node_that_was_expelled_while_away_resolves_its_submissions_and_has_nothing_
         assert!(balance.final_balance > 0);
         assert_eq!((balance.spendable, group.get_status(4).pending_count), (0, 0));
         assert_eq!(group.get_submission_state(4, "pending"), SubmissionState::Failed);
+    }
+}
+
+#[test]
+fn customers_follow_a_renewal_of_the_staff_and_its_statement_verifies() {
+    for seed in 0..3 {
+        let mut group = TestGroup::from_settings("members = 9, staff_count = 5", 5.0, seed);
+        group.wait_for_voters(0..5);
+        group.lose_stores(FaultKind::RollbackDisk, 3..5);
+        group.wait_for_voters(3..5);
+        let epoch = group.get_status(3).epoch;
+        group.wait_until(10.0, |group| (0..9).all(|node| group.get_status(node).epoch >= epoch));
+        assert!((0..5).any(|node| group.get_counter(node, "engine_renewals") == 1));
+        let statement = group.0.backend.call_engine(NodeId(0), |engine, now| engine.export_statement(now));
+        verify_proof_file(statement.unwrap().unwrap().file.as_bytes(), None, &DirectVerifier).unwrap();
+        group.assert_convergence();
     }
 }
