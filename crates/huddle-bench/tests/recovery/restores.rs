@@ -250,3 +250,15 @@ fn customers_follow_a_renewal_of_the_staff_and_its_statement_verifies() {
         group.assert_convergence();
     }
 }
+
+#[test]
+fn a_joiner_that_skips_its_resume_with_a_checkpoint_votes_without_a_renewal() {
+    for seed in 1..=10 {
+        let text = format!(
+            "name = 'test'\nseed = {seed}\nduration_s = 1\ngroup.members = 4\nradio = {{bitrate_bps = 100000, loss = 0.4}}"
+        );
+        let mut group = TestGroup(create_driver(&Scenario::parse(&text, &[]).unwrap()).unwrap());
+        group.0.form_groups().unwrap();
+        assert!((0..4).all(|node| group.get_counter(node, "engine_renewals") == 0), "seed {seed}");
+    }
+}

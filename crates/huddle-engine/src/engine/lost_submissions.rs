@@ -22,6 +22,8 @@ impl Engine {
             if head.is_none() || head != self.find_renewed_head() {
                 self.signer.record_foreign_request(self.ledger.next_voter_id());
             }
+        } else if let Some(head) = head {
+            self.record_skipped_entries(head.nonce);
         }
     }
 

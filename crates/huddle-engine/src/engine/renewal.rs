@@ -161,10 +161,13 @@ impl Engine {
         Some(Agreement { cut, endorsements })
     }
 
+    /// A voter may regain its id after it has endorsed a cut that counts it as lost. Its later events then count as lost.
     fn has_event_beyond(&self, cut: &Cut) -> bool {
-        self.local
-            .last_event
-            .is_some_and(|event| self.signer.owns_voter_id(event.id.voter) && cut.excludes_event(event.id))
+        !cut.resumes.contains_key(&self.key)
+            && self
+                .local
+                .last_event
+                .is_some_and(|event| self.signer.owns_voter_id(event.id.voter) && cut.excludes_event(event.id))
     }
 
     /// Signs the checkpoints that follow `agreement`, if this node holds its events and every voter has endorsed it.

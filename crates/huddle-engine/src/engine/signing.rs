@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use huddle_store::{CounterOrder, Direction, MAX_COUNTER_BYTES, Result as StoreResult};
-use huddle_types::{Event, EventBody, EventId, Hash, Operation, Position, RecordBody, Signature, VoterId, codec};
+use huddle_types::{
+    Event, EventBody, EventId, Hash, Nonce, Operation, Position, RecordBody, Signature, VoterId, codec,
+};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -128,6 +130,26 @@ impl Engine {
             self.signer.record_foreign_request(self.ledger.next_voter_id());
         }
         Ok(())
+    }
+
+    /// Records that the checkpoint which is about to replace the ledger has executed exactly the outbox's entries below
+    /// `end_nonce`. If the account had no claim to a voter id before them, this store need not wait for its history.
+    pub(super) fn record_skipped_entries(&mut self, end_nonce: Nonce) {
+        let membership = self.ledger.find_account_id(&self.key).map(|account| self.ledger.get_membership(account));
+        if membership.is_some_and(|membership| membership.voter.is_some() || membership.is_resuming) {
+            return;
+        }
+        let first_nonce = self.get_final_nonce();
+        let executed = self.outbox.iter_operations(first_nonce).take(end_nonce.saturating_sub(first_nonce) as usize);
+        for operation in executed {
+            let entry = hash_entry(operation);
+            if self.signer.has_salted_entry(&entry) {
+                self.recovery.has_ordered_entry |= self.recovery.salted_entry.as_ref() == Some(operation);
+                self.signer.record_ordered_entry(&entry, self.ledger.next_voter_id());
+            } else if matches!(operation, Operation::Resume { .. }) {
+                return;
+            }
+        }
     }
 
     /// Returns the successor of the last voter id that this account got before `position`.
