@@ -44,6 +44,10 @@ Peaks alone cannot show that a longer log extends a shorter one.
 The last two are used together. The proof is the two statements, because two branches that both changed their roster may
 have no signer in common.
 
+Both need a sync, and the first test of a partition showed that two branches with a quorum each never start one: they ran
+side by side in range of each other. Each now announces its roster once per checkpoint. Accepting a chain from genesis there
+was rejected, because the founder's key alone could then halt any group.
+
 Withholding a stall with two histories would let a vendor block its customers' refunds by forking. So the histories are
 joined per account. Choosing the version that favours the customer failed: a history in which the customer does not appear
 favours it most, and its final payment would go unpaid. Choosing the higher nonce leaves a tie when one history applies an

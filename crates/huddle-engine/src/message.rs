@@ -1,6 +1,6 @@
 //! The control messages that engines exchange over the link layer.
 
-use huddle_types::{Item, VoterId};
+use huddle_types::{Certificate, Epoch, Item, VoterId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::signer::negotiation::{Agreement, Announcement};
@@ -23,6 +23,20 @@ pub enum Message {
     ClockQuery(ClockQuery),
     /// Answers a [`Message::ClockQuery`].
     ClockReply(ClockReply),
+    /// Part of the search for a conflicting branch of the group.
+    Branch(BranchMessage),
+}
+
+/// An epoch, and a short hash of its roster.
+pub type RosterTag = (Epoch, [u8; 4]);
+
+/// What two branches of a group tell each other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BranchMessage {
+    /// The sender's latest rosters, newest first.
+    Rosters(Vec<RosterTag>),
+    /// The last epoch with a common roster, and a later certificate that this roster endorses.
+    Successor(Epoch, Box<Certificate>),
 }
 
 /// What a node cannot put into an event of its own.

@@ -96,7 +96,12 @@ impl Checkpoint {
         }
         let (earlier, later) = if self.height < other.height { (self, other) } else { (other, self) };
         let next_roster = earlier.get_next_roster();
+        // Voter ids increase and are never reused.
+        let highest_id = earlier.roster.voters.iter().chain(&earlier.change.added).map(|voter| voter.id).max();
+        let is_retired =
+            |voter: &Voter| Some(voter.id) <= highest_id && next_roster.find_voter(voter.id) != Some(voter);
         earlier.is_closing
+            || later.roster.voters.iter().any(is_retired)
             || later.log_length < earlier.log_length
             || (later.log_length == earlier.log_length && later.log_root != earlier.log_root)
             || (later.roster.epoch <= next_roster.epoch && later.roster != next_roster)

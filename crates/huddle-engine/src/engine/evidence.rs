@@ -1,5 +1,6 @@
 //! Keeps and orders proofs of forks.
 
+mod branches;
 mod conflicts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,7 @@ pub(super) struct Evidence {
     submit_at: BTreeMap<PublicKey, Instant>,
     /// The keys whose submission was postponed, which happens once only.
     postponed: BTreeSet<PublicKey>,
+    branches: branches::Branches,
     replaced_histories: conflicts::ReplacedHistories,
 }
 
@@ -75,6 +77,7 @@ impl Engine {
     }
 
     pub(super) fn submit_fork_proofs(&mut self) {
+        self.watch_for_branches();
         while let Some(proof) = self.gossip.poll_fork_proof().or_else(|| self.consensus.poll_fork_proof()) {
             self.consensus.expose_voter(proof.headers[0].header.id.voter);
             if !self.evidence.proofs.contains_key(&proof.key) {

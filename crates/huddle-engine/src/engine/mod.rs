@@ -285,6 +285,7 @@ impl Engine {
             Ok(Message::Ping(voter)) => self.handle_ping(sender, voter),
             Ok(Message::ClockQuery(query)) => self.handle_clock_query(sender, &query),
             Ok(Message::ClockReply(reply)) => self.handle_clock_reply(sender.member, reply),
+            Ok(Message::Branch(message)) => self.handle_branch_message(message)?,
             Ok(Message::Pong) => {}
             Err(_) => self.increment_counter("malformed_messages"),
         }

@@ -76,3 +76,36 @@ fn rewritten_log_that_exceeds_every_total_halts_the_group() {
     subtrees[0][1] = "00".repeat(32).into();
     assert!(verify_proof_file(json.to_string().as_bytes(), None, &DirectVerifier).is_err());
 }
+
+/// Orders a payment of each of `payers` every 500 ms.
+fn run_payments(network: &mut Network, payers: &[usize], duration_s: u64) {
+    for _ in 0..2 * duration_s {
+        for &payer in payers {
+            if network.devices[payer].engine.get_phase() == Phase::Voting {
+                network.submit_transfer(payer, &format!("{payer}-{}", network.now.0), 1, 1);
+            }
+        }
+        network.run_for(Duration::from_millis(500));
+    }
+}
+
+#[test]
+fn branches_that_suspended_each_others_members_both_halt_when_they_meet() {
+    let mut first = Network::form_group(7);
+    first.run_for(Duration::from_secs(5));
+    let mut second = Network { now: first.now, devices: Vec::new() };
+    first.devices[..3].iter().for_each(|device| second.add_device(device.disk.create_copy(), Engine::open));
+    second.devices.extend(first.devices.drain(5..));
+    for side in [&mut first, &mut second] {
+        run_payments(side, &[4], 30);
+        assert_eq!(side.devices[4].engine.get_status(side.now).voter_count, 5);
+    }
+
+    first.devices.append(&mut second.devices);
+    run_payments(&mut first, &[4, 9], 30);
+    for honest in [3, 4, 8, 9] {
+        let engine = &first.devices[honest].engine;
+        assert_eq!(engine.get_phase(), Phase::Halted, "device {honest}");
+        verify_proof_file(engine.export_conflict_proof().unwrap().unwrap().as_bytes(), None, &DirectVerifier).unwrap();
+    }
+}

@@ -134,12 +134,16 @@ impl Engine {
 
     /// Keeps `conflict` and halts the group for good.
     pub(in crate::engine) fn record_conflict(&mut self, conflict: &CertificateConflict) -> StoreResult<()> {
-        self.store.put_row(&CERTIFICATE_CONFLICT, &(), conflict);
         self.halt_for_conflict();
+        self.save_certificate_conflict(conflict)
+    }
+
+    pub(super) fn save_certificate_conflict(&mut self, conflict: &CertificateConflict) -> StoreResult<()> {
+        self.store.put_row(&CERTIFICATE_CONFLICT, &(), conflict);
         self.sync_store()
     }
 
-    fn halt_for_conflict(&mut self) {
+    pub(super) fn halt_for_conflict(&mut self) {
         let message = "the group's voters made two different histories final, so at least a third of them are \
                        dishonest; save this node's statement and proofs, which settlement accepts";
         self.halt("conflicting_certificates", message.to_owned());
