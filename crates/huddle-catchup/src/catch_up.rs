@@ -178,7 +178,7 @@ impl CatchUp {
 
     /// Processes the fields of a [`huddle_link::LinkEvent::Symbol`].
     pub fn handle_symbol(&mut self, context: &mut Context, peer: PeerId, symbol: &Symbol) -> Result<()> {
-        self.server.handle_overheard_symbol(symbol);
+        self.server.handle_overheard_symbol(context.now, symbol);
         if let Some((ledger, certified, chain)) =
             self.sync_client.handle_symbol(context, &mut self.shared, peer, symbol)?
         {
@@ -200,7 +200,7 @@ impl CatchUp {
     /// Does whatever is due. Calling it early is harmless.
     pub fn handle_timeout(&mut self, context: &mut Context) -> Result<()> {
         self.update_time = None;
-        self.server.serve_due_requests(context, &mut self.shared)?;
+        self.server.handle_timeout(context, &mut self.shared)?;
         self.sync_client.advance(context, &mut self.shared);
         self.record_client.advance(context, &mut self.shared)
     }

@@ -27,6 +27,8 @@ pub struct Context<'a> {
     pub round_trip: Duration,
     /// Whether the node waits for a block that is overdue.
     pub is_stalled: bool,
+    /// Whether the node fetches other members' records too. A customer needs only its own.
+    pub keeps_whole_log: bool,
     /// Sends the symbols.
     pub link: &'a mut Link,
     /// Answers requests and receives fetched records. Catch-up never commits it.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use huddle_engine::Engine;
+use huddle_engine::{Engine, Hook};
 use huddle_radio::{Delivery, Radio, RadioStatistics};
 use huddle_store::MemoryDisk;
 use huddle_types::{Instant, PeerId, SecretKey};
@@ -75,6 +75,7 @@ impl Simulation {
             poll_interval: Duration::from_millis(scenario.group.poll_interval_ms),
             sync_duration: Duration::from_millis(scenario.group.sync_ms),
             verifier: Arc::new(CachingVerifier::default()),
+            create_hook: None,
         };
         let build_pool = || ThreadPoolBuilder::new().num_threads(thread_count).build();
         Ok(Self {
@@ -86,6 +87,16 @@ impl Simulation {
             delivery_filter: scenario.scheduler.map(|settings| VoteSplitter::create_filter(settings, scenario.seed)),
             thread_pool: (thread_count > 1).then(build_pool).transpose()?,
         })
+    }
+
+    /// Installs the result of `create_hook` in every engine when it starts. An attack replaces it.
+    ///
+    /// # Panics
+    ///
+    /// If the simulation has a node.
+    pub fn with_hook(mut self, create_hook: fn() -> Box<dyn Hook>) -> Self {
+        Arc::get_mut(&mut self.environment).expect("no node shares the environment").create_hook = Some(create_hook);
+        self
     }
 
     /// Returns the engine of `node`, unless it is killed.

@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_engine::{Config, Engine, EntryView, NewGroup, Notification, PageQuery, Request, SubmissionId};
+use huddle_engine::{Config, Engine, EntryView, Hook, NewGroup, Notification, PageQuery, Request, SubmissionId};
 use huddle_radio::RadioFault;
 use huddle_store::{MemoryDisk, Store};
 use huddle_types::{Admission, Hash, Instant, Medium, PeerId, Transmit, Verifier};
@@ -29,6 +29,7 @@ pub(super) struct Environment {
     pub poll_interval: Duration,
     pub sync_duration: Duration,
     pub verifier: Arc<dyn Verifier>,
+    pub create_hook: Option<fn() -> Box<dyn Hook>>,
 }
 
 pub(super) enum Input {
@@ -212,6 +213,9 @@ impl Node {
                 Ok(mut engine) => {
                     if !self.environment.sync_duration.is_zero() {
                         engine.delegate_commits();
+                    }
+                    if let Some(create_hook) = self.environment.create_hook {
+                        engine.set_hook(self.now, create_hook());
                     }
                     self.report_outcome(Outcome::Status(Box::new(engine.get_status(self.now))));
                     self.process = Some(Box::new(Process {

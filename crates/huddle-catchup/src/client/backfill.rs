@@ -4,6 +4,7 @@
 //! broadcast. So the transmissions cycle through the log, and a newcomer has all of it after one cycle.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::time::Duration;
 
 use huddle_link::Priority;
@@ -68,7 +69,7 @@ impl BackfillClient {
 
     pub fn handle_overheard_query(&mut self, context: &Context, shared: &mut Shared, query: &Query) {
         (self.free_time, self.start_time) = (self.free_time.max(context.now + TRANSFER_DURATION), None);
-        if self.client.get_query().is_none() && is_useful(context.store, query) {
+        if self.client.get_query().is_none() && is_useful(context, query) {
             self.client.set_query(context.now, shared, Some(query.clone()));
             self.is_overheard = true;
         }
@@ -106,7 +107,7 @@ impl BackfillClient {
     /// Starts the next query if its delay has passed, and otherwise draws the delay.
     fn start_query(&mut self, context: &Context, shared: &mut Shared, voter_count: usize) -> Result<()> {
         let is_due = self.start_time.take().is_some();
-        let Some(query) = self.select_query(context.store)? else { return Ok(()) };
+        let Some(query) = self.select_query(context)? else { return Ok(()) };
         let is_urgent = Subject::Query(query.clone()).get_priority() == Priority::Urgent && self.failure_count == 0;
         if is_due {
             self.is_overheard = false;
@@ -163,8 +164,9 @@ impl BackfillClient {
         }
     }
 
-    fn select_query(&mut self, store: &Store) -> Result<Option<Query>> {
-        let gaps = if store.are_foreign_records_discarded() { &[] } else { store.get_log_gaps() };
+    fn select_query(&mut self, context: &Context) -> Result<Option<Query>> {
+        let store = &*context.store;
+        let gaps = list_fetched_gaps(context);
         let page = (gaps.iter().find(|gap| gap.end > self.cursor).map(|gap| gap.start.max(self.cursor)..gap.end))
             .or(gaps.first().cloned())
             .zip(store.get_certified_state())
@@ -187,14 +189,22 @@ impl BackfillClient {
     }
 }
 
+fn list_fetched_gaps<'a>(context: &'a Context) -> &'a [Range<Position>] {
+    if context.keeps_whole_log && !context.store.are_foreign_records_discarded() {
+        context.store.get_log_gaps()
+    } else {
+        &[]
+    }
+}
+
 /// Returns whether the answer to a neighbor's `query` holds something that `store` lacks and can verify.
-fn is_useful(store: &Store, query: &Query) -> bool {
+fn is_useful(context: &Context, query: &Query) -> bool {
+    let store = &*context.store;
     match query {
         Query::EpochRuns(epochs) => store.get_missing_epochs().next() == Some(epochs.start),
         Query::Page(LogPageQuery { range, tree_length }) => {
-            let (end, gaps) = (range.end.min(range.start.saturating_add(PAGE_LENGTH)), store.get_log_gaps());
-            !store.are_foreign_records_discarded()
-                && gaps.iter().any(|gap| gap.start < end && range.start < gap.end)
+            let (end, gaps) = (range.end.min(range.start.saturating_add(PAGE_LENGTH)), list_fetched_gaps(context));
+            gaps.iter().any(|gap| gap.start < end && range.start < gap.end)
                 && gaps.last().is_some_and(|gap| (gap.end..=store.get_log_length()).contains(tree_length))
         }
         _ => false,

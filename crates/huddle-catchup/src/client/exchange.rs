@@ -365,9 +365,13 @@ impl Exchange {
                 (self.source_peer, self.idle_count) = (Some(peer), 0);
             }
             self.record_symbol(context, shared, remaining_count, is_new);
+            let is_alone = self.slot != Slot::Sync || shared.count_syncing_neighbors(now) == 0;
             let is_stream_wrong = match reception {
-                Some(Reception::Incomplete(count)) => usize::from(remaining_count) < count.min(IN_FLIGHT_COUNT.into()),
-                Some(Reception::Complete(_)) => remaining_count > 2 * IN_FLIGHT_COUNT,
+                // In a crowd, a blob of which most is missing is probably meant for another member.
+                Some(Reception::Incomplete(count)) if is_alone || count <= 2 * usize::from(IN_FLIGHT_COUNT) => {
+                    usize::from(remaining_count) < count.min(IN_FLIGHT_COUNT.into())
+                }
+                Some(Reception::Complete(_)) => is_alone && remaining_count > 2 * IN_FLIGHT_COUNT,
                 _ => false,
             };
             if is_stream_wrong {

@@ -34,7 +34,7 @@ pub(crate) struct SyncClient {
     has_reached_target: bool,
     is_far_behind: bool,
     probe_count: u32,
-    /// The height of the last restored checkpoint, until a later sync finds that no block has followed it.
+    /// The height of the last restored checkpoint, until the attempt ends.
     restored_height: Option<Height>,
     /// The decoded events that wait for their turn or for their voter's admission.
     unverified: VecDeque<(Event, Source)>,
@@ -91,14 +91,15 @@ impl SyncClient {
         self.exchange.handle_frame(now);
     }
 
-    /// Relies on a neighbor's request if that neighbor holds the same events.
+    /// Relies on a neighbor's request if it would get the same answer.
     pub fn handle_overheard_request(&mut self, context: &Context, shared: &mut Shared, request: &Request) {
         let (true, Some(Subject::Sync(other))) = (self.is_active() && shared.is_broadcast(), &request.subject) else {
             return;
         };
+        let is_voter = context.ledger.is_some_and(|ledger| ledger.roster().find_voter_by_key(&shared.key).is_some());
         let is_same = |other: &Summary| {
             let own = shared.journal.build_summary(false);
-            (own.height, &own.live_counts) == (other.height, &other.live_counts)
+            own.height == other.height && (own.live_counts == other.live_counts || !is_voter)
         };
         let is_probing = self.has_reached_target && !self.exchange.has_server() && !self.exchange.is_strict();
         if is_probing && other.summary.as_ref().is_some_and(is_same) {
@@ -120,25 +121,29 @@ impl SyncClient {
             };
             self.target_height = self.target_height.filter(|&target| !replaces(target)).or(Some(offer.height));
         }
-        if is_ahead && !self.exchange.has_server() && (offer.has_data || !is_addressed) {
-            self.exchange.record_progress(context);
+        if !is_addressed
+            && !self.exchange.has_server()
+            && context.ledger.is_some_and(|ledger| offer.height > ledger.height())
+        {
+            if is_ahead {
+                self.exchange.record_progress(context);
+            }
             self.exchange.advance_request(context, shared);
         } else if is_addressed && !offer.has_data {
-            self.handle_empty_offer(
-                context,
-                sender,
-                context.ledger.is_none_or(|ledger| ledger.height() < offer.height),
-            );
+            self.handle_empty_offer(context, sender, offer.height);
         }
     }
 
     /// A server has nothing for the time before the buffer, so the buffer must be incomplete or the group stalled.
-    fn handle_empty_offer(&mut self, context: &Context, sender: Sender, is_below: bool) {
+    fn handle_empty_offer(&mut self, context: &Context, sender: Sender, offered_height: Height) {
+        let is_below_by = |count| context.ledger.is_none_or(|ledger| ledger.height() + count < offered_height);
+        let (is_below, is_far_below) = (is_below_by(0), is_below_by(4 * HEIGHT_TOLERANCE));
         if self.exchange.is_served_by_other(sender) {
             return;
         }
         self.buffer_start = context.now;
         self.exchange.end_attempt();
+        self.check_anchors(context, is_far_below);
         self.probe_count += 1;
         if self.probe_count.is_multiple_of(PROBES_PER_STRICT_PROBE) {
             self.exchange.require_strict_request();
@@ -147,6 +152,14 @@ impl SyncClient {
             self.fail_attempt(context.now);
         } else {
             self.exchange.record_success();
+        }
+    }
+
+    /// Avoids the source of the last checkpoint's anchors if no block has followed it, although the group `is_ahead`.
+    fn check_anchors(&mut self, context: &Context, is_ahead: bool) {
+        let is_unfollowed = self.restored_height.take() == context.ledger.map(Ledger::height);
+        if let Some(source) = self.assembly.anchor_source.take().filter(|_| is_unfollowed && is_ahead) {
+            self.exchange.avoid_source(source);
         }
     }
 
@@ -261,6 +274,7 @@ impl SyncClient {
             return;
         }
         if self.exchange.check_deadline(context.now) {
+            self.check_anchors(context, true);
             self.forget_attempt(context.now);
         }
         self.has_input = true;
@@ -269,29 +283,21 @@ impl SyncClient {
             if !std::mem::replace(&mut self.has_reached_target, true) {
                 shared.outputs.push_back(Output::Close { log_length: ledger.log().length() });
             }
-            if !context.is_stalled {
+            // A checkpoint alone may be too old for the buffer.
+            if !context.is_stalled && self.restored_height != height {
                 return self.stop(shared);
             }
         }
         let is_far_below =
             |target: Height| height.is_none_or(|height| target > height.saturating_add(HEIGHT_TOLERANCE));
-        self.is_far_behind = !self.exchange.is_strict()
-            && self.exchange.has_server()
-            && (self.target_height.is_some_and(is_far_below)
-                || context.is_stalled && self.exchange.has_partial_blobs());
+        self.is_far_behind =
+            !self.exchange.is_strict() && self.exchange.has_server() && self.target_height.is_some_and(is_far_below);
         if self.exchange.is_request_due(context.now) {
-            self.send_request(context, shared, height);
+            self.send_request(context, shared);
         }
     }
 
-    fn send_request(&mut self, context: &Context, shared: &mut Shared, height: Option<Height>) {
-        // No block has followed the last checkpoint, whose anchors may be wrong.
-        if !self.exchange.has_server()
-            && self.restored_height.take() == height
-            && let Some(source) = self.assembly.anchor_source.take()
-        {
-            self.exchange.avoid_source(source);
-        }
+    fn send_request(&mut self, context: &Context, shared: &mut Shared) {
         let is_in_range = self.probe_count == 0 && context.now - self.last_frame_at < context.round_trip;
         if !shared.is_broadcast() || !self.exchange.has_server() && !is_in_range {
             self.buffer_start = context.now;

@@ -2,6 +2,7 @@
 
 mod cache;
 mod checkpoints;
+mod offers;
 mod query;
 mod segments;
 mod sync;
@@ -11,16 +12,17 @@ use std::time::Duration;
 
 use huddle_ledger::Ledger;
 use huddle_link::blob::{Blob, Order, Requester, Symbol, Topic};
-use huddle_link::{MemberId, Sender};
+use huddle_link::{MemberId, Priority, Sender};
 use huddle_store::Result;
 use huddle_types::{Destination, Height, Instant, TimestampMs};
 
 use self::cache::PieceCache;
+use self::offers::PendingOffers;
 use self::sync::SyncServer;
 use crate::client::HEIGHT_TOLERANCE;
 use crate::context::Shared;
 use crate::wire::{Digest, MAX_PIECE_COUNT, Offer, Piece, Request, Responders, Slot, Subject};
-use crate::{Context, Message, Output};
+use crate::{Context, Output};
 
 const MAX_DEMAND_COUNT: usize = 256;
 /// A request that waits for a checkpoint is dropped after this many round trips. Its sender repeats it much sooner.
@@ -30,7 +32,7 @@ const SERVICE_INTERVAL: Duration = Duration::from_millis(25);
 /// The lowest rank of a member outside the roster, and of one that is behind or lacks the requester's chain.
 const RESERVE_RANK: u8 = 24;
 /// A response up to this size is one blob, so that one margin for loss covers all its pieces.
-const MAX_BUNDLE_BYTES: usize = 8 * 1024;
+const MAX_BUNDLE_BYTES: usize = 16 * 1024;
 
 /// A request that selects this member.
 struct Demand {
@@ -43,6 +45,10 @@ struct Demand {
     /// When to answer. `None` once the answer is complete, and while this member has no ledger.
     due_time: Option<Instant>,
     is_answered: bool,
+    /// Whether the last answer to the sender had blobs.
+    has_order: bool,
+    /// Whether an answer to this request had.
+    is_streaming: bool,
 }
 
 impl Demand {
@@ -79,6 +85,7 @@ struct Response {
     blobs: Vec<Blob>,
     /// Whether a checkpoint or its signatures are yet to come.
     is_incomplete: bool,
+    is_spare: bool,
 }
 
 #[derive(Default)]
@@ -87,8 +94,11 @@ pub(crate) struct Server {
     /// The timestamp of each account's last signed request.
     request_timestamps: BTreeMap<MemberId, TimestampMs>,
     cache: PieceCache,
+    offers: PendingOffers,
     sync: SyncServer,
     earliest_service_time: Instant,
+    /// When another member last sent a symbol to those that sync.
+    overheard_stream_time: Instant,
     pub last_reserve_time: Option<Instant>,
 }
 
@@ -180,12 +190,28 @@ impl Server {
         let is_serving = previous.as_ref().is_some_and(|previous| previous.is_answered);
         let tier = if is_serving { 0 } else { (u32::from(rank) + 1).ilog2() };
         let delay = if shared.is_broadcast() { context.round_trip * 2 / 3 * tier } else { Duration::ZERO };
+        if tier > 0 && request.slot == Slot::Sync && now - self.overheard_stream_time < 2 * context.round_trip {
+            return;
+        }
+        let has_order =
+            previous.as_ref().is_some_and(|previous| previous.has_order && previous.topic == subject.get_topic());
         let earlier_time = previous.and_then(|previous| previous.due_time).filter(|_| !is_serving);
         let due_time = context.ledger.map(|_| earlier_time.map_or(now + delay, |time| time.min(now + delay)));
         let topic = subject.get_topic();
         self.demands.insert(
             key,
-            Demand { sender, request, subject, topic, received_at: now, rank, due_time, is_answered: false },
+            Demand {
+                sender,
+                request,
+                subject,
+                topic,
+                received_at: now,
+                rank,
+                due_time,
+                is_answered: false,
+                has_order,
+                is_streaming: false,
+            },
         );
         if self.demands.len() > MAX_DEMAND_COUNT {
             let get_value = |(key, demand): &(&(Requester, Slot), &Demand)| {
@@ -217,13 +243,22 @@ impl Server {
     }
 
     /// Takes a symbol as a sign of an offer that was lost. A requester that it does not help asks again.
-    pub fn handle_overheard_symbol(&mut self, symbol: &Symbol) {
+    pub fn handle_overheard_symbol(&mut self, now: Instant, symbol: &Symbol) {
+        if symbol.header.topic == Topic::default() {
+            self.overheard_stream_time = now;
+        }
         self.demands.retain(|_, demand| demand.is_answered || demand.rank == 0 || demand.topic != symbol.header.topic);
     }
 
-    pub fn serve_due_requests(&mut self, context: &mut Context, shared: &mut Shared) -> Result<()> {
+    pub fn handle_timeout(&mut self, context: &mut Context, shared: &mut Shared) -> Result<()> {
+        self.serve_due_requests(context, shared)?;
+        self.offers.send_granted(context, shared);
+        Ok(())
+    }
+
+    fn serve_due_requests(&mut self, context: &mut Context, shared: &mut Shared) -> Result<()> {
         let now = context.now;
-        let Some(ledger) = context.ledger.filter(|_| self.poll_timeout().is_some_and(|time| time <= now)) else {
+        let Some(ledger) = context.ledger.filter(|_| self.get_service_time().is_some_and(|time| time <= now)) else {
             return Ok(());
         };
         self.earliest_service_time = now + SERVICE_INTERVAL;
@@ -238,36 +273,18 @@ impl Server {
         due.retain(|(_, demand)| {
             demand.topic == Topic::default() || Some(demand.topic) == first_query.map(|(_, topic)| topic)
         });
-        let mut offers = Vec::<Offer>::new();
         for key in Vec::from_iter(due.into_iter().map(|(key, _)| *key)) {
             let Some(mut demand) = self.demands.remove(&key) else { continue };
             let Some(has_data) = self.serve_request(context, shared, ledger, key.0, &mut demand)? else { continue };
             shared.statistics.served_request_count += u64::from(has_data && !demand.is_answered);
-            let (topic, rank, requester) = (demand.topic, demand.rank, (demand.sender.member, demand.request.serial));
-            let signing_key = demand.is_strict().then_some(shared.key);
-            let is_shared = |offer: &&mut Offer| {
-                (offer.topic, offer.rank, offer.has_data, offer.key) == (topic, rank, has_data, signing_key)
-            };
-            match offers.iter_mut().find(is_shared).filter(|_| shared.is_broadcast()) {
-                _ if std::mem::replace(&mut demand.is_answered, true) => {}
-                Some(offer) => offer.requesters.push(requester),
-                None => offers.push(Offer {
-                    topic,
-                    rank,
-                    height: get_claimed_height(ledger),
-                    has_data,
-                    requesters: vec![requester],
-                    key: signing_key,
-                }),
+            if !std::mem::replace(&mut demand.is_answered, true) {
+                self.offers.add_answer(shared, &demand, has_data);
             }
             if has_data {
-                self.last_reserve_time = self.last_reserve_time.max((rank >= RESERVE_RANK).then_some(now));
+                self.last_reserve_time = self.last_reserve_time.max((demand.rank >= RESERVE_RANK).then_some(now));
                 self.demands.insert(key, demand);
             }
         }
-        offers.into_iter().for_each(|offer| {
-            shared.send_message(offer.requesters.first().map(|&(member, _)| member), Message::Offer(offer))
-        });
         Ok(())
     }
 
@@ -293,7 +310,7 @@ impl Server {
                         .map(|answer| Piece::Answer(Digest::compute(query), answer)))
                 };
                 let Some(blob) = self.cache.get_or_build(context.now, query, build_piece)? else { return Ok(None) };
-                Response { blobs: Vec::from_iter(is_sender.then_some(blob)), is_incomplete: false }
+                Response { blobs: Vec::from_iter(is_sender.then_some(blob)), ..Response::default() }
             }
         };
         // Several ranks may have missed each other's offers. Only the one that the requester names goes on.
@@ -304,8 +321,16 @@ impl Server {
             shared.outputs.push_back(Output::CheckpointNeeded);
         }
         let mut order = demand.create_order(shared, response.blobs);
+        if response.is_spare {
+            order.priority = Priority::Spare;
+        }
         let is_short = order.blobs.iter().map(|(blob, _)| blob.bytes().len()).sum::<usize>() <= MAX_BUNDLE_BYTES;
-        let is_unstarted = !demand.is_answered && order.blobs.iter().all(|(_, held_count)| *held_count == 0);
+        // A crowd shares the single pieces instead.
+        let is_alone = !shared.is_broadcast() || shared.count_syncing_neighbors(context.now) <= 2;
+        let is_unstarted =
+            is_alone && !demand.is_streaming && order.blobs.iter().all(|(_, held_count)| *held_count == 0);
+        demand.is_streaming |= !order.blobs.is_empty();
+        demand.has_order = !order.blobs.is_empty();
         if is_short && is_unstarted && !response.is_incomplete && (2..=MAX_PIECE_COUNT).contains(&order.blobs.len()) {
             let bundle = Blob::new(order.blobs.iter().flat_map(|(blob, _)| blob.bytes()).copied().collect());
             order = demand.create_order(shared, [bundle]);
@@ -319,6 +344,10 @@ impl Server {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
+        self.get_service_time().into_iter().chain(self.offers.send_time).min()
+    }
+
+    fn get_service_time(&self) -> Option<Instant> {
         self.demands
             .values()
             .filter_map(|demand| demand.due_time)

@@ -89,12 +89,18 @@ impl Segments {
         let mut pinned = Vec::new();
         let is_started =
             |segment: &&PinnedSegment| demand.request.held_counts.iter().any(|(tag, _)| *tag == segment.blob.tag());
+        // Many short segments would each need their own margin for loss.
+        let is_shared = |segment: &PinnedSegment| {
+            segment.used_at == context.now || segment.blob.bytes().len() >= SEGMENT_BYTES.0 / 2
+        };
         let known_height = if demand.is_strict() { Height::MAX - 1 } else { gap.first_height };
         let usable =
             self.0.iter().filter(|segment| segment.omitted_height > known_height && segment.min_height <= gap.height);
         for segment in usable.clone().filter(is_started).chain(usable) {
             let lacked_count = segment.events.intersection(&lacked).count();
-            if lacked_count > 0 && (is_started(&segment) || 2 * lacked_count >= segment.events.len()) {
+            if lacked_count > 0
+                && (is_started(&segment) || is_shared(segment) && 2 * lacked_count >= segment.events.len())
+            {
                 lacked.retain(|event| !segment.events.contains(event));
                 pinned.push((segment.height, segment.blob.clone()));
             }

@@ -3,12 +3,14 @@
 
 use std::time::Duration;
 
+use huddle_ledger::Ledger;
 use huddle_link::blob::Blob;
+use huddle_link::{MemberId, Priority};
 use huddle_store::{Result, Store};
 use huddle_types::{Certificate, Epoch, Height, Instant, Roster, codec};
 
 use super::cache::{PIN_TIMEOUT, PieceCache};
-use super::checkpoints::ServedCheckpoint;
+use super::checkpoints::{EncodedState, ServedCheckpoint};
 use super::query::PAGE_BYTES;
 use super::segments::{Gap, Segments, Selection};
 use super::{Demand, Response};
@@ -25,6 +27,8 @@ const MIN_CHECKPOINT_BYTES: usize = 6 * 1024;
 const PREFERENCE_BYTES: usize = 2048;
 /// The limit on checkpoints that stay pinned after the store has dropped them, and on the index below the store's.
 const MAX_CHECKPOINT_COUNT: usize = 6;
+/// A request waits for the blobs of others for at most this many round trips.
+const MAX_BATCH_ROUND_TRIPS: u32 = 16;
 
 /// One way to answer a request.
 struct Plan {
@@ -33,6 +37,8 @@ struct Plan {
     gap: Gap,
     selection: Selection,
     byte_count: usize,
+    /// Whether the requester has received half of it, or a part of a plan without a checkpoint.
+    is_started: bool,
 }
 
 #[derive(Default)]
@@ -40,6 +46,8 @@ pub(super) struct SyncServer {
     /// By increasing height.
     checkpoints: Vec<ServedCheckpoint>,
     segments: Segments,
+    /// When the present blobs were planned, and the height of their checkpoint.
+    batch: (Instant, Option<Height>),
     /// The height at which this node last asked for a checkpoint, until one starts.
     requested_height: Option<Height>,
     is_request_due: bool,
@@ -58,6 +66,13 @@ fn read_chain(store: &Store, trusted: &Roster, target: &Certificate) -> Result<O
         return Ok(Some(Vec::new()));
     }
     Ok(store.read_chain_to(trusted, target)?.map(|chain| chain[..chain.len() - 1].to_vec()))
+}
+
+/// Returns whether the requester is at this node's height and has no vote, so that no event can let it finish a block.
+fn is_idle_follower(ledger: &Ledger, demand: &Demand, state: &SyncState) -> bool {
+    state.summary.as_ref().is_some_and(|summary| summary.height == ledger.height())
+        && !ledger.is_closed()
+        && ledger.roster().voters.iter().all(|voter| MemberId::from(&voter.key) != demand.sender.member)
 }
 
 fn get_buffer_start(demand: &Demand, state: &SyncState) -> Instant {
@@ -91,7 +106,8 @@ impl SyncServer {
         context.ledger.is_some_and(|ledger| {
             ledger.is_closed()
                 || state.summary.as_ref().is_none_or(|summary| summary.height < ledger.height())
-                || find_own_gap(shared, demand, state).is_some_and(|gap| gap.iter_entries(shared).next().is_some())
+                || (demand.is_strict() || !is_idle_follower(ledger, demand, state))
+                    && find_own_gap(shared, demand, state).is_some_and(|gap| gap.iter_entries(shared).next().is_some())
         })
     }
 
@@ -142,10 +158,15 @@ impl SyncServer {
     ) -> Option<Plan> {
         let selection = self.segments.select(context, shared, demand, &gap)?;
         let encoded = checkpoint.map(|index| self.checkpoints[index].encode_state(shared));
+        let total_bytes = encoded.as_ref().map_or(0, EncodedState::get_size);
         let blobs = encoded.into_iter().flat_map(|encoded| [encoded.state, encoded.anchors]);
         let order = demand.create_order(shared, blobs.chain(selection.pinned.iter().map(|(_, blob)| blob.clone())));
         let byte_count = context.link.blob_sender().estimate_remaining_bytes(&order) + selection.count_unpinned_bytes();
-        Some(Plan { checkpoint, gap, selection, byte_count })
+        let is_started = match checkpoint {
+            Some(_) => 2 * byte_count <= total_bytes,
+            None => order.blobs.iter().any(|(_, held_count)| *held_count > 0),
+        };
+        Some(Plan { checkpoint, gap, selection, byte_count, is_started })
     }
 
     /// Returns the cheapest plan from what this node holds now.
@@ -192,7 +213,8 @@ impl SyncServer {
 
     /// Returns whether a new checkpoint would be cheaper than `plan`, and this node can have the group start one.
     fn should_await_checkpoint(&mut self, context: &Context, shared: &Shared, plan: Option<&Plan>) -> bool {
-        let Some(ledger) = context.ledger.filter(|ledger| !context.is_stalled && !ledger.is_dissolved()) else {
+        let may_wait = !context.is_stalled || plan.is_none();
+        let Some(ledger) = context.ledger.filter(|ledger| may_wait && !ledger.is_dissolved()) else {
             return false;
         };
         let is_busy =
@@ -225,21 +247,47 @@ impl SyncServer {
             if self.requested_height.is_none_or(|height| ledger.height() > height + MAX_CHECKPOINT_COUNT as Height) {
                 (self.requested_height, self.is_request_due) = (Some(ledger.height()), true);
             }
-            // Under a stream of arrivals, one transmission with the checkpoint serves all that have come by then.
+            if context.is_stalled {
+                return Ok(response);
+            }
+            // For a crowd, one transmission with the checkpoint serves all that have come by then.
             if shared.count_syncing_neighbors(context.now) <= 2 {
                 response.blobs.extend(build_chunks(context, cache, &Dictionary::from_ledger(ledger), state)?);
-            }
-            if let Some(certified) = context.store.get_certified_state() {
-                response.blobs.extend(build_chain(context, cache, state, &certified.certificate)?.0);
+                if let Some(certified) = context.store.get_certified_state() {
+                    response.blobs.extend(build_chain(context, cache, state, &certified.certificate)?.0);
+                }
             }
             return Ok(Response { is_incomplete: true, ..response });
         }
-        let Some(Plan { checkpoint, gap, selection, .. }) = plan else { return Ok(response) };
+        let Some(plan) = plan else { return Ok(response) };
+        if !demand.is_strict() && !self.join_batch(context, demand, &plan) {
+            return Ok(Response { is_incomplete: true, ..response });
+        }
+        let Plan { checkpoint, gap, selection, .. } = plan;
         if let Some(index) = checkpoint {
             response = self.build_checkpoint(context, shared, cache, state, index)?;
         }
         response.blobs.extend(self.segments.build_blobs(context, shared, demand, &gap, selection)?);
-        Ok(response)
+        Ok(Response { is_spare: is_idle_follower(ledger, demand, state), ..response })
+    }
+
+    /// Returns whether to start on `plan` now. While other blobs are being sent it waits, so that all requests that
+    /// have come by then are planned together, and share the next checkpoint and segments.
+    fn join_batch(&mut self, context: &mut Context, demand: &Demand, plan: &Plan) -> bool {
+        let height = plan.checkpoint.map(|index| self.checkpoints[index].get_height());
+        let (start_time, batch_height) = self.batch;
+        let is_busy = context.link.blob_sender().has_symbol(Priority::Urgent);
+        if !is_busy || context.now - start_time > context.round_trip * MAX_BATCH_ROUND_TRIPS {
+            self.batch = (context.now, height);
+            return true;
+        }
+        if start_time == context.now {
+            self.batch.1 = batch_height.max(height);
+        }
+        let is_early = context.now - start_time < 2 * context.round_trip;
+        start_time == context.now
+            || plan.is_started
+            || (is_early || demand.has_order) && height.is_some() && height == batch_height
     }
 
     fn build_checkpoint(
@@ -263,7 +311,7 @@ impl SyncServer {
         let is_incomplete = signatures.is_none() && is_pending && !context.is_stalled;
         let chunks = build_chunks(context, cache, &encoded.dictionary, state)?;
         let blobs = [chunks, chain, Some(encoded.state), Some(encoded.anchors), signatures];
-        Ok(Response { blobs: blobs.into_iter().flatten().collect(), is_incomplete })
+        Ok(Response { blobs: blobs.into_iter().flatten().collect(), is_incomplete, is_spare: false })
     }
 }
 

@@ -66,7 +66,16 @@ impl Node {
         let (round_trip, is_stalled, link) = (self.catch_up.get_round_trip(), self.is_stalled, &mut self.link);
         call(
             &mut self.catch_up,
-            &mut Context { now, round_trip, is_stalled, link, store, ledger, find_overheard_signatures },
+            &mut Context {
+                now,
+                round_trip,
+                is_stalled,
+                keeps_whole_log: true,
+                link,
+                store,
+                ledger,
+                find_overheard_signatures,
+            },
         )
     }
 

@@ -52,6 +52,7 @@ impl Engine {
             now: self.now,
             round_trip: self.gossip.get_round_trip().max(self.catch_up.get_round_trip()),
             is_stalled: self.contact.is_stalled,
+            keeps_whole_log: !self.is_customer(),
             ledger: self.has_ledger().then_some(&self.ledger),
             link: &mut self.link,
             store: &mut self.store,
@@ -79,10 +80,15 @@ impl Engine {
         let deadline = if self.commits.is_running() || is_ordering { Some(previous_call_at) } else { self.deadline };
         let is_late = |deadline: Instant| self.now - deadline.max(previous_call_at) > PAUSE_TIMEOUT;
         if deadline.is_some_and(is_late) && self.is_radio_on() {
-            self.skip_buffered_datagrams();
-            self.expire_freshness();
-            self.start_catch_up();
+            self.handle_absence();
         }
+    }
+
+    /// Notes that the process has not run for a while.
+    pub(super) fn handle_absence(&mut self) {
+        self.skip_buffered_datagrams();
+        self.expire_freshness();
+        self.start_catch_up();
     }
 
     /// Returns whether this node is probably far behind. It then takes no turn and requests no single event, which
@@ -100,7 +106,9 @@ impl Engine {
     /// Returns whether the node waits for a block that is overdue.
     fn check_block_timeout(&mut self) -> bool {
         let is_far_behind = self.gossip.is_group_far_ahead(self.now);
-        let is_waiting = self.progress.get_stall_time().is_some() || is_far_behind || self.gossip.is_lagging(self.now);
+        let is_forced = self.hook.as_ref().is_some_and(|hook| hook.should_force_wait());
+        let is_waiting =
+            is_forced || self.progress.get_stall_time().is_some() || is_far_behind || self.gossip.is_lagging(self.now);
         let since = self.contact.waiting_since.or(Some(self.now)).filter(|_| is_waiting && !self.ledger.is_closed());
         self.contact.waiting_since = since;
         let timeout = MIN_BLOCK_TIMEOUT.max(BLOCK_TIMEOUT_PERIODS * self.gossip.get_period());

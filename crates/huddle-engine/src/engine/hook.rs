@@ -43,6 +43,11 @@ pub trait Hook: Send {
         true
     }
 
+    /// Returns whether the node should wait for a block, and so sync, although it knows of nothing to order.
+    fn should_force_wait(&self) -> bool {
+        false
+    }
+
     /// Returns whether the engine should answer its neighbors' catch-up requests.
     fn should_serve_requests(&self) -> bool {
         true

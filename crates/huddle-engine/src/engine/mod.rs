@@ -172,8 +172,7 @@ impl Engine {
     /// Records that the device was suspended since the last call, so that the group may have ordered without this node.
     pub fn handle_suspend(&mut self, now: Instant) {
         self.begin_call(now);
-        self.skip_buffered_datagrams();
-        self.expire_freshness();
+        self.handle_absence();
     }
 
     fn begin_call(&mut self, now: Instant) {

@@ -79,7 +79,9 @@ impl Engine {
                 }
                 let insertion = self.consensus.insert_event(event.clone());
                 self.process_insertion(&event, insertion)?;
-            } else if let Some((event, server)) = self.call_catch_up(CatchUp::poll_event) {
+            } else if self.catch_up.is_catching_up()
+                && let Some((event, server)) = self.call_catch_up(CatchUp::poll_event)
+            {
                 let insertion = match server {
                     Some(server) => self.consensus.insert_served_event(event.clone(), server),
                     None => self.consensus.insert_event(event.clone()),
