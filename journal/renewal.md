@@ -29,6 +29,9 @@ Details that were wrong at first:
 - **Ending the freeze at the next epoch.** The virtual events can cross an epoch. It ends when the order holds an event outside the cut.
 - **Learning the result by catch-up.** The checkpoint showed an entry that the outbox lacked, the renewal's own `Resume`, so the node gave up its new id and a second renewal followed.
   The simulator found this one with 2 of 3 wiped.
+- **Assuming that a voter which announces stays without its id.** A joiner that had skipped its `Resume` with a checkpoint waited for its history, announced, got its id, signed an event and
+  refused the cut that the founder had already signed. At 100 kbit/s and 40% loss, 12 of 40 groups of four never formed. Letting it sign that cut made all 40 form, in up to 63 s. Taking the account's digest as
+  proof of the `Resume` avoids the renewal, and lowered that to 32 s.
 
 ## Results
 
