@@ -19,6 +19,8 @@ const UNREADABLE_BYTES_PER_S: f64 = 150.0;
 const MAX_OUT_OF_RANGE_INTERVAL: Duration = Duration::from_secs(16);
 /// Newer entries may follow operations of up to this size before those are final. Repeating them costs less than a frame.
 const MAX_EXTENSIBLE_BYTES: usize = 128;
+/// This many waiting entries are worth a request of their own before the earlier ones are final.
+const MIN_PIPELINED_COUNT: u64 = 2;
 /// How long entries that an event carries may take to be ordered before they are sent again.
 const ORDERING_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -128,7 +130,7 @@ fn is_needed(carried_runs: &VecDeque<(Item, EventId)>, item: &Item, has_effect: 
 
 /// What a non-voter has to send, and how it hears the group.
 pub(crate) struct Backlog {
-    /// From the account's final nonce to the end of the run.
+    /// Those of the run to send.
     pub nonces: Range<Nonce>,
     /// How long a voter takes to answer with an event. `None` while this node cannot read the latest events.
     pub echo_timeout: Option<Duration>,
@@ -138,12 +140,13 @@ pub(crate) struct Backlog {
 
 /// Decides when a node next asks the voters to carry its entries.
 ///
-/// Each request holds all entries that are not final, and so replaces the last. A costly request is therefore followed
-/// by another only once it is final or presumed lost, which batches a busy sender's entries at the group's own pace.
+/// A costly request is followed by another only once an event carries it or it is presumed lost, which batches a busy
+/// sender's entries at the group's own pace. A retry holds all entries that are not final, and so replaces the last.
 #[derive(Default)]
 pub(crate) struct CarrySchedule {
     sent_at: Instant,
-    /// The end of the nonces that were last sent, and of those seen in an event.
+    /// The nonces that were last sent, and the end of those seen in an event.
+    sent_start: Nonce,
     sent_end: Nonce,
     carried_end: Nonce,
     /// The size of the last request's operations.
@@ -155,6 +158,14 @@ pub(crate) struct CarrySchedule {
 }
 
 impl CarrySchedule {
+    /// Returns the nonce at which the next request for the `pending` entries starts. At most two are in flight.
+    pub fn get_first_nonce(&self, pending: Range<Nonce>) -> Nonce {
+        let is_pipelined = self.carried_end >= self.sent_end
+            && pending.start >= self.sent_start
+            && pending.end >= self.sent_end + MIN_PIPELINED_COUNT;
+        if is_pipelined { self.sent_end.max(pending.start) } else { pending.start }
+    }
+
     pub fn get_send_time(&self, backlog: &Backlog) -> Instant {
         let &Backlog { ref nonces, echo_timeout, heard_at } = backlog;
         if self.is_complete(nonces) {
@@ -172,7 +183,7 @@ impl CarrySchedule {
         self.sent_at + timeout.mul_f64(backoff).min(max_interval.max(timeout)).mul_f64(1.0 + self.jitter / 4.0)
     }
 
-    /// Returns whether all entries of the last request are final, and `nonces` are new.
+    /// Returns whether `nonces` follow those of the last request.
     fn is_complete(&self, nonces: &Range<Nonce>) -> bool {
         nonces.start >= self.sent_end && !nonces.is_empty()
     }
@@ -181,7 +192,15 @@ impl CarrySchedule {
     pub fn record_sent(&mut self, now: Instant, nonces: &Range<Nonce>, sent_bytes: usize, jitter: f64) -> u32 {
         let retry_count = if self.is_complete(nonces) { 0 } else { self.attempt_count };
         let attempt_count = retry_count.saturating_add(1);
-        *self = Self { sent_at: now, sent_end: nonces.end, sent_bytes, attempt_count, jitter, ..*self };
+        *self = Self {
+            sent_at: now,
+            sent_start: nonces.start,
+            sent_end: nonces.end,
+            sent_bytes,
+            attempt_count,
+            jitter,
+            ..*self
+        };
         retry_count
     }
 
@@ -203,12 +222,18 @@ mod tests {
     }
 
     #[test]
-    fn entries_after_a_costly_request_wait_until_it_is_final() {
+    fn entries_after_a_costly_request_wait_until_an_event_carries_it() {
         let mut schedule = CarrySchedule::default();
         schedule.record_sent(START, &(0..1), 200, 0.0);
+        assert_eq!(schedule.get_first_nonce(0..5), 0);
+        assert_eq!(schedule.get_send_time(&create_backlog(0..5, None)), START + Duration::from_millis(200));
         schedule.record_carried(1);
-        assert_eq!(schedule.get_send_time(&create_backlog(0..5, None)), START + ORDERING_TIMEOUT);
+        assert_eq!([2, 5].map(|end| schedule.get_first_nonce(0..end)), [0, 1]);
+        assert_eq!(schedule.get_send_time(&create_backlog(0..2, None)), START + ORDERING_TIMEOUT);
         assert_eq!(schedule.get_send_time(&create_backlog(1..5, None)), START);
+        schedule.record_sent(START, &(1..5), 200, 0.0);
+        schedule.record_carried(5);
+        assert_eq!([0, 1].map(|start| schedule.get_first_nonce(start..9)), [0, 5]);
     }
 
     #[test]

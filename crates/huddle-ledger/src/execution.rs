@@ -63,6 +63,22 @@ impl Ledger {
         }
     }
 
+    /// Returns whether `item` has an effect now, or is an authentic run of entries that follows some that are not final.
+    pub fn can_carry(&self, item: &Item) -> bool {
+        let is_early = |signed: &SignedEntries| {
+            let account = self.find_account(&signed.key).filter(|account| account.is_open());
+            account.is_some_and(|account| signed.entries.first_nonce > account.next_nonce)
+                && !self.state.is_dissolved
+                && signed.verify(&self.group, &*self.verifier)
+        };
+        self.has_effect(item)
+            || match item {
+                Item::Carried(signed) => is_early(signed),
+                Item::CarriedPurchases(run) => self.expand_purchases(run).is_some_and(|signed| is_early(&signed)),
+                _ => false,
+            }
+    }
+
     /// Returns the shortest item that carries `signed`.
     pub fn abridge_entries(&self, signed: SignedEntries) -> Item {
         match self.find_account(&signed.key).and_then(|account| AbridgedPurchases::new(&signed, account)) {

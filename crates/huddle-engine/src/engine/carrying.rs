@@ -19,7 +19,7 @@ const CARRIER_COUNT: usize = 4;
 /// After this many unanswered broadcasts, every other request is routed, in case no voter is in range.
 const BROADCAST_COUNT: u32 = 3;
 /// The limit on the entries of one request, before they are abridged.
-const MAX_ENTRY_BYTES: usize = 3072;
+const MAX_ENTRY_BYTES: usize = 2560;
 const MAX_ITEM_BYTES: usize = 1200;
 /// The limit while this node fetches a checkpoint.
 const MAX_SYNCING_ENTRY_BYTES: usize = 640;
@@ -39,7 +39,11 @@ impl Engine {
         let mut items = Vec::from_iter(self.lifecycle.revival.clone().map(Item::Revive).into_iter().chain(proof));
         let is_archived = self.order.own_account.is_some_and(|account| self.ledger.is_archived(account));
         let max_bytes = if is_following { MAX_ENTRY_BYTES } else { MAX_SYNCING_ENTRY_BYTES };
-        let entries = self.outbox.build_entries(self.get_own_account(), 0, max_bytes).filter(|_| !is_archived);
+        let final_nonce = self.get_final_nonce();
+        let end_nonce = final_nonce + self.outbox.iter_operations(final_nonce).count() as u64;
+        let first_nonce = self.carry_schedule.get_first_nonce(final_nonce..end_nonce);
+        let entries =
+            self.outbox.build_entries(self.get_own_account(), first_nonce, max_bytes).filter(|_| !is_archived);
         if entries.is_none() && items.is_empty() {
             return;
         }
@@ -59,7 +63,8 @@ impl Engine {
             sent_bytes = codec::get_encoded_size(&entries.operations).min(MAX_ITEM_BYTES);
             let mut item = sign_entries(entries.clone());
             if codec::get_encoded_size(&item) > MAX_ITEM_BYTES {
-                entries = self.outbox.build_entries(self.get_own_account(), 0, MAX_ITEM_BYTES).unwrap_or(entries);
+                entries =
+                    self.outbox.build_entries(self.get_own_account(), first_nonce, MAX_ITEM_BYTES).unwrap_or(entries);
                 backlog.nonces = entries.get_nonces();
                 item = sign_entries(entries);
             }
@@ -123,7 +128,7 @@ impl Engine {
         for item in &event.body().payload.items {
             if let Some(run) = item.get_carried_run()
                 && own_senders.contains(&Some(run.sender))
-                && self.ledger.has_effect(item)
+                && self.ledger.can_carry(item)
             {
                 self.carry_schedule.record_carried(run.nonces.end);
             }
@@ -146,7 +151,7 @@ impl Engine {
             let is_carriable = item.get_carried_run().is_some() || item.is_proof() || matches!(item, Item::Revive(_));
             if self.items.is_full() {
                 self.increment_counter("refused_carry_requests");
-            } else if is_carriable && self.ledger.has_effect(&item) {
+            } else if is_carriable && self.ledger.can_carry(&item) {
                 self.items.push_item(due_at, item);
                 self.creator.is_rule_stale = true;
             }
@@ -169,7 +174,7 @@ impl Engine {
         if self.gossip.is_lagging(self.now) {
             return;
         }
-        let (has_released, due_at) = self.items.release_items(self.now, |item| self.ledger.has_effect(item));
+        let (has_released, due_at) = self.items.release_items(self.now, |item| self.ledger.can_carry(item));
         self.creator.is_rule_stale |= has_released;
         self.set_deadline(due_at);
     }

@@ -156,7 +156,7 @@ impl Engine {
         let (roster, frontier) = (self.ledger.roster(), &self.ledger.ordering().frontier);
         let is_live =
             |id: EventId| roster.find_index(id.voter).is_some() && frontier.get(&id.voter) < Some(&id.sequence);
-        self.items.fill_payload(&mut payload, |item| self.ledger.has_effect(item), is_live);
+        self.items.fill_payload(&mut payload, |item| self.ledger.can_carry(item), is_live);
         payload
     }
 
