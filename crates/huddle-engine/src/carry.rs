@@ -12,9 +12,9 @@ const FULL_PAYLOAD_BYTES: usize = 700;
 /// Each unanswered request lengthens the interval by this factor, which also thins out a crowd of joiners.
 const BACKOFF_FACTOR: f64 = 1.5;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
-/// A node that lags cannot tell whether its request was carried, and repeats it at no more than this rate. A full group
-/// of such nodes then leaves most of the channel to the events that they lack.
-const UNREADABLE_BYTES_PER_S: f64 = 150.0;
+/// A request that several voters hear is rarely lost, and a node that lags cannot tell. Such a request is repeated at no
+/// more than this rate, so that the retries of a full group leave a congested channel to the events that they wait for.
+const RETRY_BYTES_PER_S: f64 = 250.0;
 /// Replaces [`MAX_RETRY_INTERVAL`] while no voter is heard.
 const MAX_OUT_OF_RANGE_INTERVAL: Duration = Duration::from_secs(16);
 /// Newer entries may follow operations of up to this size before those are final. Repeating them costs less than a frame.
@@ -134,6 +134,8 @@ pub(crate) struct Backlog {
     pub nonces: Range<Nonce>,
     /// How long a voter takes to answer with an event. `None` while this node cannot read the latest events.
     pub echo_timeout: Option<Duration>,
+    /// Whether at least three voters hear a request.
+    pub has_backups: bool,
     /// When any voter was last heard.
     pub heard_at: Option<Instant>,
 }
@@ -167,17 +169,21 @@ impl CarrySchedule {
     }
 
     pub fn get_send_time(&self, backlog: &Backlog) -> Instant {
-        let &Backlog { ref nonces, echo_timeout, heard_at } = backlog;
+        let &Backlog { ref nonces, echo_timeout, has_backups, heard_at } = backlog;
         if self.is_complete(nonces) {
             return self.sent_at;
         }
-        let unreadable_timeout = Duration::from_secs_f64(self.sent_bytes as f64 / UNREADABLE_BYTES_PER_S);
-        let echo_timeout = echo_timeout.unwrap_or(unreadable_timeout.max(MAX_RETRY_INTERVAL));
+        let airtime_timeout = Duration::from_secs_f64(self.sent_bytes as f64 / RETRY_BYTES_PER_S);
+        let echo_timeout = match echo_timeout {
+            Some(timeout) if has_backups => timeout.max(airtime_timeout),
+            Some(timeout) => timeout,
+            None => airtime_timeout.max(MAX_RETRY_INTERVAL),
+        };
         if nonces.end > self.sent_end && self.sent_bytes <= MAX_EXTENSIBLE_BYTES && self.attempt_count <= 1 {
             return self.sent_at + echo_timeout.min(MAX_RETRY_INTERVAL) / 8;
         }
         let is_carried = !nonces.is_empty() && self.carried_end >= self.sent_end;
-        let timeout = if is_carried { ORDERING_TIMEOUT.max(6 * echo_timeout) } else { echo_timeout };
+        let timeout = if is_carried { ORDERING_TIMEOUT.max(2 * echo_timeout) } else { echo_timeout };
         let max_interval = if heard_at > Some(self.sent_at) { MAX_RETRY_INTERVAL } else { MAX_OUT_OF_RANGE_INTERVAL };
         let backoff = BACKOFF_FACTOR.powi(self.attempt_count.saturating_sub(1).min(32) as i32);
         self.sent_at + timeout.mul_f64(backoff).min(max_interval.max(timeout)).mul_f64(1.0 + self.jitter / 4.0)
@@ -218,7 +224,7 @@ mod tests {
     const START: Instant = Instant(1_000_000);
 
     fn create_backlog(nonces: Range<Nonce>, heard_at: Option<Instant>) -> Backlog {
-        Backlog { nonces, echo_timeout: Some(Duration::from_millis(200)), heard_at }
+        Backlog { nonces, echo_timeout: Some(Duration::from_millis(200)), has_backups: false, heard_at }
     }
 
     #[test]

@@ -50,6 +50,7 @@ impl Engine {
         let mut backlog = Backlog {
             nonces: entries.as_ref().map_or(0..0, |entries| entries.get_nonces()),
             echo_timeout: (is_following && !self.gossip.is_lagging(self.now)).then(|| self.get_echo_timeout()),
+            has_backups: self.link.is_broadcast() && self.ledger.roster().voters.len() >= 3,
             heard_at: self.ledger.roster().voters.iter().filter_map(|voter| self.get_last_heard(voter)).max(),
         };
         if !self.check_timer(self.carry_schedule.get_send_time(&backlog)) {
