@@ -13,7 +13,7 @@ use huddle_types::{ChannelEstimate, Frontier, Instant, Medium, PeerId, VoterId, 
 /// Returns the gossip of voter 0 of three, each of which has `ordered_sequence` ordered events.
 fn create_gossip(medium: Medium, ordered_sequence: u8, anchors: &[u8]) -> Gossip {
     let config =
-        GossipConfig { group: *SAMPLE_GROUP.ledger.group(), medium, max_frame_bytes: MAX_PAYLOAD_BYTES, seed: 0 };
+        GossipConfig { member: (&SAMPLE_GROUP.ledger.genesis().founder).into(), group: *SAMPLE_GROUP.ledger.group(), medium, max_frame_bytes: MAX_PAYLOAD_BYTES, seed: 0 };
     let mut rosters = SAMPLE_GROUP.snapshots.iter().map(|snapshot| &snapshot.checkpoint.roster);
     let roster = rosters.find(|roster| roster.voters.len() == 3).unwrap();
     let frontier: Frontier = roster.voters.iter().map(|voter| (voter.id, ordered_sequence.into())).collect();
@@ -44,7 +44,7 @@ fn check_input(mut input: &[u8]) {
     for datagram in parse_transcript(input) {
         now += STEP * datagram.step_count.into();
         gossip.handle_frame(now, PeerId(datagram.source.into()), &datagram.plaintext);
-        while gossip.poll_event().is_some() || gossip.poll_frame(now).is_some() {}
+        while gossip.poll_event().is_some() || gossip.poll_frame(now, |_| now).is_some() {}
     }
 }
 

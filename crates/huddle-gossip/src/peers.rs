@@ -6,18 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_types::{EventId, Instant, PeerId, VoterId};
+use huddle_types::{Instant, PeerId, VoterId};
 use rustc_hash::FxHashMap;
 
 const MAX_PEERS: usize = 1024;
 /// A voter moves to another peer only after this long without an event from its present one.
 const BINDING_TIMEOUT: Duration = Duration::from_secs(3);
-/// A peer that passes this many audits is forgiven one strike.
-const AUDITS_PER_STRIKE: u32 = 64;
-const MAX_STRIKES: u32 = 10;
-const MUTING_DURATION: Duration = Duration::from_secs(300);
-const MAX_CONFLICT_COUNT: usize = 4;
-const CONFLICT_DURATION: Duration = Duration::from_secs(30);
+/// A peer that passes this many audits is forgiven one penalty.
+const AUDITS_PER_PENALTY: u32 = 64;
+const MAX_PENALTY_COUNT: u32 = 10;
 const ACCUSATION_DURATION: Duration = Duration::from_secs(10);
 /// The number of frames that list the suspects after the list has changed.
 const ANNOUNCEMENT_COUNT: u8 = 2;
@@ -25,20 +22,15 @@ const ANNOUNCEMENT_COUNT: u8 = 2;
 #[derive(Default)]
 struct Peer {
     heard_at: Instant,
-    /// When it last showed that it holds the latest events, or some that this node lacks.
-    ahead_at: Instant,
     voter: Option<VoterId>,
     claimed_voter: Option<VoterId>,
-    strike_count: u32,
+    penalty_count: u32,
     /// Consecutive repair symbols that proved correct.
     passed_audit_count: u32,
     is_suspect: bool,
     /// Consecutive items that this node itself found wrong, and the time of the last.
     failure_count: u32,
     failed_at: Instant,
-    muted_until: Instant,
-    /// Its latest own events of which it sent two encodings, and when.
-    conflicts: Vec<(EventId, Instant)>,
 }
 
 /// The peer from which each voter's new events verify, and when the last one did.
@@ -50,8 +42,8 @@ impl Peer {
         self.voter.or(self.claimed_voter.filter(|voter| !bindings.contains_key(voter)))
     }
 
-    fn add_strike(&mut self) {
-        self.strike_count = (self.strike_count + u32::from(!self.is_suspect)).min(MAX_STRIKES);
+    fn add_penalty(&mut self) {
+        self.penalty_count = (self.penalty_count + u32::from(!self.is_suspect)).min(MAX_PENALTY_COUNT);
         (self.is_suspect, self.passed_audit_count) = (true, 0);
     }
 }
@@ -73,15 +65,6 @@ impl Peers {
         {
             self.peers.remove(&oldest);
         }
-    }
-
-    /// Records that `peer` claims to hold the latest events, or some that this node lacks.
-    pub fn record_lead(&mut self, now: Instant, peer: PeerId) {
-        self.peers.entry(peer).and_modify(|peer| peer.ahead_at = now);
-    }
-
-    pub fn get_lead_time(&self, voter: VoterId) -> Option<Instant> {
-        Some(self.peers.get(&self.bindings.get(&voter)?.0)?.ahead_at)
     }
 
     /// Records that `peer` sent a valid event of `voter` as its own. Its previous id stays bound if it `has_same_key`,
@@ -112,10 +95,6 @@ impl Peers {
         self.peers.get(&peer)?.voter
     }
 
-    pub fn get_probable_voter(&self, peer: PeerId) -> Option<VoterId> {
-        self.peers.get(&peer)?.get_probable_voter(&self.bindings)
-    }
-
     /// Returns when a frame last came from `voter` itself, if it has ever been in range.
     pub fn get_heard_at(&self, voter: VoterId) -> Option<Instant> {
         Some(self.peers.get(&self.bindings.get(&voter)?.0)?.heard_at)
@@ -125,7 +104,7 @@ impl Peers {
         Some(self.bindings.get(&voter)?.0)
     }
 
-    pub fn is_voter_trusted(&self, voter: VoterId) -> bool {
+    fn is_voter_trusted(&self, voter: VoterId) -> bool {
         self.bindings.get(&voter).is_none_or(|&(peer, _)| self.is_trusted(peer))
     }
 
@@ -141,28 +120,7 @@ impl Peers {
     pub fn is_proven(&self, peer: PeerId) -> bool {
         self.peers
             .get(&peer)
-            .is_some_and(|peer| !peer.is_suspect && peer.strike_count == 0 && peer.passed_audit_count > 0)
-    }
-
-    /// Records that `peer` sent what no honest member does. A failed audit is no such proof, since a forker can cause one.
-    pub fn mute_peer(&mut self, now: Instant, peer: PeerId) {
-        self.peers.entry(peer).and_modify(|peer| peer.muted_until = now + MUTING_DURATION);
-    }
-
-    /// Records that `peer` sent two encodings of its own event `id`. That is no provable fork, but it spoils
-    /// the symbols of honest members like one.
-    pub fn record_conflict(&mut self, now: Instant, peer: PeerId, id: EventId) {
-        let Some(Peer { conflicts, .. }) = self.peers.get_mut(&peer) else { return };
-        conflicts.retain(|&(other, time)| other != id && now - time < CONFLICT_DURATION);
-        conflicts.push((id, now));
-        if conflicts.len() >= MAX_CONFLICT_COUNT {
-            conflicts.clear();
-            self.mute_peer(now, peer);
-        }
-    }
-
-    pub fn is_muted(&self, now: Instant, peer: PeerId) -> bool {
-        self.peers.get(&peer).is_some_and(|peer| now < peer.muted_until)
+            .is_some_and(|peer| !peer.is_suspect && peer.penalty_count == 0 && peer.passed_audit_count > 0)
     }
 
     /// Returns the suspects to list in the next frame: after a change, and otherwise only if `is_repetition_due`.
@@ -189,7 +147,7 @@ impl Peers {
             let lists = voters.iter().filter_map(|accuser| self.accusations.get(accuser));
             if 3 * lists.filter(|list| list.binary_search(&voter).is_ok()).count() > voters.len() {
                 let peers = self.peers.values_mut();
-                peers.filter(|peer| peer.get_probable_voter(&self.bindings) == Some(voter)).for_each(Peer::add_strike);
+                peers.filter(|peer| peer.get_probable_voter(&self.bindings) == Some(voter)).for_each(Peer::add_penalty);
                 self.accusations.values_mut().for_each(|list| list.retain(|&other| other != voter));
             }
         }
@@ -204,14 +162,14 @@ impl Peers {
                 self.pending_announcement_count = ANNOUNCEMENT_COUNT;
             }
             (peer.failure_count, peer.failed_at) = (peer.failure_count.saturating_add(1), now);
-            return peer.add_strike();
+            return peer.add_penalty();
         }
         peer.failure_count = 0;
         peer.passed_audit_count += 1;
         if peer.is_suspect {
-            peer.is_suspect = 2 * peer.passed_audit_count < 1 << peer.strike_count;
-        } else if peer.passed_audit_count >= AUDITS_PER_STRIKE << peer.strike_count {
-            (peer.strike_count, peer.passed_audit_count) = (peer.strike_count.saturating_sub(1), 0);
+            peer.is_suspect = 2 * peer.passed_audit_count < 1 << peer.penalty_count;
+        } else if peer.passed_audit_count >= AUDITS_PER_PENALTY << peer.penalty_count {
+            (peer.penalty_count, peer.passed_audit_count) = (peer.penalty_count.saturating_sub(1), 0);
         }
     }
 }

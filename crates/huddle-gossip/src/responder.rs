@@ -1,133 +1,200 @@
-//! Answers requests, within a byte budget per requester.
+//! Answers pulls. It keeps one answer per requester, serves the requesters in rotation, and builds a frame only when the
+//! scheduler grants one.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use huddle_link::{PeerTable, RateLimit, TokenBucket};
-use huddle_types::{EventId, Hash, Instant, PeerId, VoterId, codec};
+use huddle_link::{PeerTable, TrafficClass};
+use huddle_types::{ChannelEstimate, EventId, EventRef, Hash, Instant, PeerId, codec};
 use rustc_hash::FxHashMap;
 
-use crate::pool::Table;
-use crate::wire::{Detail, ExplicitEvent, ParentHint, Request, RequestedRange, Section};
+use crate::pool::{Pool, Table};
+use crate::wire::{Detail, ExplicitEvent, ParentHint, Pull, Section};
 
-const MAX_QUEUED_SECTIONS: usize = 256;
-/// From this `relay_limit` on, which a third attempt has, the relay also answers for ranges that have a substitute.
-const MIN_BACKUP_LIMIT: u8 = 8;
+const MAX_REQUESTER_COUNT: usize = 128;
 const MAX_SIDES_PER_EVENT: usize = 4;
-/// The bytes that one requester gets from all voters together.
-const REQUESTER_LIMIT: RateLimit = RateLimit { tokens_per_s: 16.0 * 1024.0, burst_tokens: 128.0 * 1024.0 };
+/// The fraction of the turns' airtime that all requesters' own shares add up to. A requester may be two answers ahead.
+const REQUESTER_FRACTION: f64 = 0.25;
+/// By this time the requester has pulled again.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// One part of an answer.
+pub(crate) enum AnswerPart {
+    Event(EventRef, Detail),
+    Section(Section),
+}
+
+pub(crate) struct Answer {
+    /// `None` for what this node announces unasked.
+    pub requester: Option<PeerId>,
+    pub class: TrafficClass,
+    /// Whether other members may answer too. The first to be heard then cancels the others.
+    pub is_unnamed: bool,
+    /// What anybody has sent since this time is left out, because the requester gets it too.
+    pub requested_at: Instant,
+    pub due_at: Instant,
+    pub parts: VecDeque<AnswerPart>,
+}
 
 #[derive(Default)]
 pub(crate) struct Responder {
-    queue: VecDeque<(Option<(Hash, Detail)>, Section)>,
-    /// Until when a request for an event may have crossed its retransmission; unbounded while that is queued.
-    suppressed_until: FxHashMap<(Hash, Detail), Instant>,
-    /// Every voter overhears the requests to others too, so each can apply [`REQUESTER_LIMIT`] by itself.
-    buckets: PeerTable<TokenBucket>,
-    /// Until this time the queued answers go out a few at a time, in this voter's turns.
-    pub paced_until: Instant,
+    answers: VecDeque<Answer>,
+    /// When each section was last sent or overheard on a broadcast medium, by its hash.
+    sent_times: FxHashMap<Hash, Instant>,
+    /// When each requester's share will have paid for its pulls. Every node overhears them all, whoever answers.
+    repaid_times: PeerTable<Instant>,
+}
+
+fn compute_section_hash(section: &Section) -> Hash {
+    Hash::compute("huddle/section", section)
+}
+
+/// Lists the held events that `pull` asks for, parents first, up to the size of an answer.
+pub(crate) fn list_requested_events(pool: &Pool, pull: &Pull) -> Vec<(EventRef, Detail)> {
+    let table = &pool.table;
+    let mut hints = Vec::new();
+    for range in &pull.ranges {
+        let sequences = (range.first.id.sequence..=u32::MAX).take(range.length.into());
+        let ids = sequences.map(|sequence| EventId { sequence, ..range.first.id });
+        hints.extend(
+            ids.map(|id| (ParentHint { id, ..range.first.clone() }, range.detail))
+                .take_while(|(hint, _)| hint.id.sequence <= table.get_latest(hint.id.voter)),
+        );
+    }
+    if let Some((summary, detail)) = &pull.summary {
+        for (last, mask) in
+            table.expand_summary(summary).unwrap_or_default().into_iter().zip(summary.iter_received_masks())
+        {
+            let ids = (last.sequence..table.get_latest(last.voter))
+                .map(|sequence| EventId { sequence: sequence + 1, ..last });
+            let held_ids = ids.take_while(|&id| table.get_records(id).iter().any(|record| record.event.is_some()));
+            let is_missing = |id: &EventId| {
+                (u64::from(mask) << 1).checked_shr(id.sequence - last.sequence - 1).unwrap_or(0) & 1 == 0
+            };
+            hints.extend(held_ids.take(pool.get_max_gap() as usize).filter(is_missing).map(|id| (id.into(), *detail)));
+        }
+    }
+    let mut records = Vec::new();
+    for (hint, detail) in &hints {
+        // A compact event does not say which side of a fork it follows.
+        let min_detail = if pool.forks.is_exposed(hint.id.voter) { Detail::HashPrefixes } else { Detail::Compact };
+        let sides = table.find_records(hint).take(MAX_SIDES_PER_EVENT);
+        records
+            .extend(sides.filter_map(|record| Some((record.index, record.event.as_ref()?, min_detail.max(*detail)))));
+    }
+    records.sort_by_key(|&(index, _, detail)| (index, std::cmp::Reverse(detail)));
+    records.dedup_by_key(|(index, ..)| *index);
+    let mut byte_count = 0;
+    let records = records.into_iter().take_while(|(_, event, detail)| {
+        let has_room = byte_count < Pull::MAX_ANSWER_BYTES;
+        byte_count += detail.estimate_bytes(event);
+        has_room
+    });
+    records.map(|(_, event, detail)| (event.to_ref(), detail)).collect()
+}
+
+/// Returns the held `event` as a section in at least `detail`.
+pub(crate) fn build_event_section(table: &Table, event: &EventRef, detail: Detail) -> Option<Section> {
+    let record = table.find_record(event)?;
+    Some(match record.compact.as_deref().filter(|_| detail == Detail::Compact) {
+        Some(bytes) => Section::CompactEvent(bytes.to_vec()),
+        None => Section::ExplicitEvent(Box::new(ExplicitEvent::new(record.event.as_ref()?, detail))),
+    })
 }
 
 impl Responder {
-    pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+    /// Charges an answer of `byte_count` bytes to `requester`, and returns the class in which it is served. The members
+    /// that seldom pull thus come before those that always do.
+    pub fn charge_requester(
+        &mut self,
+        now: Instant,
+        requester: PeerId,
+        byte_count: usize,
+        channel: ChannelEstimate,
+        member_count: usize,
+    ) -> TrafficClass {
+        let get_cost = |byte_count: usize| {
+            channel.get_frame_interval(byte_count as f64).mul_f64(member_count as f64 / REQUESTER_FRACTION)
+        };
+        let repaid_at = self.repaid_times.get_or_insert(now, requester);
+        if *repaid_at > now + get_cost(Pull::MAX_ANSWER_BYTES) {
+            return TrafficClass::Excess;
+        }
+        *repaid_at = now.max(*repaid_at) + get_cost(byte_count);
+        TrafficClass::Repair
     }
 
-    /// Returns whether a queued answer is an explicit event of a voter that `predicate` selects.
-    pub fn has_explicit_event(&self, predicate: impl Fn(VoterId) -> bool) -> bool {
-        self.queue
-            .iter()
-            .any(|(_, section)| matches!(section, Section::ExplicitEvent(event) if predicate(event.id.voter)))
-    }
-
-    pub fn push_section(&mut self, section: Section) {
-        if self.queue.len() < MAX_QUEUED_SECTIONS {
-            self.queue.push_back((None, section));
+    /// Queues `answer` in the position of its requester's previous one, or after the previous announcements.
+    pub fn push_answer(&mut self, mut answer: Answer) {
+        match self.answers.iter_mut().find(|queued| queued.requester == answer.requester) {
+            Some(queued) if answer.requester.is_none() => queued.parts.append(&mut answer.parts),
+            Some(queued) => *queued = answer,
+            None => self.answers.push_back(answer),
+        }
+        self.answers.retain(|answer| !answer.parts.is_empty());
+        if self.answers.len() > MAX_REQUESTER_COUNT {
+            self.answers.pop_front();
         }
     }
 
-    /// Returns how many sections precede the first relayed event. Anyone can subscribe, so answers go before those.
-    fn count_answers(&self) -> usize {
-        self.queue.iter().take_while(|(_, section)| !matches!(section, Section::RelayedEvent(_))).count()
-    }
-
-    /// Drops a queued answer that another member has just sent.
-    pub fn cancel_duplicate(&mut self, now: Instant, overheard: &Section) {
-        if let Some(index) = self.queue.iter().position(|(_, queued)| queued == overheard)
-            && let Some((Some(key), _)) = self.queue.remove(index)
-        {
-            self.suppressed_until.insert(key, now);
+    /// Records that every member in range may have received `section`.
+    pub fn record_broadcast(&mut self, now: Instant, section: &Section) {
+        if self.sent_times.len() == self.sent_times.capacity() {
+            self.sent_times.retain(|_, sent_at| now - *sent_at < ANSWER_TIMEOUT);
         }
+        self.sent_times.insert(compute_section_hash(section), now);
     }
 
-    /// Queues every side of the event `id`.
-    pub fn push_unrequested(&mut self, now: Instant, table: &Table, id: EventId) {
-        for (_, section) in self.list_sections(now, table, &id.into(), Detail::Compact) {
-            self.queue.insert(self.count_answers(), (None, section));
-        }
+    /// Returns when the next frame is due and granted.
+    pub fn poll_timeout(&self, get_grant_time: impl Fn(TrafficClass) -> Instant) -> Option<Instant> {
+        let get_time = |class| {
+            let due_times = self.answers.iter().filter(|answer| answer.class == class).map(|answer| answer.due_at);
+            Some(due_times.min()?.max(get_grant_time(class)))
+        };
+        [TrafficClass::Repair, TrafficClass::Excess].into_iter().filter_map(get_time).min()
     }
 
-    pub fn count_queued(&self) -> usize {
-        self.queue.len()
-    }
-
-    /// Queues the requested events that `own_voter` created, and others if it is the request's relay.
-    pub fn handle_request(&mut self, now: Instant, peer: PeerId, request: &Request, own_voter: VoterId, table: &Table) {
-        let get_bytes =
-            |range: &RequestedRange| usize::from(range.length) * range.detail.estimate_bytes(table.get_voters().len());
-        let byte_count: usize = request.ranges.iter().map(get_bytes).sum();
-        if !self.buckets.get_or_insert(now, peer).try_consume(
-            now,
-            REQUESTER_LIMIT,
-            byte_count.min(Request::MAX_RESPONSE_BYTES) as f64,
-        ) || byte_count > Request::MAX_RESPONSE_BYTES
-        {
-            return;
-        }
-        self.suppressed_until.retain(|_, until| *until > now);
-        let mut relay_limit = if request.relay == own_voter { request.relay_limit } else { 0 };
-        for range in &request.ranges {
-            let first = range.first.id;
-            let is_relayed = first.voter != own_voter && range.substitute != Some(own_voter);
-            for sequence in first.sequence..first.sequence.saturating_add(range.length.into()) {
-                if is_relayed
-                    && (relay_limit == 0 || range.substitute.is_some() && request.relay_limit < MIN_BACKUP_LIMIT)
-                {
+    /// Returns the next frame's requester, class and sections. They take at most `max_bytes`, unless there is only one.
+    pub fn poll_sections(
+        &mut self,
+        now: Instant,
+        table: &Table,
+        max_bytes: usize,
+        get_grant_time: impl Fn(TrafficClass) -> Instant,
+    ) -> Option<(Option<PeerId>, TrafficClass, Vec<Section>)> {
+        loop {
+            self.answers.retain(|answer| now - answer.due_at < ANSWER_TIMEOUT);
+            let is_due = |answer: &Answer| answer.due_at <= now && get_grant_time(answer.class) <= now;
+            let mut answer = self.answers.remove(self.answers.iter().position(is_due)?)?;
+            let (mut sections, mut byte_count) = (Vec::new(), 0);
+            while let Some(part) = answer.parts.front() {
+                let section = match part {
+                    AnswerPart::Event(event, detail) => build_event_section(table, event, *detail),
+                    AnswerPart::Section(section) => Some(section.clone()),
+                };
+                let was_sent = |section: &Section| {
+                    self.sent_times.get(&compute_section_hash(section)) > Some(&answer.requested_at)
+                };
+                let is_sent = !self.sent_times.is_empty() && section.as_ref().is_some_and(was_sent);
+                if is_sent && answer.is_unnamed {
+                    sections.clear();
                     break;
+                } else if let Some(section) = section.filter(|_| !is_sent) {
+                    byte_count += codec::get_encoded_size(&section);
+                    if byte_count > max_bytes && !sections.is_empty() {
+                        break;
+                    }
+                    sections.push(section);
                 }
-                let hint = ParentHint { id: EventId { sequence, ..first }, ..range.first.clone() };
-                for (hash, section) in self.list_sections(now, table, &hint, range.detail) {
-                    self.suppressed_until.insert((hash, range.detail), Instant(u64::MAX));
-                    self.queue.insert(self.count_answers(), (Some((hash, range.detail)), section));
-                    relay_limit = relay_limit.saturating_sub(is_relayed.into());
-                }
+                answer.parts.pop_front();
+            }
+            let (requester, class) = (answer.requester, answer.class);
+            if !answer.parts.is_empty() && !answer.is_unnamed {
+                self.answers.push_back(answer);
+            }
+            if !sections.is_empty() {
+                return Some((requester, class, sections));
             }
         }
-    }
-
-    /// Encodes the events that match `hint`, unless they were just sent or the queue is full.
-    fn list_sections(&self, now: Instant, table: &Table, hint: &ParentHint, detail: Detail) -> Vec<(Hash, Section)> {
-        let is_due = |hash| self.suppressed_until.get(&(hash, detail)).is_none_or(|&until| until <= now);
-        let records = table.find_records(hint).filter(|record| is_due(record.hash));
-        let sections = records.filter_map(|record| {
-            let section = match &record.compact {
-                Some(bytes) if detail == Detail::Compact => Section::CompactEvent(bytes.to_vec()),
-                _ => Section::ExplicitEvent(Box::new(ExplicitEvent::new(record.event.as_ref()?, detail))),
-            };
-            Some((record.hash, section))
-        });
-        sections.take(MAX_SIDES_PER_EVENT.min(MAX_QUEUED_SECTIONS.saturating_sub(self.count_answers()))).collect()
-    }
-
-    /// Takes queued sections of up to `max_bytes` in all, or one section if it is longer.
-    pub fn take_sections(&mut self, max_bytes: usize, suppressed_until: Instant) -> Vec<Section> {
-        let mut byte_count = 0;
-        let fitting = self.queue.iter().take_while(|(_, section)| {
-            byte_count += codec::get_encoded_size(section);
-            byte_count <= max_bytes
-        });
-        let section_count = fitting.count().max(1).min(self.queue.len());
-        let (keys, sections): (Vec<_>, _) = self.queue.drain(..section_count).unzip();
-        self.suppressed_until.extend(keys.into_iter().flatten().map(|key| (key, suppressed_until)));
-        sections
     }
 }

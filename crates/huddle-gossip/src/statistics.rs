@@ -15,7 +15,7 @@ pub struct GossipStatistics {
     pub sent_event_bytes: u64,
     /// Bytes of coded repair symbols.
     pub sent_repair_bytes: u64,
-    /// Requests sent.
+    /// Pulls sent.
     pub sent_requests: u64,
     /// Events sent again.
     pub retransmitted_events: u64,
@@ -27,6 +27,6 @@ pub struct GossipStatistics {
     pub decoder_resets: u64,
     /// Frames dropped because they do not parse, or name an epoch that this node does not know.
     pub malformed_frames: u64,
-    /// Events dropped because their signature does not verify or their sender exceeded a limit.
+    /// Events dropped because their signature does not verify.
     pub rejected_events: u64,
 }

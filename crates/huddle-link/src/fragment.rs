@@ -1,4 +1,4 @@
-//! Packets that exceed one datagram. Repair symbols make such a packet about as likely to arrive as one datagram.
+//! Packets that exceed one datagram. Repair symbols make such a packet at least as likely to arrive as one datagram.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,8 +15,8 @@ const MAX_PACKET_BYTES: usize = MAX_GOSSIP_BYTES + MAX_HEADER_BYTES;
 const FRAGMENT_HEADER_BYTES: usize = 8;
 /// Below half of the smallest plaintext limit, which is the least that [`split_packet`] produces.
 const MIN_SYMBOL_BYTES: u16 = 48;
-/// The 80th percentile of the normal distribution.
-const MARGIN_SIGMAS: f64 = 0.85;
+/// The 93rd percentile of the normal distribution.
+const MARGIN_SIGMAS: f64 = 1.5;
 const MAX_PARTIAL_COUNT: usize = 16;
 const REASSEMBLY_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -24,6 +24,8 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_IDENTIFIED_FRAME_BYTES: usize = 12;
 /// One in this many longer frames does too.
 const FRAMES_PER_IDENTITY: u32 = 32;
+/// Turns wait behind a longer datagram, and on a contended channel they then collide.
+const MAX_BROADCAST_SYMBOL_BYTES: usize = 800;
 /// How many messages for one recipient, or relayed for one peer, wait for a grant.
 const MAX_QUEUED_MESSAGES: usize = 8;
 /// By this time the sender of a waiting message has retried.
@@ -86,7 +88,14 @@ impl Link {
             channel: ChannelEstimator::new(now, config.medium, Xoshiro256PlusPlus::from_rng(&mut rng)),
             router: Router::new(config.member, Xoshiro256PlusPlus::from_rng(&mut rng)),
             directory: (config.medium != Medium::Broadcast).then(|| Directory::new(config.medium)),
-            blob_sender: BlobSender::new(config.max_payload_bytes - SEAL_OVERHEAD_BYTES, rng.random()),
+            blob_sender: BlobSender::new(
+                (config.max_payload_bytes - SEAL_OVERHEAD_BYTES).min(if config.medium == Medium::Broadcast {
+                    MAX_BROADCAST_SYMBOL_BYTES
+                } else {
+                    usize::MAX
+                }),
+                rng.random(),
+            ),
             reassemblers: PeerTable::default(),
             next_packet_id: rng.random(),
             messages: FairQueue::new(MAX_QUEUED_MESSAGES),
@@ -105,9 +114,20 @@ impl Link {
         self.channel.set_voter_count(voter_count);
     }
 
-    /// Sets whether this node tells its unicast neighbors that it is a voter.
+    /// Sets whether this node is a voter. Only voters send probes, and they say so on unicast media.
     pub fn set_voting(&mut self, is_voter: bool) {
+        self.channel.is_voter = is_voter;
         self.directory.iter_mut().for_each(|directory| directory.is_voter = is_voter);
+    }
+
+    /// Sets the fraction of the turns that every receiver misses. Traffic other than turns borrows less idle airtime then.
+    pub fn set_collided_fraction(&mut self, collided_fraction: f64) {
+        self.channel.collided_fraction = collided_fraction;
+    }
+
+    /// Returns how many members were heard in the last minute, this one included.
+    pub fn count_members(&self) -> usize {
+        self.channel.get_topology().neighbor_count + 1
     }
 
     /// Processes a datagram. Pass every datagram that the device hears to the link of each of its groups: other
@@ -133,11 +153,6 @@ impl Link {
                 }
             }
         }
-    }
-
-    /// Accounts for a datagram that the caller drops because of its sender. Gossip does not yield to such traffic.
-    pub fn record_ignored_datagram(&mut self, now: Instant, peer: PeerId, datagram_bytes: usize) {
-        self.channel.record_received(now, peer, TrafficClass::Excess, datagram_bytes);
     }
 
     /// Sends what is due at `now`.
@@ -182,8 +197,9 @@ impl Link {
         plaintexts.iter().for_each(|plaintext| self.send_plaintext(destination, class, content, plaintext));
         if class == TrafficClass::Turn {
             self.channel.record_turn(frame.len(), &plaintexts);
-            self.send_train_if_due(destination, class);
         }
+        // On unicast media the answers to pulls can be most of a voter's frames.
+        self.send_train_if_due(destination, if self.is_broadcast() { class } else { TrafficClass::Turn });
         Ok(())
     }
 
@@ -300,14 +316,12 @@ impl Link {
         if let Some(identity) = self.poll_identity(frame_bytes) {
             return Some(Header::Identity(identity));
         }
-        if class != TrafficClass::Turn {
-            return Some(Header::Frame(class));
-        }
         // A report must not be the cause of fragmentation.
         let free_bytes = self.get_max_frame_bytes().checked_sub(frame_bytes);
         let has_room = free_bytes.is_none_or(|free_bytes| free_bytes >= REPORT_HEADER_BYTES);
         let report = has_room.then(|| self.channel.poll_report(self.now, destination)).flatten();
-        (report.is_some() || free_bytes.is_none()).then_some(Header::Gossip(report))
+        (report.is_some() || free_bytes.is_none() || class != TrafficClass::Turn)
+            .then_some(Header::Gossip(class, report))
     }
 
     /// Returns the identity to send with a gossip frame of `frame_bytes`, if one is due.
@@ -368,7 +382,7 @@ impl Link {
             }
             (Header::Identity(identity), frame) => {
                 self.directory.as_mut().ok_or(Rejection::Malformed)?.record_identity(now, peer, identity);
-                self.handle_whole_packet(now, peer, (Header::Gossip(None), frame))
+                self.handle_whole_packet(now, peer, (Header::Gossip(TrafficClass::Turn, None), frame))
             }
             packet => self.handle_whole_packet(now, peer, packet),
         }
@@ -377,14 +391,13 @@ impl Link {
     /// Handles the kinds of packet that may have been fragmented.
     fn handle_whole_packet(&mut self, now: Instant, peer: PeerId, packet: (Header, &[u8])) -> Result<(), Rejection> {
         match packet {
-            (Header::Gossip(report), frame) => {
+            (Header::Gossip(_, report), frame) => {
                 if let Some(report) = report {
                     self.channel.handle_report(now, peer, report);
                 }
                 self.events.push_back(LinkEvent::Gossip { peer, frame: frame.to_vec() });
                 Ok(())
             }
-            (Header::Frame(_), frame) => self.handle_whole_packet(now, peer, (Header::Gossip(None), frame)),
             (Header::Message(header), payload) => self.handle_message(now, peer, header, payload),
             _ => Err(Rejection::Malformed),
         }

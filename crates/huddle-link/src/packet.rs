@@ -13,12 +13,12 @@ use crate::router::MessageHeader;
 pub(crate) const MAX_HEADER_BYTES: usize = 32;
 
 /// The encoded size of [`Header::Gossip`] with a report.
-pub(crate) const REPORT_HEADER_BYTES: usize = 10;
+pub(crate) const REPORT_HEADER_BYTES: usize = 11;
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Header {
-    /// The body is the gossip frame of a turn.
-    Gossip(Option<Report>),
+    /// The body is a gossip frame.
+    Gossip(TrafficClass, Option<Report>),
     /// The body is a control message.
     Message(MessageHeader),
     /// The body is a symbol of a `Gossip` or `Message` packet that exceeds one datagram.
@@ -29,16 +29,14 @@ pub(crate) enum Header {
     Probe(ProbeHeader),
     /// The body is a gossip frame. Only unicast media use it.
     Identity(Identity),
-    /// The body is a gossip frame that is not a turn.
-    Frame(TrafficClass),
 }
 
 impl Header {
     pub fn get_class(&self) -> TrafficClass {
         match *self {
-            Self::Gossip(_) | Self::Identity(_) => TrafficClass::Turn,
+            Self::Identity(_) => TrafficClass::Turn,
             Self::Probe(_) => TrafficClass::Excess,
-            Self::Frame(class) | Self::Fragment(FragmentHeader { class, .. }) => class,
+            Self::Gossip(class, _) | Self::Fragment(FragmentHeader { class, .. }) => class,
             Self::Symbol(priority) => priority.into(),
             Self::Message(_) => TrafficClass::Message,
         }

@@ -29,7 +29,7 @@ impl Hook for Censor {
     fn filter_frame(&mut self, context: &mut HookContext, destination: Destination, frame: &[u8]) -> bool {
         let Some(mut frame) = context.parse_frame(frame) else { return true };
         frame.repair = None;
-        frame.sections.retain(|section| matches!(section, Section::Request(_) | Section::Feedback(_)));
+        frame.sections.retain(|section| matches!(section, Section::Pull(_) | Section::Feedback(_)));
         if !frame.is_empty() {
             context.send_frame(destination, &frame);
         }

@@ -66,7 +66,7 @@ impl AttackContext for HookContext<'_> {
 
     fn build_event_frame(&self, event: &Event) -> Frame {
         match self.gossip.encode_event(event) {
-            Some(bytes) => Frame { event: Some(bytes), ..Frame::default() },
+            Some(bytes) => Frame { is_turn: true, event: Some(bytes), ..Frame::default() },
             None => build_explicit_frame(event, Detail::HashPrefixes),
         }
     }

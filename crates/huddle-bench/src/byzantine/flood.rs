@@ -3,7 +3,7 @@
 use huddle_catchup::wire::{self, Query, Responders, Slot, Subject, SyncState};
 use huddle_engine::message::Message;
 use huddle_engine::{Hook, HookContext};
-use huddle_gossip::wire::{Detail, Frame, Request, RequestedRange, Section};
+use huddle_gossip::wire::{Detail, Frame, Pull, RequestedRange, Section};
 use huddle_link::{Recipient, TrafficClass};
 use huddle_store::SliceQuery;
 use huddle_types::{
@@ -18,8 +18,6 @@ use super::{AttackContext, build_explicit_frame};
 /// The fraction of the channel that the attacker offers, unless an equal share among the voters is larger. The radio's
 /// fair queuing decides how much of it is transmitted.
 const MIN_OFFERED_SHARE: f64 = 0.1;
-/// How many full events are ordered before the first forged one.
-const VALID_EVENT_COUNT: u64 = 1;
 const REQUESTS_PER_BURST: usize = 6;
 const TRANSFERS_PER_RUN: usize = 128;
 
@@ -127,12 +125,7 @@ fn send_event_as(context: &mut HookContext, voter: Voter) {
 }
 
 fn send_forged_event(context: &mut HookContext, victim: Voter) {
-    // Receivers mute the sender of a forged event, so its valid events go first.
-    if context.counters.get("attack_ordered_events").is_some_and(|&count| count >= VALID_EVENT_COUNT) {
-        send_event_as(context, victim);
-    } else {
-        send_random_bytes(context, victim);
-    }
+    send_event_as(context, victim);
 }
 
 fn send_orphan_event(context: &mut HookContext, victim: Voter) {
@@ -145,16 +138,16 @@ fn send_random_bytes(context: &mut HookContext, _: Voter) {
     let _ = context.link.send_unscheduled_message(context.now, Recipient::All, &bytes);
 }
 
-fn request_events(context: &mut HookContext, relay: Voter) {
+fn request_events(context: &mut HookContext, server: Voter) {
     let creators = context.ledger.roster().voters.sample(context.rng, 16);
     let ranges = creators.map(|&creator| {
         let EventId { voter, sequence } = get_frontier(context, creator);
         let first = EventId { voter, sequence: sequence.saturating_sub(8).max(1) };
-        RequestedRange { first: first.into(), length: 16, detail: Detail::Hashes, substitute: Some(relay.id) }
+        RequestedRange { first: first.into(), length: 16, detail: Detail::Hashes }
     });
-    let request = Request { epoch: 0, relay: relay.id, relay_limit: u8::MAX, ranges: ranges.collect() };
-    context
-        .send_frame(Destination::Broadcast, &Frame { sections: vec![Section::Request(request)], ..Frame::default() });
+    let ranges = ranges.collect();
+    let pull = Pull { server: context.rng.random::<bool>().then_some(server.id), ranges, summary: None };
+    context.send_frame(Destination::Broadcast, &Frame { sections: vec![Section::Pull(pull)], ..Frame::default() });
 }
 
 fn send_request(context: &mut HookContext, slot: Slot, subject: Subject) {

@@ -1,8 +1,8 @@
 //! Attacks that state false measurements in valid events and frames.
 
 use huddle_engine::{Hook, HookContext};
-use huddle_gossip::wire::{Frame, Section};
-use huddle_types::{Destination, EventBody, TimestampMs};
+use huddle_gossip::wire::{Section, Summary};
+use huddle_types::{Destination, EventBody, TimestampMs, Voter};
 use rand::RngExt;
 
 use super::AttackContext;
@@ -24,8 +24,8 @@ impl Hook for FalseTimestamps {
 /// A group ignores a loss that it cannot afford to repair, so the lower claims cost it more than total loss.
 const CLAIMED_LOSS_PERCENTS: [u8; 3] = [100, 62, 55];
 
-/// Claims a high loss, the longest period, lag and fade, and events that do not exist, and subscribes to relays, to make
-/// the group waste its airtime.
+/// Claims a high loss, the longest period and fade, a backlog, and events that do not exist, to make the group
+/// waste its airtime.
 pub(super) struct FalseFeedback;
 
 impl Hook for FalseFeedback {
@@ -35,22 +35,19 @@ impl Hook for FalseFeedback {
 
     fn filter_frame(&mut self, context: &mut HookContext, destination: Destination, frame: &[u8]) -> bool {
         let Some(mut frame) = context.parse_frame(frame) else { return true };
-        frame.status.lag = Frame::MAX_LAG;
+        frame.has_backlog = true;
         if frame.sections.iter().any(|section| matches!(section, Section::Feedback(_))) {
-            frame.sections.extend(context.draw_other_voter().map(|relay| Section::Subscription(relay.id)));
+            let (roster, frontier) = (context.ledger.roster(), &context.ledger.ordering().frontier);
+            let inflate =
+                |voter: &Voter| frontier.get(&voter.id).copied().unwrap_or(0) + context.rng.random_range(2..24);
+            let sequences = Vec::from_iter(roster.voters.iter().map(inflate));
+            let epoch = roster.epoch + context.rng.random_range(0..2) * 3;
+            frame.sections.push(Section::Summary(Summary::new(epoch, &sequences)));
         }
         for section in &mut frame.sections {
-            match section {
-                Section::Feedback(feedback) => {
-                    (feedback.period_ms, feedback.fade_ms) = (u16::MAX, u16::MAX);
-                    feedback.loss_percent =
-                        CLAIMED_LOSS_PERCENTS[context.rng.random_range(0..CLAIMED_LOSS_PERCENTS.len())];
-                }
-                Section::Summary(summary) => {
-                    summary.epoch += context.rng.random_range(0..2) * 3;
-                    summary.sequences.iter_mut().for_each(|sequence| *sequence += context.rng.random_range(1..20));
-                }
-                _ => {}
+            if let Section::Feedback(feedback) = section {
+                (feedback.event_interval_us, feedback.burst_length) = (u32::MAX, u8::MAX);
+                feedback.loss_percent = CLAIMED_LOSS_PERCENTS[context.rng.random_range(0..CLAIMED_LOSS_PERCENTS.len())];
             }
         }
         context.send_frame(destination, &frame);

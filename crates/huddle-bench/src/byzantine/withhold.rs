@@ -31,13 +31,17 @@ impl Hook for Withholder {
 
     fn filter_frame(&mut self, context: &mut HookContext, destination: Destination, frame: &[u8]) -> bool {
         let Some(mut frame) = context.parse_frame(frame) else { return false };
-        frame.sections.retain(|section| matches!(section, Section::Request(_)));
+        frame.sections.retain(|section| matches!(section, Section::Pull(_)));
         if !frame.sections.is_empty() {
             context.send_frame(destination, &Frame { sections: frame.sections, ..Frame::default() });
         }
         if frame.event.is_some() {
             let send_time = context.now + context.rng.random_range(DELAY);
-            self.delayed_frames.push_back((send_time, destination, Frame { event: frame.event, ..Frame::default() }));
+            self.delayed_frames.push_back((
+                send_time,
+                destination,
+                Frame { is_turn: true, event: frame.event, ..Frame::default() },
+            ));
         }
         false
     }

@@ -94,7 +94,8 @@ impl Engine {
     /// Returns whether this node is probably far behind. It then takes no turn and requests no single event, which
     /// would only take airtime from its sync.
     pub(super) fn is_returning(&self) -> bool {
-        self.catch_up.needs_checkpoint() || self.catch_up.is_catching_up() && self.now < self.contact.returning_until
+        self.catch_up.needs_checkpoint() && self.gossip.is_group_far_ahead(self.now)
+            || self.catch_up.is_catching_up() && self.now < self.contact.returning_until
     }
 
     pub(super) fn handle_gossip_frame(&mut self, peer: PeerId, frame: &[u8]) {
@@ -112,7 +113,12 @@ impl Engine {
         let since = self.contact.waiting_since.or(Some(self.now)).filter(|_| is_waiting && !self.ledger.is_closed());
         self.contact.waiting_since = since;
         let timeout = MIN_BLOCK_TIMEOUT.max(BLOCK_TIMEOUT_PERIODS * self.gossip.get_period());
-        self.check_timer(since.map(|since| if is_far_behind { self.contact.last_block_at } else { since } + timeout))
+        // Gossip repairs a fade at less cost, so it gets a second timeout for as long as it makes progress.
+        let get_start =
+            |since: Instant| self.gossip.get_progress_time().saturating_sub(timeout / 2).clamp(since, since + timeout);
+        self.check_timer(
+            since.map(|since| if is_far_behind { self.contact.last_block_at } else { get_start(since) } + timeout),
+        )
     }
 
     pub(super) fn run_catch_up(&mut self) -> StoreResult<()> {
@@ -139,7 +145,7 @@ impl Engine {
     fn reserve_next_turn(&mut self) {
         if self.link.is_broadcast()
             && self.link.is_sending_blob()
-            && let Some(turn_time) = self.gossip.poll_timeout()
+            && let Some(turn_time) = self.gossip.get_next_turn()
         {
             let guard_time = MAX_TURN_GUARD_TIME.min(self.gossip.get_period() / 6);
             self.link.reserve_interval(turn_time.saturating_sub(guard_time)..turn_time + guard_time / 8);

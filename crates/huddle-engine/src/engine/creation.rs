@@ -66,7 +66,8 @@ impl Engine {
             || !self.recovery.is_ready
             || self.consensus.has_unordered_payload();
         self.progress.set_waiting(self.now, is_waiting);
-        self.gossip.set_channel(self.link.get_channel_estimate());
+        self.gossip.set_channel(self.link.get_channel_estimate(), self.link.count_members());
+        self.link.set_collided_fraction(self.gossip.get_collided_fraction());
         self.gossip.set_active(self.now, voter.is_some());
         self.gossip.set_waiting(self.now, is_waiting);
         match voter {

@@ -37,9 +37,9 @@ use std::sync::Arc;
 
 use huddle_catchup::CatchUp;
 use huddle_consensus::Consensus;
-use huddle_gossip::Gossip;
+use huddle_gossip::{Gossip, OutgoingFrame};
 use huddle_ledger::Ledger;
-use huddle_link::{Link, LinkEvent, Recipient, Sender, TrafficClass};
+use huddle_link::{Link, LinkEvent, Recipient, Sender};
 use huddle_store::{Result as StoreResult, Store};
 use huddle_types::{Account, Instant, Medium, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
 use rand::rngs::ChaCha20Rng;
@@ -115,10 +115,7 @@ impl Engine {
     /// Processes a datagram from `source`. Pass every datagram that the device hears: invalid ones and those of other
     /// groups are counted and dropped. Here `now` is the arrival time, which may precede the `now` of earlier calls.
     pub fn handle_datagram(&mut self, now: Instant, source: PeerId, datagram: &[u8]) {
-        if self.gossip.is_peer_muted(now, source) {
-            self.link.record_ignored_datagram(now, source, datagram.len());
-            self.increment_counter("muted_datagrams");
-        } else if self.is_radio_on() {
+        if self.is_radio_on() {
             self.begin_call(now);
             self.call_hook(|hook, _| hook.observe_datagram(datagram));
             if now >= self.contact.stale_until && !self.commits.is_stalled(self.now) {
@@ -304,14 +301,15 @@ impl Engine {
         if self.lifecycle.handover.is_gossip_stopped(self.now) {
             return;
         }
-        while let Some((destination, frame)) = self.gossip.poll_frame(self.now) {
-            if self.call_hook(|hook, context| hook.filter_frame(context, destination, &frame)).unwrap_or(true)
-                && let Err(error) = self.link.send_gossip(self.now, TrafficClass::Turn, destination, &frame)
+        while let Some(frame) = self.gossip.poll_frame(self.now, |class| self.link.get_grant_time(class)) {
+            let OutgoingFrame { class, destination, bytes } = frame;
+            if self.call_hook(|hook, context| hook.filter_frame(context, destination, &bytes)).unwrap_or(true)
+                && let Err(error) = self.link.send_gossip(self.now, class, destination, &bytes)
             {
                 tracing::warn!(%error, "dropped an outgoing frame");
             }
         }
-        self.set_deadline(self.gossip.poll_timeout());
+        self.set_deadline(self.gossip.poll_timeout(|class| self.link.get_grant_time(class)));
     }
 
     fn set_deadline(&mut self, time: Option<Instant>) {

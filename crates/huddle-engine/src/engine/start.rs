@@ -94,9 +94,6 @@ impl Engine {
         engine.report_stored_state();
         engine.verify_store()?;
         engine.start_recovery();
-        if let Some(voter) = engine.creator.voter {
-            engine.gossip.repeat_own_events(now, engine.get_last_event_id(voter));
-        }
         engine.update_phase();
         engine.advance();
         Ok(engine)
@@ -120,7 +117,8 @@ impl Engine {
         };
         let link = Link::new(link_config, now).map_err(Error::for_parameter("max_payload_bytes"))?;
         let max_frame_bytes = link.get_max_frame_bytes();
-        let gossip_config = GossipConfig { group: *ledger.group(), medium, max_frame_bytes, seed: rng.random() };
+        let gossip_config =
+            GossipConfig { member: (&key).into(), group: *ledger.group(), medium, max_frame_bytes, seed: rng.random() };
         let catch_up_config = CatchUpConfig {
             genesis: genesis.clone(),
             secret_key: secret_key.clone(),

@@ -67,6 +67,10 @@ impl Decoder {
         self.unknowns.iter().position(|unknown| predicate(unknown.chunk))
     }
 
+    pub fn count_equations(&self) -> usize {
+        self.unknowns.iter().filter(|unknown| unknown.row.is_some()).count()
+    }
+
     /// Lists the events whose chunks have equations. Each is solved once the other unknowns are.
     pub fn iter_pivots(&self) -> impl Iterator<Item = EventId> {
         self.unknowns

@@ -2,9 +2,12 @@
 
 use huddle_types::{EventId, Instant};
 
-use super::{Coder, RepairPlan, get_latest, list_chunks};
+use super::{Coder, RepairPlan, list_chunks};
 use crate::pool::Table;
 use crate::wire::{Coverage, CoverageRun, Repair};
+
+/// One misread sequence makes all symbols of a section useless, and the receiver that needs them most is the furthest off.
+const MIN_SEQUENCE_BITS: u32 = 4;
 
 impl Coder {
     fn select_coverage(&self, now: Instant, table: &Table, plan: &RepairPlan) -> Coverage {
@@ -21,13 +24,15 @@ impl Coder {
                 runs.extend(self.window.find_run(now, EventId { sequence: last.sequence - 1, ..last }, max_length));
                 continue;
             }
-            let known_lead = get_latest(table, run.voter).saturating_sub(last.sequence);
+            let known_lead = table.get_latest(run.voter).saturating_sub(last.sequence);
             let expected_lead = (now - arrived_at + plan.round_trip.mul_f64(1.5)).div_duration_f64(plan.period);
             max_lead = max_lead.max(known_lead + 1).max(expected_lead as u32);
             runs.push(run);
         }
-        let spare_bits = plan.spare_sequence_bits.max(if now < self.irregular_until { 4 } else { max_lead.min(2) });
-        Coverage::new(table.epoch.into(), (max_lead.ilog2() + spare_bits).min(u8::BITS), runs)
+        // A receiver can be as many turns behind as the window is long, and still use the symbols.
+        let max_distance = max_lead.max(plan.window.div_duration_f64(plan.period).ceil() as u32);
+        let sequence_bits = (2 * max_distance).next_power_of_two().ilog2() + 1;
+        Coverage::new(table.epoch.into(), sequence_bits.clamp(MIN_SEQUENCE_BITS, u8::BITS), runs)
     }
 
     /// Builds repair symbols that together take at most `max_bytes`, or one symbol if none fits.

@@ -13,9 +13,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{EventId, Instant, PeerId, Sequence, VoterId, codec};
+use huddle_types::{EventId, Instant, PeerId, VoterId, codec};
 
-use crate::pool::{Pool, Table};
+use crate::pool::Pool;
 use crate::wire::{Coverage, Repair};
 use decoder::{Chunk, Decoder, Sources};
 use field::{Combination, PaddedChunk};
@@ -24,8 +24,6 @@ use window::Window;
 
 /// Bounds the work and memory per repair section. Sender and receiver both ignore further chunks.
 const MAX_COVERED_CHUNKS: usize = 1024;
-/// How long this node sends more bits per sequence after it could not read a coverage, as peers may have that trouble too.
-const IRREGULAR_DURATION: Duration = Duration::from_secs(2);
 
 /// Which events a repair section covers, and how many symbols it has.
 pub(crate) struct RepairPlan {
@@ -33,8 +31,6 @@ pub(crate) struct RepairPlan {
     pub window: Duration,
     pub period: Duration,
     pub round_trip: Duration,
-    /// The least number of bits per sequence beyond those that a receiver which is up to date needs.
-    pub spare_sequence_bits: u32,
     /// The event in the same frame, which needs no repair at any receiver of that frame.
     pub frame_event: Option<EventId>,
     pub symbol_count: usize,
@@ -66,7 +62,6 @@ pub(crate) struct Coder {
     repair_count: u64,
     rejected_solutions: VecDeque<Arc<[u8]>>,
     rebuild_allowed_at: Instant,
-    irregular_until: Instant,
     audit_until: Instant,
     /// When symbols were last but one, and last, set aside.
     failure_times: [Option<Instant>; 2],
@@ -84,10 +79,6 @@ impl ReceivedRepair {
     fn iter_ids(&self) -> impl Iterator<Item = EventId> {
         self.chunks.iter().map(|chunk| chunk.id)
     }
-}
-
-fn get_latest(table: &Table, voter: VoterId) -> Sequence {
-    table.get_chain(voter).map_or(0, |chain| chain.latest)
 }
 
 impl Coder {
@@ -111,9 +102,21 @@ impl Coder {
         self.window.get(id).filter(|_| is_new).map(|encoding| encoding.count_chunks())
     }
 
+    /// Makes the verified encoding of an old event available for decoding only.
+    pub fn restore_event(&mut self, now: Instant, id: EventId, bytes: Arc<[u8]>) {
+        self.decoder.substitute(id, &bytes);
+        if self.window.get(id).is_none() {
+            self.window.restore(now, id, bytes);
+        }
+    }
+
     /// Leaves the events of `voter` out of this node's symbols, because receivers may hold other bytes for them.
     pub fn exclude_voter(&mut self, now: Instant, voter: VoterId) {
         self.window.exclude_voter(now, voter);
+    }
+
+    pub fn count_equations(&self) -> usize {
+        self.decoder.count_equations()
     }
 
     pub fn iter_pivots(&self) -> impl Iterator<Item = EventId> {
@@ -161,46 +164,15 @@ impl Coder {
 
     /// Feeds `repair` to the decoder if `peer` is trusted, and tells `pool` which events it reveals as missing. Returns
     /// its coverage, if that was readable.
-    pub fn handle_repair(
-        &mut self,
-        now: Instant,
-        peer: PeerId,
-        repair: Repair,
-        own_voter: Option<VoterId>,
-        pool: &mut Pool,
-    ) -> Option<Coverage> {
-        // An event that has only just arrived here had not reached the sender yet.
-        let get_reference = |voter| {
-            let chain = pool.table.get_chain(voter);
-            chain.map_or(0, |chain| {
-                chain.latest.saturating_sub(chain.direct_at.is_some_and(|at| now - at < pool.period / 2).into())
-            })
-        };
-        // While nothing decodes, `latest` falls behind for each voter whose last few frames were lost. Own frames
-        // can wait in a queue.
-        let predict_reference = |voter| {
-            pool.table.get_chain(voter).map_or(0, |chain| {
-                if Some(voter) == own_voter {
-                    chain.latest.saturating_sub(2)
-                } else {
-                    chain.predict_sequence(now, pool.period)
-                }
-            })
-        };
-        let Some(coverage) =
-            repair.coverage.expand(get_reference).or_else(|| repair.coverage.expand(predict_reference))
-        else {
-            self.irregular_until = now + IRREGULAR_DURATION;
-            return None;
-        };
+    pub fn handle_repair(&mut self, now: Instant, peer: PeerId, repair: Repair, pool: &mut Pool) -> Option<Coverage> {
+        let coverage = repair.coverage.expand(|voter| pool.table.get_latest(voter))?;
         // A sender's window can reach further back than this node's.
         for id in coverage.iter_ids() {
             if self.window.get(id).is_none()
                 && let [record] = pool.table.get_records(id)
                 && let Some(bytes) = &record.compact
             {
-                self.decoder.substitute(id, bytes);
-                self.window.restore(now, id, bytes.clone());
+                self.restore_event(now, id, bytes.clone());
             }
         }
         self.repair_count += 1;
@@ -235,17 +207,17 @@ impl Coder {
         let equations: Vec<_> = self.combine_known(&repair.chunks, repair.salt, repair.symbols.clone()).collect();
         for (mut terms, value) in equations {
             terms.sort_by_key(|&(Chunk { id, .. }, _)| {
-                i64::from(id.sequence) - i64::from(get_latest(&pool.table, id.voter))
+                i64::from(id.sequence) - i64::from(pool.table.get_latest(id.voter))
             });
             let is_useful = self.decoder.add_equation(&terms, value, repair.source);
             repair.is_used |= is_useful;
             for (Chunk { id, .. }, _) in terms {
-                match pool.missing.gaps.get_mut(&id.into()) {
-                    Some(gap) if is_useful && !self.has_failed_twice(now) && gap.request_count == 0 => {
+                match pool.gaps.entries.get_mut(&id.into()) {
+                    Some(gap) if is_useful && !self.has_failed_twice(now) && gap.pull_count == 0 => {
                         gap.updated_at = now
                     }
                     Some(_) => {}
-                    None => pool.record_held_by_peer(now, id, Duration::ZERO),
+                    None => pool.record_held_by_peer(now, id),
                 }
             }
         }

@@ -7,10 +7,11 @@ use std::time::Duration;
 use huddle_types::{EventId, Instant, Sequence, VoterId};
 use rustc_hash::FxHashMap;
 
-use crate::wire::{CoverageRun, Frame, Repair};
+use crate::repair_rate::RepairRate;
+use crate::wire::{CoverageRun, Repair};
 
-/// Peers cover events up to [`Frame::MAX_LAG`] old, plus their delay.
-const RETENTION: Duration = Frame::MAX_LAG.saturating_mul(2);
+/// Peers cover events up to [`RepairRate::MAX_WINDOW`] old, plus their delay.
+const RETENTION: Duration = RepairRate::MAX_WINDOW.saturating_mul(2);
 const MAX_EVENTS: usize = 2048;
 const MAX_BURST_LENGTH: u32 = 3;
 /// How long a voter's events stay out of repair symbols after it made two encodings circulate.

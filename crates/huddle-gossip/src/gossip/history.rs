@@ -10,6 +10,7 @@ const MAX_HISTORY_BYTES: usize = 512 * 1024;
 /// Multiplies both limits once the frontier has stood still for [`STALL_TIMEOUT`]. On a flooded channel a checkpoint takes
 /// longer to fetch than the normal history lasts, and is useless without the frames since.
 const STALLED_HISTORY_FACTOR: u32 = 3;
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct HeardFrame {
     pub heard_at: Instant,
@@ -32,7 +33,8 @@ pub(super) struct FrameHistory {
 }
 
 impl FrameHistory {
-    pub fn push(&mut self, frame: HeardFrame, is_stalled: bool) {
+    pub fn push(&mut self, frame: HeardFrame, frontier_moved_at: Instant) {
+        let is_stalled = frame.heard_at - frontier_moved_at > STALL_TIMEOUT;
         let (now, factor) = (frame.heard_at, if is_stalled { STALLED_HISTORY_FACTOR } else { 1 });
         let (max_age, max_bytes) = (HISTORY_DURATION * factor, MAX_HISTORY_BYTES * factor as usize);
         self.byte_count += frame.get_size();
@@ -52,9 +54,11 @@ impl FrameHistory {
         self.frames.back().map_or(Instant::default(), |frame| frame.heard_at)
     }
 
-    pub fn is_mostly_unread(&self) -> bool {
-        let recent = self.frames.iter().rev().take(16);
-        2 * recent.clone().filter(|frame| !frame.is_read).count() > recent.len()
+    /// Returns the interval between the frames before and after `time`, of which the latter may be arriving `now`.
+    pub fn measure_silence(&self, now: Instant, time: Instant) -> Duration {
+        let index = self.frames.partition_point(|frame| frame.heard_at < time);
+        let start = index.checked_sub(1).map_or(time, |index| self.frames[index].heard_at);
+        self.frames.get(index).map_or(now, |frame| frame.heard_at) - start
     }
 
     pub fn mark_all_unread(&mut self) {

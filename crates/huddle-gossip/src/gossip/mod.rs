@@ -1,48 +1,48 @@
 //! The interface between dissemination and the engine.
 
-mod bridging;
+mod far_ahead;
 mod history;
 mod overheard;
+mod rates;
 mod receive;
-mod relaying;
-mod repeats;
-mod requests;
-mod restart;
 mod transmit;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_link::MemberId;
 use huddle_types::{
-    ChannelEstimate, Epoch, Event, EventId, EventRef, ForkProof, Frontier, GroupId, Instant, Medium, PeerId, Roster,
-    Verifier, VoterId,
+    ChannelEstimate, Destination, Event, EventId, EventRef, ForkProof, Frontier, GroupId, Instant, Medium, PeerId,
+    Roster, Verifier, VoterId,
 };
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
 use crate::GossipStatistics;
-use crate::budget::RecoveryBudget;
-use crate::coding::{Coder, RepairPlan};
+use crate::coding::Coder;
 use crate::collisions::Collisions;
+use crate::loss_meter::LossMeter;
+use crate::neighborhood::Neighborhood;
+use crate::own_events::OwnEvents;
 use crate::pacer::Pacer;
 use crate::pool::Pool;
+use crate::puller::Puller;
+use crate::repair_rate::RepairRate;
 use crate::responder::Responder;
-use crate::subscription::{Relay, Subscriber};
-use crate::unicast::{Unicast, UnicastPace};
-use crate::wire::{EpochTable, Frame, ParentHint};
-use bridging::Bridge;
+use crate::unicast::Unicast;
+use crate::wire::{EpochTable, ParentHint, Repair};
+use far_ahead::{FAR_AHEAD_TIMEOUT, FarAhead};
 use history::FrameHistory;
-
-/// How long the frontier must stand still, while peers are far ahead, before a node counts as behind.
-const BEHIND_TIMEOUT: Duration = Duration::from_millis(1500);
-const OUT_OF_RANGE_TIMEOUT: Duration = Duration::from_secs(25);
+pub use transmit::OutgoingFrame;
 
 /// The fixed settings of a [`Gossip`].
 #[derive(Debug, Clone, Copy)]
 pub struct GossipConfig {
     /// The group whose events are disseminated.
     pub group: GroupId,
+    /// This node's address, by which unicast neighbors find it in the roster.
+    pub member: MemberId,
     /// How frames reach other members.
     pub medium: Medium,
     /// The longest frame that takes one datagram. Only a single longer event makes a longer frame.
@@ -63,96 +63,101 @@ pub struct Gossip {
     config: GossipConfig,
     rng: ChaCha8Rng,
     own_voter: Option<VoterId>,
-    /// The id under which this node answers requests. It outlasts the node's term in the roster.
-    serving_voter: Option<VoterId>,
-    /// Its earlier ids, by which members in earlier epochs still address it.
-    former_voters: Vec<VoterId>,
+    /// The ids by which members address pulls to this node. They outlast its term in the roster.
+    serving_voters: Vec<VoterId>,
+    channel: ChannelEstimate,
+    /// The members in range, with or without a vote.
+    member_count: usize,
     pool: Pool,
     coder: Coder,
     pacer: Pacer,
+    puller: Puller,
     responder: Responder,
-    subscriber: Subscriber,
-    relay: Relay,
-    bridge: Bridge,
-    collisions: Collisions,
-    budget: RecoveryBudget,
     /// `None` on a broadcast medium.
     unicast: Option<Unicast>,
+    /// The unicast neighbors that are due a hello.
+    new_neighbors: Vec<PeerId>,
     history: FrameHistory,
+    is_replay_due: bool,
+
+    neighborhood: Neighborhood,
+    loss: LossMeter,
+    collisions: Collisions,
+    /// The fraction of the active voters that are in range.
+    audible_fraction: f64,
+    own_events: OwnEvents,
+    mean_event_bytes: f64,
+    far_ahead: FarAhead,
+    repair_rate: RepairRate,
+    is_multi_hop: bool,
+    rates_updated_at: Instant,
+    /// When turns of a known epoch began to arrive without a pause, and when the last one did.
+    readable_turn_times: (Instant, Instant),
+    /// Whether this member, which takes no turns, should ask for more repair data, and when it last did.
+    is_feedback_due: bool,
+    feedback_sent_at: Instant,
+
     events: VecDeque<Arc<Event>>,
     fork_proofs: VecDeque<ForkProof>,
-    /// The frame of the own event that was just published.
-    turn_frame: Option<Frame>,
-    /// The last own event that was sent again because nobody cited it.
-    repeated_event: Option<EventId>,
-    /// The symbols of this turn that did not fit in its frame.
-    unsent_repair: Option<RepairPlan>,
-    /// Until this time, retransmitted events earn repair data like new ones.
-    restart_repair_until: Instant,
+    /// The encoded frames of the present turn that wait for their grant.
+    turn_frames: VecDeque<(Destination, Vec<u8>)>,
+    turn_count: u32,
+    /// The symbols that this voter owes.
+    repair_credit: f64,
+    summary_at: Instant,
     is_active: bool,
-    is_waiting: bool,
     /// Whether the next turn is now, because this node wakes a quiet group.
     is_waking: bool,
+    is_catching_up: bool,
     last_event_at: Option<Instant>,
     frontier_moved_at: Instant,
-    restored_at: Instant,
-    /// Requests wait until this time, unless they can ride on a turn's frame.
-    request_allowed_at: Instant,
-    is_catching_up: bool,
-    next_summary_at: Instant,
-    summary_sent_at: Instant,
-    summary_heard_at: Instant,
-    /// The earlier epoch that the next summary covers, because its requester has not finished it.
-    summary_epoch: Option<Epoch>,
-    /// When this node last received a new event or probed for one, and how many probes found nothing since.
-    probe: (Instant, u32),
-    /// From 0 to 1. It spreads the probes of members that stalled at the same moment.
-    probe_jitter: f64,
     statistics: GossipStatistics,
 }
 
 impl Gossip {
     /// Creates an instance that knows no roster and only buffers what it overhears.
     pub fn new(config: GossipConfig, verifier: Arc<dyn Verifier>, channel: ChannelEstimate, now: Instant) -> Self {
-        let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
-        let mut pacer = Pacer::new(now, channel, rng.random());
-        pacer.unicast = (config.medium != Medium::Broadcast).then(|| UnicastPace::new(now, config.medium));
+        let (mut rng, own_events) = (ChaCha8Rng::seed_from_u64(config.seed), OwnEvents::default());
         Self {
             config,
             own_voter: None,
-            serving_voter: None,
-            former_voters: Vec::new(),
+            serving_voters: Vec::new(),
+            channel,
+            member_count: 1,
             pool: Pool::new(config.group, verifier),
             coder: Coder::default(),
-            pacer,
+            pacer: Pacer::new(now),
+            puller: Puller::new(rng.random()),
             responder: Responder::default(),
-            subscriber: Subscriber::default(),
-            relay: Relay::default(),
-            bridge: Bridge::default(),
-            collisions: Collisions::default(),
-            budget: RecoveryBudget::default(),
-            unicast: (config.medium != Medium::Broadcast).then(|| Unicast::new(config.medium, config.max_frame_bytes)),
+            unicast: (config.medium != Medium::Broadcast)
+                .then(|| Unicast::new(config.medium, own_events.get_round_trip())),
+            new_neighbors: Vec::new(),
             history: FrameHistory::default(),
+            is_replay_due: false,
+            neighborhood: Neighborhood::default(),
+            loss: LossMeter::default(),
+            collisions: Collisions::default(),
+            audible_fraction: 1.0,
+            own_events,
+            mean_event_bytes: Repair::CHUNK_BYTES as f64,
+            far_ahead: FarAhead::default(),
+            repair_rate: RepairRate::default(),
+            is_multi_hop: false,
+            rates_updated_at: now,
+            readable_turn_times: (now, now),
+            is_feedback_due: false,
+            feedback_sent_at: now,
             events: VecDeque::new(),
             fork_proofs: VecDeque::new(),
-            turn_frame: None,
-            repeated_event: None,
-            unsent_repair: None,
-            restart_repair_until: now,
+            turn_frames: VecDeque::new(),
+            turn_count: rng.random::<u8>().into(),
+            repair_credit: rng.random(),
+            summary_at: now,
             is_active: false,
-            is_waiting: false,
             is_waking: false,
+            is_catching_up: false,
             last_event_at: None,
             frontier_moved_at: now,
-            restored_at: now,
-            request_allowed_at: now,
-            is_catching_up: false,
-            next_summary_at: now,
-            summary_sent_at: now,
-            summary_heard_at: now,
-            summary_epoch: None,
-            probe: (now, 0),
-            probe_jitter: rng.random(),
             statistics: GossipStatistics::default(),
             rng,
         }
@@ -169,7 +174,7 @@ impl Gossip {
         anchors: &[u8],
     ) {
         self.pool.clear();
-        self.restored_at = now;
+        self.far_ahead = FarAhead::default();
         self.coder = Coder::default();
         self.events.clear();
         self.pool.table.set_roster(roster);
@@ -179,23 +184,7 @@ impl Gossip {
         next_roster.into_iter().for_each(|next_roster| self.pool.table.add_roster(next_roster));
         self.set_frontier(now, frontier);
         self.history.mark_all_unread();
-        if let Some(unicast) = &mut self.unicast {
-            unicast.handle_restore(now);
-        }
         self.set_roster(now, roster, None);
-        // What this node could not read before is not loss.
-        self.pacer.loss.forget_losses();
-        // No further repair data covers what is still missing, and reporting that lag would widen every member's coding
-        // window beyond what the next returning member has overheard.
-        for gap in self.pool.missing.gaps.values_mut().filter(|gap| now - gap.expected_at > 2 * self.pool.period) {
-            (gap.request_count, gap.updated_at, gap.expected_at) = (1, gap.expected_at, Instant::default());
-        }
-        // The group has moved on during the transfer, but most of its events are held and wait for these gaps.
-        if !self.pool.missing.gaps.is_empty() {
-            self.frontier_moved_at = now + 2 * BEHIND_TIMEOUT;
-        }
-        let (verified_count, gap_count) = (self.events.len(), self.pool.missing.gaps.len());
-        tracing::debug!(verified_count, gap_count, "replayed the buffered frames");
     }
 
     /// Starts the epoch of `roster`, in which this node votes as `own_voter`.
@@ -203,27 +192,24 @@ impl Gossip {
         self.pool.table.set_roster(roster);
         self.pool.peers.retain_voters(|voter| self.pool.table.get_chain(voter).is_some());
         self.pool.forks.retain_voters(|voter| self.pool.table.get_chain(voter).is_some());
-        self.subscriber.retain_voters(|voter| self.pool.table.get_chain(voter).is_some());
-        self.pacer.is_voter = own_voter.is_some();
-        self.pacer.set_voters(now, self.pool.table.get_voters());
-        if own_voter != self.own_voter {
+        self.serving_voters.retain(|&voter| self.pool.table.get_chain(voter).is_some() && Some(voter) != own_voter);
+        self.serving_voters.extend(own_voter);
+        self.pacer.set_voter_count(roster.voters.len());
+        self.unicast.iter_mut().for_each(|unicast| unicast.set_roster(roster, own_voter));
+        let is_new_voter = std::mem::replace(&mut self.own_voter, own_voter) != own_voter;
+        self.update_rates(now);
+        if is_new_voter {
             self.pacer.set_phase(now, self.rng.random());
+            self.postpone_summary(now);
+            self.repair_credit = self.repair_credit.fract();
         }
-        self.own_voter = own_voter;
-        if let Some(unicast) = &mut self.unicast {
-            unicast.set_roster(now, own_voter);
-        }
-        self.budget.total_drained_at.take_if(|_| own_voter.is_none());
-        let previous_voter = own_voter.and_then(|voter| self.serving_voter.replace(voter));
-        self.former_voters.extend(previous_voter.filter(|_| previous_voter != own_voter));
-        self.former_voters.retain(|&voter| self.pool.table.get_chain(voter).is_some());
-        self.replay_unread_frames();
+        self.is_replay_due = true;
     }
 
     /// Announces the next epoch's roster, so that frames of members who reach it first can be read.
     pub fn add_next_roster(&mut self, roster: &Roster) {
         self.pool.table.add_roster(roster);
-        self.replay_unread_frames();
+        self.is_replay_due = true;
     }
 
     /// Records the frontier after a block. Events up to it are no longer sought.
@@ -248,12 +234,14 @@ impl Gossip {
         self.pool.table.export_anchors(frontier)
     }
 
-    /// Adds an event from this node's own store, after its parents.
+    /// Adds an event from this node's own store or a neighbor's journal, after its parents.
     pub fn insert_stored_event(&mut self, now: Instant, event: Arc<Event>) {
         if self.pool.table.find_record(&event.to_ref()).is_none_or(|record| record.event.is_none()) {
             let compact = self.pool.table.encode_in_present_epoch(&event);
+            compact.iter().for_each(|bytes| self.coder.restore_event(now, event.id(), bytes.clone()));
             self.pool.insert_trusted(now, event, compact);
             self.drain_outputs(now);
+            self.is_replay_due = true;
         }
     }
 
@@ -265,8 +253,14 @@ impl Gossip {
         }
     }
 
+    /// Makes [`Self::poll_event`] return the event `id` again, if it is held; of a fork, the side that came first.
+    pub fn redeliver_event(&mut self, id: EventId) {
+        self.events.extend(self.pool.table.get_records(id).iter().find_map(|record| record.event.clone()));
+    }
+
     /// Returns the next verified event. Its parents came first, unless it arrived with whole hashes.
     pub fn poll_event(&mut self) -> Option<Arc<Event>> {
+        self.replay_unread_frames();
         self.events.pop_front()
     }
 
@@ -275,74 +269,65 @@ impl Gossip {
         self.fork_proofs.pop_front()
     }
 
-    /// Updates the estimate from which the period is derived.
-    pub fn set_channel(&mut self, channel: ChannelEstimate) {
-        self.pacer.channel = self.unicast.as_ref().map_or(channel, |unicast| unicast.apply_share(channel, &self.pool));
+    /// Updates the estimate from which the period is derived, and the number of members in range.
+    pub fn set_channel(&mut self, channel: ChannelEstimate, member_count: usize) {
+        (self.channel, self.member_count) = (channel, member_count);
+    }
+
+    /// Returns the fraction of the turns that every receiver misses.
+    pub fn get_collided_fraction(&self) -> f64 {
+        self.collisions.get_collided_fraction()
     }
 
     /// Sets whether this node has a reason to create an event at its next turn.
     pub fn set_active(&mut self, now: Instant, is_active: bool) {
         if is_active && !self.is_active {
-            self.pacer.skip_past_turns(now);
+            self.pacer.skip_turns_until(now);
             let quiet_interval = 2 * self.pacer.get_period();
             self.is_waking = self.last_event_at.is_none_or(|at| now - at > quiet_interval);
         }
         self.is_active = is_active;
-        self.unicast.iter_mut().for_each(|unicast| unicast.is_active = is_active);
     }
 
     /// Sets whether this node waits for something to be ordered, and so probes its peers when events stop arriving.
     pub fn set_waiting(&mut self, now: Instant, is_waiting: bool) {
-        if is_waiting && !self.is_waiting {
-            self.probe = (now, 0);
-        }
-        self.is_waiting = is_waiting;
-        if let Some(unicast) = &mut self.unicast {
-            unicast.set_waiting(now, is_waiting);
-        }
+        self.puller.set_waiting(now, is_waiting);
     }
 
     /// Returns whether this node should create an event now.
     pub fn is_turn_due(&self, now: Instant) -> bool {
-        self.is_active && self.turn_frame.is_none() && (self.is_waking || now >= self.pacer.get_next_turn())
+        self.is_active && self.turn_frames.is_empty() && (self.is_waking || now >= self.pacer.get_next_turn())
     }
 
-    /// Sets whether this node is fetching a checkpoint. It then requests no events, unless the group waits for it.
+    /// Sets whether this node is syncing. It then pulls no events.
     pub fn set_catching_up(&mut self, is_catching_up: bool) {
         self.is_catching_up = is_catching_up;
-        self.unicast.iter_mut().for_each(|unicast| unicast.is_catching_up = is_catching_up);
     }
 
-    /// Returns whether this voter takes turns that no other voter cites in time, as when its frames wait for the channel.
-    pub fn is_own_event_delayed(&self, now: Instant) -> bool {
-        self.is_active && self.pool.table.get_voters().len() > 1 && self.pacer.find_overdue_event(now).is_some()
+    /// Returns when this voter's next turn is, if it takes turns.
+    pub fn get_next_turn(&self) -> Option<Instant> {
+        self.is_active.then(|| self.pacer.get_next_turn())
     }
 
-    /// Returns whether a checkpoint is probably cheaper than the missing events. Peers can fake the evidence.
-    pub fn is_behind(&self, now: Instant) -> bool {
-        now - self.frontier_moved_at > BEHIND_TIMEOUT && self.is_group_far_ahead(now)
+    /// Returns when an event last verified or repair data last helped.
+    pub fn get_progress_time(&self) -> Instant {
+        self.puller.get_progress_time()
     }
 
     /// Returns whether this node verifies events about as fast as they arrive.
     pub fn is_following(&self, now: Instant) -> bool {
-        // A member that hears few voters or none has no backlog to show for it. Peers can fake these signs, so they expire.
-        let is_out_of_range = self.unicast.is_none()
-            && now - self.restored_at < OUT_OF_RANGE_TIMEOUT
-            && (2 * self.count_voters_with_old_gaps(now, BEHIND_TIMEOUT) > self.pool.table.get_voters().len()
-                || self.history.is_mostly_unread()
-                || self.pacer.neighborhood.hears_only_listeners(now));
-        !self.pool.table.has_backlog() && !self.is_group_far_ahead(now) && !is_out_of_range
+        !self.pool.table.has_backlog() && !self.is_group_far_ahead(now)
     }
 
     /// Returns whether the voters in range keep creating events that this node cannot verify yet.
     pub fn is_lagging(&self, now: Instant) -> bool {
-        self.pool.table.has_backlog() && self.pacer.neighborhood.is_group_advancing(now)
+        self.pool.table.has_backlog()
+            && 3 * self.neighborhood.count_advancing_voters(now, self.pool.period) > self.pool.table.get_voters().len()
     }
 
     /// Returns whether a peer has just named an event or an epoch that is too far ahead to replay.
     pub fn is_group_far_ahead(&self, now: Instant) -> bool {
-        self.pool.far_ahead_at.is_some_and(|at| now - at < BEHIND_TIMEOUT)
-            && !self.pool.table.is_level_with_majority(now.saturating_sub(BEHIND_TIMEOUT))
+        self.far_ahead.is_claimed(now) && !self.pool.table.is_level_with_majority(now.saturating_sub(FAR_AHEAD_TIMEOUT))
     }
 
     /// Makes [`Self::count_fresh_senders`] consider only the events that arrive from `now` on.
@@ -380,7 +365,7 @@ impl Gossip {
 
     /// Returns the measured time from an own event to the first event that cites it.
     pub fn get_round_trip(&self) -> Duration {
-        self.pacer.get_round_trip()
+        self.own_events.get_round_trip()
     }
 
     /// Returns the context with which to parse and encode frames.

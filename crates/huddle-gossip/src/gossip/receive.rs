@@ -1,8 +1,10 @@
 //! Processing of received frames.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_link::TrafficClass;
 use huddle_types::{Event, EventId, ForkProof, Instant, Item, PeerId, VoterId};
 use rand::RngExt;
 
@@ -10,71 +12,133 @@ use super::Gossip;
 use super::history::HeardFrame;
 use crate::coding::Confidence;
 use crate::pool::{Origin, PoolOutput};
-use crate::wire::{CompactEvent, Frame, FrameStatus, Repair, Section, WireError};
+use crate::responder::{Answer, AnswerPart, list_requested_events};
+use crate::wire::{CompactEvent, Detail, Frame, FrameFlags, Pull, RequestedRange, Section, Summary, WireError};
 
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many of the members that find a fork send both sides unasked, on average.
 const FORK_ANNOUNCER_COUNT: f64 = 6.0;
-const EXPOSURE_PAUSE_ROUND_TRIPS: u32 = 2;
-const SYMBOLS_PER_LAG_REPORT: f64 = 2.0;
+/// The rates follow the overheard frames at this interval, and at each own turn.
+const RATE_UPDATE_INTERVAL: Duration = Duration::from_millis(120);
+/// About this many voters answer a pull that names no server before they hear each other.
+const UNNAMED_SERVER_COUNT: f64 = 3.0;
 
 impl Gossip {
     /// Processes the plaintext of a gossip frame from `peer`.
     pub fn handle_frame(&mut self, now: Instant, peer: PeerId, bytes: &[u8]) {
+        self.replay_unread_frames();
         if !self.is_turn_scheduled() {
-            self.pacer.skip_past_turns(now);
+            self.pacer.skip_turns_until(now);
         }
-        let frame = Frame::parse(bytes, self.get_epochs());
-        let sections = frame.as_ref().map_or(&[][..], |frame| &frame.sections);
-        let answer = self
-            .unicast
-            .as_mut()
-            .and_then(|unicast| unicast.record_frame(now, peer, sections, bytes.len(), &self.pacer));
-        let rejected_count = self.statistics.rejected_events;
-        let is_unknown_epoch = frame == Err(WireError::UnknownEpoch);
-        let has_event = is_unknown_epoch || frame.as_ref().is_ok_and(|frame| frame.event.is_some());
-        // On unicast media a neighbor's frames do not share this node's airtime.
-        let airtime_bytes =
-            if self.unicast.is_none() { bytes.len() as f64 + self.pacer.channel.frame_overhead_bytes } else { 0.0 };
-        let status = FrameStatus::parse(bytes);
-        self.pacer.neighborhood.record_frame(now, peer, status, airtime_bytes, has_event);
-        self.pacer.loss.record_frame(now, self.pacer.get_period());
-        let result = frame.and_then(|mut frame| {
-            if self.pool.peers.get_voter(peer).is_some_and(|voter| self.pool.forks.is_exposed(voter)) {
-                frame = Frame { event: frame.event, ..Frame::default() };
+        let result = Frame::parse_head(&mut &*bytes).and_then(|(flags, sections)| {
+            self.measure_frame(now, peer, flags, &sections, bytes.len());
+            let frame = Frame::parse(bytes, self.get_epochs());
+            if flags.has_event {
+                self.record_turn(
+                    now,
+                    peer,
+                    frame.as_ref().ok().and_then(|frame| frame.event.as_deref()),
+                    &sections,
+                    bytes.len(),
+                );
             }
-            self.process_lag(now, peer, frame.status.lag);
-            if self.unicast.is_none() && !frame.sections.is_empty() {
-                self.charge_overheard_frame(now, peer, &frame);
-            }
-            self.process_frame(now, peer, frame)
+            let result = frame.and_then(|frame| self.process_frame(now, peer, frame));
+            sections.into_iter().for_each(|section| self.process_request(now, peer, section));
+            result
         });
-        if let Some((unicast, answer)) = self.unicast.as_mut().zip(answer) {
-            let is_rejected = result.is_err() || self.statistics.rejected_events > rejected_count;
-            unicast.handle_answer(now, peer, answer, is_rejected, &self.pacer);
-        }
-
-        let is_read = result != Err(WireError::UnknownEpoch);
         self.statistics.malformed_frames += u64::from(result.is_err());
-        self.pool.request_deadlocked_events(now);
-        let is_stalled = now - self.frontier_moved_at > STALL_TIMEOUT;
-        self.history.push(HeardFrame { heard_at: now, peer, bytes: bytes.into(), is_read }, is_stalled);
-        // A few frames of an unknown epoch more likely come from members that are behind.
-        if !is_read && self.history.is_mostly_unread() {
-            self.pool.far_ahead_at = Some(now);
+        let is_read = result.unwrap_or_else(|error| error != WireError::UnknownEpoch);
+        self.history.push(HeardFrame { heard_at: now, peer, bytes: bytes.into(), is_read }, self.frontier_moved_at);
+        let timing = self.get_pull_timing();
+        self.puller.update_gaps(now, &mut self.pool, &timing);
+    }
+
+    /// Takes the measurements that need no roster.
+    fn measure_frame(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        flags: FrameFlags,
+        sections: &[Section],
+        byte_count: usize,
+    ) {
+        if flags.is_turn {
+            self.neighborhood.record_turn_frame(
+                now,
+                peer,
+                flags,
+                byte_count as f64 + self.channel.frame_overhead_bytes,
+                &self.pacer,
+            );
+            if let Some(Section::CompactEvent(bytes)) = sections.first()
+                && let Ok(id) = self.pool.parse_id(bytes)
+                && !self.pool.table.has_backlog()
+            {
+                self.collisions.record_repetition(
+                    id.sequence <= self.pool.table.get_latest(id.voter) || self.pool.gaps.contains(id),
+                );
+            }
+        }
+        if self.unicast.as_mut().is_some_and(|unicast| unicast.record_frame(now, peer)) {
+            self.new_neighbors.push(peer);
+        }
+        for section in sections {
+            match (section, &mut self.unicast) {
+                (&Section::Feedback(feedback), _) => self.neighborhood.record_feedback(now, peer, feedback),
+                (&Section::Hello(member), Some(unicast)) => unicast.record_member(peer, member),
+                (Section::CompactEvent(_) | Section::ExplicitEvent(_) | Section::Fork(_), None) => {
+                    self.responder.record_broadcast(now, section)
+                }
+                (Section::CompactEvent(_) | Section::ExplicitEvent(_), Some(unicast)) if !flags.is_turn => {
+                    unicast.record_answer(now, peer)
+                }
+                _ => {}
+            }
+        }
+        if now - self.rates_updated_at > RATE_UPDATE_INTERVAL {
+            self.update_rates(now);
         }
     }
 
+    /// Records what the new `event` in a turn of `peer` says about loss and about how far ahead the group is.
+    fn record_turn(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        event: Option<&[u8]>,
+        sections: &[Section],
+        byte_count: usize,
+    ) {
+        let id = event.and_then(|bytes| self.pool.parse_id(bytes).ok());
+        self.far_ahead.record_turn(now, id.is_none_or(|id| self.pool.is_far_ahead(id)));
+        self.last_event_at = Some(now);
+        let Some(id) = id else { return };
+        let (first_turn_at, last_turn_at) = self.readable_turn_times;
+        self.readable_turn_times =
+            (if now - last_turn_at > 2 * self.pacer.get_period() { now } else { first_turn_at }, now);
+        self.collisions.record_turn();
+        if let Some(gap) = self.pool.table.measure_direct_gap(id) {
+            self.loss
+                .record_direct_event(now, gap, self.pacer.get_period(), |time| self.history.measure_silence(now, time));
+        }
+        if let Some(unicast) = &mut self.unicast {
+            let copy_index = if let Some(&Section::CopyIndex(index)) = sections.last() { index } else { 0 };
+            let airtime_s = (byte_count as f64 + self.channel.frame_overhead_bytes) / self.channel.bytes_per_s;
+            let turn_at = now.saturating_sub(Duration::from_secs_f64(airtime_s) * copy_index.into());
+            unicast.record_turn(peer, id.voter, turn_at);
+        }
+    }
+
+    /// Reads the buffered frames again that a checkpoint, a roster or stored events may have made meaningful.
     pub(super) fn replay_unread_frames(&mut self) {
+        if !std::mem::take(&mut self.is_replay_due) {
+            return;
+        }
         let mut history = std::mem::take(&mut self.history);
         history.frames.iter().filter(|heard| !heard.is_read).for_each(|heard| self.preview_accusations(heard));
         for heard in history.frames.iter_mut().filter(|heard| !heard.is_read) {
-            if let Ok(mut frame) = Frame::parse(&heard.bytes, self.get_epochs()) {
-                frame
-                    .sections
-                    .retain(|section| !matches!(section, Section::Request(_) | Section::Hello(_) | Section::Pull(_)));
+            if let Ok(frame) = Frame::parse(&heard.bytes, self.get_epochs()) {
                 // Coverage expands relative to what had arrived by then, so each frame keeps its own time.
-                heard.is_read = self.process_frame(heard.heard_at, heard.peer, frame) != Err(WireError::UnknownEpoch);
+                heard.is_read = self.process_frame(heard.heard_at, heard.peer, frame).unwrap_or(true);
             }
         }
         self.history = history;
@@ -84,7 +148,7 @@ impl Gossip {
     fn preview_accusations(&mut self, &HeardFrame { heard_at, peer, ref bytes, .. }: &HeardFrame) {
         let Ok(frame) = Frame::parse(bytes, self.get_epochs()) else { return };
         self.pool.peers.record_frame(heard_at, peer);
-        if let Some(Ok((id, ..))) = frame.event.map(|bytes| self.pool.parse_compact(&bytes)) {
+        if let Some(Ok(id)) = frame.event.map(|bytes| self.pool.parse_id(&bytes)) {
             self.pool.peers.record_claim(peer, id.voter);
         }
         for section in frame.sections {
@@ -94,56 +158,42 @@ impl Gossip {
         }
     }
 
-    fn process_frame(&mut self, now: Instant, peer: PeerId, frame: Frame) -> Result<(), WireError> {
+    /// Passes the events and repair data of `frame` on. Returns false if its event is too far ahead to keep.
+    fn process_frame(&mut self, now: Instant, peer: PeerId, frame: Frame) -> Result<bool, WireError> {
         self.pool.peers.record_frame(now, peer);
-        self.pool.period = self.pacer.get_period();
-        if frame.event.is_some() && !frame.status.has_backlog {
-            self.pool.peers.record_lead(now, peer);
-        }
+        let mut is_read = true;
         if let Some(bytes) = frame.event
             && let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?
             && self.may_be_cited(now, id.voter)
         {
-            if let Some((last_heard_at, lost_count)) = self.pool.table.record_direct_event(now, id)
-                && !self.is_catching_up
-            {
-                let voter_count = self.pool.table.get_voters().len() as u32;
-                self.pacer.loss.record_direct_event(now, last_heard_at, lost_count, self.pool.period, voter_count);
-            }
-            self.check_for_collision(now, EventId { sequence: id.sequence.saturating_sub(1), ..id });
-            self.last_event_at = Some(now);
-            if let Some(unicast) = &mut self.unicast {
-                unicast.record_turn(now, peer, id);
-            }
+            is_read = !self.pool.is_beyond_window(id);
+            self.pool.table.record_direct_event(now, id);
             self.pool.peers.record_claim(peer, id.voter);
-            self.subscriber.record_turn(now, peer, id.voter, frame.status.has_backlog);
             self.repeat_exposures(now, peer, &parsed.1);
             let origin = if Some(id.voter) == self.own_voter { Origin::Retransmission } else { Origin::Creator };
             self.pool.insert_compact(now, origin(peer), parsed);
             self.drain_outputs(now);
         }
-        if let Some(repair) = frame.repair {
-            let coverage = self.coder.handle_repair(now, peer, repair, self.own_voter, &mut self.pool);
-            self.statistics.unreadable_repairs += u64::from(coverage.is_none());
-            if let Some(coverage) = coverage {
-                self.collisions.record_acknowledgement(now, |id| coverage.iter_ids().any(|covered| covered == id));
-                self.collisions.record_coverage(now);
-            }
-        }
         let results = frame.sections.into_iter().map(|section| self.process_section(now, peer, section));
         let result = results.reduce(Result::and).unwrap_or(Ok(()));
         self.drain_outputs(now);
-        result
-    }
-
-    /// Returns whether `peer` has sent a forged event, for which the caller should drop its datagrams.
-    pub fn is_peer_muted(&self, now: Instant, peer: PeerId) -> bool {
-        self.pool.peers.is_muted(now, peer)
+        if let Some(repair) = frame.repair {
+            let rank = self.coder.count_equations();
+            match self.coder.handle_repair(now, peer, repair, &mut self.pool) {
+                Some(coverage) => self.own_events.record_coverage(now, peer, |id| coverage.contains(id)),
+                None => self.statistics.unreadable_repairs += 1,
+            }
+            if self.coder.count_equations() > rank {
+                self.puller.record_progress(now);
+            }
+            self.drain_outputs(now);
+        }
+        result.map(|()| is_read)
     }
 
     /// Voters cite a forker until its exposure reaches them.
     fn may_be_cited(&self, now: Instant, voter: VoterId) -> bool {
-        let delay = self.pacer.get_period() + 2 * self.pacer.get_round_trip();
+        let delay = self.pacer.get_period() + 2 * self.get_round_trip();
         self.pool.forks.get_exposure_time(voter).is_none_or(|time| now < time + delay)
     }
 
@@ -151,12 +201,22 @@ impl Gossip {
     fn repeat_exposures(&mut self, now: Instant, peer: PeerId, event: &CompactEvent) {
         if let Some(&(forker, _)) = event.parents.iter().find(|&&(voter, _)| !self.may_be_cited(now, voter))
             && self.pool.peers.get_voter(peer) == Some(event.voter)
-            && self.responder.is_empty()
             && self.is_drawn(FORK_ANNOUNCER_COUNT / 2.0)
             && let Some(headers) = self.pool.forks.take_repetition(forker)
         {
-            self.responder.push_section(Section::Fork(Box::new(headers)));
+            self.announce_parts(now, [AnswerPart::Section(Section::Fork(Box::new(headers)))].into());
         }
+    }
+
+    fn announce_parts(&mut self, now: Instant, parts: VecDeque<AnswerPart>) {
+        self.responder.push_answer(Answer {
+            requester: None,
+            class: TrafficClass::Repair,
+            is_unnamed: false,
+            requested_at: now,
+            due_at: now,
+            parts,
+        });
     }
 
     /// Returns true at `mean_count` of the voters on average.
@@ -164,76 +224,75 @@ impl Gossip {
         self.rng.random::<f64>() * (self.pool.table.get_voters().len() as f64) < mean_count
     }
 
-    /// Has the group send more symbols if the coding window covers `lag` and the recovery budget allows.
-    fn process_lag(&mut self, now: Instant, peer: PeerId, lag: Duration) {
-        // Under fading some neighbor always lags, and the repair rate already allows for that.
-        if lag.is_zero() || self.pacer.is_fading() || lag > self.pacer.get_window() || self.own_voter.is_none() {
-            return;
-        }
-        let cost = self.pacer.get_byte_cost(SYMBOLS_PER_LAG_REPORT * Repair::CHUNK_BYTES as f64);
-        if self.budget.get_group_available_time() <= now
-            && self.budget.charge_peer(now, peer, cost, self.pool.table.get_voters().len())
-        {
-            self.pacer.add_symbols(SYMBOLS_PER_LAG_REPORT);
-        }
-    }
-
     fn process_section(&mut self, now: Instant, peer: PeerId, section: Section) -> Result<(), WireError> {
-        let origin = Origin::Retransmission(peer);
-        self.responder.cancel_duplicate(now, &section);
+        let (origin, gap_count) = (Origin::Retransmission(peer), self.pool.gaps.entries.len());
         match section {
-            Section::Feedback(feedback) => {
-                let active_count = self.pool.table.count_active_voters(now.saturating_sub(3 * self.pool.period));
-                self.pacer.record_active_count(now, active_count);
-                self.pacer.neighborhood.record_feedback(now, peer, feedback, active_count);
-                // No event verifies at a member that has only just restored, and it needs the period too.
-                let claimed_voter = self.pool.peers.get_probable_voter(peer).filter(|_| self.own_voter.is_none());
-                self.pacer.record_feedback(now, self.pool.peers.get_voter(peer).or(claimed_voter), feedback);
-            }
-            Section::Request(request) => self.process_request(now, peer, request),
-            Section::Summary(summary) => self.process_summary(now, peer, &summary),
             Section::CompactEvent(bytes) => {
                 let parsed = self.pool.parse_compact(&bytes);
-                if parsed.is_err() && self.pool.peers.is_trusted(peer) {
-                    self.pool.missing.unreadable_answer_at = now;
-                }
-                let parsed @ (id, ..) = parsed?;
-                if self.pool.peers.get_voter(peer) == Some(id.voter) {
-                    self.check_for_collision(now, id);
-                }
-                self.pool.insert_compact(now, origin, parsed);
+                self.puller.has_unreadable_answer |= parsed == Err(WireError::UnknownEpoch);
+                self.pool.insert_compact(now, origin, parsed?);
             }
+            Section::ExplicitEvent(event) => self.pool.insert_explicit(now, origin, *event),
             Section::CitedSides(sides) => self.pool.handle_cited_sides(now, peer, sides),
             Section::Fork(headers) => self.pool.handle_fork(*headers),
             Section::Suspects(voters) => self.pool.peers.handle_accusation(peer, voters, self.pool.table.get_voters()),
-            Section::CopyIndex(_) | Section::Answer(_) => {}
-            Section::Notification => self.unicast.iter_mut().for_each(|unicast| unicast.handle_notification(now)),
-            Section::Hello(hello) => {
-                if let Some(unicast) = &mut self.unicast {
-                    unicast.handle_hello(now, peer, hello, &self.pool, &self.pacer);
-                }
-            }
-            Section::Pull(pull) => {
-                if let Some(unicast) = &mut self.unicast {
-                    unicast.handle_pull(now, peer, &pull, &self.pool, &self.pacer);
-                }
-            }
-            Section::Subscription(relay) => self.process_subscription(now, peer, relay),
-            // Only a subscriber takes such an event as a claim that it exists.
-            Section::RelayedEvent(bytes) if self.unicast.is_none() && !self.expects_relay(now) => {
-                self.pool.insert_compact(now, origin, self.pool.parse_compact(&bytes)?)
-            }
-            Section::RelayedEvent(bytes) => {
-                let parsed @ (id, ..) = self.pool.parse_compact(&bytes)?;
-                if let Some(unicast) = &mut self.unicast {
-                    unicast.record_held(now, peer, id);
-                }
-                self.pool.record_held_by_peer(now, id, Duration::ZERO);
-                self.pool.insert_compact(now, origin, parsed);
-            }
-            Section::ExplicitEvent(event) => self.pool.insert_explicit(now, origin, *event),
+            Section::Feedback(_)
+            | Section::Pull(_)
+            | Section::Summary(_)
+            | Section::CopyIndex(_)
+            | Section::Hello(_) => {}
+        }
+        if self.pool.gaps.entries.len() < gap_count {
+            self.puller.answered_at = self.puller.answered_at.max(now);
         }
         Ok(())
+    }
+
+    /// Handles the sections that matter only when they arrive, and not in a replay.
+    fn process_request(&mut self, now: Instant, peer: PeerId, section: Section) {
+        match section {
+            Section::Summary(summary) => self.process_summary(now, &summary),
+            Section::Pull(pull) => self.process_pull(now, peer, &pull),
+            _ => {}
+        }
+    }
+
+    fn process_summary(&mut self, now: Instant, summary: &Summary) {
+        let Some(claims) = self.pool.table.expand_summary(summary) else {
+            return self.far_ahead.record_claim(now, summary.epoch > self.pool.table.epoch);
+        };
+        let is_lacking = |&id: &EventId| !self.pool.is_ordered(id) && self.pool.table.get_records(id).is_empty();
+        self.puller.is_behind_peer |= claims.iter().any(is_lacking);
+        let far_count = claims.iter().filter(|&&id| self.pool.is_far_ahead(id)).count();
+        self.far_ahead.record_claim(now, 2 * far_count > claims.len());
+    }
+
+    fn process_pull(&mut self, now: Instant, peer: PeerId, pull: &Pull) {
+        pull.summary.iter().for_each(|(summary, _)| self.process_summary(now, summary));
+        let events = list_requested_events(&self.pool, pull);
+        let (voter_count, round_trip) = (self.pool.table.get_voters().len(), self.get_round_trip());
+        let (mut class, mut due_at) = (TrafficClass::Repair, now);
+        if self.unicast.is_none() {
+            self.puller.defer_gaps(now, &mut self.pool, pull);
+            let records = events
+                .iter()
+                .filter_map(|(event, detail)| Some((self.pool.table.find_record(event)?.event.as_ref()?, detail)));
+            let byte_count = records.map(|(event, detail)| detail.estimate_bytes(event)).sum();
+            class = self.responder.charge_requester(now, peer, byte_count, self.channel, voter_count);
+            if pull.server.is_none() {
+                // A member without a vote answers only if no voter does.
+                let rank = self.rng.random::<f64>() + f64::from(self.own_voter.is_none());
+                let spread = round_trip.mul_f64(voter_count.saturating_sub(1) as f64 / (2.0 * UNNAMED_SERVER_COUNT));
+                due_at +=
+                    spread.max(if self.own_voter.is_none() { 2 * round_trip } else { Duration::ZERO }).mul_f64(rank);
+            } else if !self.serving_voters.iter().any(|&voter| pull.server == Some(voter)) {
+                return;
+            }
+        }
+        let parts = events.into_iter().map(|(event, detail)| AnswerPart::Event(event, detail)).collect();
+        let requested_at = now.saturating_sub(round_trip);
+        let is_unnamed = due_at > now;
+        self.responder.push_answer(Answer { requester: Some(peer), class, is_unnamed, requested_at, due_at, parts });
     }
 
     /// Passes events between the pool and the decoder until neither makes progress.
@@ -253,9 +312,12 @@ impl Gossip {
 
     fn process_output(&mut self, now: Instant, output: PoolOutput) {
         match output {
-            PoolOutput::Credible { id, compact, origin } => {
+            PoolOutput::Received { id, compact, origin } => {
                 let confidence = match origin {
                     Origin::Creator(_) => Confidence::FromCreator,
+                    Origin::Retransmission(peer) if self.pool.peers.get_voter(peer) == Some(id.voter) => {
+                        Confidence::FromCreator
+                    }
                     Origin::Retransmission(_) => Confidence::Retransmitted,
                     Origin::Decoder => Confidence::Decoded,
                 };
@@ -275,10 +337,8 @@ impl Gossip {
 
     fn process_verified(&mut self, now: Instant, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
         if let Some(compact) = compact {
-            if let Some(unicast) = &mut self.unicast {
-                unicast.relay_event(now, event.id(), &compact, &mut self.pacer);
-            }
-            self.relay_event(now, &compact);
+            self.mean_event_bytes +=
+                (compact.len() as f64 - self.mean_event_bytes) / self.pool.table.get_voters().len().max(8) as f64;
             self.add_coded_event(now, event.id(), compact, Confidence::Verified);
         }
         for item in &event.body().payload.items {
@@ -287,13 +347,11 @@ impl Gossip {
             }
         }
         self.coder.release_symbols(now, event.id(), &mut self.pool);
-        self.pacer.loss.record_verified_event(now, self.pool.peers.get_heard_at(event.id().voter), self.pool.period);
-        let mut parents = event.body().parents.iter().map(|parent| parent.id);
-        let cited = parents.find(|parent| Some(parent.voter) == self.own_voter);
-        self.pacer.record_foreign_event(now, cited);
-        self.collisions.record_acknowledgement(now, |id| Some(id) <= cited);
-        self.last_event_at = Some(now);
-        self.probe = (now, 0);
+        if let Some(cited) = event.body().parents.iter().find(|parent| Some(parent.id.voter) == self.own_voter) {
+            self.own_events.record_citation(now, cited.id);
+        }
+        self.last_event_at = self.last_event_at.max(Some(now));
+        self.puller.record_progress(now);
         self.events.push_back(event);
     }
 
@@ -309,13 +367,17 @@ impl Gossip {
         }
         self.fork_proofs.push_back(proof);
         // Colluders fork together. Voters that wait for all their exposures cite none of them, so no event is ambiguous.
-        let paused_until = now + EXPOSURE_PAUSE_ROUND_TRIPS * self.pacer.get_round_trip();
-        while self.unicast.is_none() && self.pacer.get_next_turn() < paused_until {
-            self.pacer.skip_turns(1);
+        if self.unicast.is_none() {
+            self.pacer.skip_turns_until(now + 2 * self.get_round_trip());
         }
         // A member without a vote cannot order the proof.
         if self.is_drawn(FORK_ANNOUNCER_COUNT) || self.own_voter.is_none() {
-            self.responder.push_unrequested(now, &self.pool.table, id);
+            let ranges = vec![RequestedRange { first: id.into(), length: 1, detail: Detail::HashPrefixes }];
+            let sides = list_requested_events(&self.pool, &Pull { server: None, ranges, summary: None });
+            self.announce_parts(
+                now,
+                sides.into_iter().map(|(event, detail)| AnswerPart::Event(event, detail)).collect(),
+            );
         }
     }
 
@@ -330,13 +392,21 @@ impl Gossip {
         }
     }
 
+    fn is_new_event(&self, id: EventId, confidence: Confidence) -> bool {
+        let is_from_turn = self.pool.table.get_chain(id.voter).is_some_and(|chain| chain.direct <= id.sequence);
+        confidence == Confidence::Decoded
+            || Some(id.voter) == self.own_voter
+            || is_from_turn && (confidence == Confidence::FromCreator || !self.pool.table.has_backlog())
+    }
+
     pub(super) fn add_coded_event(&mut self, now: Instant, id: EventId, compact: Arc<[u8]>, confidence: Confidence) {
+        // A replayed frame is older than the last update of the rates, and its repair data has long been sent. Pulls, unlike
+        // turns, repair their own losses.
         if let Some(chunk_count) = self.coder.insert_event(now, id, compact, confidence)
-            && self.own_voter.is_some()
-            // Symbols do not reach back to the backlog of an outage.
-            && (confidence != Confidence::Retransmitted || now < self.restart_repair_until || !self.pool.table.has_backlog())
+            && now >= self.rates_updated_at
+            && self.is_new_event(id, confidence)
         {
-            self.pacer.add_repair_credit(now, chunk_count);
+            self.add_repair_credit(now, chunk_count);
         }
     }
 }

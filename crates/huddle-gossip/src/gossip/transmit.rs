@@ -3,28 +3,34 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{Destination, Event, EventId, Instant, Sequence};
+use huddle_link::TrafficClass;
+use huddle_types::{Destination, Event, EventId, Instant};
 use rand::RngExt;
 
 use super::Gossip;
 use crate::coding::{Confidence, RepairPlan};
-use crate::requester::{address_request, build_request, get_next_request_time, measure_lag};
-use crate::wire::{Detail, ExplicitEvent, Frame, Section};
+use crate::responder::build_event_section;
+use crate::wire::{Detail, ExplicitEvent, Frame, Pull, Repair, Section};
 
-/// The mean interval between two unrequested summaries of the whole group.
+/// The mean interval between two summaries of an idle group, and the least number of frames that its share affords in it.
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a stalled node goes without a summary at most, which bounds the time to notice a healed partition.
-const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(800);
-const DEFERRAL_PER_PROBER: Duration = Duration::from_millis(100);
-/// On a slow channel, more frequent probes and their summaries would use up the recovery budget.
-const FRAME_INTERVALS_PER_PROBE: u32 = 64;
-/// A non-voter cannot tell from the roster how many others probe with it.
-const ASSUMED_JOINER_COUNT: u32 = 32;
-/// How many own events lie between two that are repeated unasked. Congestion makes every event overdue, and repeating
-/// them all would sustain it.
-const MIN_REPEAT_DISTANCE: Sequence = 5;
-const PACED_ANSWER_BYTES: usize = 128;
-const BACKLOG_SKIPPED_TURNS: u32 = 2;
+const FRAMES_PER_SUMMARY: u32 = 100;
+const TURNS_PER_FEEDBACK: u32 = 4;
+/// An own event counts as overdue after this many round trips and four other turns.
+const OVERDUE_ROUND_TRIPS: f64 = 1.5;
+/// Another voter's turn may begin during a longer frame, and on a contended channel the waiting turns then collide.
+const MAX_ANSWER_FRAME_BYTES: usize = 700;
+
+/// A frame to send now.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct OutgoingFrame {
+    /// The class to charge it to.
+    pub class: TrafficClass,
+    /// Its receivers.
+    pub destination: Destination,
+    /// The encoded [`Frame`].
+    pub bytes: Vec<u8>,
+}
 
 impl Gossip {
     /// Returns the compact encoding of `event`, if it has one relative to the events that this node holds.
@@ -34,267 +40,253 @@ impl Gossip {
 
     /// Sends an own event, which must be on disk, and ends the turn.
     pub fn publish_event(&mut self, now: Instant, event: Arc<Event>) {
-        let compact = self.encode_event(&event);
+        let (id, compact) = (event.id(), self.encode_event(&event));
         let mut frame = Frame::default();
-        if let Some(id) = self.pacer.find_overdue_event(now).filter(|&id| {
-            self.repeated_event < Some(EventId { sequence: id.sequence.saturating_sub(MIN_REPEAT_DISTANCE), ..id })
-        }) && now - self.probe.0 < self.pacer.get_base_window()
-            && self.unicast.is_none()
-        {
-            self.repeat_event(id, &mut frame);
-        }
-        self.pacer.record_own_event(now, event.id());
-        if compact.is_none() {
-            frame.sections.push(Section::ExplicitEvent(Box::new(ExplicitEvent::new(&event, Detail::HashPrefixes))));
+        let timeout = self.get_round_trip().mul_f64(OVERDUE_ROUND_TRIPS) + 4 * self.pacer.get_event_interval();
+        let overdue = self
+            .own_events
+            .take_overdue_event(now, timeout)
+            .filter(|_| !self.is_polling() && self.collisions.is_repetition_useful());
+        frame.sections.extend(overdue.and_then(|id| self.repeat_event(id)));
+        if self.pool.table.get_voters().len() > 1 {
+            self.own_events.record_event(now, id);
         }
         let shared: Option<Arc<[u8]>> = compact.as_deref().map(Arc::from);
-        if let Some(bytes) = &shared {
-            self.statistics.sent_event_bytes += bytes.len() as u64;
-            self.add_coded_event(now, event.id(), bytes.clone(), Confidence::Verified);
-            if let Some(unicast) = &mut self.unicast {
-                unicast.record_event(now, bytes.len(), &self.pacer);
+        match &shared {
+            Some(bytes) => {
+                self.statistics.sent_event_bytes += bytes.len() as u64;
+                self.add_coded_event(now, id, bytes.clone(), Confidence::Verified);
+            }
+            None => {
+                frame.sections.push(Section::ExplicitEvent(Box::new(ExplicitEvent::new(&event, Detail::HashPrefixes))))
             }
         }
         self.statistics.sent_events += 1;
         self.pool.insert_trusted(now, event, shared);
-        frame.event = compact;
-        self.turn_frame = Some(frame);
-        self.last_event_at = Some(now);
-        self.is_waking = false;
+        (self.last_event_at, self.is_waking) = (Some(now), false);
+        self.queue_turn(now, Frame { event: compact, ..frame }, Some(id));
+    }
+
+    /// Returns when [`Self::is_turn_due`] or [`Self::poll_frame`] next has something to do. `get_grant_time` is the
+    /// scheduler's.
+    pub fn poll_timeout(&self, get_grant_time: impl Fn(TrafficClass) -> Instant) -> Option<Instant> {
+        let turn = match self.turn_frames.is_empty() {
+            true => self.is_turn_scheduled().then(|| self.pacer.get_next_turn()),
+            false => Some(get_grant_time(TrafficClass::Turn)),
+        };
+        let reply = (!self.new_neighbors.is_empty() || self.is_feedback_due).then(Instant::default);
+        let request = [self.get_separate_pull_time(), self.get_summary_time(), self.get_hello_time(), reply];
+        let request_class = self.get_request_class();
+        let request = request.into_iter().flatten().min().map(|time| time.max(get_grant_time(request_class)));
+        [turn, request, self.responder.poll_timeout(get_grant_time)].into_iter().flatten().min()
+    }
+
+    /// Returns the next frame that is due and granted. Send it before the next call, so that it is charged.
+    pub fn poll_frame(
+        &mut self,
+        now: Instant,
+        get_grant_time: impl Fn(TrafficClass) -> Instant,
+    ) -> Option<OutgoingFrame> {
+        let timing = self.get_pull_timing();
+        self.puller.update_gaps(now, &mut self.pool, &timing);
+        if self.turn_frames.is_empty() {
+            // An active voter's turn stays due until its event, which may have to wait for a running commit.
+            if !self.is_active && self.is_turn_scheduled() && now >= self.pacer.get_next_turn() {
+                self.queue_turn(now, Frame::default(), None);
+            } else if self.collisions.is_repetition_useful()
+                && let Some(section) = self.own_events.take_collided_event(now).and_then(|id| self.repeat_event(id))
+            {
+                self.queue_turn_frame(now, Frame { sections: vec![section], ..Frame::default() });
+            }
+        }
+        let turn = self.turn_frames.pop_front_if(|_| get_grant_time(TrafficClass::Turn) <= now);
+        let turn = turn.map(|(destination, bytes)| OutgoingFrame { class: TrafficClass::Turn, destination, bytes });
+        let frame = turn.or_else(|| self.poll_recovery_frame(now, get_grant_time))?;
+        self.statistics.sent_frames += 1;
+        self.statistics.sent_bytes += frame.bytes.len() as u64;
+        Some(frame)
     }
 
     /// Returns whether a timer runs for the next turn: for an event, or to send repair data without one.
     pub(super) fn is_turn_scheduled(&self) -> bool {
-        self.is_active || self.pacer.has_repair_credit()
+        self.is_active || self.repair_credit >= 1.0
     }
 
-    /// Returns when [`Self::is_turn_due`] or [`Self::poll_frame`] next has something to do.
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        let turn = self.is_turn_scheduled().then(|| self.pacer.get_next_turn());
-        let summary = self.get_summary_time();
-        let request = self.get_request_time().map(|due| due.max(self.request_allowed_at));
-        let unicast = self.unicast.as_ref().map(|unicast| unicast.poll_timeout(&self.pool, &self.pacer));
-        [turn, summary, request, unicast, self.relay.poll_timeout(), self.get_response_time(), self.get_probe_time()]
-            .into_iter()
-            .flatten()
-            .min()
+    fn repeat_event(&mut self, id: EventId) -> Option<Section> {
+        let event = self.pool.table.get_records(id).first()?.event.as_ref()?.to_ref();
+        self.statistics.retransmitted_events += 1;
+        build_event_section(&self.pool.table, &event, Detail::Compact)
     }
 
-    /// Returns the next frame to send.
-    pub fn poll_frame(&mut self, now: Instant) -> Option<(Destination, Vec<u8>)> {
-        let (destination, bytes) = match self.unicast {
-            Some(_) => self.poll_unicast_frame(now)?,
-            None => (Destination::Broadcast, self.poll_broadcast_frame(now).or_else(|| self.poll_relay_frame(now))?),
-        };
-        self.statistics.sent_frames += 1;
-        self.statistics.sent_bytes += bytes.len() as u64;
-        Some((destination, bytes))
-    }
-
-    fn poll_broadcast_frame(&mut self, now: Instant) -> Option<Vec<u8>> {
-        let bytes = self.build_frame(now)?.encode(self.get_epochs());
-        // A node that skips its turns sends in their airtime.
-        if self.is_active {
-            self.pacer.record_sent_frame(bytes.len());
+    /// Takes a turn, whose `frame` holds the own event `event_id` if there is one.
+    fn queue_turn(&mut self, now: Instant, mut frame: Frame, event_id: Option<EventId>) {
+        self.update_rates(now);
+        self.pacer.skip_turns_until(now);
+        let round_trip = self.get_round_trip();
+        if let Some(voter) = self.own_voter.filter(|_| self.unicast.is_none()) {
+            self.pacer.align_phase(now, &self.pool.table, voter, round_trip, self.is_multi_hop);
         }
-        if self.own_voter.is_some() {
-            let cost = self.pacer.channel.get_frame_interval(bytes.len() as f64);
-            self.budget.charge_total(now, cost, self.pool.table.get_voters().len(), self.pacer.get_period());
-        }
-        Some(bytes)
-    }
-
-    fn poll_unicast_frame(&mut self, now: Instant) -> Option<(Destination, Vec<u8>)> {
-        self.unicast.as_mut()?.update_route(now, &self.pool, &mut self.pacer, &mut self.rng);
-        while let Some(frame) = self.build_frame(now) {
-            let extra_cost = self.unicast.as_mut()?.send_frame(now, frame, &self.pool, &self.pacer, &mut self.rng);
-            self.budget.charge_own(now, extra_cost, 1, 0.0);
-        }
-        self.unicast.as_mut()?.poll_frame(now, &self.pool, &mut self.pacer, &mut self.rng)
-    }
-
-    /// Returns the next frame for all members in range.
-    fn build_frame(&mut self, now: Instant) -> Option<Frame> {
-        let mut frame = self.turn_frame.take().unwrap_or_default();
-        // An active voter's turn stays due until its event, which may have to wait for a running commit.
-        let is_repair_turn = !self.is_active && self.pacer.has_repair_credit() && now >= self.pacer.get_next_turn();
-        let is_turn = !frame.is_empty() || is_repair_turn;
-        let mut feedback = None;
-        let mut answer_bytes = None;
-        if is_turn {
-            self.pacer.has_collisions = self.collisions.are_common(now);
-            feedback = self.pacer.start_turn(now);
-            if let Some(voter) = self.own_voter {
-                self.pacer.align_phase(now, &self.pool.table, voter);
-            }
-            let is_due = now < self.responder.paced_until && self.budget.get_answer_time() <= now;
-            answer_bytes = is_due.then_some(PACED_ANSWER_BYTES);
-        } else if self.get_response_time().is_some_and(|due| due <= now) {
-            answer_bytes = Some(self.config.max_frame_bytes.saturating_sub(Frame::HEADER_BYTES));
-        }
-        if let Some(max_bytes) = answer_bytes {
-            let answers = self.responder.take_sections(max_bytes, now + self.pacer.get_round_trip());
-            self.statistics.retransmitted_events += answers.len() as u64;
-            frame.sections.extend(answers);
-        }
-        if let Some(id) = self.pacer.get_last_own_event().filter(|_| frame.event.is_some()) {
-            self.collisions.record_own_event(now, id);
-        } else if frame.is_empty()
-            && let Some(id) = self.collisions.take_repeat()
-        {
-            self.repeat_event(id, &mut frame);
-        }
-        if is_turn || frame.is_empty() {
-            self.add_request(now, &mut frame);
-            self.add_summary(now, &mut frame);
-            self.add_subscription(now, &mut frame);
-        }
-        let is_split = frame.event.is_some() && self.pacer.is_turn_split;
-        if is_turn || self.pacer.is_repair_urgent() {
-            self.unsent_repair = self.pacer.plan_repair(frame.event.is_some() && !is_split, self.rng.random());
-        }
-        if let Some(plan) = self.unsent_repair.take_if(|_| !is_split) {
-            self.add_repair(now, plan, &mut frame);
-        }
-        if frame.is_empty() {
-            feedback = None;
-        }
-        if !self.is_active && self.unicast.is_none() {
-            let is_following = !self.is_group_far_ahead(now);
-            feedback = feedback.or_else(|| self.pacer.take_listener_feedback(now, is_following));
-        }
-        if frame.is_empty() && feedback.is_none() {
-            return None;
-        }
-        frame.sections.extend(feedback.map(Section::Feedback));
-        frame.sections.extend(self.pool.peers.take_announcement(now, feedback.is_some()).map(Section::Suspects));
+        self.postpone_summary(now);
+        self.turn_count += 1;
+        let is_feedback_due = self.turn_count.is_multiple_of(TURNS_PER_FEEDBACK);
+        frame.sections.extend(is_feedback_due.then(|| Section::Feedback(self.build_feedback())));
+        frame.sections.extend(self.pool.peers.take_announcement(now, is_feedback_due).map(Section::Suspects));
         frame.sections.extend(self.pool.forks.take_announcements().map(Section::CitedSides));
-        if !self.is_catching_up {
-            frame.status.lag = measure_lag(now, &self.pool, &self.coder, &self.pacer);
+        if self.unicast.is_none() && self.get_pull_time().is_some_and(|time| time <= now) {
+            frame.sections.extend(self.build_pull(now).map(Section::Pull));
         }
-        frame.status.has_backlog = self.pool.table.has_backlog();
-        // When most voters have a backlog, as after a partition, new events would only compete with it for airtime.
-        if is_turn && frame.status.has_backlog && !self.pacer.neighborhood.is_group_advancing(now) {
-            self.pacer.skip_turns(BACKLOG_SKIPPED_TURNS);
-        }
-        let cost = self.get_recovery_cost(&frame);
-        if !cost.is_zero() {
-            self.budget.charge_own(now, cost, self.pacer.count_members(now), self.rng.random());
-        }
-        Some(frame)
-    }
-
-    /// Returns what `frame` takes from the recovery budget. A turn's frame pays its own overhead.
-    pub(super) fn get_recovery_cost(&self, frame: &Frame) -> Duration {
-        match frame.count_recovery_bytes() as f64 {
-            0.0 => Duration::ZERO,
-            byte_count if frame.event.is_some() => self.pacer.get_byte_cost(byte_count),
-            byte_count => self.pacer.channel.get_frame_interval(byte_count),
-        }
-    }
-
-    fn get_response_time(&self) -> Option<Instant> {
-        let has_answers = !self.responder.is_empty();
-        // The whole group may wait for a side that only this node holds, and its requests exhaust the budget.
-        let is_urgent =
-            |voter| self.pool.forks.is_exposed(voter) && self.pool.forks.has_recent_fork(self.history.get_last_heard());
-        has_answers.then(|| {
-            if self.responder.has_explicit_event(is_urgent) {
-                Instant::default()
-            } else if self.unicast.is_some() {
-                self.budget.get_available_time()
-            } else {
-                self.budget.get_answer_time().max(self.responder.paced_until)
+        let symbol_count = self.repair_credit as usize;
+        self.repair_credit = self.repair_credit.fract();
+        let (window, period) = (self.repair_rate.window, self.pacer.get_period());
+        let mut plan = RepairPlan { window, period, round_trip, frame_event: event_id, symbol_count, salt: 0 };
+        // Symbols that do not fit follow in further frames, where they also cover the new event.
+        while plan.symbol_count > 0 {
+            let used_bytes = frame.encode(self.get_epochs()).len()
+                + Repair::estimate_header_bytes(self.pool.table.get_voters().len());
+            let free_bytes = self.config.max_frame_bytes.saturating_sub(used_bytes);
+            if free_bytes >= Repair::CHUNK_BYTES || frame.is_empty() {
+                plan.salt = self.rng.random();
+                frame.repair = self.coder.build_repair(now, &self.pool.table, &plan, free_bytes);
+                let Some(repair) = &frame.repair else { break };
+                plan.symbol_count -= repair.symbols.len();
+                self.statistics.sent_repair_bytes +=
+                    repair.symbols.iter().map(|symbol| symbol.len() as u64).sum::<u64>();
             }
+            self.queue_turn_frame(now, std::mem::take(&mut frame));
+            plan.frame_event = None;
+        }
+        if !frame.is_empty() {
+            self.queue_turn_frame(now, frame);
+        }
+    }
+
+    fn queue_turn_frame(&mut self, now: Instant, mut frame: Frame) {
+        (frame.is_turn, frame.has_backlog) = (true, self.pool.table.has_backlog());
+        let bytes = frame.encode(self.get_epochs());
+        self.neighborhood.record_own_turn_frame(
+            frame.event.is_some(),
+            bytes.len() as f64 + self.channel.frame_overhead_bytes,
+            &self.pacer,
+        );
+        let Some(unicast) = &self.unicast else { return self.turn_frames.push_back((Destination::Broadcast, bytes)) };
+        let receivers = unicast.list_turn_receivers(now, self.pacer.get_period(), self.get_round_trip());
+        let section_count = frame.sections.len();
+        for (destination, index) in receivers.into_iter().zip(0..=u8::MAX) {
+            frame.sections.truncate(section_count);
+            frame.sections.extend((index > 0 && frame.event.is_some()).then_some(Section::CopyIndex(index)));
+            self.turn_frames.push_back((destination, frame.encode(&self.pool.table.epochs)));
+        }
+    }
+
+    /// Returns a frame other than a turn: an answer, or else a request.
+    fn poll_recovery_frame(
+        &mut self,
+        now: Instant,
+        get_grant_time: impl Fn(TrafficClass) -> Instant,
+    ) -> Option<OutgoingFrame> {
+        let request = (get_grant_time(self.get_request_class()) <= now).then(|| self.poll_request(now)).flatten();
+        let (class, destination, sections) = match request {
+            Some((destination, sections)) => (self.get_request_class(), destination, sections),
+            None => {
+                // The link layer codes the fragments of a long frame, so an answer to one receiver arrives whole.
+                let max_bytes = match self.unicast {
+                    Some(_) => Pull::MAX_ANSWER_BYTES,
+                    None => self.config.max_frame_bytes.min(MAX_ANSWER_FRAME_BYTES).saturating_sub(Frame::HEADER_BYTES),
+                };
+                let (requester, class, sections) =
+                    self.responder.poll_sections(now, &self.pool.table, max_bytes, get_grant_time)?;
+                self.statistics.retransmitted_events += sections.len() as u64;
+                if self.unicast.is_none() {
+                    sections.iter().for_each(|section| self.responder.record_broadcast(now, section));
+                }
+                (class, requester.map_or(Destination::Broadcast, Destination::Peer), sections)
+            }
+        };
+        Some(OutgoingFrame {
+            class,
+            destination,
+            bytes: Frame { sections, ..Frame::default() }.encode(self.get_epochs()),
         })
     }
 
-    fn get_request_time(&self) -> Option<Instant> {
-        if self.is_catching_up
-            && !self.pacer.has_relay
-            && self.pacer.neighborhood.is_group_advancing(self.history.get_last_heard())
+    /// On a broadcast medium any member may send a request at any time, like a message. On unicast media pulls bring
+    /// regular traffic, and their own interval bounds them.
+    fn get_request_class(&self) -> TrafficClass {
+        if self.unicast.is_some() { TrafficClass::Repair } else { TrafficClass::Message }
+    }
+
+    fn poll_request(&mut self, now: Instant) -> Option<(Destination, Vec<Section>)> {
+        let is_due = |time: Option<Instant>| time.is_some_and(|time| time <= now);
+        if is_due(self.get_hello_time()) {
+            self.unicast.as_mut()?.record_hello(now, self.channel);
+            self.new_neighbors.clear();
+            return Some((Destination::Broadcast, vec![Section::Hello(self.config.member)]));
+        }
+        if is_due(self.get_separate_pull_time())
+            && let Some(request) = self.build_separate_pull(now)
         {
-            return None;
+            return Some(request);
         }
-        let due = get_next_request_time(&self.pool, &self.pacer)?.max(self.budget.get_available_time());
-        let due = self.unicast.as_ref().map_or(Some(due), |unicast| unicast.get_request_time(&self.pool))?.max(due);
-        // A node that hears nothing while the group is busy is in a fade, and would not hear the answer either.
-        let is_deaf = self.is_active && self.unicast.is_none() && self.history.get_last_heard() < due;
-        Some(if is_deaf { due + 2 * self.pacer.get_round_trip() } else { due })
+        if std::mem::take(&mut self.is_feedback_due) {
+            self.feedback_sent_at = now;
+            return Some((Destination::Broadcast, vec![Section::Feedback(self.build_feedback())]));
+        }
+        if is_due(self.get_summary_time()) {
+            self.postpone_summary(now);
+            return Some((Destination::Broadcast, vec![Section::Summary(self.pool.build_summary())]));
+        }
+        Some((Destination::Peer(self.new_neighbors.pop()?), vec![Section::Hello(self.config.member)]))
     }
 
-    /// Returns when a node that waits in vain for events next asks a peer for its summary.
-    fn get_probe_time(&self) -> Option<Instant> {
-        let (since, probe_count) = self.probe;
-        let voter_count = self.pool.table.get_voters().len() as u32;
-        let first_timeout = self.pacer.get_round_trip() + self.pacer.get_period();
-        let timeout = (first_timeout * (1 << probe_count.min(8))).min(first_timeout.max(MAX_PROBE_TIMEOUT));
-        let jitter = 0.75 + self.probe_jitter;
-        // The answer to one probe serves every member in range, but a dishonest one could send summaries forever.
-        let prober_count = if self.own_voter.is_some() { voter_count } else { voter_count.max(ASSUMED_JOINER_COUNT) };
-        let affordable = self.pacer.channel.get_frame_interval(0.0) * FRAME_INTERVALS_PER_PROBE;
-        let interval = if self.unicast.is_none() { DEFERRAL_PER_PROBER.max(affordable) } else { DEFERRAL_PER_PROBER };
-        let deferral =
-            (self.summary_heard_at - since).min((interval * prober_count).saturating_sub(timeout).mul_f64(jitter));
-        (self.is_waiting && voter_count > 0).then_some(since + deferral + timeout.mul_f64(jitter))
+    fn get_hello_time(&self) -> Option<Instant> {
+        self.unicast.as_ref()?.get_hello_time(self.channel, self.puller.is_waiting() || self.is_catching_up)
     }
 
-    fn add_request(&mut self, now: Instant, frame: &mut Frame) {
-        // An overdue own event is the first sign of congestion, in which every member would request at once.
-        if frame.is_empty() && self.is_active && self.unicast.is_none() && self.pacer.find_overdue_event(now).is_some()
-        {
-            self.request_allowed_at = self.request_allowed_at.max(self.pacer.get_next_turn());
-        }
-        let is_allowed = !frame.is_empty() || now >= self.request_allowed_at;
-        let mut content = None;
-        if is_allowed && self.get_request_time().is_some_and(|due| due <= now) {
-            let max_bytes = self.config.max_frame_bytes * 3 / 4;
-            content = build_request(now, &mut self.pool, &self.coder, &self.pacer, max_bytes, &mut self.rng);
-            self.request_allowed_at = self.request_allowed_at.max(now + self.pacer.get_answer_time() / 2);
-        }
-        if content.is_none() && self.get_probe_time().is_some_and(|due| due <= now) {
-            (self.probe, self.probe_jitter) = ((now, self.probe.1 + 1), self.rng.random());
-            content = Some((Vec::new(), 0));
-            if self.probe.1 > 2 {
-                self.pool.request_blocked_events(now, &mut self.rng);
-            }
-        }
-        let request = content.and_then(|content| address_request(&self.pool, self.own_voter, content, &mut self.rng));
-        let request = request.map(|request| self.redirect_request(now, request));
-        self.statistics.sent_requests += u64::from(request.is_some());
-        frame.sections.extend(request.map(Section::Request));
+    fn get_pull_time(&self) -> Option<Instant> {
+        let can_pull = !self.is_catching_up && !self.pool.table.get_voters().is_empty();
+        can_pull.then(|| self.puller.get_pull_time(&self.get_pull_timing())).flatten()
     }
 
+    /// Returns when a pull takes a frame of its own. On a broadcast medium it rather waits for a turn, which costs less
+    /// and collides with no other.
+    fn get_separate_pull_time(&self) -> Option<Instant> {
+        let (time, round_trip) = (self.get_pull_time()?, self.get_round_trip());
+        if self.unicast.is_some() {
+            return Some(time);
+        }
+        let spread = self.pacer.get_period().min(round_trip).mul_f64(self.puller.jitter);
+        (!self.is_active || self.pacer.get_next_turn() > time + spread + round_trip).then_some(time + spread)
+    }
+
+    fn build_pull(&mut self, now: Instant) -> Option<Pull> {
+        let (timing, pivots) = (self.get_pull_timing(), self.coder.iter_pivots().collect());
+        let max_bytes = self.config.max_frame_bytes.saturating_sub(2 * Frame::HEADER_BYTES);
+        let pull = self.puller.build_pull(now, &mut self.pool, &pivots, &timing, max_bytes, &mut self.rng)?;
+        tracing::trace!(?pull, gap_count = self.pool.gaps.entries.len(), "pulling events");
+        self.statistics.sent_requests += 1;
+        Some(pull)
+    }
+
+    fn build_separate_pull(&mut self, now: Instant) -> Option<(Destination, Vec<Section>)> {
+        let pull = self.build_pull(now)?;
+        let Some(unicast) = &mut self.unicast else {
+            return Some((Destination::Broadcast, vec![Section::Pull(pull)]));
+        };
+        let (server, has_hub) = (unicast.select_server(now, pull.server, &mut self.rng), unicast.has_hub());
+        let uncited = self.own_events.get_last_uncited().filter(|_| has_hub).and_then(|id| self.repeat_event(id));
+        Some((Destination::Peer(server?), uncited.into_iter().chain([Section::Pull(pull)]).collect()))
+    }
+
+    /// Returns when this voter tells an idle group what it holds, so that a member which missed the last events notices.
     fn get_summary_time(&self) -> Option<Instant> {
-        self.serving_voter.map(|_| self.next_summary_at).into_iter().chain(self.bridge.summary_at).min()
+        self.own_voter.map(|_| self.summary_at)
     }
 
-    fn add_summary(&mut self, now: Instant, frame: &mut Frame) {
-        if self.get_summary_time().is_none_or(|due| now < due) {
-            return;
-        }
-        let summary = self.pool.table.build_summary(self.summary_epoch.take());
-        let interval = SUMMARY_INTERVAL * summary.sequences.len() as u32;
-        self.next_summary_at = now + SUMMARY_INTERVAL + interval.mul_f64(self.rng.random_range(0.0..2.0));
-        self.summary_sent_at = now;
-        self.bridge.record_sent_summary(now);
-        frame.sections.push(Section::Summary(summary));
-    }
-
-    fn add_repair(&mut self, now: Instant, plan: RepairPlan, frame: &mut Frame) {
-        if self.unicast.as_ref().is_some_and(|unicast| !unicast.should_send_repair(&self.pacer)) {
-            return;
-        }
-        // The coverage takes up to 2 bytes per voter.
-        let used_bytes = frame.encode(self.get_epochs()).len() + 2 * self.pool.table.get_voters().len();
-        let free_bytes = self.config.max_frame_bytes.saturating_sub(used_bytes);
-        frame.repair = self.coder.build_repair(now, &self.pool.table, &plan, free_bytes);
-        let symbols = frame.repair.iter().flat_map(|repair| &repair.symbols);
-        self.statistics.sent_repair_bytes += symbols.map(|symbol| symbol.len() as u64).sum::<u64>();
-        let sent_count = frame.repair.as_ref().map_or(plan.symbol_count, |repair| repair.symbols.len());
-        if sent_count < plan.symbol_count && self.unicast.as_ref().is_none_or(|unicast| unicast.has_small_frames()) {
-            let symbol_count = plan.symbol_count - sent_count;
-            self.unsent_repair = Some(RepairPlan { symbol_count, salt: self.rng.random(), frame_event: None, ..plan });
-        }
+    pub(super) fn postpone_summary(&mut self, now: Instant) {
+        let voter_count = self.pool.table.get_voters().len() as u32;
+        let copy_count = if self.config.medium == huddle_types::Medium::SharedUnicast { voter_count } else { 1 };
+        let interval = SUMMARY_INTERVAL.max(self.channel.get_frame_interval(0.0) * FRAMES_PER_SUMMARY * copy_count);
+        let spread = interval.mul_f64(self.rng.random::<f64>() * 2.0 * f64::from(voter_count.saturating_sub(1)));
+        self.summary_at = now + interval.max(2 * self.pacer.get_period()) + spread;
     }
 }

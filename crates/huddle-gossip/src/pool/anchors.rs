@@ -108,7 +108,7 @@ impl Table {
                 }
             }
             if frontier.get(&id.voter).is_none_or(|&ordered| id.sequence <= ordered) {
-                self.insert_record(id, Record { hash, timestamp_ms, clock, event: None, compact: None, origin: None });
+                self.insert_record(id, Record { hash, timestamp_ms, clock, event: None, compact: None, index: 0 });
             }
         }
         Ok(())

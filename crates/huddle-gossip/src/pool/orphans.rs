@@ -38,7 +38,7 @@ pub(crate) struct Orphan {
     pub origin: Origin,
     pub received_at: Instant,
     /// Whether the event is probably genuine, so that it is not requested while it waits.
-    pub is_credible: bool,
+    pub is_plausible: bool,
     /// The parents that were not held at the last attempt to verify the event.
     pub missing_parents: Vec<EventId>,
 }
@@ -49,25 +49,27 @@ pub(crate) struct Orphans {
     /// The orphans to retry when an event with this id verifies.
     children: FxHashMap<EventId, Vec<EventId>>,
     byte_counts: FxHashMap<Option<PeerId>, usize>,
-    /// The peer that relays all voters' events to this node. It has the decoder's limit.
-    pub relay: Option<PeerId>,
 }
 
 impl Orphans {
-    /// Keeps `orphan` until `parent` arrives. Returns false if its sender is over its limit.
-    pub fn insert(&mut self, orphan: Orphan, parent: EventId) -> bool {
+    /// Keeps `orphan` until `parent` arrives. If its sender is over its limit, the older half of that sender's
+    /// orphans goes, so that frames under a forged address cannot keep a member's new events out.
+    pub fn insert(&mut self, orphan: Orphan, parent: EventId) {
         let peer = orphan.origin.get_peer();
-        let byte_count = self.byte_counts.entry(peer).or_default();
-        if *byte_count >= if peer.is_some() && peer != self.relay { MAX_BYTES_PER_PEER } else { MAX_DECODED_BYTES } {
-            return false;
+        if self.byte_counts.get(&peer) >= Some(if peer.is_some() { &MAX_BYTES_PER_PEER } else { &MAX_DECODED_BYTES }) {
+            let is_same_sender = |other: &Orphan| other.origin.get_peer() == peer;
+            let mut times = Vec::from_iter(
+                self.orphans.values().flatten().filter(|other| is_same_sender(other)).map(|other| other.received_at),
+            );
+            times.sort_unstable();
+            self.remove_matching(|other| is_same_sender(other) && other.received_at <= times[times.len() / 2]);
         }
-        *byte_count += orphan.byte_count;
+        *self.byte_counts.entry(peer).or_default() += orphan.byte_count;
         let children = self.children.entry(parent).or_default();
         if !children.contains(&orphan.id) {
             children.push(orphan.id);
         }
         self.orphans.entry(orphan.id).or_insert_with(|| Vec::with_capacity(1)).push(orphan);
-        true
     }
 
     pub fn get(&self, id: EventId) -> &[Orphan] {
@@ -75,14 +77,14 @@ impl Orphans {
     }
 
     /// Keeps the events of `voter` that nothing waits for from causing further requests.
-    pub fn revoke_credibility(&mut self, voter: VoterId) {
+    pub fn revoke_plausibility(&mut self, voter: VoterId) {
         let unneeded = self.orphans.iter_mut().filter(|(id, _)| id.voter == voter && !self.children.contains_key(id));
-        unneeded.flat_map(|(_, orphans)| orphans).for_each(|orphan| orphan.is_credible = false);
+        unneeded.flat_map(|(_, orphans)| orphans).for_each(|orphan| orphan.is_plausible = false);
     }
 
-    /// Returns whether a credible orphan waits for `parent`.
+    /// Returns whether a plausible orphan waits for `parent`.
     pub fn has_children(&self, parent: EventId) -> bool {
-        self.children.get(&parent).into_iter().flatten().flat_map(|&id| self.get(id)).any(|child| child.is_credible)
+        self.children.get(&parent).into_iter().flatten().flat_map(|&id| self.get(id)).any(|child| child.is_plausible)
     }
 
     /// Removes and returns the orphans that wait for `parent`, with any others of the same ids.
@@ -92,7 +94,7 @@ impl Orphans {
     }
 
     /// Removes and returns the orphans with this `id`.
-    pub fn take(&mut self, id: EventId) -> Vec<Orphan> {
+    fn take(&mut self, id: EventId) -> Vec<Orphan> {
         let orphans = self.orphans.remove(&id).unwrap_or_default();
         for orphan in &orphans {
             self.byte_counts.entry(orphan.origin.get_peer()).and_modify(|byte_count| *byte_count -= orphan.byte_count);

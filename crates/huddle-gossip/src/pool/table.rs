@@ -1,6 +1,5 @@
 //! The verified events that this node can cite, expand compact events against, and serve.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,12 +9,11 @@ use huddle_types::{
 };
 use rustc_hash::FxHashMap;
 
-use super::Origin;
-use super::backoff::Backoff;
+use crate::loss_meter::MAX_RANDOM_GAP;
 use crate::wire::{CompactEvent, CompactTimestamp, EpochTable, ParentHint, Summary};
 
-/// A voter that is silent for longer has probably skipped its turns.
-const MAX_PREDICTED_TURNS: f64 = 8.0;
+/// By how many events a voter's later event may overtake an earlier one.
+pub(super) const MAX_REORDERING: Sequence = 2;
 
 /// The highest sequence of each voter among an event's ancestors, indexed by [`Chain::column`].
 #[derive(Default)]
@@ -45,8 +43,8 @@ pub(crate) struct Record {
     pub event: Option<Arc<Event>>,
     /// The creator's compact encoding, if the event arrived in it.
     pub compact: Option<Arc<[u8]>>,
-    /// How the event arrived. Unless its creator sent it, `compact` may name another epoch than the creator did.
-    pub origin: Option<Origin>,
+    /// Increases in the order of insertion, which puts parents first.
+    pub index: u64,
 }
 
 /// One voter's progress.
@@ -62,27 +60,14 @@ pub(crate) struct Chain {
     /// The highest sequence that is verified or came from the voter itself.
     pub latest: Sequence,
     /// The last sequence heard from the voter itself.
-    direct: Sequence,
+    pub direct: Sequence,
     /// When that was.
     pub direct_at: Option<Instant>,
+    /// The last sequence that was the first missing one when its pulls had failed.
+    pub abandoned: Sequence,
     /// When an event of this voter last verified.
     pub verified_at: Option<Instant>,
     pub first_fresh: Option<FreshEvent>,
-    /// When a peer last named an event of this voter that is too far ahead to replay.
-    pub far_ahead_at: Option<Instant>,
-    /// From the last sequence that was sought then, to the one that the peer named.
-    pub unsought: Range<Sequence>,
-    pub backoff: Backoff,
-}
-
-impl Chain {
-    /// Returns the latest sequence that a peer probably held when it sent a frame that arrives at `now`.
-    pub fn predict_sequence(&self, now: Instant, period: Duration) -> Sequence {
-        let turn_count =
-            self.direct_at.map(|at| (now - at).div_duration_f64(period)).filter(|&count| count < MAX_PREDICTED_TURNS);
-        let predicted = turn_count.map_or(0, |count| (f64::from(self.direct) + count - 0.5) as Sequence);
-        predicted.max(self.latest.saturating_sub(1))
-    }
 }
 
 /// The first valid event that a peer sent as its own new one since [`Pool::fresh_since`](super::Pool::fresh_since).
@@ -100,6 +85,7 @@ pub(crate) struct Table {
     chains: FxHashMap<VoterId, Chain>,
     /// More than one record per id means a fork.
     records: FxHashMap<EventId, Vec<Record>>,
+    inserted_count: u64,
 }
 
 impl Table {
@@ -108,12 +94,16 @@ impl Table {
         self.epochs.get_voters(self.epoch.into()).unwrap_or_default()
     }
 
-    /// Summarizes the voters of `requested_epoch` if it is a known earlier one, and otherwise those of the present one.
-    pub fn build_summary(&self, requested_epoch: Option<Epoch>) -> Summary {
-        let requested = self.epochs.iter().find(|&(epoch, _)| Some(epoch) == requested_epoch && epoch < self.epoch);
-        let (epoch, voters) = requested.unwrap_or((self.epoch, self.get_voters()));
-        let chains = voters.iter().filter_map(|&voter| self.get_chain(voter));
-        Summary { epoch, sequences: chains.map(|chain| chain.complete).collect() }
+    /// Returns the last event of each voter that the sender of `summary` claims, if its epoch is known.
+    pub fn expand_summary(&self, summary: &Summary) -> Option<Vec<EventId>> {
+        let (_, voters) = self.epochs.iter().find(|&(epoch, _)| epoch == summary.epoch)?;
+        let sequences = summary.expand(&Vec::from_iter(voters.iter().map(|&voter| self.get_latest(voter))))?;
+        Some(voters.iter().zip(sequences).map(|(&voter, sequence)| EventId { voter, sequence }).collect())
+    }
+
+    /// Returns [`Chain::latest`], or 0 for an unknown voter.
+    pub fn get_latest(&self, voter: VoterId) -> Sequence {
+        self.get_chain(voter).map_or(0, |chain| chain.latest)
     }
 
     pub fn get_chain(&self, voter: VoterId) -> Option<&Chain> {
@@ -146,13 +136,20 @@ impl Table {
         self.get_records(event.id).iter().find(|record| record.hash == event.hash)
     }
 
-    /// Records that `id` was heard from its creator. Returns when the previous such event came and how many lie between,
-    /// if `id` is later.
-    pub fn record_direct_event(&mut self, now: Instant, id: EventId) -> Option<(Instant, Sequence)> {
+    /// Returns when the creator of `id` was last heard, and how many events lie between.
+    pub fn measure_direct_gap(&self, id: EventId) -> Option<(Instant, Sequence)> {
+        let chain = self.get_chain(id.voter)?;
+        Some((chain.direct_at?, id.sequence.checked_sub(chain.direct.saturating_add(1))?))
+    }
+
+    /// Records that `id` was heard from its creator.
+    pub fn record_direct_event(&mut self, now: Instant, id: EventId) {
         let is_plausible = |chain: &&mut Chain| id.sequence > chain.ordered && id.sequence.abs_diff(chain.latest) < 64;
-        let chain = self.chains.get_mut(&id.voter).filter(is_plausible)?;
-        let previous_sequence = std::mem::replace(&mut chain.direct, id.sequence);
-        chain.direct_at.replace(now).zip(id.sequence.checked_sub(previous_sequence.saturating_add(1)))
+        if let Some(chain) = self.chains.get_mut(&id.voter).filter(is_plausible) {
+            // Jitter reorders frames.
+            let is_overtaken = (1..=MAX_REORDERING).contains(&chain.direct.wrapping_sub(id.sequence));
+            (chain.direct, chain.direct_at) = (if is_overtaken { chain.direct } else { id.sequence }, Some(now));
+        }
     }
 
     /// Returns whether most voters have been heard since `start`, each with an event that verified or follows one.
@@ -168,16 +165,31 @@ impl Table {
     pub fn has_backlog(&self) -> bool {
         let chains = self.get_voters().iter().filter_map(|&voter| self.get_chain(voter));
         let weights = chains.map(|chain| match chain.latest.saturating_sub(chain.complete) {
-            2.. if !chain.backoff.has_started() => 2,
+            2.. => 2,
             _ => -i32::from(chain.direct_at.is_some()),
         });
         weights.sum::<i32>() > 0
     }
 
-    /// Returns how many voters have had an event verified since `start`.
-    pub fn count_active_voters(&self, start: Instant) -> usize {
+    /// Returns whether most voters that were heard since `start` have had no event verified since then.
+    pub fn is_stuck(&self, start: Instant) -> bool {
         let chains = self.get_voters().iter().filter_map(|&voter| self.get_chain(voter));
-        chains.filter(|chain| chain.verified_at > Some(start)).count()
+        let heard = chains.filter(|chain| chain.direct_at >= Some(start));
+        heard
+            .map(|chain| if chain.verified_at < Some(start) && chain.direct > chain.complete { 1 } else { -1 })
+            .sum::<i32>()
+            > 0
+    }
+
+    /// Returns which fraction of the voters whose events verified within `timeout` of the latest one is in range.
+    pub fn compute_audible_fraction(&self, timeout: Duration) -> Option<f64> {
+        let chains = || self.get_voters().iter().filter_map(|&voter| self.get_chain(voter));
+        let start = chains().filter_map(|chain| chain.verified_at).max()?.saturating_sub(timeout);
+        let active = chains().filter(|chain| chain.verified_at >= Some(start));
+        let audible = active
+            .clone()
+            .filter(|chain| chain.direct_at.is_some() && chain.direct.saturating_add(MAX_RANDOM_GAP) >= chain.complete);
+        Some(audible.count() as f64 / active.count() as f64)
     }
 
     pub fn add_roster(&mut self, roster: &Roster) {
@@ -258,7 +270,7 @@ impl Table {
         true
     }
 
-    pub fn insert_event(&mut self, event: Arc<Event>, compact: Option<Arc<[u8]>>, origin: Option<Origin>) {
+    pub fn insert_event(&mut self, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
         let body = event.body();
         let mut clock = VectorClock::default();
         for parent in &body.parents {
@@ -269,7 +281,11 @@ impl Table {
             }
         }
         let (id, hash, timestamp_ms) = (body.id, event.hash(), body.timestamp_ms);
-        self.insert_record(id, Record { hash, timestamp_ms, clock, event: Some(event), compact, origin });
+        self.inserted_count += 1;
+        self.insert_record(
+            id,
+            Record { hash, timestamp_ms, clock, event: Some(event), compact, index: self.inserted_count },
+        );
     }
 
     pub fn insert_record(&mut self, id: EventId, mut record: Record) {
@@ -316,14 +332,6 @@ impl Table {
         let is_certain = self.epochs.iter().all(|(epoch, _)| epoch <= self.epoch)
             && event.body().parents.iter().all(|parent| self.find_record(parent).is_some());
         self.compact_event(event).filter(|_| is_certain)?.encode(&self.epochs).map(Arc::from)
-    }
-
-    /// Returns whether the last complete event of `voter` descends from `id`.
-    pub fn has_cited(&self, voter: VoterId, id: EventId) -> bool {
-        let last = self
-            .get_chain(voter)
-            .and_then(|chain| self.get_records(EventId { voter, sequence: chain.complete }).first());
-        id.sequence < self.get_next_sequence(last, id.voter)
     }
 
     /// Returns the first sequence of `voter` that is not an ancestor of `self_parent`.

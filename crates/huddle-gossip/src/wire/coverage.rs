@@ -53,6 +53,13 @@ impl Coverage {
         self.runs.iter().map(|run| run.length as usize).sum()
     }
 
+    /// Returns whether the event `id` is covered.
+    pub fn contains(&self, id: EventId) -> bool {
+        let run = self.runs.iter().find(|run| run.voter == id.voter);
+        run.and_then(|run| Some((run.last_sequence.checked_sub(id.sequence)?, run.length)))
+            .is_some_and(|(age, length)| age < length)
+    }
+
     /// Iterates over the covered events.
     pub fn iter_ids(&self) -> impl Iterator<Item = EventId> {
         self.runs.iter().flat_map(|run| {

@@ -27,14 +27,16 @@ pub enum Detail {
 }
 
 impl Detail {
-    /// Returns the typical size of an event in this form, in a roster of `voter_count`.
-    pub fn estimate_bytes(self, voter_count: usize) -> usize {
+    /// Returns about how long `event` is in this form.
+    pub(crate) fn estimate_bytes(self, event: &Event) -> usize {
         let parent_bytes = match self {
             Self::Compact => 0,
             Self::HashPrefixes => 6,
             Self::Hashes => 36,
         };
-        80 + parent_bytes * voter_count / 2
+        size_of::<Signature>()
+            + codec::get_encoded_size(&event.body().payload)
+            + (parent_bytes * event.body().parents.len()).max(12)
     }
 }
 
@@ -134,14 +136,26 @@ impl CompactEvent {
         parents.peek().is_none().then_some(())
     }
 
+    /// Parses the creator at the start of `bytes`, the low bits of the sequence, and how many those are.
+    pub(crate) fn parse_id(bytes: &[u8], epochs: &EpochTable) -> Result<(VoterId, u32, u32), WireError> {
+        let mut reader = Reader::new(bytes);
+        let voters = epochs.get_voters(EpochTag::read(&mut reader)?)?;
+        let (voter, sequence) = Self::read_id(&mut reader, voters)?;
+        Ok((voter, sequence, Self::get_sequence_bits(voters.len())))
+    }
+
+    fn read_id(reader: &mut Reader, voters: &[VoterId]) -> Result<(VoterId, u32), WireError> {
+        let sequence_bits = Self::get_sequence_bits(voters.len());
+        let voter = *voters.get(reader.read_bits(ID_BITS - sequence_bits)? as usize).ok_or(WireError::Malformed)?;
+        Ok((voter, reader.read_bits(sequence_bits)?))
+    }
+
     /// Parses one event from the start of `bytes` and advances `bytes` past it.
     pub fn parse(bytes: &mut &[u8], epochs: &EpochTable) -> Result<Self, WireError> {
         let mut reader = Reader::new(bytes);
         let epoch = EpochTag::read(&mut reader)?;
         let voters = epochs.get_voters(epoch)?;
-        let sequence_bits = Self::get_sequence_bits(voters.len());
-        let voter = *voters.get(reader.read_bits(ID_BITS - sequence_bits)? as usize).ok_or(WireError::Malformed)?;
-        let sequence = reader.read_bits(sequence_bits)?;
+        let (voter, sequence) = Self::read_id(&mut reader, voters)?;
         let coin = reader.read_flag()?;
         let timestamp_field = reader.read_bits(TIMESTAMP_BITS)?;
         let has_payload = reader.read_flag()?;

@@ -6,16 +6,15 @@ mod event;
 mod frame;
 mod omission;
 mod payload;
+mod pull;
 
 use huddle_types::{Epoch, VoterId, codec};
 
 pub(crate) use bits::{Reader, Writer, expand_sequence};
 pub use coverage::{Coverage, CoverageRun};
 pub use event::{CompactEvent, CompactTimestamp, Detail, ExplicitEvent, ParentHint};
-pub use frame::{
-    Answer, AnswerEnd, Feedback, Frame, FrameStatus, Hello, Pull, PullKind, Repair, Request, RequestedRange, Section,
-    Summary,
-};
+pub use frame::{Feedback, Frame, FrameFlags, Repair, Section};
+pub use pull::{Pull, RequestedRange, Summary};
 
 /// Why bytes are not a frame or an event.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

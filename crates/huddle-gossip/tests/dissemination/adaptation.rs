@@ -1,8 +1,8 @@
 //! The period, the phases and the repair rate under unusual conditions.
 
-use huddle_gossip::wire::{Feedback, Frame, Section};
+use huddle_gossip::wire::{Feedback, Section};
 use huddle_radio::{Partition, RadioConfig, RadioFault};
-use huddle_types::{ChannelEstimate, PeerId, VoterId};
+use huddle_types::{ChannelEstimate, PeerId};
 
 use crate::network::Network;
 use crate::{SECOND, assert_convergence, start_network};
@@ -24,7 +24,7 @@ fn compute_repair_bytes_per_event(network: &mut Network, duration_s: u32) -> u64
 fn turns_spread_over_a_period_that_has_grown() {
     let mut network = start_network(24, RadioConfig::default());
     let channel = ChannelEstimate { bytes_per_s: 125_000.0, frame_overhead_bytes: 100.0, airtime_share: 0.2 };
-    network.members.iter_mut().for_each(|member| member.gossip.set_channel(channel));
+    network.members.iter_mut().for_each(|member| member.channel = Some(channel));
     network.run_for(20 * SECOND);
     let period = network.members[0].gossip.get_period();
     let mut counts = [0; 4];
@@ -78,27 +78,13 @@ fn periods_agree_over_three_hops() {
 }
 
 #[test]
-fn a_member_that_hears_two_voters_follows_through_a_relay() {
-    // The relay's frames must fit in the recovery budget, so the events are few for their airtime.
-    let mut network = start_network(24, RadioConfig { frame_overhead_bytes: 500, ..RadioConfig::default() });
-    network.members[0].audible_peers = Some(vec![PeerId(1), PeerId(2)]);
-    network.members[3..].iter_mut().for_each(|member| member.audible_peers = Some((1..24).map(PeerId).collect()));
-    network.run_for(20 * SECOND);
-    let lag_count = network.members[1].ordered.len() - network.members[0].ordered.len();
-    assert!(20 * lag_count < network.members[1].ordered.len(), "{lag_count} events behind");
-}
-
-#[test]
 fn a_false_claim_to_hear_few_voters_has_a_bounded_cost() {
     let mut network = start_network(24, RadioConfig::default());
     let usual_bytes = compute_repair_bytes_per_event(&mut network, 4);
     network.members[0].tamper = Some(|frame| {
-        frame.sections.push(Section::Feedback(Feedback {
-            period_ms: 0,
-            loss_percent: 85,
-            fade_ms: 0,
-            audible_count: 4,
-        }));
+        let feedback =
+            Feedback { event_interval_us: 0, round_trip: 0, audible_percent: 17, loss_percent: 20, burst_length: 0 };
+        frame.sections.push(Section::Feedback(feedback));
     });
     network.run_for(4 * SECOND);
     assert!(compute_repair_bytes_per_event(&mut network, 4) < usual_bytes * 5 / 4);
@@ -110,24 +96,6 @@ fn a_turn_stays_due_until_its_event_is_published() {
     let gossip = &mut network.members[0].gossip;
     let now = network.now + 2 * gossip.get_period();
     assert!(gossip.is_turn_due(now));
-    while gossip.poll_frame(now).is_some() {}
+    while gossip.poll_frame(now, |_| now).is_some() {}
     assert!(gossip.is_turn_due(now));
-}
-
-#[test]
-fn false_subscriptions_cost_at_most_two_copies_of_each_event() {
-    let mut network = start_network(16, RadioConfig::default());
-    for _ in 0..4 {
-        for index in 0..16 {
-            let frame = Frame { sections: vec![Section::Subscription(VoterId(index))], ..Frame::default() };
-            for member in &mut network.members {
-                let bytes = frame.encode(member.gossip.get_epochs());
-                member.gossip.handle_frame(network.now, PeerId(100 + u64::from(index)), &bytes);
-            }
-        }
-        network.run_for(SECOND);
-    }
-    let event_count = network.sum_statistic(|counters| counters.sent_events);
-    let copy_count = network.sum_statistic(|counters| counters.retransmitted_events);
-    assert!((event_count..=2 * event_count).contains(&copy_count), "{copy_count} copies of {event_count} events");
 }

@@ -7,7 +7,7 @@ mod unicast;
 
 use std::time::Duration;
 
-use huddle_gossip::wire::{Detail, ExplicitEvent, Frame, Request, RequestedRange, Section};
+use huddle_gossip::wire::{Detail, ExplicitEvent, Frame, Pull, RequestedRange, Section};
 use huddle_radio::{RadioConfig, RadioFault};
 use huddle_types::{Event, EventBody, EventId, PeerId, SecretKey, VoterId};
 use network::{GROUP, Member, Network};
@@ -17,11 +17,15 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Runs for `duration`, and asserts that members ordered a common prefix with every event that existed before.
 fn assert_convergence(network: &mut Network, duration: Duration) {
-    let is_creating = |id: &&EventId| network.members[id.voter.0 as usize].is_creating;
+    assert_convergence_among(network, duration, |member| member.is_creating);
+}
+
+fn assert_convergence_among(network: &mut Network, duration: Duration, is_included: fn(&Member) -> bool) {
+    let is_creating = |id: &&EventId| is_included(&network.members[id.voter.0 as usize]);
     let expected: Vec<EventId> = network.created_at.keys().filter(is_creating).copied().collect();
     assert!(!expected.is_empty());
     network.run_for(duration);
-    let orders: Vec<Vec<_>> = (network.members.iter().filter(|member| member.is_creating))
+    let orders: Vec<Vec<_>> = (network.members.iter().filter(|member| is_included(member)))
         .map(|member| member.ordered.iter().map(|&(event, _)| event).collect())
         .collect();
     let shortest = orders.iter().min_by_key(|order| order.len()).unwrap();
@@ -137,7 +141,7 @@ fn a_returning_member_continues_from_anchors_and_overheard_frames() {
     let mut network = start_network(7, RadioConfig { loss: 0.0, ..RadioConfig::default() });
     network.radio.set_fault(network.now, PeerId(0), RadioFault::Disconnect(true));
     network.run_for(5 * SECOND);
-    assert!(!network.members[0].gossip.is_behind(network.now));
+    assert!(!network.members[0].gossip.is_group_far_ahead(network.now));
     network.radio.set_fault(network.now, PeerId(0), RadioFault::Disconnect(false));
     network.members[0].gossip.set_catching_up(true);
     network.run_for(2 * SECOND);
@@ -146,9 +150,9 @@ fn a_returning_member_continues_from_anchors_and_overheard_frames() {
     network.run_for(SECOND);
 
     let Member { gossip, consensus, voter, .. } = &mut network.members[0];
-    assert!(gossip.is_behind(network.now));
+    assert!(gossip.is_group_far_ahead(network.now));
     gossip.restore(network.now, &network.roster, None, &frontier, &anchors);
-    assert!(!gossip.is_behind(network.now));
+    assert!(!gossip.is_group_far_ahead(network.now));
     let own_events = consensus.iter_live_events().filter(|event| event.id().voter == *voter);
     own_events.for_each(|event| gossip.insert_stored_event(network.now, event.clone()));
     let verified: Vec<_> = std::iter::from_fn(|| gossip.poll_event()).map(|event| event.to_ref()).collect();
@@ -167,11 +171,9 @@ fn a_flood_of_requests_gets_bounded_service() {
     let before = network.radio.get_statistics(network.now);
     for sequence in 1..100 {
         let ranges = (1..7).map(|voter| EventId { voter: VoterId(voter), sequence });
-        let ranges = ranges
-            .map(|id| RequestedRange { first: id.into(), length: 16, detail: Detail::Hashes, substitute: None })
-            .collect();
-        let request = Request { epoch: 0, relay: VoterId(1), relay_limit: 255, ranges };
-        let frame = Frame { sections: vec![Section::Request(request)], ..Frame::default() };
+        let ranges = ranges.map(|id| RequestedRange { first: id.into(), length: 16, detail: Detail::Hashes }).collect();
+        let pull = Pull { server: (sequence % 2 == 0).then_some(VoterId(1)), ranges, summary: None };
+        let frame = Frame { sections: vec![Section::Pull(pull)], ..Frame::default() };
         for member in &mut network.members {
             member.gossip.handle_frame(network.now, PeerId(99), &frame.encode(member.gossip.get_epochs()));
         }

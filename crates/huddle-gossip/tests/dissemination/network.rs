@@ -1,4 +1,4 @@
-//! A group of gossip and consensus instances with a fixed roster, on the radio model in virtual time.
+//! A group of link, gossip and consensus instances with a fixed roster, on the radio model in virtual time.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex};
@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use huddle_consensus::{Consensus, Output};
 use huddle_gossip::wire::Frame;
-use huddle_gossip::{Gossip, GossipConfig, GossipStatistics};
+use huddle_gossip::{Gossip, GossipConfig, GossipStatistics, OutgoingFrame};
+use huddle_link::{Link, LinkConfig, LinkEvent, MemberId};
 use huddle_radio::{Delivery, Placement, Radio, RadioConfig};
 use huddle_types::{
     AccountId, ChannelEstimate, Destination, DirectVerifier, Event, EventBody, EventId, EventRef, ForkProof, GroupId,
-    Hash, Instant, OrderingState, Payload, PeerId, PublicKey, Roster, SecretKey, Signature, Transmit, Verifier, Voter,
-    VoterId,
+    GroupKey, Hash, Instant, OrderingState, Payload, PeerId, PublicKey, Roster, SecretKey, Signature, Transmit,
+    Verifier, Voter, VoterId,
 };
 
 pub const GROUP: GroupId = GroupId([7; 32]);
@@ -31,6 +32,9 @@ pub struct Member {
     /// The source of its frames. Frames to an earlier address are lost.
     pub address: PeerId,
     pub key: SecretKey,
+    link: Link,
+    /// Replaces the link's estimate.
+    pub channel: Option<ChannelEstimate>,
     pub gossip: Gossip,
     pub consensus: Consensus,
     pub is_creating: bool,
@@ -72,21 +76,28 @@ impl Network {
         });
         let roster = Roster { epoch: 0, voters: voters.collect() };
         let channel = get_channel(&config);
-        let (medium, max_frame_bytes) = (config.medium, config.max_payload_bytes);
+        let (medium, max_payload_bytes) = (config.medium, config.max_payload_bytes);
         let verifier = Arc::new(CachingVerifier::default());
         let mut radio = Radio::new(config, seed).unwrap();
         let members = keys.into_iter().zip(0_u32..).map(|(key, index)| {
             let position = f64::from(index) / f64::from(member_count);
             radio.add_station(now, PeerId(index.into()), Placement { position, ..Placement::default() });
-            let config = GossipConfig { group: GROUP, medium, max_frame_bytes, seed: seed * 1000 + u64::from(index) };
+            let (member, seed) = (MemberId::from(&key.get_public_key()), seed * 1000 + u64::from(index));
+            let config = LinkConfig { group_key: GroupKey([7; 32]), member, medium, max_payload_bytes, seed };
+            let mut link = Link::new(config, now).unwrap();
+            link.set_voting(true);
+            link.set_voter_count(member_count as usize);
+            let config =
+                GossipConfig { group: GROUP, member, medium, max_frame_bytes: link.get_max_frame_bytes(), seed };
             let mut gossip = Gossip::new(config, verifier.clone(), channel, now);
             gossip.restore(now, &roster, None, &BTreeMap::new(), &[]);
             gossip.set_roster(now, &roster, Some(VoterId(index)));
-            gossip.set_channel(channel);
             Member {
                 voter: VoterId(index),
                 address: PeerId(index.into()),
                 key,
+                link,
+                channel: None,
                 gossip,
                 consensus: Consensus::new(GROUP, roster.clone(), VoterId(member_count), OrderingState::default()),
                 is_creating: true,
@@ -105,7 +116,13 @@ impl Network {
     /// Returns an instance that knows the roster and has never had a voter id.
     pub fn create_listener(&self) -> Gossip {
         let &RadioConfig { medium, max_payload_bytes, .. } = self.radio.get_config();
-        let config = GossipConfig { group: GROUP, medium, max_frame_bytes: max_payload_bytes, seed: 0 };
+        let config = GossipConfig {
+            group: GROUP,
+            member: MemberId([0; 4]),
+            medium,
+            max_frame_bytes: max_payload_bytes,
+            seed: 0,
+        };
         let mut gossip = Gossip::new(config, Arc::new(DirectVerifier), get_channel(self.radio.get_config()), self.now);
         gossip.restore(self.now, &self.roster, None, &BTreeMap::new(), &[]);
         gossip
@@ -127,7 +144,7 @@ impl Network {
                     }
                     self.fire_timers(index, delivery.time);
                     let source = self.members[delivery.source.0 as usize].address;
-                    self.members[index].gossip.handle_frame(delivery.time, source, &delivery.payload);
+                    self.members[index].link.handle_datagram(delivery.time, source, &delivery.payload);
                     self.poll_member(index, delivery.time);
                 }
                 self.fire_timers(index, step_end);
@@ -157,6 +174,14 @@ impl Network {
 
     fn poll_member(&mut self, index: usize, now: Instant) {
         let member = &mut self.members[index];
+        member.link.handle_timeout(now);
+        while let Some(LinkEvent::Gossip { peer, frame }) = member.link.poll_event() {
+            member.gossip.handle_frame(now, peer, &frame);
+        }
+        member
+            .gossip
+            .set_channel(member.channel.unwrap_or(member.link.get_channel_estimate()), member.link.count_members());
+        member.link.set_collided_fraction(member.gossip.get_collided_fraction());
         while let Some(event) = member.gossip.poll_event() {
             member.consensus.insert_event(event);
         }
@@ -175,15 +200,21 @@ impl Network {
                 }
             }
         }
-        while let Some((destination, mut bytes)) = member.gossip.poll_frame(now) {
+        while let Some(frame) = member.gossip.poll_frame(now, |class| member.link.get_grant_time(class)) {
+            let OutgoingFrame { class, destination, mut bytes } = frame;
             if let Some(tamper) = member.tamper {
                 let mut frame = Frame::parse(&bytes, member.gossip.get_epochs()).unwrap();
                 tamper(&mut frame);
                 bytes = frame.encode(member.gossip.get_epochs());
             }
-            self.transmits.push((now, PeerId(index as u64), Transmit { destination, payload: bytes }));
+            member.link.send_gossip(now, class, destination, &bytes).unwrap();
         }
-        member.timeout = member.gossip.poll_timeout();
+        let transmits = std::iter::from_fn(|| member.link.poll_transmit());
+        self.transmits.extend(transmits.map(|transmit| (now, PeerId(index as u64), transmit)));
+        if member.gossip.is_turn_due(now) {
+            return self.poll_member(index, now);
+        }
+        member.timeout = member.gossip.poll_timeout(|class| member.link.get_grant_time(class));
         assert!(member.timeout.is_none_or(|timeout| timeout > now), "a timeout in the past makes the host spin");
     }
 

@@ -1,11 +1,11 @@
 //! Dissemination on media with one receiver per frame.
 
-use huddle_gossip::wire::{Pull, Section};
+use huddle_gossip::wire::{Pull, Section, Summary};
 use huddle_radio::{RadioConfig, RadioFault};
 use huddle_types::{Medium, PeerId};
 
 use crate::network::Network;
-use crate::{SECOND, assert_convergence, start_network};
+use crate::{SECOND, assert_convergence, assert_convergence_among, start_network};
 
 fn create_config(medium: Medium, max_links: usize) -> RadioConfig {
     RadioConfig { medium, max_links, ..RadioConfig::default() }
@@ -37,14 +37,17 @@ fn mesh_tolerates_members_that_relay_nothing_and_pull_everything() {
     let mut network = start_network(19, create_config(Medium::Unicast, 6));
     for member in network.members.iter_mut().step_by(4) {
         member.tamper = Some(|frame| {
-            frame.sections.retain(|section| !matches!(section, Section::RelayedEvent(_)));
-            if let Some(Section::Pull(Pull { sequences, .. })) = frame.sections.first_mut() {
-                sequences.iter_mut().for_each(|sequence| *sequence = sequence.wrapping_sub(100));
+            frame.sections.retain(|section| !matches!(section, Section::CompactEvent(_)));
+            if let Some(Section::Pull(Pull { summary: Some((summary, _)), .. })) = frame.sections.first_mut() {
+                let sequences = summary.expand(&[0; 19]).unwrap();
+                *summary =
+                    Summary::new(0, &Vec::from_iter(sequences.iter().map(|sequence| sequence.saturating_sub(100))));
             }
         });
     }
     network.run_for(15 * SECOND);
-    assert_convergence(&mut network, 8 * SECOND);
+    // The others ask only for old events, and so get no new ones.
+    assert_convergence_among(&mut network, 8 * SECOND, |member| member.tamper.is_none());
 }
 
 #[test]
@@ -107,7 +110,7 @@ fn hub_orders_more_events_than_copies_could_and_is_replaced_when_it_fails() {
 fn hub_that_answers_without_events_is_bypassed() {
     let mut network = start_network_with_hub();
     network.run_for(20 * SECOND);
-    network.members[0].tamper = Some(|frame| frame.sections.retain(|section| matches!(section, Section::Answer(_))));
+    network.members[0].tamper = Some(|frame| frame.sections.retain(|section| matches!(section, Section::Hello(_))));
     network.run_for(20 * SECOND);
     let event_count = count_ordered_events(&mut network, 60);
     assert!(event_count > 300, "{event_count} events were ordered");

@@ -75,6 +75,14 @@ const INITIAL_SHARED_UNICAST_SLOWDOWN: f64 = 4.0;
 /// There the estimate slows by at most this factor at once, and by a further factor of 2 in this time.
 const MAX_PROMPT_SLOWDOWN: f64 = 1.4;
 const SLOWDOWN_DOUBLING_TIME: Duration = Duration::from_secs(120);
+/// Collisions make the fit overstate the overhead and understate the cost of a byte, so long datagrams are charged as if the
+/// overhead were at most this.
+const MAX_CHARGED_OVERHEAD_BYTES: f64 = 120.0;
+/// Bounds the rate of datagrams on a fast channel. Each wakes every member, and an access point holds only about 128 until
+/// its next beacon.
+const MIN_CHARGED_AIRTIME_S: f64 = 0.0015;
+/// The part of the total rate that each unit of collided turns takes off.
+const COLLISION_BACKOFF: f64 = 1.5;
 const INITIAL_GOSSIP_BYTES: f64 = 128.0;
 const TYPICAL_FRAME: Traffic = Traffic { frame_count: 1.0, bytes: INITIAL_GOSSIP_BYTES };
 const GOSSIP_BYTES_GAIN: f64 = 1.0 / 16.0;
@@ -96,6 +104,8 @@ struct Neighbor {
 
 pub(crate) struct ChannelEstimator {
     medium: Medium,
+    pub is_voter: bool,
+    pub collided_fraction: f64,
     voter_count: usize,
     max_voter_count: usize,
     rng: Xoshiro256PlusPlus,
@@ -137,6 +147,8 @@ impl ChannelEstimator {
             load.compute_shares(model, Topology { medium, voter_count: 0, neighbor_count: 0 }, INITIAL_DELIVERY_RATIO);
         Self {
             medium,
+            is_voter: false,
+            collided_fraction: 0.0,
             voter_count: 0,
             max_voter_count: 0,
             broadcast_count: rng.random(),
@@ -184,7 +196,11 @@ impl ChannelEstimator {
         self.neighbors.get_or_insert(now, peer).reports.record_datagram();
         // A device's own link has a capacity in each direction.
         if self.medium != Medium::Unicast {
+            self.load.record_sender(now, peer, traffic);
             self.load.record_traffic(class, traffic * self.shares.service.senders_per_heard);
+        }
+        // On a shared unicast channel, what a node hears says little about who else sends.
+        if self.medium == Medium::Broadcast {
             self.scheduler.record_airtime(now, Some(peer), class, self.compute_airtime_s(traffic));
             if class == TrafficClass::Message {
                 let sender_count = self.load.message_senders.len();
@@ -205,8 +221,15 @@ impl ChannelEstimator {
         self.load.record_foreign_traffic(now, peer, traffic * self.delivery_ratio.recip(), hidden_factor);
     }
 
+    /// Returns the airtime that the scheduler charges for `traffic`.
     fn compute_airtime_s(&self, traffic: Traffic) -> f64 {
-        self.slowdown * self.pooled_model.compute_airtime_s(traffic)
+        let (frame, overhead_bytes) =
+            (self.get_mean_frame(), self.pooled_model.overhead_bytes.min(MAX_CHARGED_OVERHEAD_BYTES));
+        let model = AirtimeModel::from_airtime(frame, self.pooled_model.compute_airtime_s(frame), overhead_bytes);
+        let airtime_s = model.compute_airtime_s(traffic).max(self.pooled_model.compute_airtime_s(traffic));
+        let min_airtime_s =
+            if self.medium == Medium::Broadcast { MIN_CHARGED_AIRTIME_S * traffic.frame_count } else { 0.0 };
+        (self.slowdown * airtime_s).max(min_airtime_s)
     }
 
     /// Accounts for a turn's frame of `frame_bytes`, which with its report and fragmentation took the `plaintexts`.
@@ -224,7 +247,8 @@ impl ChannelEstimator {
         let traffic = Traffic::from_datagram(datagram_bytes) * copy_count as f64;
         let airtime_s = self.compute_airtime_s(traffic);
         self.load.record_traffic(class, traffic);
-        self.scheduler.record_queued(now, Duration::from_secs_f64(airtime_s));
+        self.scheduler
+            .record_queued(now, Duration::from_secs_f64(self.slowdown * self.pooled_model.compute_airtime_s(traffic)));
         self.scheduler.record_airtime(now, None, class, airtime_s);
         if self.medium == Medium::Broadcast {
             // Own datagrams are cross traffic too. The weight cancels the later correction for loss and range.
@@ -289,10 +313,17 @@ impl ChannelEstimator {
         // A crowd of joiners paces its messages by the estimate before there is any gossip.
         let weight = match class {
             TrafficClass::Turn => 1,
+            _ if self.voter_count > 2 => 0,
             _ => MESSAGE_TRAIN_WEIGHT.saturating_sub(self.pooled_sample_count as u32),
         };
         let is_copied = destination == Destination::Broadcast && self.medium != Medium::Broadcast;
-        if is_copied || self.neighbors.len() == 0 || !self.rng.random_ratio(weight, frames_per_train) {
+        if is_copied
+            || !self.is_voter
+            || self.neighbors.len() == 0
+            || !self
+                .rng
+                .random_bool((self.shares.service.total * f64::from(weight) / f64::from(frames_per_train)).min(1.0))
+        {
             return None;
         }
         let mut datagram_bytes = self.mean_gossip_bytes as usize;
@@ -339,9 +370,13 @@ impl ChannelEstimator {
     fn update_shares(&mut self, now: Instant) {
         self.shares = self.load.compute_shares(self.pooled_model, self.get_topology(), self.delivery_ratio);
         self.shares.turns /= 1.0 + self.compute_relative_cost();
+        let service = &mut self.shares.service;
+        service.total =
+            (service.total * (1.0 - COLLISION_BACKOFF * self.collided_fraction)).max(2.0 * service.guaranteed);
         if self.is_draining {
             self.shares.turns *= DRAIN_FRACTION;
-            self.shares.service.total *= DRAIN_FRACTION;
+            self.shares.service.total =
+                (self.shares.service.total * DRAIN_FRACTION).max(2.0 * self.shares.service.guaranteed);
         }
         self.scheduler.set_rates(now, self.shares.service);
     }

@@ -63,6 +63,7 @@ impl Network {
             for rank in 0..size {
                 let index = network.add_node(group, rank as f64 / (size - 1) as f64);
                 network.nodes[index].link.set_voter_count(size);
+                network.nodes[index].link.set_voting(true);
             }
         }
         network

@@ -1,0 +1,117 @@
+//! Tracks the own events until other voters show that they hold them, which measures the round trip and reveals
+//! collisions. Only its creator can repair an event that every receiver missed.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use huddle_types::{EventId, Instant, PeerId};
+
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(150);
+const ROUND_TRIP_RANGE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(3));
+const SAMPLE_COUNT: usize = 64;
+/// How far the round trip can be above its shortest sample.
+const MAX_JITTER_FACTOR: f64 = 1.5;
+/// An event has collided once this many neighbors' repair data has left it out, although it would have reached them.
+const MIN_OMISSION_COUNT: usize = 4;
+/// After this many round trips, every frame that arrives was sent after the event had arrived.
+const OMISSION_DELAY_ROUND_TRIPS: f64 = 1.2;
+const MAX_REPEAT_COUNT: u32 = 2;
+
+struct UncitedEvent {
+    id: EventId,
+    published_at: Instant,
+    sent_at: Instant,
+    /// How many more times it may be repeated. None are left once a neighbor's repair data has covered it.
+    repeat_allowance: u32,
+    /// The neighbors whose repair data has left it out.
+    omitting_peers: BTreeSet<PeerId>,
+}
+
+pub(crate) struct OwnEvents {
+    uncited: VecDeque<UncitedEvent>,
+    samples: VecDeque<Duration>,
+    round_trip: Duration,
+}
+
+impl Default for OwnEvents {
+    fn default() -> Self {
+        Self { uncited: VecDeque::new(), samples: VecDeque::new(), round_trip: INITIAL_ROUND_TRIP }
+    }
+}
+
+impl OwnEvents {
+    /// Returns the time from an own event to the first event that cites it.
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// Adopts the voters' `round_trip` while this node has no recent event of its own to measure it.
+    pub fn adopt_round_trip(&mut self, round_trip: Duration, is_voter: bool) {
+        if self.samples.is_empty() || !is_voter {
+            self.round_trip = round_trip.clamp(ROUND_TRIP_RANGE.0, ROUND_TRIP_RANGE.1);
+        }
+    }
+
+    pub fn get_last_uncited(&self) -> Option<EventId> {
+        self.uncited.back().map(|event| event.id)
+    }
+
+    pub fn record_event(&mut self, now: Instant, id: EventId) {
+        self.uncited.retain(|event| {
+            event.id.voter == id.voter
+                && (event.id.sequence + 1 == id.sequence || now - event.published_at < ROUND_TRIP_RANGE.1)
+        });
+        let repeat_allowance = MAX_REPEAT_COUNT;
+        self.uncited.push_back(UncitedEvent {
+            id,
+            published_at: now,
+            sent_at: now,
+            repeat_allowance,
+            omitting_peers: BTreeSet::new(),
+        });
+    }
+
+    /// Records another voter's verified event, whose parent is the own event `cited`.
+    pub fn record_citation(&mut self, now: Instant, cited: EventId) {
+        while let Some(event) = self.uncited.pop_front_if(|event| event.id <= cited) {
+            if event.id == cited {
+                // The first samples after a restart may span an outage.
+                self.samples.push_front((now - event.published_at).min(4 * self.round_trip));
+                self.samples.truncate(SAMPLE_COUNT);
+                // Loss lengthens samples. Without the cap, timeouts would grow just when they are needed.
+                let mut samples = Vec::from(self.samples.clone());
+                samples.sort_unstable();
+                let round_trip = samples[samples.len() / 2].min(samples[0].mul_f64(MAX_JITTER_FACTOR));
+                self.round_trip = round_trip.clamp(ROUND_TRIP_RANGE.0, ROUND_TRIP_RANGE.1);
+            }
+        }
+    }
+
+    /// Records which events a neighbor's repair data covers.
+    pub fn record_coverage(&mut self, now: Instant, peer: PeerId, is_covered: impl Fn(EventId) -> bool) {
+        for event in &mut self.uncited {
+            if is_covered(event.id) {
+                event.repeat_allowance = 0;
+            } else if now - event.sent_at > self.round_trip.mul_f64(OMISSION_DELAY_ROUND_TRIPS) {
+                event.omitting_peers.insert(peer);
+            }
+        }
+    }
+
+    /// Returns an event that has collided, and counts its repetition.
+    pub fn take_collided_event(&mut self, now: Instant) -> Option<EventId> {
+        self.take_event(now, |event| event.omitting_peers.len() >= MIN_OMISSION_COUNT)
+    }
+
+    /// Returns an event that nobody has acknowledged for `timeout`, and counts its repetition.
+    pub fn take_overdue_event(&mut self, now: Instant, timeout: Duration) -> Option<EventId> {
+        self.take_event(now, |event| now - event.sent_at > timeout)
+    }
+
+    fn take_event(&mut self, now: Instant, is_due: impl Fn(&UncitedEvent) -> bool) -> Option<EventId> {
+        let event = self.uncited.iter_mut().find(|event| event.repeat_allowance > 0 && is_due(event))?;
+        (event.sent_at, event.omitting_peers) = (now, BTreeSet::new());
+        event.repeat_allowance -= 1;
+        Some(event.id)
+    }
+}

@@ -1,0 +1,173 @@
+//! Which events the pool seeks, and who probably holds them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_types::{EventId, Instant, Sequence, VoterId};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use super::table::MAX_REORDERING;
+use super::{Origin, Pool};
+use crate::wire::{Detail, ParentHint, Summary};
+
+impl Pool {
+    /// Seeks the event that `hint` names: the missing events up to it, or the other side of a fork.
+    pub fn request_event(&mut self, now: Instant, hint: ParentHint) {
+        if self.table.find_records(&hint).next().is_some() {
+            return;
+        }
+        if self.forks.is_exposed(hint.id.voter) {
+            if self.is_in_window(hint.id) || !hint.hash_prefix.is_empty() {
+                // Each event of a forker's chain would otherwise reveal only its self-parent.
+                self.add_gaps(now, EventId { sequence: hint.id.sequence.saturating_sub(1), ..hint.id });
+                self.gaps.insert(now, hint, Detail::HashPrefixes);
+            }
+        } else if self.table.get_records(hint.id).is_empty() {
+            self.record_held_by_peer(now, hint.id);
+        } else {
+            self.gaps.insert(now, hint, Detail::HashPrefixes);
+        }
+    }
+
+    /// Records that a peer claims to hold `last`, and so that voter's earlier events.
+    pub fn record_held_by_peer(&mut self, now: Instant, mut last: EventId) {
+        // The claim is unsigned, and a voter that was just heard cannot be much further.
+        if let Some(chain) = self.table.get_chain(last.voter)
+            && let Some(direct_at) = chain.direct_at
+        {
+            let turn_count = (now - direct_at).div_duration_f64(self.period.max(Duration::from_millis(1)) / 2) as u32;
+            last.sequence = last.sequence.min(chain.latest.saturating_add(turn_count).saturating_add(MAX_REORDERING));
+        }
+        if !self.forks.is_exposed(last.voter) {
+            self.add_gaps(now, last);
+        }
+    }
+
+    fn is_received(&self, id: EventId) -> bool {
+        !self.table.get_records(id).is_empty() || self.orphans.get(id).iter().any(|orphan| orphan.is_plausible)
+    }
+
+    /// Seeks the missing events of `last.voter` up to `last`.
+    pub(super) fn add_gaps(&mut self, now: Instant, last: EventId) {
+        let Some(chain) = self.table.get_chain(last.voter).filter(|chain| last.sequence > chain.ordered) else {
+            return;
+        };
+        let detail = if self.forks.is_exposed(last.voter) { Detail::HashPrefixes } else { Detail::Compact };
+        for sequence in (chain.complete..last.sequence).take(self.get_max_gap() as usize) {
+            let id = EventId { sequence: sequence + 1, ..last };
+            if !self.is_received(id) {
+                self.gaps.insert(now, id.into(), detail);
+            }
+        }
+    }
+
+    /// Seeks with whole hashes the event `first`, and its voter's later known ones, which probably cite unknown parents too.
+    pub(super) fn seek_chain_with_hashes(&mut self, now: Instant, first: EventId) {
+        let last = first.sequence.max(self.table.get_latest(first.voter));
+        let is_stale = self
+            .table
+            .get_chain(first.voter)
+            .is_some_and(|chain| chain.direct_at.is_none_or(|at| now - at > 2 * self.period));
+        for sequence in (first.sequence..=last).take(if is_stale { self.get_max_gap() as usize } else { 1 }) {
+            self.gaps.insert(now, EventId { sequence, ..first }.into(), Detail::Hashes);
+        }
+    }
+
+    /// Stops seeking the events of the exposed `forker`, except those that other events wait for.
+    pub fn stop_seeking(&mut self, forker: VoterId) {
+        self.gaps.entries.retain(|hint, _| {
+            hint.id.voter != forker || !hint.hash_prefix.is_empty() || self.orphans.has_children(hint.id)
+        });
+        self.orphans.revoke_plausibility(forker);
+    }
+
+    /// Seeks with whole hashes up to `max_count` received events that have not verified although their self-parents have.
+    /// Misread parents can form a cycle, or name an event that nobody holds, and then no gap that can be filled remains.
+    pub fn seek_blocked_events(&mut self, now: Instant, max_count: usize, rng: &mut impl Rng) {
+        let is_blocked = |&id: &EventId| !self.forks.is_exposed(id.voter) && self.is_received(id);
+        for id in self.table.iter_first_incomplete().filter(is_blocked).sample(rng, max_count) {
+            self.gaps.insert(now, id.into(), Detail::Hashes);
+        }
+    }
+
+    /// Lists the voters that claim to hold the event `hint`, or whose next event waits for it or a later one of its voter.
+    pub fn list_holders(&self, hint: &ParentHint) -> Vec<VoterId> {
+        let cites_event = |next_id: &EventId| {
+            let plausible = self.orphans.get(*next_id).iter().filter(|orphan| orphan.is_plausible);
+            let mut parents = plausible.flat_map(|orphan| &orphan.missing_parents);
+            next_id.voter != hint.id.voter && parents.any(|parent| parent.voter == hint.id.voter && *parent >= hint.id)
+        };
+        let holders = self.forks.list_holders(hint);
+        if holders.is_empty() {
+            self.table.iter_first_incomplete().filter(cites_event).map(|id| id.voter).collect()
+        } else {
+            holders
+        }
+    }
+
+    /// Returns for each voter the last missing event that another voter's next event waits for.
+    pub fn list_awaited_events(&self) -> BTreeMap<VoterId, Sequence> {
+        let mut awaited = BTreeMap::new();
+        for orphan in
+            self.table.iter_first_incomplete().flat_map(|id| self.orphans.get(id)).filter(|orphan| orphan.is_plausible)
+        {
+            for parent in orphan.missing_parents.iter().filter(|parent| parent.voter != orphan.id.voter) {
+                let sequence = awaited.entry(parent.voter).or_default();
+                *sequence = parent.sequence.max(*sequence);
+            }
+        }
+        awaited
+    }
+
+    pub fn build_summary(&self) -> Summary {
+        Summary::new(
+            self.table.epoch,
+            &Vec::from_iter(self.table.iter_first_incomplete().map(|first| self.find_last_received(first))),
+        )
+    }
+
+    /// Builds a summary that also names the received events after each gap, so that an answer leaves them out.
+    pub fn build_selective_summary(&self) -> Summary {
+        let build_mask = |first: EventId| {
+            let sequences = self.find_last_received(first).saturating_add(2)..=self.table.get_latest(first.voter);
+            let indexed = sequences.zip(0..u32::BITS.min(self.get_max_gap()));
+            indexed.map(|(sequence, index)| u32::from(self.is_received(EventId { sequence, ..first })) << index).sum()
+        };
+        self.build_summary().with_received_masks(&Vec::from_iter(self.table.iter_first_incomplete().map(build_mask)))
+    }
+
+    fn find_last_received(&self, first: EventId) -> Sequence {
+        let sequences =
+            (first.sequence..u32::MAX).take_while(|&sequence| self.is_received(EventId { sequence, ..first }));
+        sequences.last().unwrap_or(first.sequence - 1)
+    }
+
+    /// Returns whether the pulls for `voter`'s first missing event have failed. Only another voter's citation renews them.
+    pub(super) fn is_withholding(&self, voter: VoterId) -> bool {
+        self.table.get_chain(voter).is_some_and(|chain| chain.abandoned == chain.complete + 1)
+    }
+
+    /// Records that all pulls for the event `id` have failed.
+    pub fn abandon_event(&mut self, id: EventId) {
+        if let Some(chain) = self.table.get_chain_mut(id.voter).filter(|chain| id.sequence == chain.complete + 1) {
+            chain.abandoned = id.sequence;
+        }
+    }
+
+    /// Drops every unverified event that came from the decoder, and seeks it again.
+    pub fn discard_decoded(&mut self, now: Instant) {
+        self.mismatched.retain(|orphan| orphan.origin != Origin::Decoder);
+        for id in self.orphans.remove_matching(|orphan| orphan.origin == Origin::Decoder) {
+            self.add_gaps(now, id);
+        }
+    }
+
+    /// Drops expired orphans, and the gaps that ordering has passed.
+    pub fn remove_obsolete(&mut self, now: Instant) {
+        self.orphans.remove_expired(now);
+        let mut gaps = std::mem::take(&mut self.gaps.entries);
+        gaps.retain(|hint, _| !hint.hash_prefix.is_empty() || !self.is_ordered(hint.id));
+        self.gaps.entries = gaps;
+    }
+}
