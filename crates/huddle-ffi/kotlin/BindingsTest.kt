@@ -75,6 +75,7 @@ private suspend fun testKitty(network: Network) {
     val (ann, zoe) = formKitty(network.openHostedNode(0u), network.openHostedNode(1u))
     assertEquals(listOf("Ann", "Zoë 🎪"), zoe.listMembers().map { it.name })
     assertEquals(emptyList(), zoe.listPendingJoins())
+    assertEquals(null, zoe.exportConflictProof())
 
     val position = ann.applyRequest(Request.Split(1001u, zoe.listMembers().map { Participant(it.key, 1u) }, "Tent"))
     val request = pollValue { zoe.listPaymentRequests().singleOrNull() }

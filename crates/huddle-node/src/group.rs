@@ -171,7 +171,6 @@ impl Group {
         // A group that is not running has no timers.
         let _ = self.drive_engine(|engine, now| {
             if engine.poll_timeout().is_some_and(|deadline| deadline <= now) {
-                engine.set_wall_clock(now, self.0.runtime.clock.read_wall_clock());
                 engine.handle_timeout(now);
             }
         });
@@ -207,6 +206,7 @@ impl Group {
                 *self.0.known_suspend.lock() = suspend;
                 engine.handle_suspend(now);
             }
+            engine.set_wall_clock(now, self.0.runtime.clock.read_wall_clock());
             let value = input(engine, now);
             self.drain_outputs(engine);
             value
