@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .history import Json, Recorder
 from .node import Node
-from .relay import LOOPBACK, Relay
+from .proxy import LOOPBACK, Proxy
 
 RECOVERY_TIMEOUT_SECONDS = 90
 
@@ -27,7 +27,7 @@ class Cluster:
         if not (address := re.search(rf"{LOOPBACK}:(\d+)", first_line)):
             self._radio.kill()
             raise ChildProcessError(f"huddle radio printed no address: {first_line!r}")
-        self.relay = Relay(int(address[1]))
+        self.proxy = Proxy(int(address[1]))
 
     def close(self) -> None:
         for node in self.nodes:
@@ -41,7 +41,7 @@ class Cluster:
 
     def start_node(self, binary: Path | None = None) -> Node:
         index, binary = len(self.nodes), binary or self.binary
-        node = Node(index, binary, self.get_next_directory(), self.relay.get_transport(index), self.recorder)
+        node = Node(index, binary, self.get_next_directory(), self.proxy.get_transport(index), self.recorder)
         self.nodes.append(node)
         return node
 

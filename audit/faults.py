@@ -58,11 +58,11 @@ class Faults:
 
     def partition_minority(self) -> None:
         self._partition_nodes(self._sample_minority())
-        self._cluster.relay.set_partition([])
+        self._cluster.proxy.set_partition([])
 
     def partition_half(self) -> None:
         self._partition_nodes(self._sample_half())
-        self._cluster.relay.set_partition([])
+        self._cluster.proxy.set_partition([])
 
     def partition_and_kill(self) -> None:
         """Restarts the whole group while it is partitioned, and then moves the partition."""
@@ -108,10 +108,10 @@ class Faults:
     def wipe_and_leave(self) -> None:
         """Repeats ids at a node that asks to leave before it has fetched its history, and replaces that node."""
         cluster, node = self._cluster, self._damage_store(lambda node: node.get_store_path().unlink())
-        cluster.relay.set_partition([[node.index]])
+        cluster.proxy.set_partition([[node.index]])
         node.run_command("leave", ["leave", "--no-wait"])
         self._workload.repeat_requests(node, self._generator)
-        cluster.relay.set_partition([])
+        cluster.proxy.set_partition([])
         node.run_command("leave", ["leave"])
         cluster.members.remove(node)
         self._workload.start_clients(cluster.add_member())
@@ -177,13 +177,13 @@ class Faults:
         shutil.copytree(node.directory, cluster.get_next_directory())
         shutil.copytree(f"{node.directory}.state", f"{cluster.get_next_directory()}.state")
         # Each copy must sign before it hears the other.
-        cluster.relay.set_partition([[node.index], [len(cluster.nodes)]])
+        cluster.proxy.set_partition([[node.index], [len(cluster.nodes)]])
         clone = cluster.start_node()
         clone.group_id = node.group_id
         node.start_process()
         for member in cluster.members:
             member.process.send_signal(signal.SIGSTOP)
-        cluster.relay.set_partition([])
+        cluster.proxy.set_partition([])
         time.sleep(1)
         for member in cluster.members:
             member.process.send_signal(signal.SIGCONT)
@@ -249,12 +249,12 @@ class Faults:
 
     def _interrupt_recovery(self, node: Node) -> None:
         """Restarts `node` out of range, so that it stores requests while it lacks its own history."""
-        self._cluster.relay.set_partition([[node.index]])
+        self._cluster.proxy.set_partition([[node.index]])
         for _ in range(2):
             node.stop_process(signal.SIGKILL)
             node.start_process()
             time.sleep(0.7)
-        self._cluster.relay.set_partition([])
+        self._cluster.proxy.set_partition([])
 
     def _restart_nodes(self, nodes: Sequence[Node], signal_number: int) -> None:
         for node in nodes:
@@ -271,7 +271,7 @@ class Faults:
             node.process.send_signal(signal.SIGCONT)
 
     def _partition_nodes(self, nodes: Sequence[Node]) -> None:
-        self._cluster.relay.set_partition([[node.index for node in nodes]])
+        self._cluster.proxy.set_partition([[node.index for node in nodes]])
         self._hold_sides([nodes, self._get_others(nodes)])
 
     def _hold_outage(self, nodes: Sequence[Node]) -> None:

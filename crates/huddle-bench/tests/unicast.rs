@@ -14,13 +14,13 @@ fn run_converging(settings: &str) -> Report {
 }
 
 #[test]
-fn crowd_forms_on_direct_links() {
+fn simultaneous_joiners_form_a_group_on_direct_links() {
     let report = run_converging("group.members = 30\nload.transfers_per_s = 30\nradio.medium = 'unicast'");
     assert!(report.formation_ms < 40_000.0, "formation took {} ms", report.formation_ms);
 }
 
 #[test]
-fn crowd_forms_on_a_shared_channel() {
+fn simultaneous_joiners_form_a_group_on_a_shared_channel() {
     run_converging("group.members = 24\nload.transfers_per_s = 20\nradio.medium = 'shared_unicast'");
 }
 

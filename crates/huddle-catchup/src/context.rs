@@ -98,7 +98,7 @@ pub(crate) struct Shared {
 }
 
 /// A neighbor counts as syncing for this long after its request.
-const CROWD_TIMEOUT: Duration = Duration::from_secs(4);
+const SYNCING_NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_NEIGHBOR_COUNT: usize = 64;
 
 impl Shared {
@@ -123,6 +123,9 @@ impl Shared {
     }
 
     pub fn count_syncing_neighbors(&self, now: Instant) -> usize {
-        self.neighbors.values().filter(|&&(time, is_syncing)| is_syncing && now - time < CROWD_TIMEOUT).count()
+        self.neighbors
+            .values()
+            .filter(|&&(time, is_syncing)| is_syncing && now - time < SYNCING_NEIGHBOR_TIMEOUT)
+            .count()
     }
 }

@@ -119,7 +119,7 @@ impl StallClock {
         ClockQuery { salt: round.salt, is_relayed: relayed_count > 0, answered, credential }
     }
 
-    /// Records the `reply` of `voter`. One that answers another payer gives a reading too, so a crowd needs few queries.
+    /// Records the `reply` of `voter`. One that answers another payer gives a reading too, so payers share queries.
     pub fn handle_reply(&mut self, now: Instant, voter: MemberId, reply: ClockReply) {
         if self.get_clock_s(now).is_none() {
             self.reading = Some((Reading { at: now, clock_s: reply.clock_s }, now));

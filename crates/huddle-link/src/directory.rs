@@ -15,7 +15,7 @@ use crate::router::MessageHeader;
 
 /// Up to this many non-voters get every request, since they may be the only members in range that can answer it.
 const MAX_ASKED_NON_VOTER_COUNT: usize = 8;
-/// The members of a crowd on a shared channel hear each other only every few minutes.
+/// The non-voters on a shared channel hear each other only every few minutes.
 const NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(600);
 /// The links of a mesh change as members come and go.
 const MESH_LINK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -136,7 +136,7 @@ impl Directory {
 
     /// Lists the neighbors whose requests are open, and counts a reply to each.
     fn take_requesters(&mut self, now: Instant) -> Vec<Destination> {
-        let cost = if self.is_crowded() { REPLIES_PER_REQUEST } else { 1 };
+        let cost = if self.has_non_voter_majority() { REPLIES_PER_REQUEST } else { 1 };
         self.list_matching(|neighbor| {
             let is_open = neighbor.has_open_request(now);
             neighbor.reply_count = neighbor.reply_count.saturating_sub(cost);
@@ -146,7 +146,7 @@ impl Directory {
 
     /// Lists the receivers of a request: all links, or only the voters if most neighbors are joiners.
     fn list_responders(&mut self) -> Vec<Destination> {
-        if self.is_crowded() {
+        if self.has_non_voter_majority() {
             self.list_matching(|neighbor| neighbor.is_voter == Some(true))
         } else {
             vec![Destination::Broadcast]
@@ -168,7 +168,7 @@ impl Directory {
         if non_voter_count > voter_count { self.neighbors.len() - voter_count } else { non_voter_count }
     }
 
-    fn is_crowded(&self) -> bool {
+    fn has_non_voter_majority(&self) -> bool {
         let voter_count = self.count_by_role(true);
         (voter_count > 0 || self.is_voter) && self.count_non_voters() > MAX_ASKED_NON_VOTER_COUNT.max(voter_count)
     }

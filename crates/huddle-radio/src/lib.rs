@@ -1,4 +1,4 @@
-//! A model of a slow, lossy radio, and an emulator that relays UDP datagrams through it.
+//! A model of a slow, lossy radio, and an emulator that passes UDP datagrams through it.
 //!
 //! [`Radio`] is deterministic and does no I/O: the simulator drives it in virtual time. [`Emulator`] drives the same
 //! model in real time for node processes. Both treat frames as opaque bytes.

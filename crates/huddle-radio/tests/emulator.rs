@@ -149,5 +149,5 @@ fn malformed_and_oversized_datagrams_are_counted_and_dropped() {
     sender.send_frame(b"valid");
     assert_eq!(receiver.receive_frame(), b"valid");
     let statistics = emulator.get_statistics();
-    assert_eq!((statistics.rejected_count, statistics.radio.oversized_count, statistics.relayed_count), (4, 1, 1));
+    assert_eq!((statistics.rejected_count, statistics.radio.oversized_count, statistics.dispatched_count), (4, 1, 1));
 }

@@ -142,7 +142,7 @@ impl Credential {
     }
 }
 
-/// A credential bound to one account key, so that a member who relays the join cannot use it for another key.
+/// A credential bound to one account key, so that a member who carries the join cannot use it for another key.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
     /// The invite or ticket.

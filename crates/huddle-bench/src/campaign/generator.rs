@@ -110,7 +110,7 @@ impl Generator {
             (Medium::Unicast, 1),
             (Medium::SharedUnicast, small_group_weight),
         ]);
-        // The honest members stay connected if each has more neighbors on a side than there are members who never relay.
+        // The honest members stay connected if each has more neighbors on a side than there are members who serve no event.
         let gap_count = self.faulty_count + self.leave_count;
         let max_hop_count = ((self.member_count - 1) / (gap_count + 2)).max(1) as u32;
         let is_broadcast = medium == Medium::Broadcast;

@@ -130,7 +130,7 @@ pub(crate) fn summarize_usage(nodes: &[NodeUsage], emulator: Option<&EmulatorSta
     let convert_to_ms = |duration: Duration| duration.as_micros() as f64 / 1000.0;
     let lateness_ms = emulator.map(|emulator| {
         json!({
-            "count": emulator.relayed_count,
+            "count": emulator.dispatched_count,
             "p50": convert_to_ms(emulator.lateness_p50),
             "p99": convert_to_ms(emulator.lateness_p99),
             "max": convert_to_ms(emulator.lateness_max),

@@ -28,14 +28,14 @@ pub(super) async fn wait_until_idle(shard: &Shard, devices: &[Device], emulators
     }
 }
 
-/// Returns the number of frames that the emulators have relayed and that the nodes' groups have sent and received.
+/// Returns the number of frames that the emulators have dispatched and that the nodes' groups have sent and received.
 async fn count_frames(devices: &[Device], emulators: &[Emulator]) -> u64 {
     let mut counts = JoinSet::new();
     for session in devices.iter().flat_map(Device::create_sessions) {
         counts.spawn(async move { session.count_frames().await.unwrap_or(0) });
     }
-    let relayed_counts = emulators.iter().map(|emulator| emulator.get_statistics().relayed_count);
-    counts.join_all().await.into_iter().chain(relayed_counts).sum()
+    let dispatched_counts = emulators.iter().map(|emulator| emulator.get_statistics().dispatched_count);
+    counts.join_all().await.into_iter().chain(dispatched_counts).sum()
 }
 
 /// Returns the results of the shard's honest members.

@@ -155,7 +155,7 @@ impl Hook for KeyMisuse {
                 |item| matches!(item, Item::Carried(signed) if signed.key == key && signed.entries.spent_total == 500),
             )
         });
-        // Receivers mute the sender of a forged event, so the events follow once the entries are ordered.
+        // The forged events follow once the entries are ordered, so that they cannot delay those.
         if context.counters.get("attack_ordered_events") == Some(&1)
             && !std::mem::replace(&mut self.has_sent_events, true)
         {
@@ -170,18 +170,11 @@ impl Hook for KeyMisuse {
     }
 }
 
-/// Asserts that the misuse is ordered, and changes neither a balance nor the set of voters. The accomplice alone may
-/// be suspended, and only if it was muted for its forged events.
+/// Asserts that the misuse is ordered, and changes neither a balance nor the set of voters.
 fn assert_misuse_has_no_effect(mut driver: Driver<Simulation>, group: GroupId, includes_proof: bool) {
-    let accomplice_key = driver.backend.get_secret_key(ACCOMPLICE).get_public_key();
     let list_accounts = |driver: &Driver<Simulation>| {
-        let is_muted = get_counter(driver, FOUNDER, "engine_muted_datagrams") > 0;
         let members = driver.backend.get_engine(FOUNDER).unwrap().list_members();
-        Vec::from_iter(members.iter().map(|member| {
-            let is_muted_accomplice =
-                is_muted && member.key == accomplice_key && member.state == MemberState::Suspended;
-            (member.balance, member.state == MemberState::Voter || is_muted_accomplice)
-        }))
+        Vec::from_iter(members.iter().map(|member| (member.balance, member.state == MemberState::Voter)))
     };
     let accounts = list_accounts(&driver);
     let misuse = KeyMisuse {

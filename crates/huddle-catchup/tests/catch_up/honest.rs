@@ -114,8 +114,8 @@ fn simultaneous_newcomers_share_one_transfer() {
         network.run_until(3, |network| network.nodes.iter().all(|node| node.is_following));
         network.nodes.iter().map(|node| node.link.get_statistics().sent_urgent_bytes).sum::<u64>()
     };
-    let (single_bytes, crowd_bytes) = (measure_sent_bytes(1), measure_sent_bytes(79));
-    assert!(crowd_bytes < 10 * single_bytes, "79 newcomers cost {crowd_bytes} bytes, and one costs {single_bytes}");
+    let (single_bytes, shared_bytes) = (measure_sent_bytes(1), measure_sent_bytes(79));
+    assert!(shared_bytes < 10 * single_bytes, "79 newcomers cost {shared_bytes} bytes, and one costs {single_bytes}");
 }
 
 #[test]
@@ -245,8 +245,8 @@ fn newcomers_that_arrive_at_different_times_share_their_backfill() {
         let statistics = network.nodes.iter().map(|node| node.link.get_statistics());
         statistics.map(|each| each.sent_bytes - each.sent_urgent_bytes).sum::<u64>()
     };
-    let (single_bytes, crowd_bytes) = (measure_sent_bytes(1), measure_sent_bytes(10));
-    assert!(crowd_bytes < 4 * single_bytes, "10 newcomers cost {crowd_bytes} bytes, and one costs {single_bytes}");
+    let (single_bytes, shared_bytes) = (measure_sent_bytes(1), measure_sent_bytes(10));
+    assert!(shared_bytes < 4 * single_bytes, "10 newcomers cost {shared_bytes} bytes, and one costs {single_bytes}");
 }
 
 #[test]

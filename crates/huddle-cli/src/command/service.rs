@@ -44,7 +44,7 @@ impl NodeCommand {
     }
 }
 
-/// Run the radio emulator, which delays, drops and relays the frames of nodes
+/// Run the radio emulator, which delays, drops and delivers the frames of nodes
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  huddle radio\n  huddle radio --listen 0.0.0.0:7287 --loss 0.4 --bitrate-bps 250000"
@@ -65,7 +65,7 @@ impl RadioCommand {
         let mut signals = StopSignals::install()?;
         let emulator = self.radio.start_emulator(self.listen, self.seed.unwrap_or_else(rand::random))?;
         let address = emulator.get_address();
-        let text = format!("Relaying on {address}. Connect with `huddle node --transport radio:{address}`.");
+        let text = format!("Listening on {address}. Connect with `huddle node --transport radio:{address}`.");
         context.output.print_value(&json!({ "address": address }), text)?;
         signals.wait_for_signal().await;
         let statistics = emulator.get_statistics();

@@ -126,7 +126,7 @@ impl BlobSender {
         self.decay_service(now);
         let blobs = std::mem::take(&mut order.blobs);
         // The slowest of many receivers lacks more, and is slow to say so.
-        let crowd_sigmas = (self
+        let multicast_sigmas = (self
             .orders
             .iter()
             .filter(|other| {
@@ -140,7 +140,7 @@ impl BlobSender {
         let last_index = blobs.len().saturating_sub(1);
         for (index, (blob, held_count)) in blobs.into_iter().enumerate() {
             let (missing_count, sent_count) = self.count_symbols(&order, &blob, held_count);
-            let margin_sigmas = LAST_MARGIN_SIGMAS * if index == last_index { 1.0 } else { 0.25 } + crowd_sigmas;
+            let margin_sigmas = LAST_MARGIN_SIGMAS * if index == last_index { 1.0 } else { 0.25 } + multicast_sigmas;
             // The count is rounded down, which would leave a blob of one symbol almost no margin.
             let extra_count = usize::from(index == last_index && missing_count == 1 && self.delivery_ratio < 1.0);
             let count = (fountain::compute_send_count(missing_count, self.delivery_ratio, margin_sigmas) + extra_count)

@@ -1,7 +1,7 @@
 //! Congestion control for a shared unicast channel, on which no node hears enough to measure the load.
 //!
-//! Every budget and most retry timers derive from the estimated bitrate. Lowering it while the neighbors' frames wait in
-//! their queues therefore slows all traffic, before retries of the queued frames add to it.
+//! The scheduler's rates and most retry timers derive from the estimated bitrate. Lowering it while the neighbors' frames
+//! wait in their queues therefore slows all traffic, before retries of the queued frames add to it.
 
 use std::time::Duration;
 

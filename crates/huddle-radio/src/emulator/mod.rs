@@ -1,6 +1,6 @@
-//! Relays UDP datagrams between stations through the radio model, in real time.
+//! Passes UDP datagrams between stations through the radio model, in real time.
 
-mod relay;
+mod dispatcher;
 pub mod wire;
 
 use std::io;
@@ -14,7 +14,7 @@ use huddle_types::{Instant, PeerId};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use socket2::SockRef;
 
-use self::relay::Relay;
+use self::dispatcher::Dispatcher;
 use crate::{Placement, Radio, RadioConfig, RadioFault, RadioStatistics};
 
 /// The delivery thread sleeps at least this long, so that one wake-up serves several frames even with no latency.
@@ -34,7 +34,7 @@ pub struct EmulatorStatistics {
     /// Datagrams dropped because they were malformed or came from a station beyond the limit.
     pub rejected_count: u64,
     /// Frames sent to a station's address.
-    pub relayed_count: u64,
+    pub dispatched_count: u64,
     /// Median of the time by which frames were sent after their scheduled arrival; 0 for one sent ahead of it.
     pub lateness_p50: Duration,
     /// 99th percentile of that time. A high value means that the machine, not the radio, limited the run.
@@ -59,13 +59,13 @@ pub struct Emulator {
 struct Shared {
     socket: UdpSocket,
     started_at: std::time::Instant,
-    relay: Mutex<Relay>,
+    dispatcher: Mutex<Dispatcher>,
     deadline_changed: Condvar,
     is_stopping: AtomicBool,
 }
 
 impl Emulator {
-    /// Binds `address` and starts relaying. An invalid `config` gives [`io::ErrorKind::InvalidInput`].
+    /// Binds `address` and starts the emulator. An invalid `config` gives [`io::ErrorKind::InvalidInput`].
     pub fn start(address: SocketAddr, config: RadioConfig, seed: u64) -> io::Result<Self> {
         let radio = Radio::new(config, seed).map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error))?;
         let socket = UdpSocket::bind(address)?;
@@ -75,7 +75,7 @@ impl Emulator {
         let shared = Arc::new(Shared {
             socket,
             started_at: std::time::Instant::now(),
-            relay: Mutex::new(Relay::new(radio)),
+            dispatcher: Mutex::new(Dispatcher::new(radio)),
             deadline_changed: Condvar::new(),
             is_stopping: AtomicBool::new(false),
         });
@@ -92,32 +92,32 @@ impl Emulator {
 
     /// See [`Radio::add_station`]. The station stays until it is removed.
     pub fn add_station(&self, station: PeerId, placement: Placement) {
-        self.shared.update_relay(|relay, now| relay.add_station(now, station, placement));
+        self.shared.update_dispatcher(|dispatcher, now| dispatcher.add_station(now, station, placement));
     }
 
     /// See [`Radio::remove_station`].
     pub fn remove_station(&self, station: PeerId) {
-        self.shared.update_relay(|relay, now| relay.remove_station(now, station));
+        self.shared.update_dispatcher(|dispatcher, now| dispatcher.remove_station(now, station));
     }
 
     /// See [`Radio::set_fault`].
     pub fn set_fault(&self, station: PeerId, fault: RadioFault) {
-        self.shared.update_relay(|relay, now| relay.radio.set_fault(now, station, fault));
+        self.shared.update_dispatcher(|dispatcher, now| dispatcher.radio.set_fault(now, station, fault));
     }
 
     /// See [`Radio::capture_frames`].
     pub fn capture_frames(&self, is_enabled: bool) -> Vec<Arc<[u8]>> {
-        self.shared.update_relay(|relay, _| relay.radio.capture_frames(is_enabled))
+        self.shared.update_dispatcher(|dispatcher, _| dispatcher.radio.capture_frames(is_enabled))
     }
 
     /// Returns the counters.
     pub fn get_statistics(&self) -> EmulatorStatistics {
-        self.shared.update_relay(Relay::get_statistics)
+        self.shared.update_dispatcher(Dispatcher::get_statistics)
     }
 
     /// Forgets the lateness of the frames so far.
     pub fn reset_lateness(&self) {
-        self.shared.relay.lock().lateness_us.reset();
+        self.shared.dispatcher.lock().lateness_us.reset();
     }
 
     fn spawn_thread(&mut self, name: &str, run: fn(&Shared)) -> io::Result<()> {
@@ -130,7 +130,7 @@ impl Emulator {
 impl Drop for Emulator {
     fn drop(&mut self) {
         // Under the lock, so that the delivery thread cannot miss the notification between its check and its wait.
-        self.shared.update_relay(|_, _| self.shared.is_stopping.store(true, Ordering::Relaxed));
+        self.shared.update_dispatcher(|_, _| self.shared.is_stopping.store(true, Ordering::Relaxed));
         self.shared.deadline_changed.notify_all();
         for thread in self.threads.drain(..) {
             if thread.join().is_err() {
@@ -146,12 +146,12 @@ impl Shared {
     }
 
     /// Runs `update` with a time read under the lock, so that the model's clock never decreases.
-    fn update_relay<T>(&self, update: impl FnOnce(&mut Relay, Instant) -> T) -> T {
-        let mut relay = self.relay.lock();
-        let previous_deadline = relay.radio.poll_timeout();
-        let result = update(&mut relay, self.read_clock());
+    fn update_dispatcher<T>(&self, update: impl FnOnce(&mut Dispatcher, Instant) -> T) -> T {
+        let mut dispatcher = self.dispatcher.lock();
+        let previous_deadline = dispatcher.radio.poll_timeout();
+        let result = update(&mut dispatcher, self.read_clock());
         let is_earlier = |deadline| previous_deadline.is_none_or(|previous| deadline < previous);
-        if relay.radio.poll_timeout().is_some_and(is_earlier) {
+        if dispatcher.radio.poll_timeout().is_some_and(is_earlier) {
             self.deadline_changed.notify_all();
         }
         result
@@ -162,7 +162,8 @@ impl Shared {
         while !self.is_stopping.load(Ordering::Relaxed) {
             // The errors of a bound UDP socket are timeouts and reports about earlier datagrams.
             let Ok((length, address)) = self.socket.recv_from(&mut buffer) else { continue };
-            if let Some(reply) = self.update_relay(|relay, now| relay.handle_datagram(now, address, &buffer[..length]))
+            if let Some(reply) =
+                self.update_dispatcher(|dispatcher, now| dispatcher.handle_datagram(now, address, &buffer[..length]))
             {
                 self.send_datagram(address, &reply);
             }
@@ -170,17 +171,17 @@ impl Shared {
     }
 
     fn deliver_frames(&self) {
-        let mut relay = self.relay.lock();
+        let mut dispatcher = self.dispatcher.lock();
         while !self.is_stopping.load(Ordering::Relaxed) {
             let now = self.read_clock();
-            if let Some(bundle) = relay.poll_bundle(now) {
-                MutexGuard::unlocked(&mut relay, || {
+            if let Some(bundle) = dispatcher.poll_bundle(now) {
+                MutexGuard::unlocked(&mut dispatcher, || {
                     self.send_datagram(bundle.address, &bundle.encode(self.read_clock()))
                 });
-            } else if let Some(deadline) = relay.poll_timeout() {
-                self.deadline_changed.wait_for(&mut relay, (deadline - now).max(MIN_SLEEP));
+            } else if let Some(deadline) = dispatcher.poll_timeout() {
+                self.deadline_changed.wait_for(&mut dispatcher, (deadline - now).max(MIN_SLEEP));
             } else {
-                self.deadline_changed.wait(&mut relay);
+                self.deadline_changed.wait(&mut dispatcher);
             }
         }
     }

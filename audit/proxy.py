@@ -1,4 +1,4 @@
-"""A UDP relay between the nodes and `huddle radio`, which partitions them by dropping deliveries."""
+"""A UDP proxy between the nodes and `huddle radio`, which partitions them by dropping deliveries."""
 
 import mmap
 import multiprocessing
@@ -30,7 +30,7 @@ def split_bundle(datagram: bytes) -> Iterator[tuple[int, bytes]]:
         start = offset + length
 
 
-class Relay:
+class Proxy:
     """Has one port per node. A node's station number must be its index."""
 
     def __init__(self, radio_port: int) -> None:
@@ -39,7 +39,7 @@ class Relay:
         self._sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(MAX_NODE_COUNT)]
         for node_socket in self._sockets:
             node_socket.bind((LOOPBACK, 0))
-        # In a thread, the relay would wait for the clients to release the interpreter lock.
+        # In a thread, the proxy would wait for the clients to release the interpreter lock.
         multiprocessing.get_context("fork").Process(target=self._forward_datagrams, daemon=True).start()
 
     def get_transport(self, index: int) -> str:

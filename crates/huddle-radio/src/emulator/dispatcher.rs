@@ -14,7 +14,7 @@ use crate::{Delivery, Placement, Radio};
 
 /// Unknown stations are refused while the emulator has this many.
 const MAX_STATIONS: usize = 4096;
-/// A station that attached without [`Relay::add_station`] is removed after this long without a datagram.
+/// A station that attached without [`Dispatcher::add_station`] is removed after this long without a datagram.
 const STATION_TIMEOUT: Duration = Duration::from_secs(120);
 /// A frame that is this far behind schedule is dropped, which bounds the backlog on an overloaded machine.
 const MAX_LATENESS: Duration = Duration::from_secs(2);
@@ -52,25 +52,25 @@ impl Bundle {
 }
 
 #[derive(Debug)]
-pub(super) struct Relay {
+pub(super) struct Dispatcher {
     pub radio: Radio,
     endpoints: HashMap<PeerId, Endpoint>,
     /// The deliveries to send now, by receiver.
     backlog: BTreeMap<PeerId, VecDeque<Delivery>>,
     attach_count: u32,
     rejected_count: u64,
-    relayed_count: u64,
+    dispatched_count: u64,
     pub lateness_us: Histogram<u64>,
 }
 
-impl Relay {
+impl Dispatcher {
     pub fn new(radio: Radio) -> Self {
         let lateness_us = Histogram::new_with_max(u64::from(u32::MAX), 2).expect("the histogram bounds are valid");
         Self {
             radio,
             endpoints: HashMap::new(),
             backlog: BTreeMap::new(),
-            relayed_count: 0,
+            dispatched_count: 0,
             attach_count: 0,
             rejected_count: 0,
             lateness_us,
@@ -128,7 +128,7 @@ impl Relay {
             if !queue.is_empty() {
                 self.backlog.insert(receiver, queue);
             }
-            self.relayed_count += deliveries.len() as u64;
+            self.dispatched_count += deliveries.len() as u64;
             if !deliveries.is_empty() {
                 return Some(Bundle { address, deliveries });
             }
@@ -153,7 +153,7 @@ impl Relay {
             radio: self.radio.get_statistics(now),
             station_count: self.endpoints.len(),
             rejected_count: self.rejected_count,
-            relayed_count: self.relayed_count,
+            dispatched_count: self.dispatched_count,
             lateness_p50: Duration::from_micros(self.lateness_us.value_at_quantile(0.5)),
             lateness_p99: Duration::from_micros(self.lateness_us.value_at_quantile(0.99)),
             lateness_max: Duration::from_micros(self.lateness_us.max()),
