@@ -6,6 +6,9 @@ At 20% loss, 16 of 80 receivers miss each frame, and each misses different ones.
 ancestors are held, so every loss stalls its receiver. A sizing model gave p99 8.6 s with retransmission on request, and
 1.5 s with random linear coding, but it assumed that receivers know the length of what they lost and that nobody lies.
 
+The [last section](#one-rule-for-rate-and-window) has the present rule for the rate and the window. The budget, the lag reports, the mode for
+fades and the second frame of the sections before it no longer exist.
+
 Unless noted, figures are p50/p99 in ms from gossip and ordering alone on the radio model: 80 voters, no entries,
 1 Mbit/s, 20% loss, 67% airtime, one seed, 20 s.
 
@@ -110,3 +113,24 @@ shorter period was wrong again: the period barely shrank, and requests grew four
 The median is about three link delays and 2.4 periods of 0.8 s. The tail is single
 members that stay 2 to 3 s behind after a long fade, since decoding yields nothing until it has made up for all of it. Short runs
 understate that tail.
+
+## One rule for rate and window
+
+With half of the 20% loss from collisions and half from 100 ms fades (`noisy.toml`), the window was shorter than many fades, requests did the repair,
+and p99 was 25 s on real processes. `3c1be1e` replaces the modes with [one formula](../docs/protocol/gossip.md#coded-repair) of the measured loss and
+burst length. Figures are p99 in ms from the simulator at 80 members, mostly with one seed and in shortened runs.
+
+| Change | With | Without | Decision |
+| --- | --- | --- | --- |
+| A turn is split into an event frame and a repair frame; `noisy.toml` | About 2200 | About 2600 | Dropped: under 802.11 contention it collapsed, with p50 10 s. |
+| The same; collisions only | 1427 | 1753 | Dropped with it |
+| The creator repeats a collided event; collisions only | 1753 | 5837 | Kept |
+
+`BURST_LENGTH_SCALE` (1.0) and `WEAK_MEMBER_FACTOR` (1.38) were chosen by sweeps.
+
+| Failure | Fix |
+| --- | --- |
+| Coverage with 1 or 2 bits per sequence made repair data unreadable. | At least 4 bits |
+| Estimating fades from the run lengths of losses failed. | A fade is the silence around a lost event, less the usual silence, which an access point's beacons cause. |
+| Queueing delay was misread as collisions, since both delay the acknowledgement. | Receivers count the repetitions that were needless, and voters stop repeating while those are common. |
+| The repair rate exploded after a heal. | It grows by at most 25% per period. |

@@ -1,5 +1,7 @@
 # Recovery without congestion collapse
 
+The [scheduler](airtime-scheduler.md) has replaced the budgets and pacers of this entry.
+
 ## Problem
 
 Each layer passed its own tests, and together they stalled for good in formation, `queue`, `partitions` and `crashes`. A

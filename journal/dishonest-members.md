@@ -1,5 +1,7 @@
 # Dissemination among dishonest members
 
+The [scheduler](airtime-scheduler.md) and [pulls](pulls.md) have replaced the muting, backoff and limits per peer of this entry.
+
 ## Problem
 
 No attack produced a wrong answer, but several stopped or slowed the group. With 7 of 22 members attacking at 150

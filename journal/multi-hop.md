@@ -1,5 +1,7 @@
 # Broadcast over several hops
 
+[Pulls](pulls.md) have replaced the subscriptions and bridges of this entry. Its *relay* is a voter that forwarded events to a subscriber.
+
 ## Problem
 
 `multi_hop.toml` (40 members, 3 hops) did not form in 180 s. With a fixed roster, gossip and ordering alone reached p99

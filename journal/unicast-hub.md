@@ -1,5 +1,7 @@
 # Closed-loop pulls, the hub and congestion control
 
+[Pulls](pulls.md) have replaced the exchanges and the hub's failover rules of this entry. The roofline and congestion control remain.
+
 On `shared_unicast`, p99 was 30 s at 20 members, 53 s at 40 and 110 s at 80, and about 2.5% of the campaign's runs failed.
 All figures here are from the simulator, with one seed unless stated. Other changes landed in between.
 

@@ -1,5 +1,7 @@
 # Unicast dissemination
 
+[Pulls](pulls.md) have replaced the pushes and requests of this entry. The order of copies remains.
+
 ## Direct links
 
 I expected batching through relays to beat a copy of each frame to every peer. On paper it does not: a relay saves at
