@@ -9,7 +9,7 @@ use super::AttackContext;
 /// All censors agree on the founder, which is always honest.
 const VICTIM: AccountId = AccountId(0);
 
-/// Never cites the victim, relays no event, and drops the entries that it is asked to carry.
+/// Never cites the victim, retransmits no event, and drops the entries that it is asked to carry.
 pub(super) struct Censor;
 
 impl Hook for Censor {

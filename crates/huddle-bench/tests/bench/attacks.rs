@@ -35,7 +35,6 @@ fn assert_attack_arrived(behavior: Behavior, report: &Report) {
                 ordered_count,
                 get_honest_count("engine_malformed_messages"),
                 get_honest_count("gossip_rejected_events"),
-                get_honest_count("engine_muted_datagrams"),
             ]
         }
         Behavior::ValidFlood => vec![ordered_count, get_honest_count("catch_up_served_request_count")],

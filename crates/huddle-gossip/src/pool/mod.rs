@@ -305,7 +305,7 @@ impl Pool {
             }
             chain.verified_at = Some(now);
         }
-        // The signature does not cover the encoding, and a relay can alter it in ways that still verify.
+        // The signature does not cover the encoding, and a retransmitter can alter it in ways that still verify.
         let derived = (!matches!(origin, Origin::Creator(_))).then(|| self.table.derive_encoding(&event));
         let compact = derived.flatten().or(compact);
         let event = Arc::new(event);

@@ -33,7 +33,7 @@ fn events_cross_a_mesh_with_small_frames() {
 }
 
 #[test]
-fn mesh_tolerates_members_that_relay_nothing_and_pull_everything() {
+fn mesh_tolerates_members_that_serve_nothing_and_pull_everything() {
     let mut network = start_network(19, create_config(Medium::Unicast, 6));
     for member in network.members.iter_mut().step_by(4) {
         member.tamper = Some(|frame| {

@@ -310,7 +310,7 @@ impl ChannelEstimator {
             && (self.pooled_sample_count > 0 || class != TrafficClass::Turn)
             || self.neighbors.values().any(|peer| peer.train.is_some());
         let frames_per_train = frames_per_train.max(u32::from(may_overlap) * OVERLAP_BACKOFF * FRAMES_PER_TRAIN[0]);
-        // A crowd of joiners paces its messages by the estimate before there is any gossip.
+        // Joiners pace their messages by the estimate before there is any gossip.
         let weight = match class {
             TrafficClass::Turn => 1,
             _ if self.voter_count > 2 => 0,
