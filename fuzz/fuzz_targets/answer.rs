@@ -41,7 +41,13 @@ fn list_seeds() -> Vec<Vec<u8>> {
     let others = [runs].map(|answer| (Query::EpochRuns(0..1), answer));
     let query = LogPageQuery { range: 1..4, tree_length: create_client().get_log_length() };
     let page = Answer::Page(SERVER.with(|server| server.read_page(&query)).unwrap().unwrap());
-    slices.iter().chain(&others).chain([&(Query::Page(query), page)]).map(codec::encode).chain([chain, segment].iter().map(codec::encode)).collect()
+    slices
+        .iter()
+        .chain(&others)
+        .chain([&(Query::Page(query), page)])
+        .map(codec::encode)
+        .chain([chain, segment].iter().map(codec::encode))
+        .collect()
 }
 
 fn check_input(input: &[u8]) {
@@ -49,7 +55,12 @@ fn check_input(input: &[u8]) {
     Piece::parse_blob(input);
     match codec::decode(input) {
         Ok(Piece::Chain(pinned, chain)) => {
-            let _ = verify_chain(SAMPLE_GROUP.ledger.group(), pinned.as_ref().unwrap_or(&roster), &chain, &AcceptingVerifier);
+            let _ = verify_chain(
+                SAMPLE_GROUP.ledger.group(),
+                pinned.as_ref().unwrap_or(&roster),
+                &chain,
+                &AcceptingVerifier,
+            );
         }
         Ok(Piece::Segment(segment)) => drop(segment.decode(SAMPLE_GROUP.ledger.group(), |_| Some(Hash::ZERO))),
         _ => {}

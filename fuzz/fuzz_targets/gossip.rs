@@ -12,8 +12,13 @@ use huddle_types::{ChannelEstimate, Frontier, Instant, Medium, PeerId, VoterId, 
 
 /// Returns the gossip of voter 0 of three, each of which has `ordered_sequence` ordered events.
 fn create_gossip(medium: Medium, ordered_sequence: u8, anchors: &[u8]) -> Gossip {
-    let config =
-        GossipConfig { member: (&SAMPLE_GROUP.ledger.genesis().founder).into(), group: *SAMPLE_GROUP.ledger.group(), medium, max_frame_bytes: MAX_PAYLOAD_BYTES, seed: 0 };
+    let config = GossipConfig {
+        member: (&SAMPLE_GROUP.ledger.genesis().founder).into(),
+        group: *SAMPLE_GROUP.ledger.group(),
+        medium,
+        max_frame_bytes: MAX_PAYLOAD_BYTES,
+        seed: 0,
+    };
     let mut rosters = SAMPLE_GROUP.snapshots.iter().map(|snapshot| &snapshot.checkpoint.roster);
     let roster = rosters.find(|roster| roster.voters.len() == 3).unwrap();
     let frontier: Frontier = roster.voters.iter().map(|voter| (voter.id, ordered_sequence.into())).collect();

@@ -13,7 +13,10 @@ use huddle_types::{Checkpoint, codec};
 
 fn list_seeds() -> Vec<Vec<u8>> {
     let encode_snapshot = |Snapshot { checkpoint, bytes }: &Snapshot| {
-        [[codec::encode(checkpoint), bytes.clone()].concat(), codec::encode(&Dictionary::default().compress_state(checkpoint, bytes))]
+        [
+            [codec::encode(checkpoint), bytes.clone()].concat(),
+            codec::encode(&Dictionary::default().compress_state(checkpoint, bytes)),
+        ]
     };
     SAMPLE_GROUP.snapshots.iter().flat_map(encode_snapshot).collect()
 }
