@@ -34,7 +34,7 @@ pub struct RadioConfig {
     pub hop_count: u32,
     /// On unicast media, the number of other stations that each one reaches; 0 is no limit.
     pub max_links: usize,
-    /// Above 0, an access point relays the broadcast medium: each frame costs its airtime twice and waits for the next
+    /// Above 0, an access point repeats every broadcast: each frame costs its airtime twice and waits for the next
     /// multiple of this interval.
     pub relay_interval_ms: f64,
     /// Above 0, the access point holds at most this many frames between beacons, and drops the oldest.
@@ -102,15 +102,15 @@ impl RadioConfig {
         if self.contention && self.medium != Medium::Broadcast {
             return Err(ConfigError::MissingRequirement { key: "contention", requirement: "the broadcast medium" });
         }
-        if self.relay_buffer_frames > 0 && self.get_relay_interval_us().is_none() {
+        if self.relay_buffer_frames > 0 && self.get_beacon_interval_us().is_none() {
             let requirement = "the broadcast medium and a relay_interval_ms above 0";
             return Err(ConfigError::MissingRequirement { key: "relay_buffer_frames", requirement });
         }
         Ok(())
     }
 
-    /// Returns the access point's relay interval, if there is an access point.
-    pub(crate) fn get_relay_interval_us(&self) -> Option<u64> {
+    /// Returns the access point's beacon interval, if there is an access point.
+    pub(crate) fn get_beacon_interval_us(&self) -> Option<u64> {
         let interval_us = convert_to_micros(self.relay_interval_ms);
         (self.medium == Medium::Broadcast && interval_us > 0).then_some(interval_us)
     }
@@ -118,7 +118,7 @@ impl RadioConfig {
     /// Returns the time for which a frame with `payload_bytes` occupies its channel. Under contention the access
     /// point's copy is a transmission of its own.
     pub(crate) fn compute_airtime_us(&self, payload_bytes: usize) -> u64 {
-        let copy_count = if self.get_relay_interval_us().is_some() && !self.contention { 2 } else { 1 };
+        let copy_count = if self.get_beacon_interval_us().is_some() && !self.contention { 2 } else { 1 };
         let bit_count = (payload_bytes + self.frame_overhead_bytes) as u64 * 8 * copy_count;
         (bit_count * 1_000_000).div_ceil(self.bitrate_bps).max(1)
     }

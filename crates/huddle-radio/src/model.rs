@@ -99,8 +99,9 @@ impl Radio {
     /// Creates a radio with no stations.
     pub fn new(config: RadioConfig, seed: u64) -> Result<Self, ConfigError> {
         config.validate()?;
-        let access_point =
-            config.get_relay_interval_us().map(|interval_us| AccessPoint::new(interval_us, config.relay_buffer_frames));
+        let access_point = config
+            .get_beacon_interval_us()
+            .map(|interval_us| AccessPoint::new(interval_us, config.relay_buffer_frames));
         let contention = ContentionChannel::new(config.bitrate_bps, config.queue_frames, access_point.is_some());
         Ok(Self {
             contention: config.contention.then_some(contention),

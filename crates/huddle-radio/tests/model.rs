@@ -147,7 +147,7 @@ fn oversized_payload_is_dropped_and_counted() {
 }
 
 #[test]
-fn relay_doubles_the_airtime_and_waits_for_its_interval() {
+fn an_access_point_doubles_the_airtime_and_waits_for_its_interval() {
     let mut radio = create_radio(RadioConfig { relay_interval_ms: 100.0, ..create_ideal_config() }, 2);
     radio.handle_transmit(Instant(130_000), PeerId(0), Destination::Broadcast, &PAYLOAD);
     assert_eq!(list_arrival_times_us(&mut radio), [250_000]);
@@ -305,7 +305,7 @@ fn frames_that_start_in_one_slot_are_lost_and_a_later_one_defers() {
 }
 
 #[test]
-fn an_access_point_relays_collided_frames_after_their_retries() {
+fn an_access_point_repeats_collided_frames_after_their_retries() {
     let mut radio =
         create_radio(RadioConfig { contention: true, relay_interval_ms: 205.0, ..create_ideal_config() }, 5);
     (0..5).for_each(|station| radio.handle_transmit(START, PeerId(station), Destination::Broadcast, &PAYLOAD));
@@ -317,7 +317,7 @@ fn an_access_point_relays_collided_frames_after_their_retries() {
 }
 
 #[test]
-fn a_full_relay_buffer_drops_its_oldest_frames() {
+fn a_full_access_point_drops_its_oldest_frames() {
     for contention in [false, true] {
         let config =
             RadioConfig { contention, relay_interval_ms: 205.0, relay_buffer_frames: 3, ..create_ideal_config() };

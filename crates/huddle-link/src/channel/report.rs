@@ -14,7 +14,7 @@ const DELIVERY_WINDOW_FRAMES: f64 = 200.0;
 const MIN_DELIVERY_FRAMES: f64 = 8.0;
 /// More datagrams than this between two reports mean a restart, an outage or a replay.
 const MAX_REPORT_GAP_FRAMES: u16 = 1024;
-/// More than jitter and an access point's relay interval explain.
+/// More than jitter and an access point's beacon interval explain.
 const MAX_QUEUE_DELAY_MS: i16 = 350;
 /// Longer than a receiver takes to drain its socket after a pause.
 const MIN_DELAYED_DURATION: Duration = Duration::from_secs(1);
