@@ -93,13 +93,13 @@ async fn entry_is_dated_by_the_wall_clock_as_it_is_at_the_submission() {
     const DAY_MS: u64 = 86_400_000;
     let device = Device::open(open_transport(LOOPBACK_UNICAST));
     let group = device.node.create_group(Default::default()).unwrap();
-    let (start_ms, mut history) =
-        (std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64, group.subscribe(Feed::History, 0));
+    let start_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     for offset_days in (1..=10).rev() {
         device.node.set_clock_offset((offset_days * DAY_MS) as i64);
         let request = huddle_node::engine::Request::Deposit { account: device.node.get_public_key(), amount: 1 };
-        group.submit(offset_days.to_string().parse().unwrap(), request).unwrap();
-        let entry = await_with_timeout(history.next_entry()).await.unwrap();
+        let id = group.submit(offset_days.to_string().parse().unwrap(), request).unwrap().id;
+        let position = await_with_timeout(group.wait_for_submission(&id)).await.unwrap().position.unwrap();
+        let entry = await_with_timeout(group.subscribe(Feed::History, position).next_entry()).await.unwrap();
         assert_eq!((entry.unix_time_ms + DAY_MS / 2 - start_ms) / DAY_MS, offset_days);
         // The next event is then created within the submission's call, not by a timer.
         tokio::time::sleep(std::time::Duration::from_millis(100 * offset_days)).await;
