@@ -12,6 +12,10 @@ use crate::{Ledger, Snapshot};
 const STEP_RANGE_MS: (u64, u64) = (5, 1000);
 /// The active time between periodic checkpoints, which bounds the events that a node keeps and replays.
 const PERIODIC_INTERVAL_MS: u64 = 10_000;
+/// A checkpoint costs a group about as much airtime as a lone payment, and each such payment adds over a second of active
+/// time. So above this roster size, a periodic checkpoint also waits for about this many events.
+const MAX_SMALL_VOTER_COUNT: usize = 8;
+const PERIODIC_EVENT_COUNT: usize = 2500;
 /// The least active time from the start of any checkpoint to the start of a requested one.
 const REQUESTED_INTERVAL_MS: u64 = 1000;
 const RECENT_CHECKPOINT_COUNT: usize = 16;
@@ -21,12 +25,7 @@ const RECENT_CHECKPOINT_COUNT: usize = 16;
 pub(crate) struct CheckpointSchedule {
     pub is_requested: bool,
     active_time_ms: u64,
-}
-
-impl CheckpointSchedule {
-    fn is_due(self) -> bool {
-        self.active_time_ms >= if self.is_requested { REQUESTED_INTERVAL_MS } else { PERIODIC_INTERVAL_MS }
-    }
+    block_count: usize,
 }
 
 /// The result of [`Ledger::finish_block`]. Handle the fields in their order.
@@ -57,6 +56,7 @@ impl Ledger {
         let step_ms = elapsed_ms.clamp(STEP_RANGE_MS.0, STEP_RANGE_MS.1);
         self.update_silences(&ordering.frontier, step_ms);
         self.schedule.active_time_ms += step_ms;
+        self.schedule.block_count += 1;
         self.state.planner.drain_resume_buckets(elapsed_ms.max(step_ms));
         self.set_record_time(ordering.block_time_ms);
         self.state.extension.clock.finish_block(&self.roster, std::mem::take(&mut self.block_times));
@@ -160,6 +160,16 @@ impl Ledger {
         }
     }
 
+    fn is_checkpoint_due(&self) -> bool {
+        let (CheckpointSchedule { is_requested, active_time_ms, block_count }, voter_count) =
+            (self.schedule, self.roster.voters.len());
+        let is_worthwhile = !self.genesis.is_v3()
+            || voter_count <= MAX_SMALL_VOTER_COUNT
+            || block_count * voter_count >= PERIODIC_EVENT_COUNT;
+        is_requested && active_time_ms >= REQUESTED_INTERVAL_MS
+            || is_worthwhile && active_time_ms >= PERIODIC_INTERVAL_MS
+    }
+
     fn start_checkpoint_if_due(&mut self) -> Option<Snapshot> {
         let change = self.plan_roster_change();
         let is_abandoned = change.added.is_empty() && change.removed.len() == self.roster.voters.len();
@@ -169,7 +179,7 @@ impl Ledger {
         if self.state.is_dissolved {
             return Some(self.start_checkpoint(RosterChange::default()));
         }
-        (!change.is_empty() || self.schedule.is_due()).then(|| {
+        (!change.is_empty() || self.is_checkpoint_due()).then(|| {
             self.archive_dormant_accounts();
             self.start_checkpoint(change)
         })

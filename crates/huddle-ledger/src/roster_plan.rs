@@ -16,6 +16,12 @@ const SUSPENSION: Silence = Silence { block_count: 8, duration_ms: 4000 };
 const NEWCOMER_SUSPENSION: Silence = Silence { block_count: 20, duration_ms: 10_000 };
 /// From here on a voter no longer counts as live when additions are sized.
 const UNRESPONSIVE: Silence = Silence { block_count: 3, duration_ms: 1500 };
+/// A smaller roster cannot grow without depending on a newcomer. It then adds many waiting accounts in one change, which
+/// needs only two-thirds of them, once no further account has asked for this long.
+const MIN_INDEPENDENT_VOTER_COUNT: usize = 3;
+/// More voters that start at once take several seconds to settle into turns.
+const MAX_FOUNDING_VOTER_COUNT: usize = 32;
+const ARRIVAL_TIMEOUT: Silence = Silence { block_count: 4, duration_ms: 500 };
 /// The block of a notice and the next one can order events that are older than the notice, however long ago their
 /// creator departed: an idle group leaves its last events unordered.
 const STALE_BLOCK_COUNT: Height = 2;
@@ -31,6 +37,10 @@ pub(crate) struct Silence {
 }
 
 impl Silence {
+    fn add_block(self, step_ms: u64) -> Self {
+        Self { block_count: self.block_count.saturating_add(1), duration_ms: self.duration_ms.saturating_add(step_ms) }
+    }
+
     fn has_reached(self, threshold: Self) -> bool {
         self.block_count >= threshold.block_count && self.duration_ms >= threshold.duration_ms
     }
@@ -63,7 +73,7 @@ impl RosterPlanner {
         });
     }
 
-    pub fn request_addition(&mut self, account: AccountId) {
+    fn request_addition(&mut self, account: AccountId) {
         *self.resume_buckets_ms.entry(account).or_default() += RESUME_INTERVAL_MS;
         self.suspending.remove(&account);
         if !self.waiting.contains(&account) {
@@ -99,12 +109,26 @@ impl Ledger {
             .map(|id| {
                 let is_reported = 2 * reports.range((id, VoterId(0))..=(id, VoterId(u32::MAX))).count() > voter_count;
                 let minimum = if is_reported { SUSPENSION } else { Silence::default() };
-                let Silence { block_count, duration_ms } = planner.get_silence(id);
-                let block_count = block_count.saturating_add(1).max(minimum.block_count);
-                (id, Silence { block_count, duration_ms: duration_ms.saturating_add(step_ms).max(minimum.duration_ms) })
+                let Silence { block_count, duration_ms } = planner.get_silence(id).add_block(step_ms);
+                let block_count = block_count.max(minimum.block_count);
+                (id, Silence { block_count, duration_ms: duration_ms.max(minimum.duration_ms) })
             })
             .collect();
         self.state.planner.silences = silences;
+        let arrivals = self.state.extension.arrival_silence.map(|silence| silence.add_block(step_ms));
+        self.state.extension.arrival_silence = arrivals.filter(|silence| !silence.has_reached(ARRIVAL_TIMEOUT));
+    }
+
+    /// Queues `account` for a new voter id.
+    pub(crate) fn resume_account(&mut self, account: AccountId) {
+        if self.is_founding() && !self.is_voter(account) && !self.state.planner.waiting.contains(&account) {
+            self.state.extension.arrival_silence = Some(Silence::default());
+        }
+        self.state.planner.request_addition(account);
+    }
+
+    fn is_founding(&self) -> bool {
+        self.genesis.is_v3() && self.roster.voters.len() < MIN_INDEPENDENT_VOTER_COUNT
     }
 
     pub(crate) fn record_silence_report(&mut self, reporter: VoterId, voters: &[VoterId]) {
@@ -140,6 +164,7 @@ impl Ledger {
             (has_missed_blocks || self.is_newcomer(voter)) && !self.is_silent(voter)
         };
         (self.can_suspend() && self.roster.voters.iter().any(is_suspect))
+            || self.state.extension.arrival_silence.is_some()
             || !self.list_deferred_removals().is_empty()
             || !self.plan_roster_change().is_empty()
     }
@@ -219,7 +244,12 @@ impl Ledger {
         let has_newcomers = (continuing.iter()).any(|voter| {
             self.is_newcomer(voter) && !self.state.planner.get_silence(voter.id).has_reached(UNRESPONSIVE)
         });
-        let capacity = get_max_roster_size(live_count, base_size).max(min_size).saturating_sub(base_size);
+        let max_size = match self.is_founding() && live_count == continuing.len() {
+            true if self.state.extension.arrival_silence.is_some() && base_size > 0 => base_size,
+            true => MAX_FOUNDING_VOTER_COUNT,
+            false => get_max_roster_size(live_count, base_size),
+        };
+        let capacity = max_size.max(min_size).saturating_sub(base_size);
         if removed.is_empty() && additions.len() > capacity && has_newcomers {
             // The newcomers' first events are about to allow a larger batch, which saves a checkpoint.
             return RosterChange::default();

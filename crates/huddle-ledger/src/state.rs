@@ -10,7 +10,7 @@ use crate::archive::{Archive, CustomerSweep};
 use crate::clock::GroupClock;
 use crate::merkle::Accumulator;
 use crate::requests::OpenRequests;
-use crate::roster_plan::RosterPlanner;
+use crate::roster_plan::{RosterPlanner, Silence};
 
 /// Everything that ordering and execution read, except the genesis record and the roster.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,8 @@ pub(crate) struct State {
 /// The version-3 state of a group. The default takes no bytes, and is the only value in a version-2 group.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StateExtension {
+    /// The time since an account last asked a roster of one or two for a vote, while that roster waits for more.
+    pub arrival_silence: Option<Silence>,
     pub customer_sweep: CustomerSweep,
     /// The height of the block that ordered the latest `Suspend` or `Leave` of a voter.
     pub notice_height: Height,

@@ -57,6 +57,17 @@ fn checkpoints_are_periodic_and_requests_are_rate_limited() {
 }
 
 #[test]
+fn lone_payments_in_a_large_group_rarely_start_a_checkpoint() {
+    let mut group = create_funded_group(30);
+    let initial_count = group.snapshots.len();
+    for block_interval_ms in [60_000, 100, 100, 100, 100, 100].repeat(30) {
+        group.block_interval_ms = block_interval_ms;
+        group.run_block();
+    }
+    assert_eq!(group.snapshots.len() - initial_count, 2);
+}
+
+#[test]
 fn chain_skips_epochs_and_survives_complete_turnover() {
     let mut group = create_funded_group(20);
     for departing in 0..50 {
@@ -82,7 +93,7 @@ fn refuses_certificates_that_a_trusted_quorum_did_not_sign() {
     let mut group = create_funded_group(4);
     group.certify_checkpoint();
     let check = |certificate| check_chain(&group, group.ledger.roster(), &[certificate]);
-    let stale = group.certificates[2].clone();
+    let stale = group.certificates[0].clone();
     for certificate in [stale, forge_certificate(&group, &[1, 2, 50, 51]), forge_certificate(&group, &[1, 1, 1, 1])] {
         assert!(matches!(check(certificate), Err(ChainError::NotEndorsed { .. })));
     }

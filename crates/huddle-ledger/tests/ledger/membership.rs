@@ -28,11 +28,18 @@ fn create_rejoin(group: &TestGroup) -> Operation {
 }
 
 #[test]
-fn eighty_voters_form_in_twelve_epochs() {
+fn eighty_voters_form_in_four_epochs_and_grow_from_three_in_ten() {
+    let list_sizes = |group: &TestGroup| {
+        Vec::from_iter(group.certificates.iter().map(|each| each.checkpoint.get_next_roster().voters.len()))
+    };
     let group = TestGroup::with_voters(create_genesis(0), 80);
-    let sizes: Vec<_> = group.certificates.iter().map(|each| each.checkpoint.get_next_roster().voters.len()).collect();
-    assert_eq!(sizes, [2, 3, 4, 5, 7, 10, 14, 20, 29, 43, 64, 80]);
-    assert!(group.ledger.height() <= 25);
+    assert_eq!(list_sizes(&group), [32, 47, 70, 80]);
+    assert!(group.ledger.height() <= 13);
+
+    let mut group = TestGroup::with_voters(create_genesis(0), 3);
+    add_waiting_accounts(&mut group, 77);
+    assert!(group.run_until_idle() <= 21);
+    assert_eq!(list_sizes(&group), [3, 4, 5, 7, 10, 14, 20, 29, 43, 64, 80]);
     assert_eq!(group.log.iter().filter(|record| matches!(record.body, RecordBody::VoterAdded { .. })).count(), 79);
 }
 
