@@ -63,8 +63,14 @@ impl Gossip {
         }
         self.statistics.sent_events += 1;
         self.pool.insert_trusted(now, event, shared);
+        // No later frame repairs the only voter's lone event, and its payer would wait for a timeout.
+        let is_lone = self.pool.table.get_voters().len() == 1
+            && self.last_event_at.is_none_or(|time| now - time > self.get_round_trip());
         (self.last_event_at, self.is_waking) = (Some(now), false);
         self.queue_turn(now, Frame { event: compact, ..frame }, Some(id));
+        if is_lone && let Some(section) = self.repeat_event(id) {
+            self.queue_turn_frame(now, Frame { sections: vec![section], ..Frame::default() });
+        }
     }
 
     /// Returns when [`Self::is_turn_due`] or [`Self::poll_frame`] next has something to do. `get_grant_time` is the
