@@ -30,6 +30,8 @@ const BACKFILL_MARGIN: f64 = 0.1;
 const MIN_FAIR_FRACTION: f64 = 0.015;
 /// How long the sender of a message counts as a contender, if the group has the channel to itself.
 const CONTENTION_WINDOW: Duration = Duration::from_millis(1500);
+/// A stall's voters and its busiest payers need several times an equal part of what all customers send.
+const MAX_CONTENDER_COUNT: f64 = 8.0;
 const TIME_CONSTANT_S: f64 = 1.0;
 /// Long enough that one sender's burst does not lower the effective number of senders.
 const SENDER_TIME_CONSTANT_S: f64 = 8.0;
@@ -128,7 +130,7 @@ impl LoadMeter {
             Medium::SharedUnicast => guaranteed / own_count,
             _ => {
                 (total - turns - answers).max(guaranteed)
-                    / (self.message_senders.len() as f64 * senders_per_heard).max(1.0)
+                    / (self.message_senders.len() as f64 * senders_per_heard).clamp(1.0, MAX_CONTENDER_COUNT)
             }
         };
         let service = ServiceRates { total, guaranteed, backfill, max_own_messages, senders_per_heard };
