@@ -15,6 +15,8 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// A request that several voters hear is rarely lost, and a node that lags cannot tell. Such a request is repeated at no
 /// more than this rate, so that the retries of a full group leave a congested channel to the events that they wait for.
 const RETRY_BYTES_PER_S: f64 = 250.0;
+/// The key, the signature and the frame's headers.
+const REQUEST_OVERHEAD_BYTES: usize = 220;
 /// Replaces [`MAX_RETRY_INTERVAL`] while no voter is heard.
 const MAX_OUT_OF_RANGE_INTERVAL: Duration = Duration::from_secs(16);
 /// Newer entries may follow operations of up to this size before those are final. Repeating them costs less than a frame.
@@ -134,6 +136,8 @@ pub(crate) struct Backlog {
     pub nonces: Range<Nonce>,
     /// How long a voter takes to answer with an event. `None` while this node cannot read the latest events.
     pub echo_timeout: Option<Duration>,
+    /// The time per byte at which all members' retries together use half of the group's share of the channel.
+    pub byte_interval: Duration,
     /// Whether at least three voters hear a request.
     pub has_backups: bool,
     /// When any voter was last heard.
@@ -169,7 +173,7 @@ impl CarrySchedule {
     }
 
     pub fn get_send_time(&self, backlog: &Backlog) -> Instant {
-        let &Backlog { ref nonces, echo_timeout, has_backups, heard_at } = backlog;
+        let &Backlog { ref nonces, echo_timeout, byte_interval, has_backups, heard_at } = backlog;
         if self.is_complete(nonces) {
             return self.sent_at;
         }
@@ -184,6 +188,7 @@ impl CarrySchedule {
         }
         let is_carried = !nonces.is_empty() && self.carried_end >= self.sent_end;
         let timeout = if is_carried { ORDERING_TIMEOUT.max(2 * echo_timeout) } else { echo_timeout };
+        let timeout = timeout.max(byte_interval * (self.sent_bytes + REQUEST_OVERHEAD_BYTES) as u32);
         let max_interval = if heard_at > Some(self.sent_at) { MAX_RETRY_INTERVAL } else { MAX_OUT_OF_RANGE_INTERVAL };
         let backoff = BACKOFF_FACTOR.powi(self.attempt_count.saturating_sub(1).min(32) as i32);
         self.sent_at + timeout.mul_f64(backoff).min(max_interval.max(timeout)).mul_f64(1.0 + self.jitter / 4.0)
@@ -224,7 +229,13 @@ mod tests {
     const START: Instant = Instant(1_000_000);
 
     fn create_backlog(nonces: Range<Nonce>, heard_at: Option<Instant>) -> Backlog {
-        Backlog { nonces, echo_timeout: Some(Duration::from_millis(200)), has_backups: false, heard_at }
+        Backlog {
+            nonces,
+            echo_timeout: Some(Duration::from_millis(200)),
+            byte_interval: Duration::ZERO,
+            has_backups: false,
+            heard_at,
+        }
     }
 
     #[test]

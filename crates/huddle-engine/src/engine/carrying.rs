@@ -23,6 +23,8 @@ const MAX_ENTRY_BYTES: usize = 2560;
 const MAX_ITEM_BYTES: usize = 1200;
 /// The limit while this node fetches a checkpoint.
 const MAX_SYNCING_ENTRY_BYTES: usize = 640;
+/// A second copy may take this much of the group's share of the channel.
+const MAX_COPY_DURATION: Duration = Duration::from_millis(25);
 /// How much likelier a voter that was just heard is to be asked than another, and again one that is in range.
 const PRESENT_WEIGHT: u32 = 64;
 
@@ -50,6 +52,7 @@ impl Engine {
         let mut backlog = Backlog {
             nonces: entries.as_ref().map_or(0..0, |entries| entries.get_nonces()),
             echo_timeout: (is_following && !self.gossip.is_lagging(self.now)).then(|| self.get_echo_timeout()),
+            byte_interval: self.get_byte_interval() * 2 * self.link.count_members() as u32,
             has_backups: self.link.is_broadcast() && self.ledger.roster().voters.len() >= 3,
             heard_at: self.ledger.roster().voters.iter().filter_map(|voter| self.get_last_heard(voter)).max(),
         };
@@ -76,6 +79,12 @@ impl Engine {
         self.send_carry_request(items, retry_count);
     }
 
+    /// Returns the time per byte at the group's share of the channel.
+    fn get_byte_interval(&self) -> Duration {
+        let channel = self.link.get_channel_estimate();
+        Duration::from_secs_f64((channel.bytes_per_s * channel.airtime_share).max(1.0).recip())
+    }
+
     /// Returns how long a carrier takes to answer with an event.
     fn get_carrier_delay(&self) -> Duration {
         self.gossip.get_round_trip() + self.gossip.get_period()
@@ -99,8 +108,9 @@ impl Engine {
         // Without backups, a second copy is cheaper than the timeout that a lost request costs.
         let lacks_backups = is_routed || self.is_customer() && self.ledger.roster().voters.len() == 1;
         let message = Message::Carry(CarryRequest { carrier_index, items });
+        let is_cheap = self.get_byte_interval() * codec::get_encoded_size(&message) as u32 <= MAX_COPY_DURATION;
         self.increment_counter("sent_carry_requests");
-        (0..1 + u32::from(lacks_backups)).for_each(|_| self.send_message(recipient, &message));
+        (0..1 + u32::from(lacks_backups && is_cheap)).for_each(|_| self.send_message(recipient, &message));
     }
 
     /// Returns the roster index and the link address of a voter that is probably present.
