@@ -88,7 +88,7 @@ fn joiners_who_vanish_never_cost_the_quorum() {
 }
 
 #[test]
-fn repeated_resumes_do_not_starve_a_crowd_of_joiners() {
+fn repeated_resumes_do_not_starve_simultaneous_joiners() {
     let mut group = create_funded_group(10);
     add_waiting_accounts(&mut group, 30);
     for account in [ALICE, BOB].repeat(8) {
