@@ -253,6 +253,11 @@ impl Hook for UnrootedBranches {
 fn a_missing_event_that_ordering_refuses_is_retried_at_intervals() {
     let mut driver = create_driver(&parse_scenario(&["radio.loss=0"]).unwrap()).unwrap();
     driver.form_groups().unwrap();
+    driver.run_for(Duration::from_secs(1)).unwrap();
+    // Two absent voters have events to add, so the election never looks stalled by the limits, and the quota stays.
+    let fault = Fault { kind: FaultKind::Disconnect, ..Fault::default() };
+    driver.groups_mut()[0].start_fault(fault, &[NodeId(3), NodeId(4)]);
+    driver.run_for(Duration::from_secs(1)).unwrap();
     let hook = Box::new(UnrootedBranches { has_sent: false });
     driver.backend.call_engine(NodeId(1), |engine, now| engine.set_hook(now, hook));
     driver.run_for(Duration::from_secs(2)).unwrap();
