@@ -58,7 +58,24 @@ the new phone asked for. A `Resume` that the store did not create now ends its c
 | Campaign runs of 4 members with a rollback | | 825, with 554 abandoned ids, 29 redone commits and no violation or stall |
 
 The first version let a restarted voter take turns and start no catch-up. When 24 of 80 returned after 30 s, they signed under retired ids and requested
-single events, and `crashes.toml` never converged. A restarted voter now syncs first.
+single events, and `crashes.toml` never converged.
+
+## A whole group's restart
+
+Always syncing first fixed that, but no journal holds the events that a whole group had received and not synced. The table has simulated seconds from the restart until a member's first new payment is
+final, for 80 members at 150 transfers/s on seed 2. All rows but the first and last use a draft of the pull-based gossip.
+
+| Option | All 80 lose power: median, maximum | 20 lose power for 0.5 s |
+| --- | --- | --- |
+| The challenge | 4.4, 6.3 | 7.1, 13.5 |
+| Sync first | 22, 36 | 2.2, 6.5 |
+| Repeat 3 turns, and sync first | 5.3, 23 | |
+| Repeat 3 turns, and sync without holding back new turns | 6.7, 20 | 1.8, 13 |
+| Repeat 3 turns, and sync only after a stall | 2.5, 19 | 3.2, 18 |
+| The same with 2 turns | 2.2, 7.2 | |
+| Repeat 2 marked turns, and sync once the group is heard running (chosen) | 2.6, 3.8 | 3.5, 3.6 |
+
+Seed 3 gives 2.8 and 3.5 s, and 2.3 and 4.9 s. The aim was about 2 s. Two repeated turns take 0.5 s and ordering a new event 0.7 s; the remainder was not traced.
 
 ## Tickets
 

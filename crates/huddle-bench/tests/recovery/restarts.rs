@@ -115,7 +115,7 @@ fn a_restarted_voter_repeats_its_unordered_events_unasked_and_only_once() {
     group.run_for(0.5);
     group.start_fault(FaultKind::PowerLoss, 0.0, [1]);
     group.run_for(2.0);
-    assert_eq!(group.get_counter(1, "gossip_retransmitted_events"), 3);
+    assert_eq!(group.get_counter(1, "gossip_retransmitted_events"), 2);
     group.wait_for_phase(1, Phase::Voting);
     group.assert_convergence();
 }
@@ -187,4 +187,19 @@ fn the_last_voter_of_a_joint_restart_resumes_although_one_voter_never_confirms()
     group.start_fault(FaultKind::Kill, 0.5, 0..3);
     group.run_for(0.6);
     (0..3).for_each(|node| group.wait_for_phase(node, Phase::Voting));
+}
+
+#[test]
+fn a_busy_group_that_loses_power_is_current_within_four_seconds_and_a_lone_voter_syncs_at_once() {
+    let mut group = TestGroup::form(40, 100.0, 1);
+    group.run_for(2.0);
+    group.start_fault(FaultKind::PowerLoss, 1.0, 0..40);
+    group.run_for(1.6);
+    assert!((0..40).all(|node| group.get_counter(node, "catch_up_request_count") == 0));
+    group.wait_until(3.35, |group| (0..40).all(|node| group.get_status(node).is_current));
+
+    group.start_fault(FaultKind::PowerLoss, 0.5, [1]);
+    group.run_for(1.2);
+    assert!(group.get_counter(1, "catch_up_request_count") > 0);
+    group.assert_convergence();
 }

@@ -32,6 +32,15 @@ impl Engine {
         }
     }
 
+    /// A voter syncs only once it hears the group running. If the whole group has restarted, no member is ahead, and the
+    /// syncs would only take the airtime of the turns.
+    pub(super) fn start_recovery_after_restart(&mut self) {
+        let Some(voter) = self.creator.voter else { return self.start_recovery() };
+        self.expire_freshness();
+        self.become_ready();
+        self.gossip.repeat_own_turns(self.now, self.get_last_event_id(voter));
+    }
+
     /// Stops calling the ledger current until the order shows that it is, because this process has not run for a while.
     pub(super) fn expire_freshness(&mut self) {
         let Recovery { is_ready, is_fresh, was_fresh, target_length, .. } = self.recovery;
@@ -68,6 +77,9 @@ impl Engine {
     }
 
     pub(super) fn update_readiness(&mut self) {
+        if self.gossip.poll_running_group() {
+            self.start_catch_up();
+        }
         let has_reached_target = self.recovery.target_length.is_some_and(|target| self.ledger.log().length() >= target);
         let has_reached_target = has_reached_target || self.recovery.has_ordered_entry;
         if !self.recovery.is_ready && (has_reached_target || self.creator.voter.is_some() || self.ledger.is_closed()) {

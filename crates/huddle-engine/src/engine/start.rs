@@ -93,7 +93,7 @@ impl Engine {
         }
         engine.report_stored_state();
         engine.verify_store()?;
-        engine.start_recovery();
+        engine.start_recovery_after_restart();
         engine.update_phase();
         engine.advance();
         Ok(engine)

@@ -5,6 +5,7 @@ mod history;
 mod overheard;
 mod rates;
 mod receive;
+mod restart;
 mod transmit;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -101,6 +102,7 @@ pub struct Gossip {
     fork_proofs: VecDeque<ForkProof>,
     /// The encoded frames of the present turn that wait for their grant.
     turn_frames: VecDeque<(Destination, Vec<u8>)>,
+    restart: restart::Restart,
     turn_count: u32,
     /// The symbols that this voter owes.
     repair_credit: f64,
@@ -150,6 +152,7 @@ impl Gossip {
             events: VecDeque::new(),
             fork_proofs: VecDeque::new(),
             turn_frames: VecDeque::new(),
+            restart: Default::default(),
             turn_count: rng.random::<u8>().into(),
             repair_credit: rng.random(),
             summary_at: now,
@@ -221,7 +224,7 @@ impl Gossip {
         self.coder.remove_unknowns(|EventId { voter, sequence }| {
             self.pool.table.get_chain(voter).is_none_or(|chain| sequence.saturating_add(margin) < chain.complete)
         });
-        self.frontier_moved_at = now;
+        (self.frontier_moved_at, self.restart.new_turn_lead) = (now, None);
     }
 
     /// Drops the events that are well below the `frontier` of a certified checkpoint.
@@ -296,7 +299,10 @@ impl Gossip {
 
     /// Returns whether this node should create an event now.
     pub fn is_turn_due(&self, now: Instant) -> bool {
-        self.is_active && self.turn_frames.is_empty() && (self.is_waking || now >= self.pacer.get_next_turn())
+        self.is_active
+            && self.turn_frames.is_empty()
+            && self.restart.events.is_empty()
+            && (self.is_waking || now >= self.pacer.get_next_turn())
     }
 
     /// Sets whether this node is syncing. It then pulls no events.

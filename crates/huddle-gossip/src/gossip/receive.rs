@@ -111,6 +111,7 @@ impl Gossip {
         let id = event.and_then(|bytes| self.pool.parse_id(bytes).ok());
         self.far_ahead.record_turn(now, id.is_none_or(|id| self.pool.is_far_ahead(id)));
         self.last_event_at = Some(now);
+        self.restart.record_turn(sections);
         let Some(id) = id else { return };
         let (first_turn_at, last_turn_at) = self.readable_turn_times;
         self.readable_turn_times =
@@ -240,6 +241,7 @@ impl Gossip {
             | Section::Pull(_)
             | Section::Summary(_)
             | Section::CopyIndex(_)
+            | Section::Repeated
             | Section::Hello(_) => {}
         }
         if self.pool.gaps.entries.len() < gap_count {

@@ -96,8 +96,11 @@ impl Gossip {
         let timing = self.get_pull_timing();
         self.puller.update_gaps(now, &mut self.pool, &timing);
         if self.turn_frames.is_empty() {
-            // An active voter's turn stays due until its event, which may have to wait for a running commit.
-            if !self.is_active && self.is_turn_scheduled() && now >= self.pacer.get_next_turn() {
+            if let Some(id) = self.restart.events.pop_front_if(|_| now >= self.pacer.get_next_turn()) {
+                let frame = self.build_repeated_turn(now, id);
+                self.queue_turn(now, frame, Some(id));
+            } else if !self.is_active && self.is_turn_scheduled() && now >= self.pacer.get_next_turn() {
+                // An active voter's turn stays due until its event, which may have to wait for a running commit.
                 self.queue_turn(now, Frame::default(), None);
             } else if self.collisions.is_repetition_useful()
                 && let Some(section) = self.own_events.take_collided_event(now).and_then(|id| self.repeat_event(id))
@@ -115,7 +118,7 @@ impl Gossip {
 
     /// Returns whether a timer runs for the next turn: for an event, or to send repair data without one.
     pub(super) fn is_turn_scheduled(&self) -> bool {
-        self.is_active || self.repair_credit >= 1.0
+        self.is_active || self.repair_credit >= 1.0 || !self.restart.events.is_empty()
     }
 
     fn repeat_event(&mut self, id: EventId) -> Option<Section> {

@@ -108,6 +108,8 @@ pub enum Section {
     Suspects(Vec<VoterId>),
     /// Two conflicting events, in a form that verifies without their parents.
     Fork(Box<[SignedHeader; 2]>),
+    /// The frame's event is from before its sender restarted.
+    Repeated,
 }
 
 /// The plaintext of one gossip datagram.
