@@ -271,8 +271,7 @@ impl Engine {
         self.record_heard_member(sender);
         match codec::decode(payload) {
             Ok(Message::CatchUp(message))
-                if matches!(*message, huddle_catchup::Message::Request(_))
-                    && self.hook.as_ref().is_some_and(|hook| !hook.should_serve_requests()) => {}
+                if matches!(*message, huddle_catchup::Message::Request(_)) && !self.should_serve_requests() => {}
             Ok(Message::CatchUp(message)) => {
                 self.call_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message))
             }
@@ -286,6 +285,12 @@ impl Engine {
             Err(_) => self.increment_counter("malformed_messages"),
         }
         Ok(())
+    }
+
+    /// Stores that were restored together would tell each other that they have caught up.
+    fn should_serve_requests(&self) -> bool {
+        !(self.signer.is_restored && !self.recovery.is_fresh && self.has_lost_voter_id())
+            && self.hook.as_ref().is_none_or(|hook| hook.should_serve_requests())
     }
 
     fn send_message(&mut self, recipient: Recipient, message: &Message) {

@@ -49,7 +49,7 @@ impl Engine {
     }
 
     /// Returns whether the group counts on this key under an id that this store must not use.
-    fn has_lost_voter_id(&self) -> bool {
+    pub(super) fn has_lost_voter_id(&self) -> bool {
         let is_lost = |voter: &Voter| voter.key == self.key && !self.signer.owns_voter_id(voter.id);
         self.has_ledger() && !self.ledger.is_closed() && self.ledger.iter_renewal_voters().any(is_lost)
     }
