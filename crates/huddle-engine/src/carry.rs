@@ -9,7 +9,7 @@ use huddle_types::{Event, EventId, Instant, Item, Nonce, Payload, codec};
 const MAX_QUEUED_ITEMS: usize = 256;
 /// No further item is added to a payload of this size, so that an event mostly takes one datagram.
 const FULL_PAYLOAD_BYTES: usize = 700;
-/// Each unanswered request lengthens the interval by this factor, which also thins out a crowd of joiners.
+/// Each unanswered request lengthens the interval by this factor, which also spreads the requests of simultaneous joiners.
 const BACKOFF_FACTOR: f64 = 1.5;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// A request that several voters hear is rarely lost, and a node that lags cannot tell. Such a request is repeated at no

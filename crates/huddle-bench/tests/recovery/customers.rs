@@ -110,3 +110,19 @@ fn purchases_lapse_while_the_quorum_is_away_and_later_ones_apply() {
         assert!(transfers.rejected > 0 && transfers.applied > transfers.rejected, "{kind:?}: {transfers:?}");
     }
 }
+
+#[test]
+fn a_sole_voter_repeats_its_event_for_a_customer_that_missed_it() {
+    let mut group = TestGroup::form_stall(1, 1, 0.0, 1);
+    group.assert_payment_within(3.0, 1);
+    let (takings, customer, start) = (group.get_balance(0), NodeId(1).to_peer_id(), group.0.get_time());
+    // The customer misses the event, and only its carry requests are large enough to reach the till.
+    group.0.backend.set_delivery_filter(Some(Box::new(move |delivery| {
+        let is_early = delivery.time - start < Duration::from_millis(250);
+        let is_lost = if delivery.receiver == customer { is_early } else { delivery.payload.len() < 150 };
+        (!is_lost).then_some(Duration::ZERO)
+    })));
+    group.submit_transfer(1, "missed", 0, 1).unwrap();
+    group.wait_until(2.0, |group| group.get_submission_state(1, "missed") == SubmissionState::Applied);
+    assert_eq!(group.get_balance(0), takings + 1);
+}

@@ -25,6 +25,7 @@ const MAX_ITEM_BYTES: usize = 1200;
 const MAX_SYNCING_ENTRY_BYTES: usize = 640;
 /// A second copy may take this much of the group's share of the channel.
 const MAX_COPY_DURATION: Duration = Duration::from_millis(25);
+const RESENT_EVENT_COUNT: usize = 2;
 /// How much likelier a voter that was just heard is to be asked than another, and again one that is in range.
 const PRESENT_WEIGHT: u32 = 64;
 
@@ -49,11 +50,13 @@ impl Engine {
         if entries.is_none() && items.is_empty() {
             return;
         }
+        let voter_count = self.ledger.roster().voters.len();
         let mut backlog = Backlog {
             nonces: entries.as_ref().map_or(0..0, |entries| entries.get_nonces()),
-            echo_timeout: (is_following && !self.gossip.is_lagging(self.now)).then(|| self.get_echo_timeout()),
+            echo_timeout: (is_following && (voter_count == 1 || !self.gossip.is_lagging(self.now)))
+                .then(|| self.get_echo_timeout()),
             byte_interval: self.get_byte_interval() * 2 * self.link.count_members() as u32,
-            has_backups: self.link.is_broadcast() && self.ledger.roster().voters.len() >= 3,
+            has_backups: self.link.is_broadcast() && voter_count >= 3,
             heard_at: self.ledger.roster().voters.iter().filter_map(|voter| self.get_last_heard(voter)).max(),
         };
         if !self.check_timer(self.carry_schedule.get_send_time(&backlog)) {
@@ -165,6 +168,10 @@ impl Engine {
             } else if is_carriable && self.ledger.can_carry(&item) {
                 self.items.push_item(due_at, item);
                 self.creator.is_rule_stale = true;
+            } else if voter_count == 1 && item.get_carried_run().is_some() {
+                // The sender missed the event that executed its entries, and no later turn repairs that.
+                let latest = self.order.recently_ordered.iter().rev().take(RESENT_EVENT_COUNT).rev();
+                self.gossip.resend_events(self.now, latest.map(|event| event.to_ref()));
             }
         }
     }

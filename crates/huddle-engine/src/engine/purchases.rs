@@ -221,7 +221,10 @@ impl Engine {
             self.handle_clock_reply((&self.key).into(), own_reply);
         }
         let recipient = if query.is_relayed { Recipient::All } else { Recipient::Neighbors };
-        self.send_message(recipient, &Message::ClockQuery(query));
+        // A sole voter is the only one that can answer, and a second copy is cheaper than a timeout.
+        let copy_count = 1 + u32::from(!query.is_relayed && self.ledger.roster().voters.len() == 1);
+        let message = Message::ClockQuery(query);
+        (0..copy_count).for_each(|_| self.send_message(recipient, &message));
         self.increment_counter("sent_clock_queries");
         self.set_deadline(Some(self.purchases.clock.get_query_time()));
     }

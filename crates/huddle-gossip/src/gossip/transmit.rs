@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_link::TrafficClass;
-use huddle_types::{Destination, Event, EventId, Instant};
+use huddle_types::{Destination, Event, EventId, EventRef, Instant};
 use rand::RngExt;
 
 use super::Gossip;
 use crate::coding::{Confidence, RepairPlan};
-use crate::responder::build_event_section;
+use crate::responder::{Answer, AnswerPart, build_event_section};
 use crate::wire::{Detail, ExplicitEvent, Frame, Pull, Repair, Section};
 
 /// The mean interval between two summaries of an idle group, and the least number of frames that its share affords in it.
@@ -119,6 +119,17 @@ impl Gossip {
     /// Returns whether a timer runs for the next turn: for an event, or to send repair data without one.
     pub(super) fn is_turn_scheduled(&self) -> bool {
         self.is_active || self.repair_credit >= 1.0 || !self.restart.events.is_empty()
+    }
+
+    /// Sends `events` again, because a member has shown that it missed the group's last turn.
+    pub fn resend_events(&mut self, now: Instant, events: impl Iterator<Item = EventRef>) {
+        let round_trip = self.get_round_trip();
+        if self.unicast.is_none() && self.last_event_at.is_some_and(|time| now - time > round_trip / 2) {
+            let parts = events.map(|event| AnswerPart::Event(event, Detail::Compact)).collect();
+            let class = TrafficClass::Repair;
+            let answer = Answer { requester: None, class, is_unnamed: false, requested_at: now, due_at: now, parts };
+            self.responder.push_answer(answer);
+        }
     }
 
     fn repeat_event(&mut self, id: EventId) -> Option<Section> {
