@@ -27,10 +27,19 @@ does not fit into one block when the live voters are barely a quorum, which is w
 Silence is counted in rounds in which a majority was heard. Wall time would report everybody after a channel-wide pause. Blocks
 arrive in bursts after one.
 
+## What is still missed
+
+`pocketed` has a worst suspension of 4.1 to 4.8 s against a target of 3.5 s. A voter that just misses a checkpoint waits for two
+cycles, so 3.5 s would leave two rounds for the detection.
+
+Four groups of 30 that form at once overload their channel, and live voters are then unheard for 2 s and more: 2 to 24 false
+suspensions per run, against none in one run of release 0.1. Slowing the reports by the square of the group's share of the channel
+did not help (9 to 21), and was dropped. The overload is the cause to remove.
+
 ## Idle groups
 
-The monitor's 27 s and 14 pings became 3 s plus 0.3 s per voter, at most 13 s, and 9 pings. Suspension took 2 to 8 s among 5 voters and
-3 to 13 s among 80 in the first runs, and an idle group of 80 used 2.2% of the channel. Heartbeats were estimated at 235 bytes per voter and
+The monitor's 27 s and 14 pings became 3 s plus 0.3 s per voter, at most 13 s, and 9 pings. Suspension takes at most 8 s among 5 voters and
+17.3 s among 80, and an idle group of 80 uses 2.1% of the channel. Heartbeats were estimated at 235 bytes per voter and
 interval against 260 for overheard pings, which was not worth a second mechanism.
 
 ## Notice
