@@ -110,6 +110,17 @@ impl CatchUp {
         self.sync_client.is_far_behind()
     }
 
+    /// Returns whether a first attempt has a server, and has not reached its height.
+    pub fn is_receiving(&self) -> bool {
+        self.sync_client.is_receiving()
+    }
+
+    /// Returns how many neighbors have just asked for missed blocks, or 0 if no stream serves them. Any member can raise it.
+    pub fn count_returning_neighbors(&self, now: Instant) -> usize {
+        let is_active = self.server.is_stream_active(now, self.get_round_trip());
+        if is_active { self.sync_client.count_returning_neighbors(now) } else { 0 }
+    }
+
     /// Returns when this member last had data for a request that the voters had left unanswered.
     pub fn get_last_service_time(&self) -> Option<Instant> {
         self.server.last_reserve_time
@@ -152,9 +163,10 @@ impl CatchUp {
         self.update_time = self.update_time.or(self.is_catching_up().then_some(context.now));
     }
 
-    /// Notes that a member of the group is in range, which ends the backoff of requests that nobody answered.
-    pub fn handle_frame(&mut self, now: Instant) {
-        self.sync_client.handle_frame(now);
+    /// Notes that a member of the group is in range, which ends the backoff of requests that nobody answered. A
+    /// member that `hears_few_voters` does not count on its overheard frames.
+    pub fn handle_frame(&mut self, now: Instant, hears_few_voters: bool) {
+        self.sync_client.handle_frame(now, hears_few_voters);
     }
 
     /// Processes a neighbor's message.
@@ -162,9 +174,9 @@ impl CatchUp {
         match message {
             Message::Request(request) => {
                 self.shared.record_neighbor(context.now, sender.member, request.slot == Slot::Sync);
-                self.sync_client.handle_overheard_request(context, &mut self.shared, &request);
+                self.sync_client.handle_overheard_request(context, &mut self.shared, sender, &request);
                 self.record_client.handle_overheard_request(context, &mut self.shared, &request);
-                self.server.handle_request(context, &self.shared, sender, *request, self.sync_client.is_far_behind());
+                self.server.handle_request(context, &self.shared, sender, *request, &self.sync_client);
             }
             Message::Offer(offer) => {
                 self.shared.record_neighbor(context.now, sender.member, false);

@@ -98,7 +98,7 @@ pub(crate) struct Shared {
 }
 
 /// A neighbor counts as syncing for this long after its request.
-const SYNCING_NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const SYNCING_NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_NEIGHBOR_COUNT: usize = 64;
 
 impl Shared {

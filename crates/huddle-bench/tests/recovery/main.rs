@@ -9,6 +9,7 @@ mod slow_disks;
 mod storage;
 mod submissions;
 mod suspension;
+mod sync;
 
 use std::time::Duration;
 

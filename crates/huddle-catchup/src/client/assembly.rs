@@ -159,7 +159,7 @@ impl Assembly {
         for (tag, source, (checkpoint, snapshot)) in Vec::from_iter(states) {
             let digest = Digest::compute(&checkpoint);
             let anchors = self.pieces.iter().find_map(|held| match &held.piece {
-                Piece::Anchors(other, anchors) if *other == digest && exchange.is_credible(held.source) => {
+                Piece::Anchors(other, anchors) if *other == digest && exchange.is_usable_source(held.source) => {
                     Some((anchors.clone(), held.source))
                 }
                 _ => None,

@@ -30,7 +30,7 @@ const MAX_IDLE_COUNT: u32 = 2;
 const STRICT_FAILURE_COUNT: u32 = 2;
 /// Spare symbols come this many times more slowly than urgent ones.
 const SPARE_SLOWDOWN: u32 = 3;
-/// Each this many syncing neighbors add the interval once more, so that a crowd sends few requests.
+/// Each this many syncing neighbors add the interval once more, so that together they send few requests.
 const NEIGHBORS_PER_INTERVAL: f64 = 6.0;
 /// A stream with up to this many symbols left ends before a request could change it.
 const IN_FLIGHT_COUNT: u8 = 2;
@@ -87,7 +87,7 @@ pub(crate) struct Exchange {
     suspects: BTreeSet<Source>,
 }
 
-fn push_bounded<T>(list: &mut VecDeque<T>, value: T) {
+pub(super) fn push_bounded<T>(list: &mut VecDeque<T>, value: T) {
     if list.len() == MAX_REMEMBERED_COUNT {
         list.pop_front();
     }
@@ -139,12 +139,15 @@ impl Exchange {
 
     /// Stops requesting, and withdraws the request if its server would otherwise go on for long.
     pub(super) fn stop(&mut self, shared: &mut Shared) {
-        // The stream of a crowd lasts for its slowest member anyway.
-        let is_alone = !shared.is_broadcast() || shared.count_syncing_neighbors(self.sent_at) == 0;
-        let is_streaming =
-            self.stream.is_none_or(|(.., remaining_count)| remaining_count > 2 * IN_FLIGHT_COUNT && is_alone);
-        if let (Some(_), Some(Server { sender, .. }), true) = (self.topic.take(), self.server, is_streaming) {
-            let (slot, responders) = (self.slot, Responders::Member(sender.member));
+        // While others sync, the offer that names the server is often lost.
+        let is_shared = shared.is_broadcast() && shared.count_syncing_neighbors(self.sent_at) > 0;
+        let member = self.server.map(|server| server.sender.member);
+        let is_streaming = match self.stream {
+            Some((.., remaining_count)) => remaining_count > 2 * IN_FLIGHT_COUNT && (is_shared || member.is_some()),
+            None => member.is_some(),
+        };
+        if self.topic.take().is_some() && is_streaming {
+            let (slot, responders) = (self.slot, Responders::Ranks { offset: 0, count: 0 });
             let request = Request {
                 slot,
                 serial: 0,
@@ -154,13 +157,17 @@ impl Exchange {
                 held_counts: Vec::new(),
                 authenticator: None,
             };
-            shared.send_message(Some(sender.member), Message::Request(Box::new(request)));
+            shared.send_message(member, Message::Request(Box::new(request)));
         }
         self.receiver = BlobReceiver::default();
     }
 
     pub(super) fn is_active(&self) -> bool {
         self.topic.is_some()
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        self.failure_count > 0
     }
 
     pub(super) fn is_strict(&self) -> bool {
@@ -177,7 +184,7 @@ impl Exchange {
     }
 
     /// Returns whether to use a piece of `source` that cannot be verified at once. A suspect's serves if no other comes.
-    pub(super) fn is_credible(&self, source: Source) -> bool {
+    pub(super) fn is_usable_source(&self, source: Source) -> bool {
         !self.is_avoided(source) || self.unanswered_count > 2 && (source.signer.is_some() || !self.is_strict())
     }
 
@@ -197,8 +204,9 @@ impl Exchange {
         // On a shared unicast channel, the other members' requests take airtime but are not overheard.
         let is_hidden = shared.medium == Medium::SharedUnicast;
         let hidden_count = context.ledger.filter(|_| is_hidden).map_or(0, |ledger| ledger.roster().voters.len());
-        let crowd_factor = (shared.count_syncing_neighbors(context.now) + hidden_count) as f64 / NEIGHBORS_PER_INTERVAL;
-        interval.mul_f64(1.0 + (0.5 + crowd_factor) * shared.rng.random::<f64>()).min(MAX_REQUEST_INTERVAL)
+        let contention_factor =
+            (shared.count_syncing_neighbors(context.now) + hidden_count) as f64 / NEIGHBORS_PER_INTERVAL;
+        interval.mul_f64(1.0 + (0.5 + contention_factor) * shared.rng.random::<f64>()).min(MAX_REQUEST_INTERVAL)
     }
 
     /// Sends no request before `time`, unless the last one is too old by then.
@@ -309,7 +317,7 @@ impl Exchange {
             shared.round_trip.record_answer(context.now, serial);
         }
         if self.is_avoided(Source { peer: sender.peer, signer: offer.key }) {
-            return self.is_credible(Source { peer: sender.peer, signer: offer.key });
+            return self.is_usable_source(Source { peer: sender.peer, signer: offer.key });
         }
         let is_better = self.server.is_none_or(|server| {
             let is_level = server.height.abs_diff(offer.height) <= HEIGHT_TOLERANCE;
@@ -367,7 +375,7 @@ impl Exchange {
             self.record_symbol(context, shared, remaining_count, is_new);
             let is_alone = self.slot != Slot::Sync || shared.count_syncing_neighbors(now) == 0;
             let is_stream_wrong = match reception {
-                // In a crowd, a blob of which most is missing is probably meant for another member.
+                // While others sync, a blob of which most is missing is probably meant for another member.
                 Some(Reception::Incomplete(count)) if is_alone || count <= 2 * usize::from(IN_FLIGHT_COUNT) => {
                     usize::from(remaining_count) < count.min(IN_FLIGHT_COUNT.into())
                 }
@@ -457,10 +465,15 @@ impl Exchange {
     }
 
     fn draw_responders(&self, shared: &mut Shared, is_random: bool) -> Responders {
-        // A member outside the roster has no rank 0, and where each receiver costs a copy, one is enough.
-        let may_name =
-            if shared.is_broadcast() { self.is_strict() && shared.rng.random() } else { self.unanswered_count < 2 };
-        let neighbors = shared.neighbors.iter().filter(|(_, (_, is_syncing))| self.is_rotating || !is_syncing);
+        // A member outside the roster has no rank 0, and on unicast media it may get only what is addressed to it. Where
+        // each receiver costs a copy, one is enough at first.
+        let is_searching = self.unanswered_count >= 2;
+        let may_name = match shared.is_broadcast() {
+            true => self.is_strict() && shared.rng.random_ratio(1, 4),
+            false => !is_searching || shared.rng.random(),
+        };
+        let accepts_syncing = self.is_rotating || is_searching;
+        let neighbors = shared.neighbors.iter().filter(|(_, (_, is_syncing))| accepts_syncing || !is_syncing);
         if let Some((&member, _)) = neighbors.filter(|_| may_name).choose(&mut shared.rng) {
             return Responders::Member(member);
         }

@@ -100,7 +100,7 @@ impl HistoryClient {
         }
         let Some((source, answer)) = self.client.poll_answer(context, shared) else { return Ok(false) };
         let is_accepted = match (query, answer, self.missed.front_mut()) {
-            _ if !self.client.exchange.is_credible(source) => false,
+            _ if !self.client.exchange.is_usable_source(source) => false,
             (_, Answer::History(page), Some(missed)) => missed.append_page(source, &page),
             (Some(Query::Slice(query)), Answer::Slice(slice), _) => {
                 let end = slice.end;

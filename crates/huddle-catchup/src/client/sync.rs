@@ -11,8 +11,8 @@ use huddle_store::Result;
 use huddle_types::{Event, EventId, EventRef, Hash, Height, Instant, PeerId, RosterPin, VoterId};
 
 use super::assembly::{Assembly, Restored};
-use super::exchange::{Exchange, HEIGHT_TOLERANCE, Source};
-use crate::context::Shared;
+use super::exchange::{Exchange, HEIGHT_TOLERANCE, Source, push_bounded};
+use crate::context::{SYNCING_NEIGHBOR_TIMEOUT, Shared};
 use crate::journal::is_obsolete;
 use crate::segment::MAX_SEGMENT_LENGTH;
 use crate::wire::{Offer, Piece, Request, Segment, Slot, Subject, Summary, SyncState};
@@ -29,6 +29,7 @@ pub(crate) struct SyncClient {
     /// The member has presumably overheard the group since this time.
     buffer_start: Instant,
     last_frame_at: Instant,
+    hears_few_voters: bool,
     /// The height that a neighbor claimed in this attempt.
     target_height: Option<Height>,
     has_reached_target: bool,
@@ -43,6 +44,8 @@ pub(crate) struct SyncClient {
     /// Whether a piece or a block may have made a segment decodable.
     has_input: bool,
     last_event: Option<EventRef>,
+    /// The members whose last request was for a block, each with its time.
+    returning_neighbors: VecDeque<(Instant, MemberId)>,
 }
 
 impl SyncClient {
@@ -52,6 +55,7 @@ impl SyncClient {
             assembly: Assembly::new(pin),
             buffer_start: Instant::default(),
             last_frame_at: Instant::default(),
+            hears_few_voters: false,
             target_height: None,
             has_reached_target: false,
             is_far_behind: false,
@@ -61,6 +65,7 @@ impl SyncClient {
             hashes: BTreeMap::new(),
             has_input: false,
             last_event: None,
+            returning_neighbors: VecDeque::new(),
         }
     }
 
@@ -84,7 +89,16 @@ impl SyncClient {
         self.is_far_behind
     }
 
-    pub fn handle_frame(&mut self, now: Instant) {
+    pub fn count_returning_neighbors(&self, now: Instant) -> usize {
+        self.returning_neighbors.iter().filter(|&&(time, _)| now - time < SYNCING_NEIGHBOR_TIMEOUT).count()
+    }
+
+    pub fn is_receiving(&self) -> bool {
+        self.is_active() && self.exchange.has_server() && !self.exchange.has_failed() && !self.has_reached_target
+    }
+
+    pub fn handle_frame(&mut self, now: Instant, hears_few_voters: bool) {
+        self.hears_few_voters = hears_few_voters;
         if now - std::mem::replace(&mut self.last_frame_at, now) > CONTACT_TIMEOUT && !self.exchange.has_server() {
             self.buffer_start = now;
         }
@@ -92,16 +106,26 @@ impl SyncClient {
     }
 
     /// Relies on a neighbor's request if it would get the same answer.
-    pub fn handle_overheard_request(&mut self, context: &Context, shared: &mut Shared, request: &Request) {
-        let (true, Some(Subject::Sync(other))) = (self.is_active() && shared.is_broadcast(), &request.subject) else {
-            return;
-        };
+    pub fn handle_overheard_request(
+        &mut self,
+        context: &Context,
+        shared: &mut Shared,
+        sender: Sender,
+        request: &Request,
+    ) {
+        let (true, Some(Subject::Sync(other))) = (shared.is_broadcast(), &request.subject) else { return };
+        let known_height = context.ledger.map(Ledger::height).max(self.target_height.filter(|_| self.is_active()));
+        if other.summary.as_ref().is_some_and(|summary| Some(summary.height) < known_height) {
+            self.returning_neighbors.retain(|(_, member)| *member != sender.member);
+            push_bounded(&mut self.returning_neighbors, (context.now, sender.member));
+        }
         let is_voter = context.ledger.is_some_and(|ledger| ledger.roster().find_voter_by_key(&shared.key).is_some());
         let is_same = |other: &Summary| {
             let own = shared.journal.build_summary(false);
             own.height == other.height && (own.live_counts == other.live_counts || !is_voter)
         };
-        let is_probing = self.has_reached_target && !self.exchange.has_server() && !self.exchange.is_strict();
+        let is_probing =
+            self.is_active() && self.has_reached_target && !self.exchange.has_server() && !self.exchange.is_strict();
         if is_probing && other.summary.as_ref().is_some_and(is_same) {
             self.exchange.skip_request(context, shared);
         }
@@ -299,7 +323,7 @@ impl SyncClient {
 
     fn send_request(&mut self, context: &Context, shared: &mut Shared) {
         let is_in_range = self.probe_count == 0 && context.now - self.last_frame_at < context.round_trip;
-        if !shared.is_broadcast() || !self.exchange.has_server() && !is_in_range {
+        if !shared.is_broadcast() || self.hears_few_voters || !self.exchange.has_server() && !is_in_range {
             self.buffer_start = context.now;
         }
         let (trusted_epoch, needs_roster) = self.assembly.update_trust(context.ledger);

@@ -19,7 +19,7 @@ use huddle_types::{Destination, Height, Instant, TimestampMs};
 use self::cache::PieceCache;
 use self::offers::PendingOffers;
 use self::sync::SyncServer;
-use crate::client::HEIGHT_TOLERANCE;
+use crate::client::{HEIGHT_TOLERANCE, SyncClient};
 use crate::context::Shared;
 use crate::wire::{Digest, MAX_PIECE_COUNT, Offer, Piece, Request, Responders, Slot, Subject};
 use crate::{Context, Output};
@@ -27,12 +27,17 @@ use crate::{Context, Output};
 const MAX_DEMAND_COUNT: usize = 256;
 /// A request that waits for a checkpoint is dropped after this many round trips. Its sender repeats it much sooner.
 const DEMAND_ROUND_TRIPS: u32 = 32;
-/// The least time between two rounds of answers, which bounds their CPU time and merges the offers to a crowd.
+/// The least time between two rounds of answers, which bounds their CPU time and merges the offers to many requesters.
 const SERVICE_INTERVAL: Duration = Duration::from_millis(25);
 /// The lowest rank of a member outside the roster, and of one that is behind or lacks the requester's chain.
 const RESERVE_RANK: u8 = 24;
 /// A response up to this size is one blob, so that one margin for loss covers all its pieces.
 const MAX_BUNDLE_BYTES: usize = 16 * 1024;
+
+/// A member that sends a blob of this size is the present server. For this many round trips after its last symbol, it
+/// answers every first request, because the ranks that one selects may be absent or silenced by its stream.
+const STREAM_BYTES: usize = 3 * 1024;
+const STREAM_ROUND_TRIPS: u32 = 8;
 
 /// A request that selects this member.
 struct Demand {
@@ -99,6 +104,8 @@ pub(crate) struct Server {
     earliest_service_time: Instant,
     /// When another member last sent a symbol to those that sync.
     overheard_stream_time: Instant,
+    /// Until when this member is the present server.
+    serving_until: Instant,
     pub last_reserve_time: Option<Instant>,
 }
 
@@ -107,6 +114,15 @@ fn get_claimed_height(ledger: &Ledger) -> Height {
 }
 
 impl Server {
+    /// Returns whether this member or another is sending a stream.
+    pub fn is_stream_active(&self, now: Instant, round_trip: Duration) -> bool {
+        now < self.serving_until.max(self.overheard_stream_time + round_trip * STREAM_ROUND_TRIPS)
+    }
+
+    fn is_stream_overheard(&self, context: &Context) -> bool {
+        context.now - self.overheard_stream_time < 2 * context.round_trip
+    }
+
     pub fn handle_restore(&mut self, now: Instant) {
         self.sync = SyncServer::default();
         self.demands
@@ -146,7 +162,7 @@ impl Server {
         Requester::Address(sender.peer)
     }
 
-    fn compute_rank(context: &Context, shared: &Shared, responders: Responders) -> Option<u8> {
+    fn compute_rank(context: &Context, shared: &Shared, responders: Responders, is_server: bool) -> Option<u8> {
         let (offset, count) = match responders {
             Responders::Member(member) => return (member == MemberId::from(&shared.key)).then_some(0),
             Responders::Ranks { offset, count } => (usize::from(offset), count),
@@ -156,19 +172,28 @@ impl Server {
             Some(index) => ((index + voters.len() - offset % voters.len()) % voters.len()) as u8,
             None => RESERVE_RANK + shared.key.0[0].wrapping_add(offset as u8) / 2,
         };
-        (rank < count).then_some(rank)
+        (rank < count || is_server).then_some(rank)
     }
 
-    /// `is_behind` tells whether this member knows that a neighbor is far ahead of it.
     pub fn handle_request(
         &mut self,
         context: &mut Context,
         shared: &Shared,
         sender: Sender,
         mut request: Request,
-        is_behind: bool,
+        client: &SyncClient,
     ) {
-        let rank = Self::compute_rank(context, shared, request.responders);
+        if context.now < self.serving_until && context.link.blob_sender().has_symbol(Priority::Urgent) {
+            self.serving_until = context.now + context.round_trip * STREAM_ROUND_TRIPS;
+        }
+        let is_behind = client.is_far_behind();
+        let is_unsigned = shared.is_broadcast() && request.slot == Slot::Sync && request.authenticator.is_none();
+        let is_first = is_unsigned && matches!(request.responders, Responders::Ranks { offset: 0, .. });
+        let is_server = is_first && context.now < self.serving_until && !is_behind;
+        // The sender stops naming its server after one lost request.
+        let previous = self.demands.get(&(Requester::Address(sender.peer), request.slot)).filter(|_| is_unsigned);
+        let was_named = previous.is_some_and(|previous| previous.is_answered && previous.rank == 0);
+        let rank = Self::compute_rank(context, shared, request.responders, is_server || was_named);
         let requester = match rank {
             Some(_) => self.identify_requester(context, shared, sender, &request),
             None => Requester::Address(sender.peer),
@@ -187,11 +212,13 @@ impl Server {
             }
         }
         // The lower ranks go first, in tiers of doubling size. A member that is serving the sender continues at once.
-        let is_serving = previous.as_ref().is_some_and(|previous| previous.is_answered);
+        let is_serving = is_server || previous.as_ref().is_some_and(|previous| previous.is_answered);
         let tier = if is_serving { 0 } else { (u32::from(rank) + 1).ilog2() };
         let delay = if shared.is_broadcast() { context.round_trip * 2 / 3 * tier } else { Duration::ZERO };
-        if tier > 0 && request.slot == Slot::Sync && now - self.overheard_stream_time < 2 * context.round_trip {
-            return;
+        let may_yield =
+            if rank == 0 { is_first && !is_serving && client.is_active() } else { !is_server && !was_named };
+        if may_yield && request.slot == Slot::Sync && self.is_stream_overheard(context) {
+            return context.link.blob_sender().cancel_order(key.0, key.1 as u8);
         }
         let has_order =
             previous.as_ref().is_some_and(|previous| previous.has_order && previous.topic == subject.get_topic());
@@ -244,7 +271,7 @@ impl Server {
 
     /// Takes a symbol as a sign of an offer that was lost. A requester that it does not help asks again.
     pub fn handle_overheard_symbol(&mut self, now: Instant, symbol: &Symbol) {
-        if symbol.header.topic == Topic::default() {
+        if symbol.header.topic == Topic::default() && symbol.header.blob_bytes as usize >= STREAM_BYTES {
             self.overheard_stream_time = now;
         }
         self.demands.retain(|_, demand| demand.is_answered || demand.rank == 0 || demand.topic != symbol.header.topic);
@@ -314,7 +341,7 @@ impl Server {
             }
         };
         // Several ranks may have missed each other's offers. Only the one that the requester names goes on.
-        if response.is_incomplete && demand.rank == 0 {
+        if response.is_incomplete && (demand.rank == 0 || context.now < self.serving_until) {
             demand.due_time = Some(context.now + 2 * SERVICE_INTERVAL);
         }
         if self.sync.take_checkpoint_request() {
@@ -325,7 +352,7 @@ impl Server {
             order.priority = Priority::Spare;
         }
         let is_short = order.blobs.iter().map(|(blob, _)| blob.bytes().len()).sum::<usize>() <= MAX_BUNDLE_BYTES;
-        // A crowd shares the single pieces instead.
+        // Several requesters share the single pieces instead.
         let is_alone = !shared.is_broadcast() || shared.count_syncing_neighbors(context.now) <= 2;
         let is_unstarted =
             is_alone && !demand.is_streaming && order.blobs.iter().all(|(_, held_count)| *held_count == 0);
@@ -334,6 +361,11 @@ impl Server {
         if is_short && is_unstarted && !response.is_incomplete && (2..=MAX_PIECE_COUNT).contains(&order.blobs.len()) {
             let bundle = Blob::new(order.blobs.iter().flat_map(|(blob, _)| blob.bytes()).copied().collect());
             order = demand.create_order(shared, [bundle]);
+        }
+        let is_stream = order.blobs.iter().any(|(blob, _)| blob.bytes().len() >= STREAM_BYTES);
+        let is_preferred = demand.rank == 0 || !self.is_stream_overheard(context);
+        if is_stream && is_preferred && demand.request.slot == Slot::Sync && !demand.is_strict() {
+            self.serving_until = context.now + context.round_trip * STREAM_ROUND_TRIPS;
         }
         let has_data = !order.blobs.is_empty() || response.is_incomplete || !is_sender;
         if !demand.is_answered || !response.is_incomplete {

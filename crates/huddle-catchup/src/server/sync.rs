@@ -213,8 +213,7 @@ impl SyncServer {
 
     /// Returns whether a new checkpoint would be cheaper than `plan`, and this node can have the group start one.
     fn should_await_checkpoint(&mut self, context: &Context, shared: &Shared, plan: Option<&Plan>) -> bool {
-        let may_wait = !context.is_stalled || plan.is_none();
-        let Some(ledger) = context.ledger.filter(|ledger| may_wait && !ledger.is_dissolved()) else {
+        let Some(ledger) = context.ledger.filter(|ledger| !ledger.is_dissolved()) else {
             return false;
         };
         let is_busy =
@@ -242,15 +241,15 @@ impl SyncServer {
         self.follow_store(context);
         let plan = self.select_plan(context, shared, demand, state);
         let mut response = Response::default();
-        if self.should_await_checkpoint(context, shared, plan.as_ref()) {
+        let needs_checkpoint = self.should_await_checkpoint(context, shared, plan.as_ref());
+        if needs_checkpoint {
             // The request can be lost with its event, or be consumed by a checkpoint that started meanwhile.
             if self.requested_height.is_none_or(|height| ledger.height() > height + MAX_CHECKPOINT_COUNT as Height) {
                 (self.requested_height, self.is_request_due) = (Some(ledger.height()), true);
             }
-            if context.is_stalled {
-                return Ok(response);
-            }
-            // For a crowd, one transmission with the checkpoint serves all that have come by then.
+        }
+        if needs_checkpoint && !context.is_stalled {
+            // With many requesters, one transmission with the checkpoint serves all that have come by then.
             if shared.count_syncing_neighbors(context.now) <= 2 {
                 response.blobs.extend(build_chunks(context, cache, &Dictionary::from_ledger(ledger), state)?);
                 if let Some(certified) = context.store.get_certified_state() {

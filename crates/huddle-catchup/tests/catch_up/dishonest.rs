@@ -67,7 +67,8 @@ fn checkpoint_signed_only_by_its_own_roster_is_refused() {
         start_with_servers(&mut network, client, &forgers);
         assert!(forgers.iter().any(|&index| network.nodes[index].link.get_statistics().sent_urgent_bytes > 0));
         assert!(network.nodes[client].results.is_empty());
-        network.run_until(5, |network| network.nodes[client].is_following);
+        // Their streams silence all ranks but 0, and a third of the draws select an absent voter.
+        network.run_until(10, |network| network.nodes[client].is_following);
         network.wait_for_backfill(client, 60);
     }
 }

@@ -20,6 +20,9 @@ const PAUSE_TIMEOUT: Duration = Duration::from_secs(3);
 const SOCKET_DRAIN_TIME: Duration = Duration::from_millis(20);
 /// About how long a symbol waits on a busy channel. It is at most a sixth of the period.
 const MAX_TURN_GUARD_TIME: Duration = Duration::from_millis(50);
+/// Turns yield to the stream of at least this many returners, and of one per this many voters.
+const MIN_RETURNER_COUNT: usize = 8;
+const YIELDING_TURN_INTERVAL: Duration = Duration::from_secs(2);
 const MISSED_RECORD_BATCH: usize = 1024;
 
 #[derive(Default)]
@@ -30,7 +33,10 @@ pub(super) struct Contact {
     returning_until: Instant,
     /// Since when the node has waited without a block.
     waiting_since: Option<Instant>,
+    far_behind_since: Option<Instant>,
     last_block_at: Instant,
+    pub last_turn_at: Instant,
+    pub is_yielding: bool,
     is_stalled: bool,
     was_returning: bool,
 }
@@ -98,9 +104,19 @@ impl Engine {
             || self.catch_up.is_catching_up() && self.now < self.contact.returning_until
     }
 
+    /// Returns whether to postpone this voter's turn, because ordering waits for returners whose stream needs the airtime.
+    fn should_yield_turn(&mut self) -> bool {
+        let voter_count = self.ledger.roster().voters.len();
+        let turn_time = self.contact.last_turn_at + YIELDING_TURN_INTERVAL;
+        self.now - self.contact.last_block_at > MIN_BLOCK_TIMEOUT
+            && self.catch_up.count_returning_neighbors(self.now)
+                >= MIN_RETURNER_COUNT.max(voter_count / MIN_RETURNER_COUNT)
+            && !self.check_timer(Some(turn_time))
+    }
+
     pub(super) fn handle_gossip_frame(&mut self, peer: PeerId, frame: &[u8]) {
         self.gossip.handle_frame(self.now, peer, frame);
-        self.catch_up.handle_frame(self.now);
+        self.catch_up.handle_frame(self.now, self.gossip.hears_few_voters());
         self.creator.is_rule_stale = true;
     }
 
@@ -112,13 +128,14 @@ impl Engine {
             is_forced || self.progress.get_stall_time().is_some() || is_far_behind || self.gossip.is_lagging(self.now);
         let since = self.contact.waiting_since.or(Some(self.now)).filter(|_| is_waiting && !self.ledger.is_closed());
         self.contact.waiting_since = since;
+        self.contact.far_behind_since = self.contact.far_behind_since.or(Some(self.now)).filter(|_| is_far_behind);
         let timeout = MIN_BLOCK_TIMEOUT.max(BLOCK_TIMEOUT_PERIODS * self.gossip.get_period());
         // Gossip repairs a fade at less cost, so it gets a second timeout for as long as it makes progress.
         let get_start =
             |since: Instant| self.gossip.get_progress_time().saturating_sub(timeout / 2).clamp(since, since + timeout);
-        self.check_timer(
-            since.map(|since| if is_far_behind { self.contact.last_block_at } else { get_start(since) } + timeout),
-        )
+        // A node that is far behind may still get blocks, but more slowly than the group makes them.
+        let far_start = self.contact.far_behind_since.map(|time| time.min(self.contact.last_block_at));
+        self.check_timer(since.map(|since| far_start.unwrap_or_else(|| get_start(since)) + timeout))
     }
 
     pub(super) fn run_catch_up(&mut self) -> StoreResult<()> {
@@ -133,10 +150,15 @@ impl Engine {
             self.call_catch_up(CatchUp::handle_timeout)?;
         }
         self.handle_catch_up_outputs()?;
+        if self.now <= self.contact.returning_until && self.catch_up.is_receiving() {
+            self.contact.returning_until = self.now + MIN_BLOCK_TIMEOUT;
+        }
         let is_returning = self.is_returning();
         self.creator.is_rule_stale |= std::mem::replace(&mut self.contact.was_returning, is_returning) != is_returning;
         self.set_deadline(Some(self.contact.returning_until).filter(|&time| is_returning && time > self.now));
         self.gossip.set_catching_up(is_returning);
+        let is_yielding = self.should_yield_turn();
+        self.creator.is_rule_stale |= std::mem::replace(&mut self.contact.is_yielding, is_yielding) != is_yielding;
         self.reserve_next_turn();
         self.process_missed_records()
     }
@@ -181,6 +203,7 @@ impl Engine {
         self.detect_unknown_entries(&ledger);
         self.ledger = ledger;
         self.contact.record_block(self.now);
+        self.contact.far_behind_since = None;
         self.local.missed_ranges.push(missed);
         self.save_local_state();
         self.progress.record_ordered(self.now);

@@ -53,8 +53,10 @@ impl Engine {
             return Ok(());
         }
         let has_payload = self.has_payload();
-        let voter =
-            self.get_signing_voter().filter(|_| !self.ledger.is_closed() && !self.is_returning()).filter(|&voter| {
+        let voter = self
+            .get_signing_voter()
+            .filter(|_| !self.ledger.is_closed() && !self.is_returning() && !self.contact.is_yielding)
+            .filter(|&voter| {
                 self.consensus.should_create_event(voter, has_payload)
                     || self.order.needs_blocks && self.consensus.can_advance_agreement(voter)
                     || self.is_lagging_behind_quorum(voter)
@@ -97,6 +99,7 @@ impl Engine {
         self.call_hook(|hook, context| hook.edit_event(context, &mut body));
         let event = Arc::new(Event::sign(self.ledger.group(), body, &self.secret_key));
         self.record_own_event(&event);
+        self.contact.last_turn_at = self.now;
         self.store.append_event(&event);
         self.items.record_event(&event);
         // Frames leave gossip only after the sync that this requests has succeeded.

@@ -141,8 +141,13 @@ impl Gossip {
             member_count: self.member_count.max(self.pool.table.get_voters().len()) as u32,
             heard_at: self.history.get_last_heard(),
             loss: self.loss.get_loss().min(MAX_PULL_LOSS),
-            hears_few_voters: self.audible_fraction < MIN_COPIED_FRACTION / 2.0,
+            hears_few_voters: self.hears_few_voters(),
         }
+    }
+
+    /// Returns whether most voters are out of range, so that overheard frames hold few of the group's events.
+    pub fn hears_few_voters(&self) -> bool {
+        self.audible_fraction < MIN_COPIED_FRACTION / 2.0
     }
 
     /// Returns the time from a pull to its answer. A citation also waits for a turn, which takes long on unicast media.

@@ -64,7 +64,8 @@ pub struct SymbolHeader {
     /// The topic of the order that the symbol serves.
     pub topic: Topic,
     tag: BlobTag,
-    blob_bytes: u32,
+    /// The length of the blob.
+    pub blob_bytes: u32,
     index: u16,
     /// How many more symbols of the blob follow unless the sender is asked again. It saturates.
     pub remaining_count: u8,
