@@ -14,7 +14,7 @@ Results are from the simulator, at 80 members unless stated, mostly with one see
 | First version | Symptom | Now |
 | --- | --- | --- |
 | A pull names no server, and every holder answers | Storms of answers | A pull names one voter. For the few that do not, holders wait a random time and the first answer cancels the others. |
-| A member takes no turns while sync says that it is far behind | In a stalled group that flag stopped all turns. | Turns stop only if gossip also sees the group far ahead, or briefly after a start or a pause. |
+| A member takes no turns while sync says that it is far behind | In a stalled group that flag stopped all turns. | Turns stop only if gossip also sees the group far ahead, or during the sync after a start or a pause. |
 | A summary holds only each voter's contiguous prefix | A member with 55% loss received the same events again and again, and never caught up. | A summary in a pull has a mask of the events received after each gap. |
 | The backoff counts attempts | The same member; changed together with the mask | It counts the answers that the measured loss would have let through. |
 | A voter's later events renew the search for one that it withheld | 247 pulls in 10 s among 6 members | Only another voter's citation renews it: under 60. |
