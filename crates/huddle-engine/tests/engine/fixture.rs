@@ -11,24 +11,27 @@ use flate2::write::GzEncoder;
 use huddle_engine::{Engine, PageQuery, Phase, SubmissionState};
 use huddle_store::{FORMAT_VERSION, MemoryDisk, Store};
 
-use crate::network::Network;
+use crate::network::{Disk, Network};
 
 /// The released versions.
-const VERSIONS: [u32; 1] = [2];
+const VERSIONS: [u32; 2] = [2, 3];
 /// The amounts of the transfers below the last certified checkpoint, which fill more than one chunk of the log.
 const CERTIFIED_AMOUNTS: std::ops::Range<u64> = 1..81;
 /// The amount of a final transfer that only the journal holds.
 const JOURNALED_AMOUNT: u64 = 200;
 const PENDING_AMOUNT: u64 = 300;
 
-fn get_fixture_path(version: u32, device_index: usize) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/v{version}-member{device_index}.redb.gz"))
+fn get_fixture_path(version: u32, device_index: usize, extension: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/v{version}-member{device_index}.{extension}.gz"))
 }
 
-fn read_fixture(version: u32, device_index: usize) -> MemoryDisk {
-    let mut bytes = Vec::new();
-    GzDecoder::new(File::open(get_fixture_path(version, device_index)).unwrap()).read_to_end(&mut bytes).unwrap();
-    MemoryDisk::from_bytes(&bytes)
+fn read_fixture(version: u32, device_index: usize) -> Disk {
+    let read_disk = |extension| {
+        let (file, mut bytes) = (File::open(get_fixture_path(version, device_index, extension)).unwrap(), Vec::new());
+        GzDecoder::new(file).read_to_end(&mut bytes).unwrap();
+        MemoryDisk::from_bytes(&bytes)
+    };
+    Disk { store: read_disk("redb"), counter: if version == 2 { MemoryDisk::new() } else { read_disk("counter") } }
 }
 
 #[test]
@@ -38,21 +41,27 @@ fn write_fixture() {
     for amount in CERTIFIED_AMOUNTS {
         network.submit_transfer(1, &amount.to_string(), 0, amount);
     }
-    network.run_for(Duration::from_secs(60));
+    network.run_for(Duration::from_secs(30));
+    // An export requests a checkpoint.
+    network.devices[0].engine.export_statement(network.now).unwrap();
+    network.run_for(Duration::from_secs(30));
     network.complete_transfer(1, &JOURNALED_AMOUNT.to_string(), 0, JOURNALED_AMOUNT);
     network.submit_transfer(1, &PENDING_AMOUNT.to_string(), 0, PENDING_AMOUNT);
     for (index, device) in network.devices.iter().enumerate() {
-        let file = File::create_new(get_fixture_path(FORMAT_VERSION, index)).unwrap();
-        let mut encoder = GzEncoder::new(file, Compression::best());
-        encoder.write_all(&device.disk.store.create_copy().to_bytes()).unwrap();
-        encoder.finish().unwrap();
+        let Disk { store, counter } = device.disk.create_copy();
+        for (extension, disk) in [("redb", store), ("counter", counter)] {
+            let file = File::create_new(get_fixture_path(FORMAT_VERSION, index, extension)).unwrap();
+            let mut encoder = GzEncoder::new(file, Compression::best());
+            encoder.write_all(&disk.to_bytes()).unwrap();
+            encoder.finish().unwrap();
+        }
     }
 }
 
 #[test]
 fn group_continues_from_the_stores_of_every_format_version() {
     for version in VERSIONS {
-        let certified_length = Store::open_memory(&read_fixture(version, 1)).unwrap().get_log_length();
+        let certified_length = Store::open_memory(&read_fixture(version, 1).store).unwrap().get_log_length();
         let mut network = Network::default();
         (0..2).for_each(|index| network.add_device(read_fixture(version, index), Engine::open));
         let get_submission =
@@ -81,7 +90,7 @@ fn migration_creates_the_counter_that_detects_a_restore_of_the_old_store() {
     (0..2).for_each(|index| network.add_device(read_fixture(2, index), Engine::open));
     network.complete_transfer(1, "before-restore", 0, 1);
     let (expected_balance, mut disk) = (network.devices[1].engine.get_balance(), network.devices.pop().unwrap().disk);
-    disk.store = read_fixture(2, 1);
+    disk.store = read_fixture(2, 1).store;
     network.add_device(disk, Engine::open);
     assert!(network.devices[1].engine.get_status(network.now).store_notice.is_some());
 
