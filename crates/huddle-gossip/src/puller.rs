@@ -36,6 +36,8 @@ pub(crate) struct PullTiming {
     pub round_trip: Duration,
     pub period: Duration,
     pub is_voter: bool,
+    /// Whether turns bring this node symbols that may fill a gap.
+    pub has_coded_repair: bool,
     pub voter_count: u32,
     pub member_count: u32,
     /// The interval at which a node that gets few events unasked pulls while the group is busy.
@@ -76,7 +78,8 @@ pub(crate) struct Puller {
 }
 
 fn get_due_time(gap: &Gap, timing: &PullTiming) -> Instant {
-    let repair_timeout = timing.round_trip.mul_f64(0.75) + timing.period / timing.voter_count * REPAIR_TIMEOUT_EVENTS;
+    let event_count = if timing.has_coded_repair { REPAIR_TIMEOUT_EVENTS } else { 0 };
+    let repair_timeout = timing.round_trip.mul_f64(0.75) + timing.period / timing.voter_count * event_count;
     gap.updated_at
         + match (gap.pull_count, gap.detail) {
             (0, Detail::Compact) => repair_timeout,

@@ -39,14 +39,14 @@ pub(crate) struct Answer {
 #[derive(Default)]
 pub(crate) struct Responder {
     answers: VecDeque<Answer>,
-    /// When each section was last sent or overheard on a broadcast medium, by its hash.
+    /// When each section was last sent or overheard, by the hash of it and its only receiver.
     sent_times: FxHashMap<Hash, Instant>,
     /// When each requester's share will have paid for its pulls. Every node overhears them all, whoever answers.
     repaid_times: PeerTable<Instant>,
 }
 
-fn compute_section_hash(section: &Section) -> Hash {
-    Hash::compute("huddle/section", section)
+fn compute_section_hash(section: &Section, receiver: Option<PeerId>) -> Hash {
+    Hash::compute("huddle/section", &(section, receiver.map(|peer| peer.0)))
 }
 
 /// Lists the held events that `pull` asks for, parents first, up to the size of an answer.
@@ -139,10 +139,15 @@ impl Responder {
 
     /// Records that every member in range may have received `section`.
     pub fn record_broadcast(&mut self, now: Instant, section: &Section) {
+        self.record_section(now, section, None);
+    }
+
+    /// Records that `section` was sent to `receiver`, or with `None` to all.
+    pub fn record_section(&mut self, now: Instant, section: &Section, receiver: Option<PeerId>) {
         if self.sent_times.len() == self.sent_times.capacity() {
             self.sent_times.retain(|_, sent_at| now - *sent_at < ANSWER_TIMEOUT);
         }
-        self.sent_times.insert(compute_section_hash(section), now);
+        self.sent_times.insert(compute_section_hash(section, receiver), now);
     }
 
     /// Returns when the next frame is due and granted.
@@ -155,11 +160,13 @@ impl Responder {
     }
 
     /// Returns the next frame's requester, class and sections. They take at most `max_bytes`, unless there is only one.
+    /// On unicast media, a pull may have crossed what was sent to its sender in the `answer_time` before it arrived.
     pub fn poll_sections(
         &mut self,
         now: Instant,
         table: &Table,
         max_bytes: usize,
+        answer_time: Option<Duration>,
         get_grant_time: impl Fn(TrafficClass) -> Instant,
     ) -> Option<(Option<PeerId>, TrafficClass, Vec<Section>)> {
         loop {
@@ -167,13 +174,17 @@ impl Responder {
             let is_due = |answer: &Answer| answer.due_at <= now && get_grant_time(answer.class) <= now;
             let mut answer = self.answers.remove(self.answers.iter().position(is_due)?)?;
             let (mut sections, mut byte_count) = (Vec::new(), 0);
+            let (receiver, requested_at) = match answer_time {
+                Some(answer_time) => (answer.requester, answer.due_at.saturating_sub(answer_time)),
+                None => (None, answer.requested_at),
+            };
             while let Some(part) = answer.parts.front() {
                 let section = match part {
                     AnswerPart::Event(event, detail) => build_event_section(table, event, *detail),
                     AnswerPart::Section(section) => Some(section.clone()),
                 };
                 let was_sent = |section: &Section| {
-                    self.sent_times.get(&compute_section_hash(section)) > Some(&answer.requested_at)
+                    self.sent_times.get(&compute_section_hash(section, receiver)) > Some(&requested_at)
                 };
                 let is_sent = !self.sent_times.is_empty() && section.as_ref().is_some_and(was_sent);
                 if is_sent && answer.is_unnamed {

@@ -3,6 +3,7 @@
 //! A turn is copied to the voters in range if the medium can afford that, and otherwise only to the oldest voter. A member
 //! that gets few events in that way pulls the others continuously. Turns, pulls and answers are those of a broadcast medium.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -130,14 +131,22 @@ impl Unicast {
 
     /// Returns whether the voters in range send this node their turns.
     pub fn expects_copies(&self) -> bool {
-        self.is_sparse() || self.own_voter.is_some()
+        self.is_sparse() || self.own_voter.is_some() && !(self.has_hub() && self.find_hub().is_some())
+    }
+
+    /// Returns the oldest voter that answers, unless that is this node.
+    fn find_hub(&self) -> Option<PeerId> {
+        let candidates = self.neighbors.iter().filter(|(_, neighbor)| neighbor.unanswered_count < MAX_UNANSWERED_COUNT);
+        let voters =
+            candidates.filter_map(|(&peer, neighbor)| Some((neighbor.voter?, Reverse(neighbor.heard_at), peer)));
+        voters.min().filter(|&(voter, ..)| Some(voter) < self.own_voter).map(|(.., peer)| peer)
     }
 
     /// Lists the neighbors that vote, oldest first.
     fn list_voters(&self) -> Vec<(PeerId, &Neighbor)> {
         let voters = self.neighbors.iter().filter(|(_, neighbor)| neighbor.voter.is_some());
         let mut voters = Vec::from_iter(voters.map(|(&peer, neighbor)| (peer, neighbor)));
-        voters.sort_by_key(|(_, neighbor)| (neighbor.voter, std::cmp::Reverse(neighbor.heard_at)));
+        voters.sort_by_key(|(_, neighbor)| (neighbor.voter, Reverse(neighbor.heard_at)));
         voters
     }
 
@@ -152,10 +161,7 @@ impl Unicast {
         if self.is_sparse() {
             return vec![Destination::Broadcast];
         } else if self.has_hub() {
-            voters.retain(|(_, neighbor)| {
-                neighbor.unanswered_count < MAX_UNANSWERED_COUNT && neighbor.voter < self.own_voter
-            });
-            voters.truncate(1);
+            return Vec::from_iter(self.find_hub().map(Destination::Peer));
         }
         let first_turn = now + round_trip.mul_f64(FIRST_TURN_OFFSET);
         let get_wait_us = |neighbor: &Neighbor| {
@@ -205,6 +211,14 @@ impl Unicast {
         cost.div_f64(POLL_OVERHEAD_FRACTION).max(self.answer_time.mul_f64(self.get_polling().0))
     }
 
+    /// Returns how many members without a vote pull from this voter on average. A period that ignored them would let the
+    /// voters outrun the members that they admit next.
+    fn count_served_followers(&self) -> f64 {
+        let follower_count = self.neighbors.values().filter(|neighbor| neighbor.voter.is_none()).count() as f64;
+        let weight = f64::from(VOTER_WEIGHT);
+        follower_count * weight / (weight * self.voters.len() as f64 + follower_count).max(1.0)
+    }
+
     /// Returns the interval between events at which this node's frames use its share. A turn takes `turn_bytes` of airtime,
     /// and a pulled event `event_bytes`.
     pub fn compute_demand(
@@ -220,8 +234,8 @@ impl Unicast {
             _ => self.list_voters().len(),
         };
         let copies_per_event = copy_count as f64 / self.voters.len().max(1) as f64;
-        let pulled_bytes = if is_polling || self.has_hub() { self.get_polling().1 * event_bytes } else { 0.0 };
-        let byte_count = copies_per_event * turn_bytes + pulled_bytes;
+        let pull_count = self.count_served_followers().max(f64::from(is_polling || self.has_hub()));
+        let byte_count = copies_per_event * turn_bytes + pull_count * self.get_polling().1 * event_bytes;
         let interval = self.get_own_channel(channel).get_frame_interval(byte_count - channel.frame_overhead_bytes);
         interval.max(MIN_COPY_INTERVAL.mul_f64(copies_per_event))
     }

@@ -28,6 +28,10 @@ impl Gossip {
             .is_some_and(|unicast| !unicast.expects_copies() || self.audible_fraction < MIN_COPIED_FRACTION)
     }
 
+    fn has_coded_repair(&self) -> bool {
+        !self.is_polling() && self.unicast.as_ref().is_none_or(|unicast| !unicast.has_hub())
+    }
+
     pub(super) fn build_feedback(&self) -> Feedback {
         let to_percent = |fraction: f64| (100.0 * fraction.min(1.0)).round() as u8;
         Feedback {
@@ -115,10 +119,7 @@ impl Gossip {
 
     /// Adds this voter's share of the repair data for an event of `chunk_count` chunks.
     pub(super) fn add_repair_credit(&mut self, now: Instant, chunk_count: usize) {
-        if self.own_voter.is_none()
-            || self.is_polling()
-            || self.unicast.as_ref().is_some_and(|unicast| unicast.has_hub())
-        {
+        if self.own_voter.is_none() || !self.has_coded_repair() {
             return;
         }
         // The next speakers send all symbols for the further chunks, while the window still covers them.
@@ -136,6 +137,7 @@ impl Gossip {
             round_trip: self.get_answer_time(),
             period: self.pacer.get_period(),
             is_voter: self.own_voter.is_some(),
+            has_coded_repair: self.has_coded_repair(),
             voter_count: self.pool.table.get_voters().len().max(1) as u32,
             poll_interval: polling.map(|unicast| unicast.get_poll_interval(self.channel)),
             member_count: self.member_count.max(self.pool.table.get_voters().len()) as u32,

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_link::TrafficClass;
-use huddle_types::{Destination, Event, EventId, EventRef, Instant};
+use huddle_types::{Destination, Event, EventId, EventRef, Instant, Medium};
 use rand::RngExt;
 
 use super::Gossip;
 use crate::coding::{Confidence, RepairPlan};
 use crate::responder::{Answer, AnswerPart, build_event_section};
+use crate::unicast::Unicast;
 use crate::wire::{Detail, ExplicitEvent, Frame, Pull, Repair, Section};
 
 /// The mean interval between two summaries of an idle group, and the least number of frames that its share affords in it.
@@ -208,17 +209,20 @@ impl Gossip {
         let (class, destination, sections) = match request {
             Some((destination, sections)) => (self.get_request_class(), destination, sections),
             None => {
-                // The link layer codes the fragments of a long frame, so an answer to one receiver arrives whole.
-                let max_bytes = match self.unicast {
-                    Some(_) => Pull::MAX_ANSWER_BYTES,
-                    None => self.config.max_frame_bytes.min(MAX_ANSWER_FRAME_BYTES).saturating_sub(Frame::HEADER_BYTES),
+                let frame_bytes = self.config.max_frame_bytes.saturating_sub(Frame::HEADER_BYTES);
+                let max_bytes = match self.config.medium {
+                    Medium::Broadcast => frame_bytes.min(MAX_ANSWER_FRAME_BYTES - Frame::HEADER_BYTES),
+                    // The link layer codes the fragments of a long frame, so the answer arrives whole.
+                    Medium::Unicast => Pull::MAX_ANSWER_BYTES,
+                    // The margin of that code would take half as much again of the airtime that limits the period.
+                    Medium::SharedUnicast => frame_bytes,
                 };
+                let answer_time = self.unicast.as_ref().map(Unicast::get_answer_time);
                 let (requester, class, sections) =
-                    self.responder.poll_sections(now, &self.pool.table, max_bytes, get_grant_time)?;
+                    self.responder.poll_sections(now, &self.pool.table, max_bytes, answer_time, get_grant_time)?;
                 self.statistics.retransmitted_events += sections.len() as u64;
-                if self.unicast.is_none() {
-                    sections.iter().for_each(|section| self.responder.record_broadcast(now, section));
-                }
+                let receiver = answer_time.and(requester);
+                sections.iter().for_each(|section| self.responder.record_section(now, section, receiver));
                 (class, requester.map_or(Destination::Broadcast, Destination::Peer), sections)
             }
         };
@@ -304,7 +308,7 @@ impl Gossip {
 
     pub(super) fn postpone_summary(&mut self, now: Instant) {
         let voter_count = self.pool.table.get_voters().len() as u32;
-        let copy_count = if self.config.medium == huddle_types::Medium::SharedUnicast { voter_count } else { 1 };
+        let copy_count = if self.config.medium == Medium::SharedUnicast { voter_count } else { 1 };
         let interval = SUMMARY_INTERVAL.max(self.channel.get_frame_interval(0.0) * FRAMES_PER_SUMMARY * copy_count);
         let spread = interval.mul_f64(self.rng.random::<f64>() * 2.0 * f64::from(voter_count.saturating_sub(1)));
         self.summary_at = now + interval.max(2 * self.pacer.get_period()) + spread;

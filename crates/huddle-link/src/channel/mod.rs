@@ -22,7 +22,7 @@ use load::{LoadMeter, Shares};
 pub(crate) use report::Report;
 use report::ReportHistory;
 pub(crate) use topology::Topology;
-use traffic::{AirtimeModel, Traffic};
+use traffic::{AirtimeModel, RateMeter, Traffic};
 pub(crate) use train::ProbeHeader;
 use train::{MAX_PROBE_COUNT, MIN_PROBE_COUNT, TrainReceiver, TrainSample};
 
@@ -68,6 +68,12 @@ const EXPANSION_DECAY: f64 = 0.9;
 const MIN_MULTI_HOP_FACTOR: f64 = 1.2;
 /// The relative error of the traffic that is inferred for senders out of range.
 const HIDDEN_TRAFFIC_ERROR: f64 = 0.5;
+/// Spans several periods of a shared unicast channel.
+const OWN_TRAFFIC_TIME_CONSTANT_S: f64 = 3.0;
+/// Longer than the interval between a member's pulls on such a channel.
+const REQUESTER_TIMEOUT: Duration = Duration::from_secs(3);
+/// The least and the most of the total rate that one server takes there. Few members serve at once.
+const SERVER_FRACTIONS: (f64, f64) = (0.2, 0.8);
 const RETAINED_SAMPLE_COUNT: usize = 2;
 /// On a shared unicast channel nobody sees an overload, and trains that are sent during one look far too slow. So a node
 /// assumes a slow channel until it has a measurement.
@@ -100,6 +106,8 @@ struct Neighbor {
     train: Option<TrainReceiver>,
     /// Datagrams sent to this neighbor alone, modulo 2^16.
     sent_count: u16,
+    /// When it last sent a pull, an answer or a message.
+    requested_at: Option<Instant>,
 }
 
 pub(crate) struct ChannelEstimator {
@@ -115,6 +123,9 @@ pub(crate) struct ChannelEstimator {
     pub scheduler: Scheduler,
     /// Every datagram heard so far.
     heard: Traffic,
+    /// This node's own traffic in each direction, without probes.
+    sent_meter: RateMeter,
+    received_meter: RateMeter,
     /// Datagrams sent to all neighbors, modulo 2^16. It starts at random so that receivers notice a restart.
     broadcast_count: u16,
     /// Decaying sums of the gossip frames sent, as if each were one datagram, and of the datagrams that they took.
@@ -159,6 +170,8 @@ impl ChannelEstimator {
             load,
             scheduler: Scheduler::new(now, shares.service),
             heard: Traffic::default(),
+            sent_meter: RateMeter::default(),
+            received_meter: RateMeter::default(),
             // The ratio of their airtimes must be defined even if peers report no overhead.
             gossip_frames: Traffic::from_datagram(1),
             gossip_datagrams: Traffic::from_datagram(1),
@@ -193,13 +206,28 @@ impl ChannelEstimator {
     pub fn record_received(&mut self, now: Instant, peer: PeerId, class: TrafficClass, datagram_bytes: usize) {
         let traffic = Traffic::from_datagram(datagram_bytes);
         self.heard += traffic;
-        self.neighbors.get_or_insert(now, peer).reports.record_datagram();
+        let neighbor = self.neighbors.get_or_insert(now, peer);
+        neighbor.reports.record_datagram();
+        if matches!(class, TrafficClass::Repair | TrafficClass::Message) {
+            neighbor.requested_at = Some(now);
+        }
         // A device's own link has a capacity in each direction.
         if self.medium != Medium::Unicast {
             self.load.record_sender(now, peer, traffic);
-            self.load.record_traffic(class, traffic * self.shares.service.senders_per_heard);
+            self.load.record_traffic(self.get_metered_class(class), traffic * self.shares.service.senders_per_heard);
         }
-        // On a shared unicast channel, what a node hears says little about who else sends.
+        if class != TrafficClass::Excess {
+            self.received_meter.record_traffic(traffic);
+        }
+        // On a shared unicast channel, what a node hears says little about who else sends. It takes airtime like a turn.
+        if self.medium == Medium::SharedUnicast {
+            self.scheduler.record_airtime(
+                now,
+                None,
+                TrafficClass::Turn,
+                self.compute_airtime_s(traffic) / self.delivery_ratio,
+            );
+        }
         if self.medium == Medium::Broadcast {
             self.scheduler.record_airtime(now, Some(peer), class, self.compute_airtime_s(traffic));
             if class == TrafficClass::Message {
@@ -219,6 +247,11 @@ impl ChannelEstimator {
         self.heard += traffic;
         let hidden_factor = self.get_topology().get_hidden_factor();
         self.load.record_foreign_traffic(now, peer, traffic * self.delivery_ratio.recip(), hidden_factor);
+    }
+
+    /// On a shared unicast channel the period already covers pulls and their answers, so turns do not repay them again.
+    fn get_metered_class(&self, class: TrafficClass) -> TrafficClass {
+        if (self.medium, class) == (Medium::SharedUnicast, TrafficClass::Repair) { TrafficClass::Turn } else { class }
     }
 
     /// Returns the airtime that the scheduler charges for `traffic`.
@@ -246,7 +279,10 @@ impl ChannelEstimator {
         let copy_count = self.get_topology().count_copies(destination);
         let traffic = Traffic::from_datagram(datagram_bytes) * copy_count as f64;
         let airtime_s = self.compute_airtime_s(traffic);
-        self.load.record_traffic(class, traffic);
+        self.load.record_traffic(self.get_metered_class(class), traffic);
+        if class != TrafficClass::Excess {
+            self.sent_meter.record_traffic(traffic);
+        }
         self.scheduler
             .record_queued(now, Duration::from_secs_f64(self.slowdown * self.pooled_model.compute_airtime_s(traffic)));
         self.scheduler.record_airtime(now, None, class, airtime_s);
@@ -305,11 +341,10 @@ impl ChannelEstimator {
         class: TrafficClass,
         max_datagram_bytes: usize,
     ) -> Option<TrainPlan> {
-        let frames_per_train = FRAMES_PER_TRAIN[self.pooled_sample_count];
         let may_overlap = self.medium == Medium::SharedUnicast
             && (self.pooled_sample_count > 0 || class != TrafficClass::Turn)
             || self.neighbors.values().any(|peer| peer.train.is_some());
-        let frames_per_train = frames_per_train.max(u32::from(may_overlap) * OVERLAP_BACKOFF * FRAMES_PER_TRAIN[0]);
+        let frames_per_train = self.get_frames_per_train(may_overlap);
         // Joiners pace their messages by the estimate before there is any gossip.
         let weight = match class {
             TrafficClass::Turn => 1,
@@ -339,6 +374,9 @@ impl ChannelEstimator {
     /// Recomputes the estimate from the observations of the last `elapsed`, which must be positive.
     pub fn update_estimate(&mut self, now: Instant, elapsed: Duration) {
         self.load.update_rates(now, elapsed.as_secs_f64(), self.pooled_model, self.shares);
+        for meter in [&mut self.sent_meter, &mut self.received_meter] {
+            meter.update_rate(elapsed.as_secs_f64(), OWN_TRAFFIC_TIME_CONSTANT_S);
+        }
         if let Some(ratio) =
             compute_median(self.neighbors.values().filter_map(|peer| peer.reports.get_delivery_ratio()))
         {
@@ -378,7 +416,23 @@ impl ChannelEstimator {
             self.shares.service.total =
                 (self.shares.service.total * DRAIN_FRACTION).max(2.0 * self.shares.service.guaranteed);
         }
-        self.scheduler.set_rates(now, self.shares.service);
+        let mut service = self.shares.service;
+        if self.medium == Medium::SharedUnicast {
+            service.total *= self.compute_requester_fraction(now);
+            service.guaranteed = service.guaranteed.min(service.total / 2.0);
+        }
+        self.scheduler.set_rates(now, service);
+    }
+
+    /// Nobody overhears the other servers of a shared unicast channel. So each member lends its equal part to the nodes
+    /// that it asks, and a hub gets nearly all of them.
+    fn compute_requester_fraction(&self, now: Instant) -> f64 {
+        let is_requester =
+            |neighbor: &&Neighbor| neighbor.requested_at.is_some_and(|time| now - time < REQUESTER_TIMEOUT);
+        let requester_count = self.neighbors.values().filter(is_requester).count();
+        let member_count = self.voter_count.max(self.neighbors.len() + 1);
+        let fraction = (requester_count + 1) as f64 / member_count as f64;
+        fraction.clamp(SERVER_FRACTIONS.0, SERVER_FRACTIONS.1)
     }
 
     pub fn get_estimate(&self) -> ChannelEstimate {
@@ -398,6 +452,10 @@ impl ChannelEstimator {
         self.delivery_ratio
     }
 
+    fn get_frames_per_train(&self, may_overlap: bool) -> u32 {
+        FRAMES_PER_TRAIN[self.pooled_sample_count].max(u32::from(may_overlap) * OVERLAP_BACKOFF * FRAMES_PER_TRAIN[0])
+    }
+
     fn compute_probe_count(&self, probe: Traffic) -> u8 {
         ((TRAIN_AIRTIME_S / self.pooled_model.compute_airtime_s(probe)) as u8).clamp(MIN_PROBE_COUNT, MAX_PROBE_COUNT)
     }
@@ -407,25 +465,37 @@ impl ChannelEstimator {
         let probe_count = f64::from(self.compute_probe_count(self.get_mean_frame()));
         let expansion = self.pooled_model.compute_airtime_s(self.gossip_datagrams)
             / self.pooled_model.compute_airtime_s(self.gossip_frames);
-        probe_count / f64::from(FRAMES_PER_TRAIN[self.pooled_sample_count]) + expansion - 1.0
+        let frames_per_train = self.get_frames_per_train(self.medium == Medium::SharedUnicast);
+        probe_count / f64::from(frames_per_train) + expansion - 1.0
     }
 
     fn get_mean_frame(&self) -> Traffic {
         Traffic { frame_count: 1.0, bytes: self.mean_gossip_bytes }
     }
 
+    /// Returns the traffic that interleaves with a train on a shared unicast channel. The other members are assumed to
+    /// send as much as this node. If the channel cannot carry that, this node is a hub and takes part in all traffic.
+    fn estimate_shared_unicast_rate(&self) -> Traffic {
+        let others_rate = self.sent_meter.get_rate() * self.get_topology().get_hidden_factor();
+        match self.pooled_model.compute_airtime_s(others_rate) < 1.0 {
+            true => others_rate,
+            false => self.sent_meter.get_rate() + self.received_meter.get_rate() * self.delivery_ratio.recip(),
+        }
+    }
+
     /// Turns finished trains into samples, and returns whether there was one.
     fn collect_samples(&mut self, now: Instant) -> bool {
-        let rate_in_range = (self.load.get_rate(TrafficClass::Turn) + self.load.get_rate(TrafficClass::Message))
-            * self.get_topology().get_hidden_factor().recip();
         let hidden_factor = self.get_topology().get_hidden_factor();
+        let rate_in_range = (self.load.get_rate(TrafficClass::Turn) + self.load.get_rate(TrafficClass::Message))
+            * hidden_factor.recip();
+        let shared_rate = self.estimate_shared_unicast_rate();
         let mut has_new_sample = false;
         for (peer, neighbor) in self.neighbors.iter_mut() {
             let train = neighbor.train.take_if(|train| train.is_finished(now));
             let Some(mut sample) = train.and_then(|train| train.compute_sample()) else { continue };
             if self.medium == Medium::SharedUnicast {
                 // A receiver hears too little of the cross traffic to count it during one train.
-                let cross_traffic = rate_in_range * sample.interval_s.max(0.0);
+                let cross_traffic = shared_rate * (sample.interval_s.max(0.0) / hidden_factor);
                 let airtime_s = hidden_factor * self.pooled_model.compute_airtime_s(cross_traffic);
                 let max_airtime_s = MAX_UNHEARD_CROSS_TRAFFIC * self.pooled_model.compute_airtime_s(sample.probe);
                 sample.cross_traffic = cross_traffic * (max_airtime_s / airtime_s.max(max_airtime_s));
