@@ -200,7 +200,8 @@ impl Hook for EventBurst {
     }
 
     fn run_timers(&mut self, context: &mut HookContext) -> Option<Instant> {
-        let ordered_sequence = context.ledger.ordering().frontier[&context.get_own_voter()?.id];
+        let ordered_sequence =
+            context.ledger.ordering().frontier.get(&context.get_own_voter()?.id).copied().unwrap_or(0);
         context.counters.insert("unordered_events", self.last_sequence.saturating_sub(ordered_sequence).into());
         (self.event_count < Self::LENGTH).then(|| context.now + Duration::from_micros(100))
     }
@@ -209,13 +210,19 @@ impl Hook for EventBurst {
 #[test]
 fn refused_events_that_no_held_event_cites_are_ordered_after_later_blocks() {
     let radio = "radio={loss=0,jitter_ms=0,bitrate_bps=50000000}";
-    let mut driver = create_driver(&parse_scenario(&["group.min_voters=5", radio]).unwrap()).unwrap();
-    driver.form_groups().unwrap();
-    driver.backend.call_engine(NodeId(1), |engine, now| engine.set_hook(now, Box::<EventBurst>::default()));
-    driver.run_for(Duration::from_secs(5)).unwrap();
-    let get_count = |node, name| driver.backend.get_engine(NodeId(node)).unwrap().get_metrics().counters[name];
-    assert!(get_count(0, "engine_refused_events") > 0);
-    assert_eq!(get_count(1, "engine_unordered_events"), 0);
+    // Whether a burst exceeds the limits depends on the state of the election, so it starts at several times.
+    let refused_counts = [0, 250, 500, 750, 1000].map(|delay_ms| {
+        let mut driver = create_driver(&parse_scenario(&["group.min_voters=5", radio]).unwrap()).unwrap();
+        driver.form_groups().unwrap();
+        driver.run_for(Duration::from_millis(delay_ms)).unwrap();
+        driver.backend.call_engine(NodeId(1), |engine, now| engine.set_hook(now, Box::<EventBurst>::default()));
+        driver.run_for(Duration::from_secs(5)).unwrap();
+        let get_count =
+            |node, name| driver.backend.get_engine(NodeId(node)).unwrap().get_metrics().counters.get(name).copied();
+        assert_eq!(get_count(1, "engine_unordered_events"), Some(0), "burst after {delay_ms} ms");
+        get_count(0, "engine_refused_events").unwrap_or(0)
+    });
+    assert!(refused_counts.iter().any(|&count| count > 0), "no burst had a refused event");
 }
 
 /// Sends, once, two branches that follow no event. Each is longer than its voter's quota, and goes last event first.
