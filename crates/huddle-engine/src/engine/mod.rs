@@ -249,7 +249,9 @@ impl Engine {
 
     fn send_due_frames(&mut self) {
         self.query_group_clock();
-        self.request_carrier();
+        if !self.is_renewing() {
+            self.request_carrier();
+        }
         self.send_announcement();
         self.send_gossip_frames();
         let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));

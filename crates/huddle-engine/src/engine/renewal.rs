@@ -37,6 +37,8 @@ pub(super) struct RenewalState {
     waiting_since: Option<(Height, Instant)>,
     resume: Option<Operation>,
     signing: Option<Signing>,
+    /// The last height at which the announcements left no quorum that could sign events.
+    blocked_height: Option<Height>,
     /// This voter's latest announcement, and whether to send it.
     announcement: Option<Announcement>,
     is_announcement_due: bool,
@@ -111,6 +113,11 @@ impl Engine {
         self.complete_renewal()
     }
 
+    /// Returns whether nothing can be ordered before a renewal ends, so that a carry request would only delay it.
+    pub(super) fn is_renewing(&self) -> bool {
+        self.renewal.blocked_height == Some(self.ledger.height())
+    }
+
     fn get_announcement_interval(&self) -> Duration {
         let voter_count = self.ledger.roster().voters.len() as u32;
         let copy_count = if self.medium == Medium::SharedUnicast { voter_count.div_ceil(2) } else { 1 };
@@ -144,6 +151,7 @@ impl Engine {
         }
         let own_key = is_stopped.then_some(&self.key);
         let need = self.renewal.negotiation.assess_need(self.ledger.roster(), cut.height, own_key, &cut.resumes);
+        self.renewal.blocked_height = (need == Need::Renewal).then_some(cut.height);
         if !is_stopped && need != Need::Renewal {
             return None;
         }
