@@ -43,3 +43,9 @@ faults. None had a violation, and 166 needed a renewal. Their longest stall was 
 Twelve missed the deadline, all with 9 or more voters on `shared_unicast`. There each announcement costs a copy per voter, and the link's share for messages always dropped the last
 copies. With shuffled recipients three of six of those runs finish, after 27 to 46 s, and the others are still slower. Announcing a digest in place of the cut would reduce
 the bytes to a third, and was not built.
+
+With the pull-based gossip, 100 new scenarios had no violation and a median stall of 5.4 s. Eight missed the deadline, again all on `shared_unicast`, but now from 5 voters on. A node there gets about
+500 bytes/s for messages, and in the one traced run two pairs of voters exchanged almost none. Stopping carry requests during a renewal let one of the eight finish. Forwarding endorsements let
+one more finish, and made the model check too large, so it was dropped.
+
+Three restored stores of six also took each other's equal heights for the group's, and then fetched the rest event by event, for 6 s. A restored store that has lost its id now serves no sync.
