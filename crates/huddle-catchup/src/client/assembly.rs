@@ -74,6 +74,17 @@ impl Assembly {
         dictionary
     }
 
+    /// Drops the anchors that `exchange` does not accept from their source, so that a server sends them again.
+    pub fn remove_unusable_anchors(&mut self, exchange: &mut Exchange) {
+        self.pieces.retain(|held| {
+            let is_usable = !matches!(held.piece, Piece::Anchors(..)) || exchange.is_usable_source(held.source);
+            if !is_usable {
+                exchange.forget_blob(held.tag);
+            }
+            is_usable
+        });
+    }
+
     pub fn iter_tags(&self) -> impl Iterator<Item = BlobTag> {
         self.pieces.iter().map(|held| held.tag)
     }

@@ -23,7 +23,7 @@ const POLL_ROUND_TRIPS: u32 = 5;
 /// An attempt fails after this many round trips without verified progress. Symbols extend it up to the second.
 const ATTEMPT_ROUND_TRIPS: (u32, u32) = (24, 200);
 /// A first request selects this many ranks, and each unanswered one multiplies the number by as much.
-const RESPONDER_COUNT: u8 = 3;
+pub(crate) const RESPONDER_COUNT: u8 = 3;
 /// After a failure, a client draws other responders whenever this many requests have brought no new symbol.
 const MAX_IDLE_COUNT: u32 = 2;
 /// Requests are strict from this many failed attempts on.
@@ -177,6 +177,11 @@ impl Exchange {
     /// Returns whether a server has answered with data in this attempt.
     pub(super) fn has_server(&self) -> bool {
         self.deadline.is_some()
+    }
+
+    /// Lets the blob `tag` be received again.
+    pub(super) fn forget_blob(&mut self, tag: BlobTag) {
+        self.completed_tags.retain(|other| *other != tag);
     }
 
     pub(super) fn has_partial_blobs(&self) -> bool {
@@ -408,7 +413,7 @@ impl Exchange {
             self.stream.map_or(round_trip / 4, |(time, mean, _)| (3 * mean + (now - time).min(8 * mean)) / 4);
         (self.stream, self.unanswered_count) = (Some((now, interval.max(round_trip / 16), remaining_count)), 0);
         let silence = self.spread_interval(context, shared, (4 * interval).max(context.round_trip));
-        let latest = self.sent_at + 2 * POLL_ROUND_TRIPS * (round_trip + silence);
+        let latest = self.sent_at + (2 * POLL_ROUND_TRIPS * (round_trip + silence)).min(MAX_REQUEST_INTERVAL);
         // A report that is about to be sent stays due, unless other requesters extend the stream anyway.
         let is_report_due =
             self.request_time < now + context.round_trip / 2 && shared.count_syncing_neighbors(now) == 0;
@@ -416,7 +421,7 @@ impl Exchange {
             self.request_time = (now + silence).min(latest);
         }
         match &mut self.deadline {
-            Some((deadline, limit)) if is_new => *deadline = (*deadline + 4 * round_trip).min(*limit),
+            Some((deadline, limit)) if is_new => *deadline = (*deadline + round_trip).min(*limit),
             Some(_) => {}
             None => self.record_progress(context),
         }

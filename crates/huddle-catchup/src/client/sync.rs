@@ -326,6 +326,7 @@ impl SyncClient {
         if !shared.is_broadcast() || self.hears_few_voters || !self.exchange.has_server() && !is_in_range {
             self.buffer_start = context.now;
         }
+        self.assembly.remove_unusable_anchors(&mut self.exchange);
         let (trusted_epoch, needs_roster) = self.assembly.update_trust(context.ledger);
         let state = SyncState {
             summary: context.ledger.map(|_| shared.journal.build_summary(self.exchange.is_strict())),

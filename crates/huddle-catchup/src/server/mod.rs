@@ -19,7 +19,7 @@ use huddle_types::{Destination, Height, Instant, TimestampMs};
 use self::cache::PieceCache;
 use self::offers::PendingOffers;
 use self::sync::SyncServer;
-use crate::client::{HEIGHT_TOLERANCE, SyncClient};
+use crate::client::{HEIGHT_TOLERANCE, RESPONDER_COUNT, SyncClient};
 use crate::context::Shared;
 use crate::wire::{Digest, MAX_PIECE_COUNT, Offer, Piece, Request, Responders, Slot, Subject};
 use crate::{Context, Output};
@@ -212,16 +212,19 @@ impl Server {
             }
         }
         // The lower ranks go first, in tiers of doubling size. A member that is serving the sender continues at once.
-        let is_serving = is_server || previous.as_ref().is_some_and(|previous| previous.is_answered);
+        let previous = previous.filter(|previous| previous.topic == subject.get_topic());
+        let is_serving =
+            is_server || previous.as_ref().is_some_and(|previous| previous.is_answered && previous.rank == 0);
         let tier = if is_serving { 0 } else { (u32::from(rank) + 1).ilog2() };
         let delay = if shared.is_broadcast() { context.round_trip * 2 / 3 * tier } else { Duration::ZERO };
+        // A stream may be meant for others or be forged, so it does not silence the first ranks of a repeated request.
+        let is_repeated = matches!(request.responders, Responders::Ranks { count, .. } if count > RESPONDER_COUNT);
         let may_yield =
-            if rank == 0 { is_first && !is_serving && client.is_active() } else { !is_server && !was_named };
+            !is_serving && (rank > 0 || is_first && client.is_active()) && !(is_repeated && rank < RESPONDER_COUNT);
         if may_yield && request.slot == Slot::Sync && self.is_stream_overheard(context) {
             return context.link.blob_sender().cancel_order(key.0, key.1 as u8);
         }
-        let has_order =
-            previous.as_ref().is_some_and(|previous| previous.has_order && previous.topic == subject.get_topic());
+        let has_order = previous.as_ref().is_some_and(|previous| previous.has_order);
         let earlier_time = previous.and_then(|previous| previous.due_time).filter(|_| !is_serving);
         let due_time = context.ledger.map(|_| earlier_time.map_or(now + delay, |time| time.min(now + delay)));
         let topic = subject.get_topic();
@@ -274,7 +277,13 @@ impl Server {
         if symbol.header.topic == Topic::default() && symbol.header.blob_bytes as usize >= STREAM_BYTES {
             self.overheard_stream_time = now;
         }
-        self.demands.retain(|_, demand| demand.is_answered || demand.rank == 0 || demand.topic != symbol.header.topic);
+        // Behind any transfer, the offer of a lower rank may still be queued.
+        self.demands.retain(|_, demand| {
+            demand.is_answered
+                || demand.rank == 0
+                || demand.topic != symbol.header.topic
+                    && (demand.rank < RESPONDER_COUNT || demand.request.slot != Slot::History)
+        });
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context, shared: &mut Shared) -> Result<()> {
@@ -363,7 +372,8 @@ impl Server {
             order = demand.create_order(shared, [bundle]);
         }
         let is_stream = order.blobs.iter().any(|(blob, _)| blob.bytes().len() >= STREAM_BYTES);
-        let is_preferred = demand.rank == 0 || !self.is_stream_overheard(context);
+        let is_preferred = matches!(demand.request.responders, Responders::Ranks { offset: 0, .. })
+            && (demand.rank == 0 || !self.is_stream_overheard(context));
         if is_stream && is_preferred && demand.request.slot == Slot::Sync && !demand.is_strict() {
             self.serving_until = context.now + context.round_trip * STREAM_ROUND_TRIPS;
         }
