@@ -37,11 +37,13 @@ no comparison with the first design isolates catch-up.
 | Honest servers sent nothing | The client reported anchors as held that it would not use | It drops them |
 | Found by `sync_only.rs`: a founder never served | A stalled server requested no checkpoint, even if it had none | It requests one and does not wait |
 | The same test: a voter stayed behind on unicast | Its requests went only to neighbors that it knew as voters | Every second one names a random neighbor |
+| The same test: a fork bomb stalled the group | The forker's checksum never matched, so servers repeated its chain until they demoted the requesters | A strict request lists the segments that it has used |
 
 ## Open
 
 - `mass_return.toml` clears its backlog in 18 to 22 s, against a limit of 15 s. Late returners get segments of 20 kB from two or
   three servers, whose unordered events are cut differently.
+- In `dishonest_recovery.toml` turns take 75 kB/s and leave the stream 11 kB/s, which the answers to floods share. It does not converge.
 - A member that hears only two of 24 voters follows by repeated syncs, up to about 15 s behind.
 - A third of the trusted roster plus one would suffice for safety and skip more epochs. The full quorum keeps a margin.
 

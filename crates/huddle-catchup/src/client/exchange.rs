@@ -500,7 +500,9 @@ impl Exchange {
         let serial = shared.round_trip.record_request(context.now);
         let round_trip_ms = context.round_trip.as_millis().try_into().unwrap_or(u16::MAX);
         let mut held_counts = self.receiver.list_partials(self.is_strict());
-        held_counts.extend(complete_tags.map(|tag| (tag, u16::MAX)));
+        // The checksum of a forker's chain may never match, so the server would repeat the segments that were used.
+        let used_tags = self.completed_tags.iter().copied().filter(|_| self.is_strict() && self.slot == Slot::Sync);
+        held_counts.extend(BTreeSet::from_iter(complete_tags.chain(used_tags)).into_iter().map(|tag| (tag, u16::MAX)));
         let mut request = Request {
             slot: self.slot,
             serial,
