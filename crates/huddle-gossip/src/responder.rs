@@ -117,7 +117,7 @@ impl Responder {
             channel.get_frame_interval(byte_count as f64).mul_f64(member_count as f64 / REQUESTER_FRACTION)
         };
         let repaid_at = self.repaid_times.get_or_insert(now, requester);
-        if *repaid_at > now + get_cost(Pull::MAX_ANSWER_BYTES) {
+        if *repaid_at + get_cost(byte_count) > now + get_cost(Pull::MAX_ANSWER_BYTES) {
             return TrafficClass::Excess;
         }
         *repaid_at = now.max(*repaid_at) + get_cost(byte_count);

@@ -13,9 +13,9 @@ use huddle_types::{Instant, PeerId};
 
 use crate::api::TrafficClass;
 
-/// The classes that share what turns leave, and their weights.
+/// The classes that share what turns leave, and their weights. Ordering waits for repair, which is mostly little.
 const WEIGHTS: [(TrafficClass, f64); 4] = [
-    (TrafficClass::Repair, 2.0),
+    (TrafficClass::Repair, 12.0),
     (TrafficClass::Message, 2.0),
     (TrafficClass::Sync, 4.0),
     (TrafficClass::Excess, 0.25),
@@ -235,7 +235,7 @@ mod tests {
     fn a_flooder_counts_as_one_sender_of_its_class() {
         let flooders = [(TrafficClass::Repair, 1); 2];
         assert_share(measure_share(TrafficClass::Repair, &flooders), RATES.total / 3.0);
-        assert_share(measure_share(TrafficClass::Sync, &flooders), RATES.total * 2.0 / 3.0);
+        assert_share(measure_share(TrafficClass::Sync, &flooders), RATES.total / 4.0);
     }
 
     #[test]

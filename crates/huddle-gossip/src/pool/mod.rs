@@ -146,8 +146,10 @@ impl Pool {
         let is_plausible = match origin {
             Origin::Creator(peer) => self.peers.may_be_voter(now, peer, id.voter),
             Origin::Retransmission(peer) => {
-                let is_expected = self.gaps.contains(id) || now < self.open_pull_until;
-                self.peers.is_trusted(peer) && is_expected || self.peers.get_voter(peer) == Some(id.voter)
+                // An event that nobody asked for must not make this node seek the events before it.
+                let is_next = id.sequence <= self.table.get_latest(id.voter).saturating_add(MAX_REORDERING);
+                let is_expected = self.gaps.contains(id) || is_next && now < self.open_pull_until;
+                self.peers.is_trusted(peer) && (is_expected || is_next && self.peers.get_voter(peer) == Some(id.voter))
             }
             Origin::Decoder => true,
         };
@@ -346,7 +348,7 @@ impl Pool {
         // A fork among the parents explains why a creator's own event does not verify. A compact event also fails if this
         // node lacks part of its self-parent's ancestry, so its sender is judged once the event has verified.
         if let Origin::Retransmission(peer) = orphan.origin
-            && orphan.compact.is_none()
+            && (orphan.compact.is_none() || !self.table.get_records(orphan.id).is_empty())
             && !self.forks.has_recent_fork(now)
         {
             self.peers.record_audit(now, peer, false);

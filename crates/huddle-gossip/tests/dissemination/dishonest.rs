@@ -53,6 +53,25 @@ fn a_gap_that_nobody_can_fill_costs_few_requests_and_no_catch_up() {
 }
 
 #[test]
+fn an_unrequested_event_far_beyond_its_chain_causes_no_requests() {
+    let mut network = start_network(7, RadioConfig { loss: 0.0, ..RadioConfig::default() });
+    network.run_for(SECOND);
+    let request_count = network.sum_statistic(|counters| counters.sent_requests);
+    let last_event = network.members[0].last_event.clone().unwrap();
+    let mut self_parent = last_event.to_ref();
+    self_parent.id.sequence = 1 << 30;
+    let id = EventId { sequence: self_parent.id.sequence + 1, ..last_event.id() };
+    let body = EventBody { id, parents: vec![self_parent], ..last_event.body().clone() };
+    let event = ExplicitEvent::new(&Event::sign(&GROUP, body, &network.members[0].key), Detail::HashPrefixes);
+    let frame = Frame { sections: vec![Section::ExplicitEvent(Box::new(event))], ..Frame::default() };
+    for member in &mut network.members[1..] {
+        member.gossip.handle_frame(network.now, PeerId(0), &frame.encode(member.gossip.get_epochs()));
+    }
+    network.run_for(2 * SECOND);
+    assert_eq!(network.sum_statistic(|counters| counters.sent_requests), request_count);
+}
+
+#[test]
 fn an_event_that_one_voter_holds_is_requested_from_that_voter() {
     let mut network = start_network_with_withholder(31);
     // The remaining 21 voters are exactly a quorum.
