@@ -10,7 +10,7 @@ use huddle_types::{Instant, Sequence};
 const INITIAL_LOSS: f64 = 0.2;
 /// The weight of the initial loss, and the number of events over which the loss is averaged.
 const INITIAL_EVENT_COUNT: f64 = 64.0;
-const AVERAGED_EVENT_COUNT: f64 = 768.0;
+const AVERAGED_EVENT_COUNT: f64 = 320.0;
 /// A longer gap is an outage.
 const MAX_FADE: Duration = Duration::from_millis(1500);
 /// However long the period is, this many consecutive events of one voter can be lost by chance.
@@ -57,7 +57,9 @@ impl LossMeter {
         if now - last_heard_at > get_range_timeout(period) || lost_count > 0 && interval < period / 2 {
             return;
         }
-        let decay = (-f64::from(lost_count + 1) / AVERAGED_EVENT_COUNT).exp();
+        // Fades are few, and each loses many events, so their mean takes longer.
+        let averaged_count = AVERAGED_EVENT_COUNT * (1.0 + (4.0 * self.get_fade().div_duration_f64(period)).min(1.5));
+        let decay = (-f64::from(lost_count + 1) / averaged_count).exp();
         self.event_count = self.event_count * decay + f64::from(lost_count + 1);
         self.lost_count = self.lost_count * decay + f64::from(lost_count);
         self.silence_sum = self.silence_sum.mul_f64(decay);

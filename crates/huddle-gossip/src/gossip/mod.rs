@@ -87,6 +87,8 @@ pub struct Gossip {
     /// The fraction of the active voters that are in range.
     audible_fraction: f64,
     own_events: OwnEvents,
+    /// The own round trip, or the voters' median if that is shorter.
+    typical_round_trip: Duration,
     mean_event_bytes: f64,
     far_ahead: FarAhead,
     repair_rate: RepairRate,
@@ -140,6 +142,7 @@ impl Gossip {
             loss: LossMeter::default(),
             collisions: Collisions::default(),
             audible_fraction: 1.0,
+            typical_round_trip: own_events.get_round_trip(),
             own_events,
             mean_event_bytes: Repair::CHUNK_BYTES as f64,
             far_ahead: FarAhead::default(),

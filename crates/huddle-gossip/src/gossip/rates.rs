@@ -93,9 +93,9 @@ impl Gossip {
         // A pull costs two frames.
         let receiver_count =
             self.member_count.max(self.pool.table.get_voters().len()) * if self.unicast.is_some() { 2 } else { 1 };
-        // A voter that lags hears its citations late, which must not slow its turns.
-        let typical_round_trip = round_trip.min(Feedback::ROUND_TRIP_UNIT * typical.round_trip.into());
-        self.pacer.update_period(now, demand, typical.get_event_interval(), typical_round_trip, receiver_count);
+        // A voter that lags hears its citations late, which must slow neither its turns nor its pulls.
+        self.typical_round_trip = round_trip.min(Feedback::ROUND_TRIP_UNIT * typical.round_trip.into());
+        self.pacer.update_period(now, demand, typical.get_event_interval(), self.typical_round_trip, receiver_count);
         let period = self.pacer.get_period();
         typical.event_interval_us = self.pacer.get_event_interval().as_micros() as u32;
         let neighbors = self.neighborhood.iter_feedback(now, period);
@@ -154,6 +154,6 @@ impl Gossip {
 
     /// Returns the time from a pull to its answer. A citation also waits for a turn, which takes long on unicast media.
     pub(super) fn get_answer_time(&self) -> Duration {
-        self.unicast.as_ref().map_or(self.get_round_trip(), |unicast| unicast.get_answer_time())
+        self.unicast.as_ref().map_or(self.typical_round_trip, |unicast| unicast.get_answer_time())
     }
 }
