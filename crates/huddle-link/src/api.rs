@@ -48,6 +48,8 @@ pub enum Recipient {
     Member(MemberId),
     /// The neighbors that have just sent a message to `Neighbors` or `All`. On a broadcast medium all neighbors get it.
     Requesters,
+    /// The voter that is the fewest hops away on a unicast medium. It is flooded if no neighbor knows a path.
+    NearestVoter,
 }
 
 impl Recipient {

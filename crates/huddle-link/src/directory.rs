@@ -5,13 +5,14 @@
 use std::time::Duration;
 
 use huddle_types::{Destination, Instant, Medium, PeerId};
+use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{MemberId, Recipient};
 use crate::channel::Topology;
 use crate::peer_table::PeerTable;
-use crate::router::MessageHeader;
+use crate::router::{MAX_HOP_COUNT, MessageHeader};
 
 /// Up to this many non-voters get every request, since they may be the only members in range that can answer it.
 const MAX_ASKED_NON_VOTER_COUNT: usize = 8;
@@ -30,7 +31,8 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub member: MemberId,
-    pub is_voter: bool,
+    /// The hops to its nearest voter: 0 for a voter, and [`MAX_HOP_COUNT`] if it knows none.
+    pub voter_distance: u8,
 }
 
 impl Identity {
@@ -44,12 +46,16 @@ struct Neighbor {
     /// Whether a message of it has arrived through a relay since then, as when the link is lost.
     is_bypassed: bool,
     member: Option<MemberId>,
-    is_voter: Option<bool>,
+    voter_distance: Option<u8>,
     requested_at: Option<Instant>,
     reply_count: u8,
 }
 
 impl Neighbor {
+    fn is_voter(&self) -> Option<bool> {
+        self.voter_distance.map(|distance| distance == 0)
+    }
+
     fn has_open_request(&self, now: Instant) -> bool {
         self.reply_count > 0 && self.requested_at.is_some_and(|at| now - at < REPLY_TIMEOUT)
     }
@@ -77,7 +83,37 @@ impl Directory {
 
     pub fn record_identity(&mut self, now: Instant, peer: PeerId, identity: Identity) {
         let neighbor = self.neighbors.get_or_insert(now, peer);
-        (neighbor.member, neighbor.is_voter) = (Some(identity.member), Some(identity.is_voter));
+        (neighbor.member, neighbor.voter_distance) = (Some(identity.member), Some(identity.voter_distance));
+    }
+
+    /// Returns this node's [`Identity::voter_distance`].
+    pub fn compute_voter_distance(&self, now: Instant, topology: Topology) -> u8 {
+        if self.is_voter {
+            return 0;
+        }
+        let links = self.neighbors.values().filter(|neighbor| neighbor.is_linked(now, topology));
+        let nearest = links.filter_map(|neighbor| neighbor.voter_distance).min();
+        nearest.map_or(MAX_HOP_COUNT, |distance| distance.saturating_add(1).min(MAX_HOP_COUNT))
+    }
+
+    /// Returns a random one of the neighbors that claim the fewest hops to a voter.
+    pub fn select_hop_to_voter(
+        &mut self,
+        now: Instant,
+        topology: Topology,
+        rng: &mut impl Rng,
+    ) -> Option<(MemberId, PeerId)> {
+        let own_distance =
+            Some(self.compute_voter_distance(now, topology)).filter(|&distance| distance < MAX_HOP_COUNT)?;
+        let hops = self.neighbors.iter_mut().filter_map(|(peer, neighbor)| {
+            let is_nearer = neighbor.voter_distance? < own_distance && neighbor.is_linked(now, topology);
+            is_nearer.then_some((neighbor.member?, peer))
+        });
+        hops.choose(rng)
+    }
+
+    pub fn is_neighbor(&self, now: Instant, member: MemberId, topology: Topology) -> bool {
+        self.neighbors.values().any(|neighbor| neighbor.member == Some(member) && neighbor.is_linked(now, topology))
     }
 
     /// Records a message that `peer` originated or relayed.
@@ -105,6 +141,7 @@ impl Directory {
         match recipient {
             Recipient::Neighbors => Some(self.list_responders()),
             Recipient::Requesters => Some(self.take_requesters(now)),
+            Recipient::NearestVoter => None,
             Recipient::All => has_all_voters.then(|| self.list_responders()),
             // In a mesh, a neighbor can claim the address of a member that is further away.
             Recipient::Member(_)
@@ -122,14 +159,14 @@ impl Directory {
     /// Returns `topology` with the voters that are linked but silent. The pullers of a hub hear each other only every few
     /// minutes, and would flood their messages.
     pub fn add_silent_links(&self, topology: Topology) -> Topology {
-        let is_linked = |neighbor: &&Neighbor| neighbor.is_voter == Some(true) && !neighbor.is_bypassed;
+        let is_linked = |neighbor: &&Neighbor| neighbor.is_voter() == Some(true) && !neighbor.is_bypassed;
         let link_count =
             if self.medium == Medium::SharedUnicast { self.neighbors.values().filter(is_linked).count() } else { 0 };
         Topology { neighbor_count: topology.neighbor_count.max(link_count), ..topology }
     }
 
     fn has_all_voters(&self, now: Instant, topology: Topology) -> bool {
-        let voters = self.neighbors.values().filter(|neighbor| neighbor.is_voter == Some(true));
+        let voters = self.neighbors.values().filter(|neighbor| neighbor.is_voter() == Some(true));
         voters.filter(|neighbor| neighbor.is_linked(now, topology)).count() + usize::from(self.is_voter)
             >= topology.voter_count
     }
@@ -147,7 +184,7 @@ impl Directory {
     /// Lists the receivers of a request: all links, or only the voters if most neighbors are joiners.
     fn list_responders(&mut self) -> Vec<Destination> {
         if self.has_non_voter_majority() {
-            self.list_matching(|neighbor| neighbor.is_voter == Some(true))
+            self.list_matching(|neighbor| neighbor.is_voter() == Some(true))
         } else {
             vec![Destination::Broadcast]
         }
@@ -159,7 +196,7 @@ impl Directory {
     }
 
     fn count_by_role(&self, is_voter: bool) -> usize {
-        self.neighbors.values().filter(|neighbor| neighbor.is_voter == Some(is_voter)).count()
+        self.neighbors.values().filter(|neighbor| neighbor.is_voter() == Some(is_voter)).count()
     }
 
     /// Where most neighbors of a known role are non-voters, the others probably are too.

@@ -116,7 +116,7 @@ impl Link {
 
     /// Sets whether this node is a voter. Only voters send probes, and they say so on unicast media.
     pub fn set_voting(&mut self, is_voter: bool) {
-        self.channel.is_voter = is_voter;
+        (self.channel.is_voter, self.router.is_voter) = (is_voter, is_voter);
         self.directory.iter_mut().for_each(|directory| directory.is_voter = is_voter);
     }
 
@@ -206,6 +206,13 @@ impl Link {
     /// Records that `member` was in range as `peer` at `heard_at`, so that a message to it is not flooded.
     pub fn record_neighbor(&mut self, heard_at: Instant, member: MemberId, peer: PeerId) {
         self.router.record_neighbor(heard_at, member, peer);
+    }
+
+    /// Returns whether this node has a unicast link to `member`.
+    pub fn is_linked_to(&self, member: MemberId) -> bool {
+        self.directory
+            .as_ref()
+            .is_some_and(|directory| directory.is_neighbor(self.now, member, self.get_routing_topology()))
     }
 
     /// Sends a control message once, when the scheduler grants it. It is lost about as often as one datagram, and also
@@ -326,10 +333,13 @@ impl Link {
 
     /// Returns the identity to send with a gossip frame of `frame_bytes`, if one is due.
     fn poll_identity(&mut self, frame_bytes: usize) -> Option<Identity> {
-        let identity = Identity { member: self.member, is_voter: self.directory.as_ref()?.is_voter };
+        let directory = self.directory.as_ref()?;
         let has_room = frame_bytes + Identity::HEADER_BYTES <= self.get_max_frame_bytes();
         let is_due = frame_bytes <= MAX_IDENTIFIED_FRAME_BYTES || self.rng.random_ratio(1, FRAMES_PER_IDENTITY);
-        (has_room && is_due).then_some(identity)
+        (has_room && is_due).then(|| Identity {
+            member: self.member,
+            voter_distance: directory.compute_voter_distance(self.now, self.get_routing_topology()),
+        })
     }
 
     fn run_maintenance(&mut self, now: Instant) {
@@ -410,6 +420,7 @@ impl Link {
         header: MessageHeader,
         payload: &[u8],
     ) -> Result<(), Rejection> {
+        self.update_hop_to_voter(header.recipient);
         let disposition = self.router.handle_message(now, peer, (header, payload), self.get_routing_topology())?;
         self.directory.iter_mut().for_each(|directory| directory.record_message(now, peer, &header));
         if disposition.is_delivered {
@@ -431,6 +442,7 @@ impl Link {
     ) -> Result<Vec<(Destination, Vec<u8>)>, LinkError> {
         check_length(payload, MAX_MESSAGE_BYTES)?;
         self.run_maintenance(now);
+        self.update_hop_to_voter(recipient);
         let (topology, directory) = (self.get_routing_topology(), self.directory.as_mut());
         Ok(match directory.and_then(|directory| directory.select_receivers(now, recipient, topology, &mut self.rng)) {
             Some(destinations) => {
@@ -440,6 +452,14 @@ impl Link {
             }
             None => encode_copies([self.router.originate_message(now, recipient, topology)], payload),
         })
+    }
+
+    fn update_hop_to_voter(&mut self, recipient: Recipient) {
+        if recipient == Recipient::NearestVoter {
+            let (topology, directory) = (self.get_routing_topology(), self.directory.as_mut());
+            self.router.hop_to_voter =
+                directory.and_then(|directory| directory.select_hop_to_voter(self.now, topology, &mut self.rng));
+        }
     }
 
     fn queue_message(&mut self, requester: Requester, packets: Vec<(Destination, Vec<u8>)>) {

@@ -15,7 +15,7 @@ use crate::api::{MAX_MESSAGE_BYTES, MemberId, Recipient};
 use crate::channel::Topology;
 use crate::packet::Rejection;
 
-const MAX_HOP_COUNT: u8 = 10;
+pub(crate) const MAX_HOP_COUNT: u8 = 10;
 /// The mean number of a sender's neighbors that relay a flooded message.
 const FLOOD_RELAY_COUNT: f64 = 5.0;
 /// The most that a broadcast relay's range adds to that of the previous hop, as a fraction of its neighbors.
@@ -79,6 +79,9 @@ struct Route {
 
 pub(crate) struct Router {
     member: MemberId,
+    pub is_voter: bool,
+    /// The next hop of a message to [`Recipient::NearestVoter`].
+    pub hop_to_voter: Option<(MemberId, PeerId)>,
     rng: Xoshiro256PlusPlus,
     next_nonce: u16,
     routes: BTreeMap<MemberId, Route>,
@@ -99,6 +102,8 @@ impl Router {
     pub fn new(member: MemberId, mut rng: Xoshiro256PlusPlus) -> Self {
         Self {
             member,
+            is_voter: false,
+            hop_to_voter: None,
             next_nonce: rng.random(),
             rng,
             routes: BTreeMap::new(),
@@ -119,7 +124,9 @@ impl Router {
         let route = self.find_route(now, recipient);
         let is_neighbor = route.is_some_and(|route| recipient == Recipient::Member(route.next_hop));
         // A forged origin can capture a route, so a bypass also applies to an apparent neighbor.
-        let route = route.filter(|_| !self.rng.random_bool(PATH_BYPASS_PROBABILITY));
+        // The sender of a message to any voter names one in its later retries instead.
+        let route =
+            route.filter(|_| recipient == Recipient::NearestVoter || !self.rng.random_bool(PATH_BYPASS_PROBABILITY));
         if let Some(route) = route.filter(|_| is_neighbor) {
             Forwarding { header, destination: Destination::Peer(route.peer), copy_count: 1 }
         } else if matches!(recipient, Recipient::Neighbors | Recipient::Requesters)
@@ -143,8 +150,10 @@ impl Router {
         if payload.len() > MAX_MESSAGE_BYTES {
             return Err(Rejection::Malformed);
         }
-        let is_sole_recipient = header.recipient == Recipient::Member(self.member);
-        let is_delivered = is_sole_recipient || !matches!(header.recipient, Recipient::Member(_));
+        let is_sole_recipient = header.recipient == Recipient::Member(self.member)
+            || header.recipient == Recipient::NearestVoter && self.is_voter;
+        let is_delivered =
+            is_sole_recipient || !matches!(header.recipient, Recipient::Member(_) | Recipient::NearestVoter);
         let relay = header.relay.filter(|relay| {
             !is_sole_recipient && relay.hop_count < MAX_HOP_COUNT && relay.next_hop.is_none_or(|id| id == self.member)
         });
@@ -198,8 +207,15 @@ impl Router {
     }
 
     fn find_route(&self, now: Instant, recipient: Recipient) -> Option<Route> {
-        let Recipient::Member(member) = recipient else { return None };
-        self.routes.get(&member).copied().filter(|route| now - route.update_time < ROUTE_TIMEOUT)
+        match recipient {
+            Recipient::Member(member) => {
+                self.routes.get(&member).copied().filter(|route| now - route.update_time < ROUTE_TIMEOUT)
+            }
+            Recipient::NearestVoter => {
+                self.hop_to_voter.map(|(next_hop, peer)| Route { next_hop, peer, update_time: now })
+            }
+            _ => None,
+        }
     }
 
     fn insert_route(&mut self, member: MemberId, route: Route) {

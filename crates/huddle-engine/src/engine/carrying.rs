@@ -18,6 +18,8 @@ use crate::message::{CarryRequest, Message};
 const CARRIER_COUNT: usize = 4;
 /// After this many unanswered broadcasts, every other request is routed, in case no voter is in range.
 const BROADCAST_COUNT: u32 = 3;
+/// In a mesh, one in this many requests names its carrier, in case the path to the nearest voter drops them.
+const REQUESTS_PER_FLOOD: u32 = 8;
 /// The limit on the entries of one request, before they are abridged.
 const MAX_ENTRY_BYTES: usize = 2560;
 const MAX_ITEM_BYTES: usize = 1200;
@@ -101,9 +103,14 @@ impl Engine {
 
     fn send_carry_request(&mut self, items: Vec<Item>, retry_count: u32) {
         let Some((index, carrier)) = self.choose_carrier() else { return };
-        let is_routed =
-            self.has_ledger() && (!self.link.is_broadcast() || retry_count >= BROADCAST_COUNT && retry_count % 2 == 1);
+        let names_carrier = match self.link.is_broadcast() {
+            true => retry_count >= BROADCAST_COUNT && retry_count % 2 == 1,
+            false => (retry_count + 1).is_multiple_of(REQUESTS_PER_FLOOD),
+        };
+        let is_routed = self.has_ledger() && (!self.link.is_broadcast() || names_carrier);
         let (recipient, carrier_index) = match is_routed {
+            // A message to a distant member of a mesh is flooded, which takes hundreds of copies.
+            true if !names_carrier && !self.link.is_linked_to(carrier) => (Recipient::NearestVoter, None),
             true => (Recipient::Member(carrier), None),
             false if self.has_ledger() => (Recipient::Neighbors, Some(index as u8)),
             false => (Recipient::Neighbors, Some(self.rng.random())),

@@ -147,3 +147,27 @@ fn messages_of_all_members_together_keep_to_the_idle_airtime() {
     assert!((0.75..0.96).contains(&airtime_ratio), "airtime is {airtime_ratio}, and the offered load is 3.5");
     assert_eq!(network.get_statistics().overflow_count, 0);
 }
+
+#[test]
+fn message_to_the_nearest_voter_crosses_a_mesh_without_a_flood() {
+    let config = RadioConfig { medium: Medium::Unicast, max_links: 6, loss: 0.0, ..RadioConfig::default() };
+    let mut network = Network::new(config, &[80], 1);
+    network.nodes[1..].iter_mut().for_each(|node| node.link.set_voting(false));
+    // Each round of hellos spreads the distances by one hop.
+    for _ in 0..8 {
+        for index in 0..80 {
+            network
+                .call_link(index, |link, now| link.send_gossip(now, TrafficClass::Repair, Destination::Broadcast, &[0]))
+                .unwrap();
+        }
+        network.run_for(0.5);
+    }
+    network.nodes.iter_mut().for_each(|node| node.events.clear());
+    let start_count = network.get_statistics().total.frame_count;
+    (1..80).for_each(|origin| send_message(&mut network, origin, Recipient::NearestVoter, &[1; 70]));
+    network.run_for(3.0);
+    let frame_count = network.get_statistics().total.frame_count - start_count;
+    assert_eq!(network.nodes[0].events.len(), 79);
+    assert!(network.nodes[1..].iter().all(|node| node.events.is_empty()));
+    assert!(frame_count < 79 * 12, "{frame_count} datagrams");
+}
