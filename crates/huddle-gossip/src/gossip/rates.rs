@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_types::Instant;
+use huddle_types::{Instant, Medium};
 
 use super::Gossip;
 use crate::loss_meter::get_range_timeout;
@@ -20,6 +20,9 @@ const MIN_COPIED_FRACTION: f64 = 0.6;
 const MAX_PULL_LOSS: f64 = 0.75;
 /// If most voters hear fewer of the others, the group spans several hops.
 const MIN_ONE_HOP_FRACTION: f64 = 0.8;
+/// On a shared unicast channel a joiner hears no turns, and so no round trip. With a shorter one than the airtime of this
+/// many frames, its sync times out before the group has made a checkpoint, and then several servers send that.
+const MIN_SHARED_ROUND_TRIP_FRAMES: u32 = 100;
 
 impl Gossip {
     pub(super) fn is_polling(&self) -> bool {
@@ -70,8 +73,11 @@ impl Gossip {
         self.audible_fraction = self.measure_audible_fraction(now).unwrap_or(self.audible_fraction);
         let mut typical =
             self.neighborhood.compute_typical_feedback(period, self.build_feedback(), self.own_voter.is_some());
-        self.own_events
-            .adopt_round_trip(Feedback::ROUND_TRIP_UNIT * typical.round_trip.into(), self.own_voter.is_some());
+        let mut adopted_round_trip = Feedback::ROUND_TRIP_UNIT * typical.round_trip.into();
+        if self.config.medium == Medium::SharedUnicast && self.own_voter.is_none() {
+            adopted_round_trip = adopted_round_trip.max(channel.get_frame_interval(0.0) * MIN_SHARED_ROUND_TRIP_FRAMES);
+        }
+        self.own_events.adopt_round_trip(adopted_round_trip, self.own_voter.is_some());
         let turn_bytes = self.neighborhood.get_turn_bytes();
         let turn_bytes = turn_bytes.unwrap_or(INITIAL_TURN_BYTES + channel.frame_overhead_bytes);
         let demand = match &self.unicast {

@@ -32,8 +32,6 @@ const MIN_FAIR_FRACTION: f64 = 0.015;
 const CONTENTION_WINDOW: Duration = Duration::from_millis(1500);
 /// A stall's voters and its busiest payers need several times an equal part of what all customers send.
 const MAX_CONTENDER_COUNT: f64 = 8.0;
-/// The fraction of the members that are assumed to send messages at once, where nobody overhears them.
-const HIDDEN_CONTENDER_FRACTION: f64 = 0.25;
 const TIME_CONSTANT_S: f64 = 1.0;
 /// Long enough that one sender's burst does not lower the effective number of senders.
 const SENDER_TIME_CONSTANT_S: f64 = 8.0;
@@ -129,7 +127,7 @@ impl LoadMeter {
             self.compute_control_utilization(model) - model.compute_airtime_s(self.get_rate(TrafficClass::Message));
         let max_own_messages = match topology.medium {
             // Nobody overhears the other members' messages.
-            Medium::SharedUnicast => guaranteed / (HIDDEN_CONTENDER_FRACTION * own_count).max(1.0),
+            Medium::SharedUnicast => guaranteed / own_count,
             _ => {
                 (total - turns - answers).max(guaranteed)
                     / (self.message_senders.len() as f64 * senders_per_heard).clamp(1.0, MAX_CONTENDER_COUNT)
