@@ -208,11 +208,11 @@ impl Link {
         self.router.record_neighbor(heard_at, member, peer);
     }
 
-    /// Returns whether this node has a unicast link to `member`.
-    pub fn is_linked_to(&self, member: MemberId) -> bool {
-        self.directory
-            .as_ref()
-            .is_some_and(|directory| directory.is_neighbor(self.now, member, self.get_routing_topology()))
+    /// Returns whether a message to `member` may take a flood of many unicast copies.
+    pub fn needs_large_flood(&self, member: MemberId) -> bool {
+        let topology = self.get_routing_topology();
+        !topology.is_sparse()
+            && self.directory.as_ref().is_some_and(|directory| !directory.is_neighbor(self.now, member, topology))
     }
 
     /// Sends a control message once, when the scheduler grants it. It is lost about as often as one datagram, and also

@@ -110,7 +110,7 @@ impl Engine {
         let is_routed = self.has_ledger() && (!self.link.is_broadcast() || names_carrier);
         let (recipient, carrier_index) = match is_routed {
             // A message to a distant member of a mesh is flooded, which takes hundreds of copies.
-            true if !names_carrier && !self.link.is_linked_to(carrier) => (Recipient::NearestVoter, None),
+            true if !names_carrier && self.link.needs_large_flood(carrier) => (Recipient::NearestVoter, None),
             true => (Recipient::Member(carrier), None),
             false if self.has_ledger() => (Recipient::Neighbors, Some(index as u8)),
             false => (Recipient::Neighbors, Some(self.rng.random())),

@@ -21,10 +21,14 @@ pub(crate) struct Topology {
 }
 
 impl Topology {
+    pub fn is_sparse(self) -> bool {
+        self.neighbor_count <= MAX_SPARSE_NEIGHBOR_COUNT
+    }
+
     /// Returns whether some voter may well be out of range.
     pub fn has_hidden_voters(self) -> bool {
         if self.medium == Medium::Broadcast {
-            self.neighbor_count + 1 < self.voter_count || self.neighbor_count <= MAX_SPARSE_NEIGHBOR_COUNT
+            self.neighbor_count + 1 < self.voter_count || self.is_sparse()
         } else {
             self.neighbor_count <= MAX_MESH_LINK_COUNT
                 || ((self.neighbor_count + 1) as f64) < MIN_LINKED_FRACTION * self.voter_count as f64
