@@ -254,13 +254,14 @@ impl Exchange {
     pub(super) fn end_attempt(&mut self) {
         (self.server, self.drawn_responders, self.deadline, self.stream, self.source_peer) = Default::default();
         self.is_rotating = true;
+        // Consensus may accept an event now that it has refused.
+        self.completed_tags.clear();
     }
 
     /// Ends the attempt as failed. If the failure `is_conclusive`, the next one is strict.
     pub(super) fn fail_attempt(&mut self, now: Instant, is_conclusive: bool) {
         tracing::debug!(slot = ?self.slot, failure_count = self.failure_count, is_conclusive, "an attempt failed");
         self.end_attempt();
-        self.completed_tags.clear();
         self.failure_count = (self.failure_count + 1).max(if is_conclusive { STRICT_FAILURE_COUNT } else { 0 });
         self.request_time = self.request_time.min(now.max(self.sent_at + MAX_REQUEST_INTERVAL / 64));
         // Honest members can become suspects too, and may be the only ones in range.
