@@ -245,6 +245,13 @@ impl Exchange {
         self.deadline = Some((context.now + timeout, context.now + limit));
     }
 
+    /// Like [`Self::record_progress`], but within the attempt's limit, because a forker can sign any number of events.
+    pub(super) fn record_event(&mut self, context: &Context) {
+        let limit = self.deadline.map(|(_, limit)| limit);
+        self.record_progress(context);
+        self.deadline = self.deadline.map(|new| limit.map_or(new, |limit| (new.0.min(limit), limit)));
+    }
+
     /// Returns to unsigned requests, because the last ones have served their purpose.
     pub(super) fn record_success(&mut self) {
         self.failure_count = 0;

@@ -44,6 +44,8 @@ pub(crate) struct SyncClient {
     /// Whether a piece or a block may have made a segment decodable.
     has_input: bool,
     last_event: Option<EventRef>,
+    /// The height when an event last counted as progress.
+    progress_height: Height,
     /// The members whose last request was for a block, each with its time.
     returning_neighbors: VecDeque<(Instant, MemberId)>,
 }
@@ -65,6 +67,7 @@ impl SyncClient {
             hashes: BTreeMap::new(),
             has_input: false,
             last_event: None,
+            progress_height: 0,
             returning_neighbors: VecDeque::new(),
         }
     }
@@ -233,7 +236,10 @@ impl SyncClient {
         let ledger = context.ledger.filter(|_| self.has_input)?;
         // An event that consensus refuses is no progress.
         if self.last_event.take().is_some_and(|event| shared.journal.is_live(&event) || is_obsolete(ledger, event.id)) {
-            self.exchange.record_progress(context);
+            match std::mem::replace(&mut self.progress_height, ledger.height()) < ledger.height() {
+                true => self.exchange.record_progress(context),
+                false => self.exchange.record_event(context),
+            }
         }
         loop {
             let Some(index) = self.unverified.iter().position(|(event, _)| event.id().voter < ledger.next_voter_id())
