@@ -44,7 +44,7 @@ no comparison with the first design isolates catch-up.
 - `mass_return.toml` clears its backlog in 18 to 22 s, against a limit of 15 s. Late returners get segments of 20 kB from two or
   three servers, whose unordered events are cut differently.
 - In `dishonest_recovery.toml` turns take 75 kB/s and leave the stream 11 kB/s, which the answers to floods share. It does not converge.
-- With sync alone, campaign seed 80 does not converge. It has a fork bomb and two forgers among 10. The other 142 seeds that finished converge.
+- With sync alone, campaign seed 80 does not converge in 900 s. It has a fork bomb and two forgers among 10. Other members' symbols delay its requests by 16 s each and keep its draw of responders.
 - A member that hears only two of 24 voters follows by repeated syncs, up to about 15 s behind.
 - A third of the trusted roster plus one would suffice for safety and skip more epochs. The full quorum keeps a margin.
 

@@ -13,6 +13,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use crate::context::Shared;
+use crate::server::STREAM_BYTES;
 use crate::wire::{Offer, Piece, Request, Responders, Slot, Subject};
 use crate::{Context, Message};
 
@@ -385,8 +386,12 @@ impl Exchange {
             if is_new && !matches!(reception, Some(Reception::Corrupt)) {
                 (self.source_peer, self.idle_count) = (Some(peer), 0);
             }
-            self.record_symbol(context, shared, remaining_count, is_new);
             let is_alone = self.slot != Slot::Sync || shared.count_syncing_neighbors(now) == 0;
+            // The short answers to other members can follow each other for ever.
+            let is_recent = now - self.sent_at < context.round_trip * POLL_ROUND_TRIPS;
+            if is_alone || is_recent || !shared.is_broadcast() || symbol.header.blob_bytes as usize >= STREAM_BYTES {
+                self.record_symbol(context, shared, remaining_count, is_new);
+            }
             let is_stream_wrong = match reception {
                 // While others sync, a blob of which most is missing is probably meant for another member.
                 Some(Reception::Incomplete(count)) if is_alone || count <= 2 * usize::from(IN_FLIGHT_COUNT) => {

@@ -36,7 +36,7 @@ const MAX_BUNDLE_BYTES: usize = 16 * 1024;
 
 /// A member that sends a blob of this size is the present server. For this many round trips after its last symbol, it
 /// answers every first request, because the ranks that one selects may be absent or silenced by its stream.
-const STREAM_BYTES: usize = 3 * 1024;
+pub(crate) const STREAM_BYTES: usize = 3 * 1024;
 const STREAM_ROUND_TRIPS: u32 = 8;
 
 /// A request that selects this member.
