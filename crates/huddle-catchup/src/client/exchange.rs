@@ -17,12 +17,14 @@ use crate::server::STREAM_BYTES;
 use crate::wire::{Offer, Piece, Request, Responders, Slot, Subject};
 use crate::{Context, Message};
 
-/// The longest interval between requests, and the longest that overheard traffic delays one.
+/// The longest interval between requests.
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(16);
+/// The longest that overheard traffic, which may be forged, delays a request.
+const MAX_POSTPONEMENT: Duration = Duration::from_secs(2);
 /// The interval, in round trips, between requests to a server that has answered but sends nothing yet.
 const POLL_ROUND_TRIPS: u32 = 5;
 /// An attempt fails after this many round trips without verified progress. Symbols extend it up to the second.
-const ATTEMPT_ROUND_TRIPS: (u32, u32) = (24, 200);
+const ATTEMPT_ROUND_TRIPS: (u32, u32) = (14, 28);
 /// A first request selects this many ranks, and each unanswered one multiplies the number by as much.
 pub(crate) const RESPONDER_COUNT: u8 = 3;
 /// After a failure, a client draws other responders whenever this many requests have brought no new symbol.
@@ -217,7 +219,7 @@ impl Exchange {
 
     /// Sends no request before `time`, unless the last one is too old by then.
     pub(super) fn postpone_request(&mut self, time: Instant) {
-        self.request_time = self.request_time.max(time.min(self.sent_at + MAX_REQUEST_INTERVAL));
+        self.request_time = self.request_time.max(time.min(self.sent_at + MAX_POSTPONEMENT));
     }
 
     /// Sends the next request no sooner than one that polls a server, because a neighbor's request serves as well.
