@@ -39,3 +39,11 @@ send probe trains.
 The scheduler landed shortly before the new [pulls](pulls.md) and [repair rate](coded-repair.md#one-rule-for-rate-and-window), and its gain by itself
 on the full scenarios is not recorded. An idealized prototype alone took the nine heals of three `partitions.toml` runs from between 5.5 s and never to
 between 4.7 and 18 s.
+
+## Responses to a flood that were dropped
+
+Simulated, with 80 members and 12 to 20 s of load.
+
+- A controller lowered the share while the channel was over 93% full. It oscillated, `dishonest` had p99 5 to 25 s, and `fading`
+  rose from 5-10 s to 6-16 s.
+- Turns yielded to senders above 2.5 times the typical airtime. That gave no clear gain, and misfired with 5 members at 100 kbit/s.

@@ -85,3 +85,8 @@ seconds of two campaign seeds with 40 members, one run each. A dash is a run tha
 
 Short attempts help seed 7 throughout. Seed 1 is chaotic, and the chosen pair is one under which the fixed seeds of the tests
 pass: (12, 36) and (8, 24) each failed one other test. So this is no evidence that the class is fixed.
+
+The short attempts probably harm honest syncs. On other seeds, and with a few other changes, arrival p99 rose from 4.3 to 7.3 s in
+`queue` and from 8.6 to 16 s in `failure_at_peak`, and `weak_members` did not converge on two of three seeds. Shortening attempts only
+while the client has a suspect was tried with 16 pairs of values. None finished the campaign test of 40 and 80 members in 105 s of
+wall time, so it was not kept.
