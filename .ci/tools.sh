@@ -6,8 +6,9 @@ tools_directory=${XDG_CACHE_HOME:-$HOME/.cache}/huddle-ci
 # Installs the Debian packages in $@ unless all of them are installed.
 install_debian_packages() {
   if [[ $(dpkg-query --show --showformat '${db:Status-Status}\n' "$@" 2>&1 | sort -u) != installed ]]; then
-    apt-get update -qq
-    DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$@"
+    # apt-get fails if another check is running it.
+    flock .ci/tools.sh apt-get update -qq
+    DEBIAN_FRONTEND=noninteractive flock .ci/tools.sh apt-get install -y -qq --no-install-recommends "$@"
   fi
 }
 
@@ -27,4 +28,21 @@ install_conda_packages() {
 # Runs the Cargo command in $@ with the profile from unoptimized.toml.
 run_cargo_unoptimized() {
   cargo "$@" --config .ci/unoptimized.toml --profile unoptimized
+}
+
+# Runs the command line $2, and prints its duration. Unless it equals $1, it is the prefix of each line of its output.
+run_with_prefix() {
+  local start_s=$SECONDS prefix='' status
+  [[ $1 == "$2" ]] || prefix="[${2#nice -n 19 }] "
+  bash -c "$2" 2>&1 | sed --unbuffered "s|^|$prefix|"
+  status=${PIPESTATUS[0]}
+  echo "$2 exited with status $status after $((SECONDS - start_s)) s"
+  ((status == 0))
+}
+
+# Runs the command lines in $@ at the same time, waits for all of them, and fails if one has failed. Only the output of
+# $1 has no prefix.
+run_concurrently() {
+  export -f run_with_prefix
+  printf '%s\0' "$@" | xargs --null --max-args=1 --max-procs=0 bash -c 'run_with_prefix "$@"' bash "$1"
 }

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from statistics import median_low
 
 from .history import Json, Record
-from .model import FINAL_STATES, Model, Submission, get_keys
+from .model import FINAL_STATES, Model, Submission, get_keys, get_payment
 
 Check = Callable[[Model], Iterator[str]]
 
@@ -17,8 +17,10 @@ REFUSAL_CODES = PERMANENT_REFUSAL_CODES | {"submission_id_conflict", "halted", "
 
 
 def is_in_log(model: Model, entry: Json) -> bool:
-    position, local_fields = entry["position"], {"submission_id": None}
-    return position < len(model.log) and bool(entry | local_fields == model.log[position] | local_fields)
+    position, local_fields = entry["position"], {"submission_id": None, "refunded_amount": None}
+    # A build of format version 2 reports no `order_number`.
+    entry = {"order_number": None} | entry | local_fields
+    return position < len(model.log) and bool(entry == model.log[position] | local_fields)
 
 
 def check_results(model: Model) -> Iterator[str]:
@@ -27,7 +29,7 @@ def check_results(model: Model) -> Iterator[str]:
     for submission in model.submissions:
         for call in submission.get_calls(*FINAL_STATES):
             answer, position = call.response, call.response["position"]
-            transfer = (call.request.get("body") or answer["request"])["transfer"]
+            transfer = get_payment(call.request.get("body") or answer["request"])
             keys = (model.keys[call.node], transfer["payee"])
             expected = (keys, transfer["amount"], transfer["reference"], answer["state"], answer["reason"])
             entries = model.log[position : position + 1]
@@ -69,14 +71,15 @@ def check_idempotency(model: Model) -> Iterator[str]:
         requested = Counter(
             (model.keys[call.node], transfer["payee"], transfer["amount"], transfer["reference"])
             for call in submits
-            if call.error_code not in REFUSAL_CODES and (transfer := call.request["body"]["transfer"])
+            if call.error_code not in REFUSAL_CODES and (transfer := get_payment(call.request["body"]))
         )
         if submission.loss_count or not submission.get_calls("failed"):
             permitted.update({fields: 1 for fields in requested})
-        accepted = [call.request["body"]["transfer"] for call in submits if not call.error_code]
+        accepted = [get_payment(call.request["body"]) for call in submits if not call.error_code]
         if not submission.loss_count and any(transfer != submission.transfer for transfer in accepted):
             yield f"{submission.id} was accepted with two different requests"
-    executed = Counter((*get_keys(e), e["amount"], e["reference"]) for e in model.log if e["kind"] == "transfer")
+    payments = [entry for entry in model.log if entry["kind"] == "transfer" and entry["refunded_position"] is None]
+    executed = Counter((*get_keys(entry), entry["amount"], entry["reference"]) for entry in payments)
     cloned_keys = {model.keys[node] for node in model.clone_times}
     for fields in (fields for fields in executed - permitted if fields[0] not in cloned_keys):
         yield f"the transfer {fields} executed {executed[fields]} times; at most {permitted[fields]} are permitted"
@@ -89,7 +92,8 @@ def check_repetitions(model: Model) -> Iterator[str]:
         for call in submission.calls:
             if not (body := call.request.get("body") or call.response.get("request")):
                 continue
-            request, state = (body["transfer"]["payee"], body["transfer"]["amount"]), call.response.get("state")
+            payment = get_payment(body)
+            request, state = (payment["payee"], payment["amount"]), call.response.get("state")
             if state in FINAL_STATES:
                 first_results.setdefault(request, call)
             is_definite = state in (*FINAL_STATES, "failed") or call.error_code in PERMANENT_REFUSAL_CODES
@@ -101,7 +105,7 @@ def check_repetitions(model: Model) -> Iterator[str]:
 def check_agreement(model: Model) -> Iterator[str]:
     """P2: every entry that any node ever showed is in the final log, and equal lengths have equal roots."""
     for node in model.final_nodes:
-        for scope in ("all", "own"):
+        for scope in ["own"] if node in model.customers else ["all", "own"]:
             entries = model.get_entries(node, scope)
             if not all(is_in_log(model, entry) for entry in entries):
                 yield f"node {node} ends with other entries in scope {scope}"
@@ -213,11 +217,17 @@ def check_freshness(model: Model) -> Iterator[str]:
             lengths.append(length)
 
 
+def get_drawn_amount(model: Model, transfer: Json) -> int:
+    """Returns what `transfer` drew from tickets or from a stall's takings, which the next entry records."""
+    following = model.log[transfer["position"] + 1 : transfer["position"] + 2]
+    return sum(entry["amount"] for entry in following if entry["kind"] in ("funded", "refund_funded"))
+
+
 def check_money(model: Model) -> Iterator[str]:
     """Results, reported balances and closing statements follow from the log."""
     for entry, balances in zip(model.log, model.balances, strict=False):
         if entry["kind"] == "transfer" and entry["reason"] in (None, "insufficient_funds"):
-            is_covered = balances.get(get_keys(entry)[0], 0) >= entry["amount"]
+            is_covered = balances.get(get_keys(entry)[0], 0) + get_drawn_amount(model, entry) >= entry["amount"]
             if is_covered != (entry["result"] == "applied"):
                 yield f"position {entry['position']} is {entry['result']} with {is_covered=}"
     for record in model.get_answers("balance"):
@@ -269,6 +279,6 @@ CHECKS: list[Check] = [
 ]
 
 
-def find_violations(model: Model) -> dict[str, list[str]]:
+def find_violations(model: Model, checks: list[Check]) -> dict[str, list[str]]:
     """Returns the messages of each check that failed."""
-    return {check.__name__: messages for check in CHECKS if (messages := list(check(model)))}
+    return {check.__name__: messages for check in checks if (messages := list(check(model)))}

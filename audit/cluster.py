@@ -14,7 +14,7 @@ RECOVERY_TIMEOUT_SECONDS = 90
 
 
 class Cluster:
-    def __init__(self, binary: Path, output_directory: Path, radio_options: list[str]) -> None:
+    def __init__(self, binary: Path, output_directory: Path, radio_options: list[str], hop_count: int) -> None:
         self.output_directory = output_directory
         self.recorder = Recorder(output_directory / "history.jsonl")
         self.nodes: list[Node] = []
@@ -27,7 +27,7 @@ class Cluster:
         if not (address := re.search(rf"{LOOPBACK}:(\d+)", first_line)):
             self._radio.kill()
             raise ChildProcessError(f"huddle radio printed no address: {first_line!r}")
-        self.proxy = Proxy(int(address[1]))
+        self.proxy = Proxy(int(address[1]), hop_count)
 
     def close(self) -> None:
         for node in self.nodes:
@@ -82,7 +82,8 @@ class Cluster:
 
     def wait_until_dissolved(self) -> None:
         self.wait_until("dissolved", lambda status: status["phase"] == "dissolved")
-        self.wait_until("complete", lambda status: status["missing_entry_count"] == status["pending_count"] == 0)
+        self.wait_until("complete", lambda status: status["pending_count"] == 0)
+        self.wait_until("backfilled", lambda status: status["is_customer"] or status["missing_entry_count"] == 0)
 
     def wait_until_voting(self) -> None:
         keys = {node.key for node in self.members}

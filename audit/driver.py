@@ -25,6 +25,10 @@ def run_audit(
         faults.dissolve_and_roll_back()
     except TimeoutError as error:
         cluster.recorder.append_record("timeout", None, 0, {}, {"message": str(error)})
+    read_results(cluster, workload)
+
+
+def read_results(cluster: Cluster, workload: Workload) -> None:
     workload.stop_payments()
     for node, request in workload.requests:
         node.call_api("outcome", f"/submissions/{request['id']}", {"id": request["id"]})
@@ -48,12 +52,13 @@ def inject_faults(cluster: Cluster, faults: Faults, fault_names: list[str], gene
 
 
 def read_final_state(node: Node) -> None:
-    for scope in ("all", "own"):
+    for scope in ["own"] if node.call_api("status", "").get("is_customer") else ["all", "own"]:
         cursor = 0
         path = f"/entries?scope={scope}&limit=1000&cursor="
         while (page := node.call_api("page", f"{path}{cursor}", {"scope": scope})).get("entries"):
             cursor = page["next_cursor"]
     node.call_api("final_status", "")
+    node.call_api("metrics", "/metrics")
 
 
 def verify_files(node: Node) -> None:

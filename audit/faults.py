@@ -191,6 +191,13 @@ class Faults:
         for instance in (node, clone):
             instance.stop_process(signal.SIGKILL)
 
+    def overload_and_kill(self) -> None:
+        """Kills a minority and then half of the members, while three members submit as fast as their nodes answer."""
+        with self._workload.overload_nodes(self._generator.sample(self._cluster.members, 3)):
+            time.sleep(5)
+            self.kill_minority()
+            self.kill_half()
+
     def upgrade_all(self) -> None:
         """Restarts the group on the audited binary, after skipped turns that vary the slot order in the journals."""
         time.sleep(3)
@@ -305,4 +312,9 @@ class Faults:
 
 
 FIXED_POSITION_FAULT_NAMES = ("upgrade_all", "dissolve_and_roll_back")
-FAULT_NAMES = [name for name in vars(Faults) if not name.startswith("_") and name not in FIXED_POSITION_FAULT_NAMES]
+OPTIONAL_FAULT_NAMES = ("overload_and_kill",)
+FAULT_NAMES = [
+    name
+    for name in vars(Faults)
+    if not name.startswith("_") and name not in FIXED_POSITION_FAULT_NAMES + OPTIONAL_FAULT_NAMES
+]

@@ -20,7 +20,7 @@ class Submission:
 
     @property
     def transfer(self) -> Json:
-        return dict(self.calls[0].request["body"]["transfer"])
+        return get_payment(self.calls[0].request["body"])
 
     def get_calls(self, *states: str) -> list[Record]:
         return [call for call in self.calls if call.response.get("state") in states]
@@ -36,6 +36,7 @@ class Model:
             if record.end <= self.clone_times.get(record.node, record.end):
                 self._records_by_operation[record.operation].append(record)
         self.final_nodes = [record.node for record in self.get_records("final_status")]
+        self.customers = {record.node for record in self.get_records("add_ticket")}
         self.log = self.get_entries(0, "all")
         self.submissions = self._group_submissions()
         self.balances: list[dict[str, int]] = [{}]
@@ -69,17 +70,24 @@ class Model:
     def _replay_entry(self, entry: Json) -> None:
         balances, roster = defaultdict(int, self.balances[-1]), self.rosters[-1]
         account, counterparty = get_keys(entry)
-        if entry["kind"] == "transfer" and entry["result"] == "applied":
+        if entry["kind"] in ("transfer", "refund_funded") and entry["result"] == "applied":
             balances[account] -= entry["amount"]
             balances[counterparty] += entry["amount"]
         elif entry["kind"] == "funded":
             balances[account] += entry["amount"]
+        elif entry["kind"] == "returned":
+            balances[account] -= entry["amount"]
         elif entry["kind"] == "voter_added":
             roster |= {account}
         elif entry["kind"] == "voter_removed":
             roster -= {account}
         self.balances.append(dict(balances))
         self.rosters.append(roster)
+
+
+def get_payment(body: Json) -> Json:
+    """Returns the fields of a transfer or a purchase."""
+    return dict(body.get("transfer") or body["purchase"])
 
 
 def get_keys(entry: Json) -> tuple[str, str]:

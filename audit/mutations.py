@@ -3,7 +3,7 @@
 import pickle
 from collections.abc import Callable
 
-from . import checker
+from . import checker, stall_checker
 from .history import Json, Record
 from .model import Model, Submission
 
@@ -113,11 +113,33 @@ MUTATIONS: list[tuple[Callable[[Model], None], checker.Check]] = [
 ]
 
 
+def double_refund(model: Model) -> None:
+    refund = next(entry for entry in stall_checker.get_applied_transfers(model) if entry["refunded_position"])
+    refund["amount"] *= 2
+
+
+def pay_both_attempts(model: Model) -> None:
+    first, second = [submission for submission in model.submissions if submission.get_calls("applied")][:2]
+    overlap = model.get_answers("overlap")[0]
+    overlap.request["next_id"], overlap.response = second.id, {"id": first.id, "state": "pending"}
+
+
+def underpay_vendor(model: Model) -> None:
+    model.get_answers("settle_without_staff")[0].response["currencies"][0]["payouts"][0]["amount"] -= 1
+
+
+STALL_MUTATIONS: list[tuple[Callable[[Model], None], checker.Check]] = [
+    (double_refund, stall_checker.check_refunds),
+    (pay_both_attempts, stall_checker.check_second_attempts),
+    (underpay_vendor, stall_checker.check_settlements),
+]
+
+
 def count_undetected_mutations(records: list[Record]) -> int:
     """`records` must include a partition and a restart."""
     serialized, original = pickle.dumps(records), Model(records)
     undetected_count = 0
-    for mutate, check in MUTATIONS:
+    for mutate, check in STALL_MUTATIONS if original.customers else MUTATIONS:
         copy = pickle.loads(serialized)
         mutate(Model(copy))
         is_detected = bool(set(check(Model(copy))) - set(check(original)))

@@ -31,9 +31,13 @@ def split_bundle(datagram: bytes) -> Iterator[tuple[int, bytes]]:
 
 
 class Proxy:
-    """Has one port per node. A node's station number must be its index."""
+    """Has one port per node. A node's station number must be its index.
 
-    def __init__(self, radio_port: int) -> None:
+    The nodes are assigned in turn to `hop_count + 1` zones on a line, and each hears its own and the adjacent zones.
+    """
+
+    def __init__(self, radio_port: int, hop_count: int) -> None:
+        self._zone_count = hop_count + 1
         self._radio_address = (LOOPBACK, radio_port)
         self._side_by_node = mmap.mmap(-1, MAX_NODE_COUNT)
         self._sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(MAX_NODE_COUNT)]
@@ -67,11 +71,14 @@ class Proxy:
                         node_socket.sendto(part, node_addresses[key.data])
 
     def _filter_datagram(self, datagram: bytes, receiver: int) -> list[bytes]:
-        """Returns datagrams with all of `datagram` that does not cross the partition."""
+        """Returns datagrams with all of `datagram` whose sender is in range of `receiver`."""
         if not datagram.startswith(VERSION_PREFIX):
             raise ValueError(f"the emulator's datagram starts with {datagram[:2]!r}, expected {VERSION_PREFIX!r}")
         if not datagram.startswith(DELIVER_PREFIX):
             return [datagram]
-        side = self._side_by_node[receiver]
-        frames = (frame for station, frame in split_bundle(datagram) if self._side_by_node[station] == side)
+        frames = (frame for station, frame in split_bundle(datagram) if self._is_in_range(station, receiver))
         return [DELIVER_PREFIX + b"\x01" + frame for frame in frames]
+
+    def _is_in_range(self, sender: int, receiver: int) -> bool:
+        distance = abs(sender % self._zone_count - receiver % self._zone_count)
+        return distance <= 1 and self._side_by_node[sender] == self._side_by_node[receiver]

@@ -32,5 +32,8 @@ def summarize_run(model: Model) -> Json:
         "ids_executed_twice": sum(count > 1 for count in references.values()),
         "ids_executed_with_two_requests": len(references) - len({reference for reference, _ in references}),
         "ids_answered_again_after_disk_loss": count_recovered_ids(model),
+        "passed_slots": max(
+            (r.response["counters"]["consensus_slots_passed"] for r in model.get_answers("metrics")), default=0
+        ),
         "slowest_recovery_seconds": max(recoveries, default=None),
     }

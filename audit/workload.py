@@ -3,6 +3,8 @@
 import itertools
 import random
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from .cluster import Cluster
 from .history import Json
@@ -11,6 +13,7 @@ from .node import Node
 PAYER_THREADS_PER_NODE = 2
 RETRY_INTERVAL_SECONDS = 0.1
 REPEAT_COUNT = 150
+OVERLOAD_THREADS_PER_NODE = 48
 
 
 class Workload:
@@ -28,8 +31,13 @@ class Workload:
             for number in range(PAYER_THREADS_PER_NODE)
         ]
         self._payer_threads += payers
+        for thread in payers:
+            thread.start()
+        self.start_observers(node)
+
+    def start_observers(self, node: Node) -> None:
         streams = [threading.Thread(target=self._follow_stream, args=[node, s], daemon=True) for s in ("own", "all")]
-        for thread in [*payers, *streams, threading.Thread(target=self._poll_state, args=[node], daemon=True)]:
+        for thread in [*streams, threading.Thread(target=self._poll_state, args=[node], daemon=True)]:
             thread.start()
 
     def stop_payments(self) -> None:
@@ -43,6 +51,29 @@ class Workload:
         repeated = requests[-REPEAT_COUNT:] + generator.sample(requests, min(REPEAT_COUNT, len(requests)))
         for request in generator.sample(repeated, len(repeated)):
             node.call_api("submit", f"/submissions/{request['id']}", request)
+
+    @contextmanager
+    def overload_nodes(self, nodes: list[Node]) -> Iterator[None]:
+        """Submits with no delay and no retry until the context exits, so that a refused id must never execute."""
+        ended, id_prefix = threading.Event(), f"o{len(self.requests)}"
+
+        def send_burst(node: Node, thread_index: int) -> None:
+            generator = random.Random(f"{self._seed}-{thread_index}")
+            for number in itertools.takewhile(lambda _: not ended.is_set(), itertools.count()):
+                request = self._create_payment(node, f"{id_prefix}t{thread_index}-{number}", generator)
+                self.requests.append((node, request))
+                if "error" in node.call_api("submit", f"/submissions/{request['id']}", request):
+                    ended.wait(5 * RETRY_INTERVAL_SECONDS)
+
+        payers = enumerate(nodes * OVERLOAD_THREADS_PER_NODE)
+        threads = [threading.Thread(target=send_burst, args=[node, index], daemon=True) for index, node in payers]
+        self._payer_threads += threads
+        for thread in threads:
+            thread.start()
+        try:
+            yield
+        finally:
+            ended.set()
 
     def _send_payments(self, node: Node, id_prefix: str) -> None:
         generator = random.Random(f"{self._seed}{id_prefix}")

@@ -99,3 +99,23 @@ dissemination had collapsed after most voters restarted under a flood.
 The wrong guess was that the flooders had got the forker muted: only they were. A side that no honest member verifies cannot affect the order,
 so the defect is the collapse. `hidden_forks.rs` covers a forker behind a gap of up to 25 s; it passed before any change, so it guards
 the rewrite of gossip and does not reproduce these runs.
+
+With the [defenses against floods](floods.md), both scenarios expose every forker and converge, 55 and 37 s after their load. Seed 4 with 40 members, which has 10 flooders, used to
+run without end and now takes 161 s. Of 144 new runs with 7 members none failed; of 145 with 10 members, 4 were slow (9200077, 9200108, 9200109 and 9200137, untraced).
+
+## Small groups find deadlocks
+
+Small runs are cheap, so 34,610 of them, with 3 to 9 members, ran at b5f7dc2 on 168 cores in under three minutes. About 100 failed, most
+of them as slow. 22 were stuck, and 16 of those converge since 635aca9. A voter remembered that an event carried a member's entries, and
+dropped that record only when it created an event. If the carrier left the roster first and the group then fell idle, no voter carried
+the entries again. `scenarios/stuck/9570010.toml` is such a run.
+
+| Seeds, members | Result | Cause |
+| --- | --- | --- |
+| 9711966, 9850459 and 9851168 (4); 9880845 (7); 9860857 (5) | Stuck: a leaving member does not finish | In 9711966 it never obtains the part of the log that it missed, so a transfer stays pending. The others are not traced. |
+| 9880465 (7) | Stuck: five of seven voters are present, and one of them is resuming | Fixed. A device remembered only eight unordered `Resume` entries, took an older one for another store's, and did not sign under its new id. |
+| 9870199 (6) | P4 | A false alarm. The transfer at position 195 belongs to a roster that began at 189, whose quorum was present. The checker saw the status with that roster after the entry. |
+| 9710560 (4) | P3 | A false alarm. A joiner left before its join was ordered, so the log has no entry of it. |
+| 9842193 (3), 9851330 (4), 9730844 (6), 9890171 (8) | P6 | The joiner halts with `join_rejected`, because its invite is not from a present host. The driver counts that as a crash. |
+
+The checker and the driver still report the last three kinds.

@@ -41,10 +41,12 @@ no comparison with the first design isolates catch-up.
 
 ## Open
 
-- `mass_return.toml` clears its backlog in 18 to 22 s, against a limit of 15 s. Late returners get segments of 20 kB from two or
-  three servers, whose unordered events are cut differently.
-- In `dishonest_recovery.toml` turns take 75 kB/s and leave the stream 11 kB/s, which the answers to floods share. It does not converge.
-- With sync alone, campaign seed 80 does not converge in 900 s. It has a fork bomb and two forgers among 10. Other members' symbols delay its requests by 16 s each and keep its draw of responders.
+- `dishonest` and `dishonest_recovery`, shortened and with 20 s to drain, do not converge on seed 21. The channel is full, offers take
+  seconds, and a checkpoint is often too old for the buffer when it is complete.
+- Twenty members that restart together need 7 to 9 s, against a floor of about 3 s: 0.7 s for a checkpoint, 1.3 s of symbols, and a payment.
+- A joiner of an idle group of 30 takes 42 to 67 kB of symbols, most of it the journal since the last checkpoint.
+- A mass return has two to four servers, which cut the unordered events differently, and late returners restart the stream.
+- A request can name its server, so a flood can still start several streams. Each server serves a requester 512 kB before it demotes it.
 - A member that hears only two of 24 voters follows by repeated syncs, up to about 15 s behind.
 - A third of the trusted roster plus one would suffice for safety and skip more epochs. The full quorum keeps a margin.
 
@@ -90,3 +92,34 @@ The short attempts probably harm honest syncs. On other seeds, and with a few ot
 `queue` and from 8.6 to 16 s in `failure_at_peak`, and `weak_members` did not converge on two of three seeds. Shortening attempts only
 while the client has a suspect was tried with 16 pairs of values. None finished the campaign test of 40 and 80 members in 105 s of
 wall time, so it was not kept.
+
+## One server per attempt
+
+No pair of timeouts could work, because every overheard symbol counted as the server's and every selected rank could start a stream.
+Now only rank 0 or a named member sends, only its symbols time the requests, and a request never names rank 0. A forger's best lie,
+rank 0, then leaves the request with the true rank 0. Attempts could become long again.
+
+The scenarios below are shortened: 20 members restart after 12 s and 20 pause for 5 s (`failure`), 60 pause for 30 s (`mass`), and
+partitions of 40 for 40 s and of 26 for 20 s. Each figure is one run, and gossip changed between them, so only rows with one seed compare.
+
+| Symptom | Cause | Change | Result |
+| --- | --- | --- | --- |
+| 20 returners had three servers | Rank 0's offers waited up to 0.6 s behind the requests, so other ranks were named | Offers precede symbols; a first request selects only rank 0 | One server |
+| Over 100 offers per second after a heal | Those offers had no limit, and long stalls had widened all requests to every rank | Progress narrows them; only the server answers a probe without data | Even partition: 790 to 193 kB of symbols and 22 to 14 s, seeds 12 and 13 |
+| A restarted member waited for one checkpoint after another | With an old roster it seemed to hear few voters, and so claimed no buffer | It counts the senders of frames | Not measured alone |
+| 18 of 19 symbols were abandoned | A request waited 1.7 s in the link, which understated its buffer | The server keeps the earliest start | Not measured alone |
+| A member stood still after its checkpoint | It made no pulls for 1 s more | It pulls at once | Not measured alone |
+| Own records came 13 s after the checkpoint | Queries timed out behind carry requests | They use the airtime of symbols | Partition of 26: 23.7 to 7.9 s, seed 14 |
+| Members behind were told that they lacked nothing | A forged offer kept their claimed buffer growing, to 98 s | At most 16 s, and four round trips for a probe | Not enough for seed 80 |
+| With sync alone, campaign seed 80 fetched the same segments for ever | A segment awaited a forker's missing parent while any blob was partial, and forged blobs always are | It stops waiting at an offer without data | Seeds 80 and 223 converge |
+| A joiner among floods got no symbol in 15 s | Four forged streams and the floods left its server under 1% of the channel, and offers to the flooders used that | One offer per symbol; half of the guaranteed airtime for the shared stream | Symbols arrive, but too slowly |
+| A restart of the whole group started 10 or more syncs | The new turns after the repeated ones passed for a running group | Repeated turns of a third of the voters end that check | 28 to 34 requests, then 0 or 1; seeds 1 to 3 |
+| With sync alone, a mesh needed 15 s per block | Its members shared probes that none overhears | One link's rate | No failure in 166 new seeds |
+| A joiner among cheats waited 6 to 11 s for a batch | Lagging members kept its server busy | Batches only above six requesters | Shortened `dishonest_recovery`, seed 16: from no convergence to an arrival p99 of 13.6 s |
+| A joiner got none of its first blob in 17 s | Sending the shortest order first starved it | Shortest and oldest in turn | No gain seen in shortened `dishonest`, seed 21 |
+| Anchors of 51 kB | Presumably the old events that withholders cite | At most four per voter at 80 voters | Not measured alone |
+| Joiners of a stalled group never got a checkpoint | Their invite pinned a roster that had signed none | It pins the roster of the last certificate | |
+
+Wrong guesses: an attempt of 48 round trips failed eight honest members of a mass return at once, and each then got a stream of its own.
+Moving to any lower rank that offers merged the servers, but also discarded the segments in progress when that rank returned late. A
+member now moves only before its first symbol. Seed 80 passed once by chance before its cause was found.

@@ -6,8 +6,8 @@ At 20% loss, 16 of 80 receivers miss each frame, and each misses different ones.
 ancestors are held, so every loss stalls its receiver. A sizing model gave p99 8.6 s with retransmission on request, and
 1.5 s with random linear coding, but it assumed that receivers know the length of what they lost and that nobody lies.
 
-The [last section](#one-rule-for-rate-and-window) has the present rule for the rate and the window. The budget, the lag reports, the mode for
-fades and the second frame of the sections before it no longer exist.
+The [last two sections](#one-rule-for-rate-and-window) have the present rule for the rate and the window. The budget, the lag reports, the mode for
+fades of the sections before them no longer exist.
 
 Unless noted, figures are p50/p99 in ms from gossip and ordering alone on the radio model: 80 voters, no entries,
 1 Mbit/s, 20% loss, 67% airtime, one seed, 20 s.
@@ -134,3 +134,54 @@ burst length. Figures are p99 in ms from the simulator at 80 members, mostly wit
 | Estimating fades from the run lengths of losses failed. | A fade is the silence around a lost event, less the usual silence, which an access point's beacons cause. |
 | Queueing delay was misread as collisions, since both delay the acknowledgement. | Receivers count the repetitions that were needless, and voters stop repeating while those are common. |
 | The repair rate exploded after a heal. | It grows by at most 25% per period. |
+
+## Feedback of the deficit
+
+With five of 80 members at 60% loss, those five had p99 20 to 40 s or never caught up. The rate followed their measured loss, which took 10 s to
+rise: they reported every fourth turn, and 40% of that arrived. By then they had missed eight turns of some voter, so they misread every coverage list, and their
+decoders overflowed. At 1.38 times the needed rate a decoder gains only 0.2 equations per event, and never makes up for that.
+
+Figures are p99 in ms of two seeds, simulated with 80 members and 40 to 60 s of load.
+
+| `weak_members.toml` | All | Between healthy members |
+| --- | --- | --- |
+| Coverage is also read relative to earlier coverage, and pulls leave out events that have an equation | 39841, 31207 | 3523, 3076 |
+| That, with 1.6 times the needed rate | 34928, 20484 | 7516, 3238 |
+| Instead, the deficit is reported, and served within 160 events | 3767, 2866 | 3249, 2714 |
+| That, and the window grows by the deficit | 2103, 2368 | 1788, 2155 |
+| That, within 80 events, and 1.15 times the needed rate (chosen) | 2189, 1670 | 1523, 1420 |
+
+The floor between healthy members is about 1.3 s. A member that gets 40% of the frames needs at least 1.5 symbols per event, which makes a turn 1.4 times as long.
+
+In `noisy.toml` about every seventh block came two periods late. One event in a hundred collides twice, and then arrives while the voters pass its slot.
+
+| `noisy.toml` without churn | p99 |
+| --- | --- |
+| Before, except that collisions no longer lengthen the period | 2877, 2632 |
+| Symbols in every third turn, to save coverage lists | 3126, 2856: dropped. Coverage also reveals collisions. |
+| Two copies of a repetition, and the deficit | 2706, 2579 |
+| That, after 1.0 instead of 1.2 round trips | 2443, 2641 |
+| That, with symbols in a second frame | 2513, 2516 |
+| That, covering 32 voters per frame | 2334, 2560 |
+
+The differences of the last rows are within the noise. The second frame was kept for `fading.toml` (4640 and 4878, against 7049 and 16790), and the limited coverage
+for its shorter list and lower CPU time. It covers a random range, because behind an access point all senders would pick the same latest speakers.
+Spacing the symbols evenly over the roster gained nothing on the plain radio (821 and 830, against 824 and 842).
+
+Behind an access point nearly every block had a collided event, repeated two beacons later. Frames are scarce there and bytes are not. With 1.5 symbols in each turn,
+p99 over 12 s fell from 3072, 5377 and 4214 to 1796, 1375 and 2588.
+
+### What the deficit broke
+
+Members that return from an outage have a large deficit too. In `failure_at_peak.toml` they raised the rate to 3 symbols per event and the period from 0.27 to 0.9 s,
+which starved their own sync. The first trials had covered only scenarios without outages.
+
+| Attempt | Outcome |
+| --- | --- |
+| Serve a deficit up to 80 times the square of the needed rate | `weak_members.toml` had p99 3.8 to 42 s on six seeds, because the limit rose too late. |
+| Serve it up to the loss beyond the median in 800 events (chosen) | 2.1 to 3.2 s on the same seeds |
+
+Neither ended the high rate, which had a second cause. A returner verifies old events of voters that it has not heard yet, and so reported that it hears a quarter
+of the roster. Holding that estimate for eight periods after an outage did not help, and `multi_hop.toml` then formed in 26 to 46 s. Now a node that is behind
+counts the neighbors that take turns or that it has heard before, and takes a quorum of them for the whole roster. A shortened `mass_return.toml` then cleared its
+backlog in 17 to 24 s instead of 29 to 37 s (three seeds, with other changes to sync in between).

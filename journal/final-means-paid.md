@@ -20,6 +20,25 @@ the engine's lock.
 
 A wrong first guess was that exporting only reads. An exported own event is as public as a sent one, so the node syncs first.
 
+## The cost of a replay
+
+Anyone can found a group and sign any events. Two files of 9 and 15 MB, each with 60,000 forks that every block examines again, had not
+finished after 45 s of CPU time.
+
+| Option | Finding |
+| --- | --- |
+| Apply a node's admission quotas | The journal does not say which neighbor sponsored an event, so an honest file could lose a deciding one. |
+| Bound a formula of live events, forks and depth | By estimate, a bound that admits an honest journal under 26 forkers still admits a quarter of an hour of work. |
+| Run the election once per batch of events | Beyond the one-third bound the order depends on arrival, and a customer's file must show what it saw. |
+| Skip events deeper than any node admits, and stop at 30 s of thread CPU time | Chosen. The files take 3.7 s and 30 s. The verdict near that limit depends on the machine. |
+
+## The certificate chain
+
+An invited member reported payments while it backfilled the certificates of all epochs in spare airtime, and could export nothing
+meanwhile. Waiting for that backfill would delay a newcomer by at least its 4 s pause. A statement needs only a short chain, which is empty
+while the founder signs, so that has an urgent query of its own, and every member waits for it. The store keeps the chain, because the
+next certificate may lack the founder's signature.
+
 ## Receipts
 
 A compact receipt (record, Merkle path, two identities) cannot be settled safely. It has no signature of the payer, so a
@@ -27,8 +46,16 @@ vendor could certify a debit of a customer's top-up, and a payment from a balanc
 includes a statement. The price is that it shows the active accounts, which every member can read anyway. The compact form
 remains as `--parties-only`.
 
+A customer's first payment often lies below the checkpoint that it fetches, and then has no Merkle path. With real processes, 6 of 10
+sampled customers that walked off at once could not export its receipt. Fetching the path first would cost each visit a round trip. The account's
+hash chain is in the statement already, so the receipt uses that.
+
 A customer's file lacks the stall's archived accounts, and such a group used to be withheld. It is now paid up to the
 signed funds of the accounts that are present.
+
+A checkpoint can skip the archiving of a payment's party, and so take away evidence that the node had. Until it has fetched that account,
+a receipt uses the replaced statement. One case remains: a till that slept sees the sales of that time before backfill brings their archived
+customers. Waiting for those would hide new sales for as long, so its statement is marked incomplete, and the other staff's complete it.
 
 ## Two histories
 
@@ -43,6 +70,10 @@ Peaks alone cannot show that a longer log extends a shorter one.
 
 The last two are used together. The proof is the two statements, because two branches that both changed their roster may
 have no signer in common.
+
+Only pages were compared at first, and a customer fetches none. Its slices failed to verify against its own peaks, which looked like a
+dishonest server. Every slice now carries the peaks, at 32 bytes each. The replaced statement was also held only in memory, so a restart
+lost the proof; it is now a row.
 
 Both need a sync, and the first test of a partition showed that two branches with a quorum each never start one: they ran
 side by side in range of each other. Each now announces its roster once per checkpoint. Accepting a chain from genesis there

@@ -1,6 +1,6 @@
 # Broadcast over several hops
 
-[Pulls](pulls.md) have replaced the subscriptions and bridges of this entry. Its *relay* is a voter that forwarded events to a subscriber.
+[Pulls](pulls.md) and [ranked relays](relays.md) have replaced the subscriptions and bridges of this entry. Its *relay* is a voter that forwarded events to a subscriber.
 
 ## Problem
 

@@ -35,3 +35,10 @@ but did not make them converge reliably, and cost goodput. With 12 members, 40% 
 | The limit per period scaled by the channel's rate | 213, 217 |
 
 Shorter carry requests did not help either (2 of 5 runs converged, against 4), since fragments already have repair symbols.
+
+## The window of the load estimate
+
+A voter estimates the group's payload per period from a moving average of event sizes. Its window was 32 events, less than one period
+of 80 voters, so the estimate depended on whose turns came just before the voter's own. At seed 738100 of `headroom`, one payer of 80/s had all
+1,922 refusals, and a payer of 195/s had none. The p99 exceeded 2 s on 4 of 10 seeds. A window of two periods took three of those from
+4.8, 4.0 and 3.4 s to 1.2, 1.3 and 1.2 s. No other window was tried.

@@ -6,7 +6,7 @@ checked them from outside with its own client and checker: `audit/`, in Python w
 
 ## Promises
 
-| Source | Promise | Check in `audit/checker.py` |
+| Source | Promise | Check in `audit/checker.py` or `audit/stall_checker.py` |
 | --- | --- | --- |
 | P1 | A final result is never reversed, and is the result of that request and no other. | `check_results` |
 | P1, P4 | Nothing becomes final without a quorum of the roster at its position. | `check_quorums` |
@@ -32,16 +32,22 @@ checked them from outside with its own client and checker: `audit/`, in Python w
 | ledger | Balances follow from the log, and a transfer is rejected for funds exactly when they are lacking. | `check_money` |
 | operator-guide | Dissolving under load ends every submission, and gives all members the same closing balances. | `check_durability`, `check_money` |
 | operator-guide | Statements and receipts verify offline against the group id. | `check_liveness` |
+| recovery | A request that was refused as `overloaded` never executes, and the group recovers from the overload. | `check_idempotency`, `check_liveness` |
+| ledger, operator-guide | Of two purchases that are pending together, at most one is paid. | `check_second_attempts` |
+| operator-guide | Any staff device can refund. Refunds go to the payer, and never sum to more than the sale. | `check_refunds` |
+| operator-guide, settlement | The vendor is paid its sales less its refunds. The rest stays on each ticket, on the device and at settlement, also after a lapse. | `check_settlements` |
+| README, operator-guide | With no file from the vendor, the customers' statements settle every purchase that they saw as final. | `check_settlements` |
 | README, cli, http-api, operator-guide | The commands work as printed. A missing token, a foreign `Host` or `Origin`, an ambiguous amount, a repeated top-up, and a draw or refund above its limit are refused. | Run once, command by command |
 
 Not checked here:
 
 - That an answer waits for its sync (SIGKILL keeps the page cache), slow disks, `not_synced`, and the quota's compaction.
 - Dishonest behavior other than a cloned key, so also a forged `History` answer and its fallback to `Slice`.
-- The `overloaded` limit, which no run reaches, one-way partitions, and freshness after a wake.
-- Passed slots, which need 36 voters. That rule was only [reviewed](#reviews).
-- Repeated ids of requests other than transfers, archived accounts, and a ticket spent at two stalls.
-- The UDP transports, meshes and several hops, the wallet page, the mobile bindings, and every figure for speed or size.
+- One-way partitions, freshness after a wake, the loss of more stores than a quorum replaces, and a restored state directory.
+- Passed slots, which no run has counted, even with 39 voters. That rule was only [reviewed](#reviews).
+- Repeated ids of requests other than transfers and purchases, and archived accounts.
+- A ticket that is exhausted, reissued or spent at two stalls, a reopened stall, and a dishonest vendor.
+- More than 40 members, several groups on a channel, the UDP transports, meshes, the wallet page, the mobile bindings, and every figure for speed or size.
 
 That a quorum signed each entry is not visible through the API; the check sees only that none is final without one in range.
 
@@ -58,9 +64,15 @@ partition. Each node has two paying clients, a stream of each scope, and a clien
 - Some disk faults repeat 300 of the node's ids during its recovery, and again after it.
 - The founder dissolves the group under load, and one member restores a backup from before that. The checker then replays the founder's log and compares every answer with it.
 
+`--hops` has the relay place the nodes on a line. The fault `overload_and_kill` adds 144 clients that do not wait for results.
+
+`--staff` runs a stall with a vendor identity. Customers make purchases that lapse after 5 s, and buy again without waiting for a
+quarter of them. Every staff device refunds over half of the newest sale. The operator settles twice: from the customers' statements
+while all staff are killed, and from all statements after the dissolution.
+
 ### The checker can fail
 
-`python3 -m audit mutate` falsifies a real record in 15 ways, at least one per check. Each was detected.
+`python3 -m audit mutate` falsifies a real record in 15 ways, and a stall's in 3, at least one per check. Each was detected.
 
 Two bugs were also seeded into the real binary. With a quorum one too small, 89 payments became final without a quorum.
 With a node that is current as soon as it restarts, 45 statuses were stale.
@@ -155,6 +167,35 @@ kill faults on it and passed, so only a mutation has shown that `check_freshness
 Backfill comes closest to the 90 s timeout. The last member had the whole log 62 s after the dissolution at seed 201, and 79 s
 after it at seed 208.
 
+### After customers, the rollback counter and format version 3
+
+A second model that wrote none of the product ran these, on release builds at load averages of about 10 to 30. Seeds 301 to 303 used
+the unchanged tool. "Upgrade" forms the group on the release, 879a761. A stall's transfers include its refunds, and its unicast radio has
+1,400 bytes. No request executed twice, no confirmation was false, and every settlement matched the log.
+
+| Seed | Commit | Members | Radio | Faults | Submit calls | Final transfers | Repeated | Slowest recovery | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 301 | 791b2bf | 7 | Default | 27 kinds | 24,854 | 14,420 | 229 | 4.7 s | Passed |
+| 302 | 791b2bf | 9 | Unicast | 27 kinds | 33,980 | 17,947 | 186 | 8.5 s | Passed |
+| 303 | 791b2bf | 7 | Default | Upgrade, 27 kinds | 29,114 | 14,818 | 178 | 3.2 s | Failed by a mistake of the check; the same record passes the corrected one |
+| 304 | 791b2bf | 10 | `shared_unicast` | 5 kinds | 7,898 | 4,607 | 4 | 25.8 s | Passed |
+| 321 | 791b2bf | 16 | 3 hops | 27 kinds | 34,238 | 15,489 | 130 | 17.3 s | Passed |
+| 331 | 791b2bf | 7 | 250 kbit/s | 2 overloads, 1 partition | 27,361 | 13,156 | 11 | 18.7 s | Passed; 5,341 answers were `overloaded` |
+| 311 | 791b2bf | 4 staff, 7 customers | Default | 12 kinds | 4,519 | 1,415 | 0 | 1.9 s | Passed |
+| 312 | 791b2bf | 2 staff, 5 customers | Default | 12 kinds | 4,863 | 1,141 | 0 | 1.8 s | Passed |
+| 313 | 791b2bf | 4 staff, 10 customers | Default | 10, disk | 2,957 | 1,565 | 10 | 4.1 s | Failed: 14 |
+| 314 | 791b2bf | 4 staff, 12 customers | 2 hops | 12 kinds | 5,323 | 905 | 0 | 7.4 s | Passed |
+| 315 | 791b2bf | 4 staff, 12 customers | Unicast | 7, disk | 2,540 | 750 | 2 | 5.6 s | Failed: 15 |
+| 313 | 795ed25 | 4 staff, 10 customers | Default | 10, disk | 2,927 | 1,589 | 73 | 3.3 s | Passed |
+| 315 | 795ed25 | 4 staff, 12 customers | Unicast | 7, disk | 2,081 | 636 | 6 | 6.0 s | Passed, although the fix of 15 was incomplete |
+| 341 | 795ed25 | 40 | Default | 6 kinds | 9,045 | 4,350 | 6 | 7.8 s | Passed; the last restart reset the count of passed slots |
+| 305 | 18ed2e1 | 7 | Default | Upgrade, 6 kinds | 17,834 | 11,420 | 20 | 6.6 s | Passed |
+| 315 | 18ed2e1 | 4 staff, 12 customers | Unicast | 7, disk | 2,532 | 816 | 5 | 4.1 s | Passed |
+| 316 | 18ed2e1 | 4 staff, 12 customers | Unicast | 10, disk | 3,954 | 1,545 | 72 | | Passed |
+| 342 | 18ed2e1 | 39 | Default | 4, disk | 3,785 | 1,556 | 7 | 2.4 s | Passed; no node counted a passed slot |
+
+A fault that repeats ids includes its own recovery, which the table omits. The longest took 61.5 s, after a wipe at seed 304.
+
 ## Reviews
 
 Findings 10 to 12 came from reading the code, and were then reproduced. The random faults reach none of them.
@@ -184,6 +225,8 @@ roster could not become current, which 9ece399 addresses.
 | 11 | A node that restarted, accepted a transfer to an unknown payee and was told to leave was still `leaving` after 120 simulated seconds. It sent no `Resume`, so it never became current and could not fail the transfer. | Fixed in 19dc32d, with the reproduction as its test. |
 | 12 | False confirmation, also at 4a41e24. A founder restored a backup from when it was the only voter, and confirmed a deposit at position 2 while the group of five had 22 entries. | At 7530cf6 it catches up first if the members are in range. Open out of range: it confirms the deposit, and was still on its own log 16 s after contact returned. The recovery page states this limit. |
 | 13 | Two members refused a transfer with `unknown_account` up to 50 ms after the payee's `huddle join` had returned, at seed 207. A rolled-back node showed `dissolved` with its old length for 0.1 s, with `is_current` false, at seed 208. | Neither breaks a documented promise. |
+| 14 | False failure, also at 167e1a3. A customer's store was wiped, and it repeated the id of an applied purchase before it had the ledger. The node assumed a first visit, and failed the purchase as `superseded` or `lapsed`, permanently. The customer would pay again. | Fixed in 2724f58. A reproduction with `huddle buy` out of range now gives `pending`, and then the earlier position. |
+| 15 | False failure. After a rollback of a customer's store, a repeated id of an applied purchase failed as `already_paid`, with no position. | Fixed in 795ed25 and 18ed2e1. Seed 315 depends on timing and missed that the first was incomplete; the engine's test showed it. According to the fix's author, a customer out of range still cannot detect a rollback that includes its tickets, or that loses only a purchase without a draw. No run covers that. |
 
 Findings 1, 2 and 5 have one cause: nothing in the log identified a submission. Only the equal transfers without a memo exposed findings 1 and 2.
 
@@ -201,6 +244,10 @@ These corrections to the checker had no second reviewer.
 
 At seed 207 it recorded a killed process's last status 7 ms after the wipe of its disk, and held the empty disk to that length.
 It now resets the length when the new process starts. A second model reviewed that change, and found it as strict.
+
+At seed 303 it reported 4,972 entries that the release had streamed, which lack the new fields `order_number` and `refunded_amount` and
+differ in nothing else. It now treats an absent `order_number` as null, and ignores `refunded_amount`, which grows with each refund.
+For stalls it counts a transfer's draw toward its funds, and requires only the own history of a customer. These changes had no second reviewer.
 
 ## Changes to fault tests
 
@@ -234,3 +281,23 @@ These later changes are as strict:
 
 aef0f4e no longer opens the fixture of format version 1, because of finding 10. f678597 retimes a new departure test, and 7530cf6
 changes the scenario of the seeded bug `send_before_sync`. The former versions of those two were not run again.
+
+### From 167e1a3 to 18ed2e1
+
+No test was deleted without a replacement. These limits or workloads changed. The former versions were not run again.
+
+| Commit | Test | Change | Assessment |
+| --- | --- | --- | --- |
+| 14d1ebb | `requests_of_all_members_take_a_bounded_part_of_a_shared_unicast_channel` | Without gossip, requests may take 72% of the airtime instead of 20%, at twice the offered load. | Less strict. The former load would meet the new limit with no pacing. The bound of 20% now applies only during gossip. |
+| 8323263 | `groups_share_the_channel_by_their_size` | The airtime must be 72% to 78% instead of 64% to 70%. | A higher target, with the same width and the same fairness bound. |
+| 31b26a7 | `migration_creates_the_counter_that_detects_a_restore_of_the_old_store` | The restored store lacks two transfers instead of one. | An easier workload. The counter repairs a loss of one event, but this test no longer covers that after a migration. |
+| cc54e2f | `a_flood_of_requests_gets_bounded_service` | The flood starts 16 events before the newest, not at the first. | As strict: both limits remain, including over 100 served events. |
+| e01df48 | `frames_reveal_no_key_to_an_outsider` | Two formations supply the 50 frames instead of one. | As strict. |
+| 288bd5f, 962152c | The unit tests of the carry window and of the silence report | They assert the new window and the shorter timeout. | Both still assert exact values. |
+
+## Signature verification
+
+`verification.rs` in `huddle-types` was read against `ed25519-zebra` 5.0.1 and `curve25519-dalek` 5.1.1. The review found no input with
+different verdicts. Both hash the original encodings, decompress alike, require a canonical `s`, and multiply the residual by the cofactor.
+The split `k = low + 2^128 * high` holds over the integers and `2^128` is below the group order, so it is exact for keys with torsion too.
+The serial and vector backends scan 130 digits, which covers the carry of a 128-bit scalar. The cache is keyed by the key's encoding.

@@ -43,8 +43,24 @@ let it sign in an idle stall whose voters had just pinged each other, so they co
 ## What remains
 
 An event that holds a purchase and is created just before the quorum is lost executes when the quorum returns. No rule can
-prevent that: the order may already be decided and only unknown. The payer therefore signs only just after it has heard a
-quorum, shows the purchase as pending, and holds back a second attempt.
+prevent that. Take any run in which a purchase applies in time, and the first voter that reports it. Cut the network just before the
+frame that lets it decide. The others cannot tell whether that frame arrived, and they are a quorum without that voter, so whenever
+they meet again they must apply the purchase.
+
+Rules can only shorten the interval in which a cut has this effect. These were argued, not built:
+
+| Option | Finding |
+| --- | --- |
+| Judge the deadline by the clock at the end of the purchase's block | An idle stall's unordered events precede the purchase, so that block can hold only old timestamps. |
+| Judge it by the events that descend from the purchase | A later block orders those, so every purchase would wait for two blocks. |
+| Reverse a purchase that turns out to be late | A till may have shown it as final and handed over the goods. |
+
+The payer therefore signs only just after it has heard a quorum, shows the purchase as pending, and holds back a second attempt.
+A test cuts two of four voters off at each 10 ms of a purchase, for 100 s, restarts the payer and pays again: exactly one attempt applies.
+
+That hold was per group, and the cure for a lost quorum is to reopen the stall as a new group, where the customer paid again. Netting
+the two at settlement would let a customer cancel a purchase whose goods it got. Waiting for the first result could take for ever.
+So the node refuses until the customer leaves the old stall.
 
 The query costs a first purchase one small round trip, which overlaps the fetch of the state. Signing with no contact at all
 would lock the value of every purchase that is made out of range.

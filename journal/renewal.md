@@ -48,4 +48,18 @@ With the pull-based gossip, 100 new scenarios had no violation and a median stal
 500 bytes/s for messages, and in the one traced run two pairs of voters exchanged almost none. Stopping carry requests during a renewal let one of the eight finish. Forwarding endorsements let
 one more finish, and made the model check too large, so it was dropped.
 
+Two later changes address that channel. The cells are the longest stall, on two seeds unless there is one figure.
+
+| Change | 2 of 6 wiped | 4 of 12 wiped |
+| --- | --- | --- |
+| None | 45 s | Over 90 s |
+| Each copy is built when the link grants it, so none expires in a queue | 20 and 34 s | Did not end |
+| Messages also get the airtime that turns leave | 12 and 16 s | 57 s |
+
+Waiting for grants alone starved one voter, whose queued messages took them all, so each step still queues one copy. The 100 random scenarios were not
+run again.
+
+A faster sync exposed a loss of records. One voter completed the renewal, the others fetched its checkpoint instead, and it lost its store again before
+they had their missed entries. Those stayed pending for good, in 2 of about 90 runs. A signer now appends the records that it computed.
+
 Three restored stores of six also took each other's equal heights for the group's, and then fetched the rest event by event, for 6 s. A restored store that has lost its id now serves no sync.

@@ -86,3 +86,13 @@ bounds what the old one spent, and no group can vouch for a ticket, so it is not
 
 A clone of the whole device, counter included, is undetected until it hears its own later event. Binding the counter to its file's creation time was
 considered and dropped: Android does not report one, and a false alarm stops a one-till stall.
+
+## Purchases
+
+A customer signs no events, so its counter did not show a rollback. The restored store then failed a repeated purchase that had applied.
+
+| Option | Result |
+| --- | --- |
+| Defer the failure while the signer is unverified | Failed: the restored signer still counted as verified, and the purchase read `already_paid`. |
+| Also wait until the device is current, and compare the tickets' draws with the store's | Kept, because it covers a lost counter. Alone, it missed a store that was restored with its tickets. |
+| Advance the counter when a purchase is signed | Kept. It adds one sync per purchase, whose cost was not measured. |

@@ -39,6 +39,14 @@ than 4%. Signatures are already verified once for all nodes, and the driver and 
 At 879a761 the profile is as flat. The kernel spends up to 12% zeroing pages, but 30 s of `peak.toml` took 51 core-seconds by
 default, 48 with mimalloc's purging off and 53 without huge pages (one run each), so the allocator keeps its defaults.
 
+At 167e1a3, 32 simulated seconds of `steady.toml` took 24 to 31 core-seconds with one binary, depending on the machine's other
+jobs. That hides any gain under 20%, so the first row has shares of the profile.
+
+| Change | Gain by itself |
+| --- | --- |
+| A slot's search for commitments resumes after each insertion, and hashing uses a stack buffer (b4e8bce; identical histories) | None measurable. The election kept 8%. The guess that repeated scans were its cost was wrong: it is one scan per slot, with cold caches. |
+| No engine step after another group's datagram (4dc7a19) | Six groups of `campsite.toml`: 16 s to 12 s, one concurrent pair, with the pruning of [old events](phone-cost.md) too. `neighbours.toml`: none. |
+
 ## Contention
 
 A first model froze each backoff counter during a transmission, as the original DCF does. The model now counts a transmission as

@@ -50,10 +50,25 @@ is more than the channel.
 | Two requests in flight | Removes that cap. |
 | Retries of a large request wait for its airtime | Spurious retries took 34 kB/s and kept a cold start collapsed. One of three seeds then held at once, and one recovered. |
 
-One run of 60 s now has median 0.83 s and p99 2.3 s at 72% of the airtime, against a target of 1.5 s. With four voters at a period of 100 ms,
-ordering alone takes about 0.65 s, and an entry behind an earlier one waits for part of another round.
+That left a p99 of 2.3 to 38 s. The next runs lasted 15 to 30 s.
+
+| Change | p99 |
+| --- | --- |
+| A window of two requests, every 200 ms, with backups after 1, 2 and 3 timeouts | 13 to 20 s. Carriers queued, so backups duplicated 16 to 34% of the entries. |
+| Backups read the carrier's events instead | 5.2 s, with 9% duplicates; 3.4 s with requests every 400 ms |
+| The interval is divided by the number of waiting entries | 2.3 and 3.8 s from 400 ms; 1.7 and 3.7 s from 700 ms |
+| A carried later request counts as evidence, and retries scale with the abridged size (chosen) | 1.8, 1.9 and 2.0 s |
+
+Two full runs had 2.3 and 10.6 s, and arrivals of 2.6 and 3.0 s. In the second, the busiest payer fell 13 s behind at the start and needed 35 s to catch up.
+Its rate of messages probably allows only about 25 purchases/s against its 20; that was not tested.
+
+At the median an entry waits 70 ms for its request, 150 ms for an event and 400 ms for the order; each stage has a p99 of 0.6 to 1 s. Less batching
+needs fewer bytes. Each purchase crosses the air twice with two signatures, and events that cite overheard requests would save an estimated 25 kB/s.
+
+With 16 customers at 100 purchases/s, p99 was over 5 s on 3 of 6 seeds, and is now 0.85 to 1.07 s on all six. One run of an intermediate commit still took
+5.8 s, presumably because the busiest payer exceeded its rate of messages. Building each request only at its grant gave 1.0 to 1.45 s, and was dropped.
 
 ## Many stalls on one channel
 
-Retries at a fixed 2 s offered 180 kB/s when 40 stalls formed at once. Scaled by the group's share they offer 16 to 21 kB/s. The channel
-stayed overloaded by sync and repair traffic, and `market` did not form within 120 s.
+Retries at a fixed 2 s offered 180 kB/s when 40 stalls formed at once. Scaled by the group's share they offer 16 to 21 kB/s. [Quiet groups](quiet-groups.md)
+has the other costs.

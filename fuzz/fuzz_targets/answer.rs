@@ -76,9 +76,7 @@ fn check_input(input: &[u8]) {
         Ok((Query::Page(query), Answer::Page(page))) => {
             SERVER.with(|server| server.read_page(&query)).unwrap();
             if CLIENT.with_borrow_mut(|client| client.insert_page(&query, page.clone())).unwrap() {
-                assert!(
-                    page.slice.records.iter().all(|(position, record)| SAMPLE_GROUP.log[*position as usize] == *record)
-                );
+                assert!(page.records.iter().all(|(position, record)| SAMPLE_GROUP.log[*position as usize] == *record));
                 CLIENT.set(create_client());
             }
         }

@@ -3,6 +3,7 @@
 #[path = "../../crates/huddle-ledger/tests/ledger/support.rs"]
 pub mod ledger_support;
 #[path = "../../crates/huddle-link/src/seal.rs"]
+#[expect(dead_code, reason = "the targets do not read the group hint")]
 mod seal;
 pub mod session;
 

@@ -41,7 +41,8 @@ fn find_failure(scenario: &Scenario) -> Option<String> {
 
 #[test]
 fn random_faults_and_attacks_converge_by_sync_alone() {
-    let scenarios = Vec::from_iter((0..36).map(|seed: u64| generate_scenario(seed, Some(2 + seed as usize % 9))));
+    let scenarios =
+        Vec::from_iter((0..36).chain([80]).map(|seed: u64| generate_scenario(seed, Some(2 + seed as usize % 9))));
     assert!(scenarios.iter().any(|scenario| !scenario.byzantine.is_empty()));
     assert!(scenarios.iter().any(|scenario| scenario.radio.medium != Medium::Broadcast));
     let failures: Vec<String> = scenarios.par_iter().filter_map(find_failure).collect();

@@ -1,4 +1,4 @@
-//! Whole groups on media with one receiver per frame.
+//! Whole groups on media with one receiver per frame, and over several broadcast hops.
 
 use huddle_bench::report::Report;
 use huddle_bench::scenario::Scenario;
@@ -29,6 +29,20 @@ fn group_forms_in_a_mesh_with_small_frames() {
     run_converging(
         "group.members = 20\nload.transfers_per_s = 30\nradio = {medium = 'unicast', max_links = 6, max_payload_bytes = 180}",
     );
+}
+
+#[test]
+fn the_founder_s_long_events_do_not_delay_the_formation_of_a_mesh() {
+    let report = run_converging(
+        "group.members = 48\nload.transfers_per_s = 30\nradio = {medium = 'unicast', max_links = 6, max_payload_bytes = 180}",
+    );
+    assert!(report.formation_ms < 30_000.0, "formation took {} ms", report.formation_ms);
+}
+
+#[test]
+fn group_forms_over_three_broadcast_hops() {
+    let report = run_converging("group.members = 40\nload.transfers_per_s = 50\nradio.hop_count = 3");
+    assert!(report.formation_ms < 45_000.0, "formation took {} ms", report.formation_ms);
 }
 
 #[test]

@@ -84,8 +84,20 @@ impl CatchUp {
     /// Starts syncing, unless it is in progress.
     pub fn start(&mut self, now: Instant) {
         if !self.is_catching_up() {
-            self.sync_client.start(now);
+            self.sync_client.start(now, false);
+            self.record_client.pause_backfill(now);
             self.update_time = Some(now);
+        }
+    }
+
+    /// Like [`Self::start`] for a member that only [`Context::is_stalled`]. It takes what it overhears, but unless it
+    /// [`Context::is_behind`] it sends only its share of the group's probes.
+    pub fn start_probing(&mut self, context: &mut Context) {
+        if !self.is_catching_up() {
+            self.sync_client.start(context.now, true);
+            self.sync_client.draw_probe_time(context, &mut self.shared);
+        } else if self.sync_client.is_probing() && context.is_behind {
+            self.update_time = Some(context.now);
         }
     }
 
@@ -165,8 +177,8 @@ impl CatchUp {
 
     /// Notes that a member of the group is in range, which ends the backoff of requests that nobody answered. A
     /// member that `hears_few_voters` does not count on its overheard frames.
-    pub fn handle_frame(&mut self, now: Instant, hears_few_voters: bool) {
-        self.sync_client.handle_frame(now, hears_few_voters);
+    pub fn handle_frame(&mut self, now: Instant, peer: PeerId, hears_few_voters: bool) {
+        self.sync_client.handle_frame(now, peer, hears_few_voters);
     }
 
     /// Processes a neighbor's message.
@@ -174,9 +186,9 @@ impl CatchUp {
         match message {
             Message::Request(request) => {
                 self.shared.record_neighbor(context.now, sender.member, request.slot == Slot::Sync);
-                self.sync_client.handle_overheard_request(context, &mut self.shared, sender, &request);
+                self.sync_client.handle_overheard_request(context, &self.shared, sender, &request);
                 self.record_client.handle_overheard_request(context, &mut self.shared, &request);
-                self.server.handle_request(context, &self.shared, sender, *request, &self.sync_client);
+                self.server.handle_request(context, &self.shared, sender, *request);
             }
             Message::Offer(offer) => {
                 self.shared.record_neighbor(context.now, sender.member, false);
@@ -224,7 +236,7 @@ impl CatchUp {
 
     /// Returns when to call [`Self::handle_timeout`]. There is no timer while nothing is missing or being served.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let timeouts = [self.sync_client.exchange.poll_timeout(), self.record_client.poll_timeout()];
+        let timeouts = [self.sync_client.poll_timeout(), self.record_client.poll_timeout()];
         timeouts.into_iter().chain([self.update_time, self.server.poll_timeout()]).flatten().min()
     }
 

@@ -27,6 +27,8 @@ pub struct Context<'a> {
     pub round_trip: Duration,
     /// Whether the node waits for a block that is overdue.
     pub is_stalled: bool,
+    /// Whether it has just been absent, or its neighbors' frames suggest that they order without it.
+    pub is_behind: bool,
     /// Whether the node fetches other members' records too. A customer needs only its own.
     pub keeps_whole_log: bool,
     /// Sends the symbols.
@@ -41,7 +43,7 @@ pub struct Context<'a> {
 
 /// An output of [`CatchUp::poll_output`](crate::CatchUp::poll_output).
 pub enum Output {
-    /// Send this control message.
+    /// Send this control message. Use [`Link::send_sync_message`] if it [`Message::is_part_of_transfer`].
     Message(Recipient, Box<Message>),
     /// A new checkpoint is cheaper for a neighbor than the journal. Put `Item::RequestCheckpoint` into the next event.
     CheckpointNeeded,

@@ -82,6 +82,12 @@ impl JournalIndex {
         self.sorted_live.contains(event)
     }
 
+    /// Returns whether `event` is live, and no other side of a fork is.
+    pub fn is_only_side(&self, event: &EventRef) -> bool {
+        let later = self.sorted_live.range(EventRef { hash: Hash::ZERO, ..*event }..);
+        later.take_while(|other| other.id == event.id).eq([event])
+    }
+
     pub fn iter_live_events(&self) -> impl Iterator<Item = &Arc<Event>> {
         self.live.iter().map(|(_, event)| event)
     }

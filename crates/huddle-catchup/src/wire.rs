@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use huddle_link::blob::{Blob, BlobTag, Topic};
 use huddle_link::{MemberId, Priority};
-use huddle_store::{EpochRun, HistoryPage, LogPage, LogPageQuery, LogSlice, SliceQuery};
+use huddle_store::{EpochRun, HistoryPage, LogPageQuery, LogSlice, SliceQuery};
 use huddle_types::{
     AccountId, ArchivedAccount, Certificate, Epoch, GroupId, Hash, Height, Position, PublicKey, Roster, RosterChange,
     Signature, TimestampMs, codec,
@@ -19,6 +19,8 @@ pub use crate::segment::Segment;
 /// The first records and epochs of a group are fetched at once. Few members hold them, and every receipt needs them.
 const MAX_URGENT_LOG_LENGTH: u64 = 32;
 const MAX_URGENT_EPOCH: Epoch = 6;
+/// A member this many blocks below another is not behind it.
+pub(crate) const HEIGHT_TOLERANCE: Height = 2;
 /// The limit on the pieces of one blob.
 pub(crate) const MAX_PIECE_COUNT: usize = 8;
 
@@ -29,6 +31,19 @@ pub enum Message {
     Request(Box<Request>),
     /// Tells requesters who serves them, and tells other servers that they need not.
     Offer(Offer),
+}
+
+impl Message {
+    /// Returns whether a transfer waits for the message, so that it must not queue behind other messages.
+    pub fn is_part_of_transfer(&self, is_broadcast: bool) -> bool {
+        let Self::Request(request) = self else { return true };
+        is_broadcast
+            && match request.slot {
+                Slot::Sync => request.responders.count == 0 || request.responders.server.is_some(),
+                Slot::History | Slot::Proof => true,
+                Slot::Backfill => false,
+            }
+    }
 }
 
 /// A short hash that matches pieces to each other. Verification never relies on it.
@@ -59,18 +74,16 @@ pub enum Slot {
     Backfill,
 }
 
-/// Selects the members that answer a request.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Responders {
-    /// Only this one.
-    Member(MemberId),
-    /// The members whose rank is below `count`, each unless it overhears a lower rank's answer.
-    Ranks {
-        /// The roster index of rank 0.
-        offset: u8,
-        /// Members outside the roster have high ranks.
-        count: u8,
-    },
+/// Selects the members that answer a request. The default selects only the voter with the lowest id.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Responders {
+    /// Permutes the voters' ranks. With 0 they rise with the voter id. Members outside the roster have high ranks.
+    /// On a broadcast medium only a strict request can choose it, so that all others share one server.
+    pub seed: u32,
+    /// The members whose rank is below this send an offer, each unless it overhears a lower rank's.
+    pub count: u8,
+    /// The only member that sends symbols. `None` stands for rank 0.
+    pub server: Option<MemberId>,
 }
 
 /// The content of [`Message::Request`].
@@ -94,6 +107,11 @@ pub struct Request {
 }
 
 impl Request {
+    /// Creates an unsigned request of a sender that holds no symbols.
+    pub fn new(slot: Slot, responders: Responders, subject: Option<Subject>) -> Self {
+        Self { slot, serial: 0, round_trip_ms: 0, responders, subject, held_counts: Vec::new(), authenticator: None }
+    }
+
     /// Returns the digest that the sender of a strict request signs.
     pub fn compute_hash(&self, group: &GroupId, timestamp_ms: TimestampMs) -> Hash {
         let content = (self.slot, self.responders, &self.subject, &self.held_counts);
@@ -145,6 +163,8 @@ pub struct SyncState {
     pub chunk_tags: Vec<BlobTag>,
     /// For how long it has overheard the group. It presumably has the events of that time.
     pub buffered_ms: u32,
+    /// Whether it only waits for a block, so that of the members without data only the server answers.
+    pub is_probe: bool,
 }
 
 /// The events that a member holds.
@@ -165,7 +185,7 @@ pub struct Summary {
 pub struct Offer {
     /// The topic of the requests.
     pub topic: Topic,
-    /// The sender's rank, which is 0 for a member that was named.
+    /// The sender's rank under the [`Responders::seed`] of the requests.
     pub rank: u8,
     /// Its number of finished blocks, or [`Height::MAX`] if its group is closed.
     pub height: Height,
@@ -240,6 +260,8 @@ pub enum Query {
     EpochRuns(Range<Epoch>),
     /// The change that ends each of these epochs.
     RosterChanges(Range<Epoch>),
+    /// A short certificate chain from genesis, which statements and receipts need.
+    GenesisChain,
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -248,7 +270,7 @@ pub enum Answer {
     /// An account's records.
     History(HistoryPage),
     /// Consecutive records and their proof.
-    Page(LogPage),
+    Page(LogSlice),
     /// Selected records and their proof.
     Slice(LogSlice),
     /// The account and its proof.
@@ -257,4 +279,6 @@ pub enum Answer {
     EpochRuns(Vec<EpochRun>),
     /// One change per epoch.
     RosterChanges(Vec<RosterChange>),
+    /// It ends with the server's latest certificate.
+    GenesisChain(Vec<Certificate>),
 }

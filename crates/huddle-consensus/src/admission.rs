@@ -22,7 +22,7 @@ const MAX_OWN_SCALE: usize = 8;
 
 /// No sponsor admits an event that is further above its voter's frontier. So no honest voter cites one, and the widest
 /// window holds whatever an honest voter cites of an unforked chain.
-pub(crate) const MAX_DEPTH: usize = WINDOW_DEPTH * MAX_OWN_SCALE;
+pub const MAX_DEPTH: usize = WINDOW_DEPTH * MAX_OWN_SCALE;
 
 /// A voter has a separate quota in each role.
 #[derive(Debug, Clone, Copy)]

@@ -138,7 +138,13 @@ impl BlockBuilder {
             .map(|(event, &sequence)| event.as_ref().map_or(sequence, |event| event.id().sequence));
         Some(OrderingState {
             frontier: scope.voter_ids.iter().copied().zip(sequences).collect(),
-            turn_offsets: schedule::estimate_turn_offsets(scope, previous, &self.frontier_events, self.empty_slots),
+            turn_offsets: schedule::estimate_turn_offsets(
+                scope,
+                previous,
+                &self.frontier_events,
+                self.empty_slots,
+                version,
+            ),
             block_time_ms: compute_block_time(
                 version,
                 &timestamps,

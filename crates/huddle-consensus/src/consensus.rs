@@ -96,6 +96,7 @@ pub struct Consensus {
     incomplete: IncompleteEvents,
     admission: Admission,
     forks: ForkDetector,
+    avoided_voters: Vec<VoterId>,
     statistics: Statistics,
     passing_voter_count: usize,
     version: GroupVersion,
@@ -116,9 +117,10 @@ impl Consensus {
             is_slot_undecided: false,
             incomplete: IncompleteEvents::default(),
             forks: ForkDetector::new(group),
+            avoided_voters: Vec::new(),
             statistics: Statistics::default(),
             passing_voter_count: PASSING_VOTER_COUNT,
-            version: GroupVersion::V3,
+            version: GroupVersion::V4,
         };
         consensus.start_block(roster, next_voter_id);
         consensus
@@ -343,7 +345,8 @@ impl Consensus {
 
     /// Returns the sorted parent list for the next event of `creator`, whose last event is `self_parent`.
     pub fn select_parents(&self, creator: VoterId, self_parent: Option<EventRef>) -> Vec<EventRef> {
-        let others = self.dag.scope().find_voter(creator).map(|voter| self.collect_tips().select_other_parents(voter));
+        let select = |voter| self.collect_citable_tips(voter).select_other_parents(voter);
+        let others = self.dag.scope().find_voter(creator).map(select);
         let others = others.into_iter().flatten().map(|id| self.dag.get_vertex(id).event.to_ref());
         let mut parents: Vec<EventRef> = others.chain(self_parent).collect();
         parents.sort_by_key(|parent| parent.id.voter);
@@ -367,8 +370,19 @@ impl Consensus {
     /// This stays true while a quorum creates events. Without a quorum it turns false after a bounded number of them.
     pub fn can_advance_agreement(&self, creator: VoterId) -> bool {
         self.find_complete_voter(creator).is_some_and(|voter| {
-            creation::has_pipeline_capacity(&self.dag, voter) || self.collect_tips().would_advance_election(voter)
+            creation::has_pipeline_capacity(&self.dag, voter)
+                || self.collect_citable_tips(voter).would_advance_election(voter)
         })
+    }
+
+    /// Makes own events leave out the stale events of `voters`. An election may need those, so the caller must clear the
+    /// list once the creation rule has allowed no event for a while.
+    pub fn set_avoided_voters(&mut self, voters: Vec<VoterId>) {
+        self.avoided_voters = voters;
+    }
+
+    fn collect_citable_tips(&self, creator: VoterIndex) -> Tips<'_> {
+        self.collect_tips().remove_stale_tips(creator, &self.avoided_voters)
     }
 
     fn collect_tips(&self) -> Tips<'_> {

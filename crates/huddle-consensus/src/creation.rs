@@ -1,5 +1,7 @@
 //! When a voter creates an event, and which parents the event cites.
 
+use huddle_types::VoterId;
+
 use crate::dag::{ABSENT, Dag, Position, VertexId};
 use crate::rounds::{Round, Rounds};
 use crate::voter_set::{VoterIndex, VoterSet};
@@ -30,6 +32,18 @@ impl<'a> Tips<'a> {
     pub fn new(dag: &'a Dag, rounds: &'a Rounds, exposed_voters: VoterSet) -> Self {
         let voters = (0..dag.scope().voter_count()).filter(|&voter| !exposed_voters.contains(voter));
         Self { dag, rounds, tips: voters.filter_map(|voter| dag.iter_voter(voter).next_back()).collect() }
+    }
+
+    /// Removes each tip of `avoided_voters` that sees no recent event of `creator`. Such a tip reaches the voters
+    /// late and splits their votes.
+    pub fn remove_stale_tips(mut self, creator: VoterIndex, avoided_voters: &[VoterId]) -> Self {
+        let dag = self.dag;
+        let is_fresh = |tip: VertexId| {
+            let seen = dag.get_latest_seen(tip, creator);
+            dag.iter_voter(creator).rev().take(MIN_PIPELINE_DEPTH.div_ceil(2)).any(|recent| Some(recent) == seen)
+        };
+        self.tips.retain(|&tip| !avoided_voters.contains(&dag.scope().voter_ids[tip.voter]) || is_fresh(tip));
+        self
     }
 
     /// Returns the other parents for the next event of `creator`: the tips that no other tip sees.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use huddle_types::{Event, EventId, OrderingState, VoterId};
+use huddle_types::{Event, EventId, GroupVersion, OrderingState, VoterId};
 
 use crate::scope::Scope;
 use crate::voter_set::{VoterIndex, VoterSet};
@@ -80,12 +80,13 @@ fn compute_median(values: impl Iterator<Item = i64>) -> i64 {
 
 /// Returns the offsets after a block that ordered each voter's events up to its element of `frontier_events`.
 ///
-/// A voter in `empty_slots` loses its offset until a later block orders one of its events.
+/// A voter in `empty_slots` loses its offset until a later block orders one of its events that shows when it was created.
 pub(crate) fn estimate_turn_offsets(
     scope: &Scope,
     previous: &OrderingState,
     frontier_events: &[Option<Arc<Event>>],
     empty_slots: VoterSet,
+    version: GroupVersion,
 ) -> BTreeMap<VoterId, i16> {
     let predictor = Predictor { scope, offsets: list_offsets(scope, previous) };
     let samples: Vec<(VoterIndex, Option<i64>, Option<i64>)> = (frontier_events.iter().enumerate())
@@ -96,7 +97,12 @@ pub(crate) fn estimate_turn_offsets(
         compute_median(samples.iter().filter_map(|&(_, predicted, parent_time)| Some(predicted? - parent_time?)));
 
     let mut offsets = predictor.offsets;
+    let has_quorum = offsets.iter().flatten().count() >= scope.quorum;
     for (voter, predicted, parent_time) in samples {
+        // A voter that cites nobody could otherwise get a slot, and be late for it, in every second block.
+        if version >= GroupVersion::V4 && has_quorum && predicted.or(parent_time).is_none() {
+            continue;
+        }
         let observed = parent_time.map(|time| time + delay).or(predicted).unwrap_or(PERIOD);
         let predicted = predicted.unwrap_or(observed);
         let error = observed - predicted;

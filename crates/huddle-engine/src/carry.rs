@@ -4,89 +4,141 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use huddle_types::{Event, EventId, Instant, Item, Nonce, Payload, codec};
+use huddle_types::{Event, EventId, Instant, Item, Nonce, Payload, VoterId, codec};
 
 const MAX_QUEUED_ITEMS: usize = 256;
 /// No further item is added to a payload of this size, so that an event mostly takes one datagram.
-const FULL_PAYLOAD_BYTES: usize = 700;
+const FULL_PAYLOAD_BYTES: usize = 1000;
 /// Each unanswered request lengthens the interval by this factor, which also spreads the requests of simultaneous joiners.
 const BACKOFF_FACTOR: f64 = 1.5;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// A request that several voters hear is rarely lost, and a node that lags cannot tell. Such a request is repeated at no
 /// more than this rate, so that the retries of a full group leave a congested channel to the events that they wait for.
 const RETRY_BYTES_PER_S: f64 = 250.0;
-/// The key, the signature and the frame's headers.
-const REQUEST_OVERHEAD_BYTES: usize = 220;
+/// The headers of the message and of its frame.
+const REQUEST_OVERHEAD_BYTES: usize = 120;
 /// Replaces [`MAX_RETRY_INTERVAL`] while no voter is heard.
 const MAX_OUT_OF_RANGE_INTERVAL: Duration = Duration::from_secs(16);
-/// Newer entries may follow operations of up to this size before those are final. Repeating them costs less than a frame.
-const MAX_EXTENSIBLE_BYTES: usize = 128;
-/// This many waiting entries are worth a request of their own before the earlier ones are final.
-const MIN_PIPELINED_COUNT: u64 = 2;
+/// How many requests of one account may wait for a carrier.
+const WINDOW_LENGTH: usize = 2;
 /// How long entries that an event carries may take to be ordered before they are sent again.
 const ORDERING_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The items that wait for this voter's next event. It holds one run of entries per account.
+/// Another node's item that waits for the carriers before this voter, or for the entries that precede its own.
+pub(crate) struct HeldItem {
+    pub item: Item,
+    /// The voters that may carry it before this one does, the next one last.
+    pub carriers: Vec<VoterId>,
+    /// Since when the next carrier has had a reason to carry it.
+    pub due_since: Instant,
+    pub received_at: Instant,
+}
+
+/// The items that wait for this voter's next event.
 #[derive(Default)]
 pub(crate) struct ItemQueue {
-    /// An item with a time is held back until then, because another voter is expected to carry it.
-    items: VecDeque<(Option<Instant>, Item)>,
+    items: VecDeque<Item>,
+    held: Vec<HeldItem>,
     /// The runs of entries that the latest events carry, each with its event.
     carried_runs: VecDeque<(Item, EventId)>,
 }
 
-/// Returns whether both items are runs of one account, and `earlier` uses every nonce of `item`.
+/// Returns the nonces of both items, if they are runs of one account.
+fn pair_nonces(first: &Item, second: &Item) -> Option<(Range<Nonce>, Range<Nonce>)> {
+    let (first, second) = first.get_carried_run().zip(second.get_carried_run())?;
+    (first.sender == second.sender).then_some((first.nonces, second.nonces))
+}
+
+/// Returns whether `earlier` uses every nonce of `item`.
 fn uses_nonces_of(earlier: &Item, item: &Item) -> bool {
-    let Some((earlier, run)) = earlier.get_carried_run().zip(item.get_carried_run()) else { return false };
-    earlier.sender == run.sender && earlier.nonces.start <= run.nonces.start && earlier.nonces.end >= run.nonces.end
+    pair_nonces(earlier, item).is_some_and(|(earlier, run)| earlier.start <= run.start && earlier.end >= run.end)
+}
+
+/// Returns whether `earlier` uses the nonce before the first of `item`.
+fn is_predecessor(earlier: &Item, item: &Item) -> bool {
+    pair_nonces(earlier, item).is_some_and(|(earlier, run)| earlier.start < run.start && run.start <= earlier.end)
+}
+
+fn has_capacity(payload: &Payload) -> bool {
+    codec::get_encoded_size(payload) < FULL_PAYLOAD_BYTES
 }
 
 impl ItemQueue {
-    /// Queues `item` from `due_at` on, in place of an equal item or of a shorter run of the same account.
-    pub fn push_item(&mut self, due_at: Option<Instant>, item: Item) {
-        let sender = item.get_carried_run().map(|run| run.sender);
-        let is_superseded = |queued: &Item| {
-            *queued == item || sender.is_some() && queued.get_carried_run().map(|run| run.sender) == sender
-        };
-        match self.items.iter().position(|(_, queued)| is_superseded(queued)) {
-            Some(index) => {
-                let (queued_due_at, queued) = &mut self.items[index];
-                *queued_due_at = due_at.min(*queued_due_at);
-                // Anyone can replay an old request.
-                if queued.get_carried_run().map(|run| run.nonces.end)
-                    <= item.get_carried_run().map(|run| run.nonces.end)
-                {
-                    *queued = item;
-                }
-            }
-            None => self.items.push_back((due_at, item)),
+    /// Queues `item` for the next event, unless it is queued.
+    pub fn push_item(&mut self, item: Item) {
+        if !self.items.contains(&item) {
+            self.items.retain(|queued| !uses_nonces_of(&item, queued));
+            self.items.push_back(item);
+        }
+    }
+
+    /// Holds an item back until [`Self::release_items`]. It replaces the held runs that it includes.
+    pub fn hold_item(&mut self, new: HeldItem) {
+        // Anyone can replay a request and name another carrier, which must not delay the item.
+        self.held.retain(|held| {
+            !uses_nonces_of(&new.item, &held.item) || held.carriers.len() <= new.carriers.len() && held.item == new.item
+        });
+        let others = self.held.iter().map(|held| &held.item).chain(&self.items);
+        if others.clone().filter_map(|other| pair_nonces(other, &new.item)).count() <= WINDOW_LENGTH
+            && others.clone().all(|other| *other != new.item)
+        {
+            self.held.push(new);
         }
     }
 
     pub fn remove_item(&mut self, item: &Item) {
-        self.items.retain(|(_, queued)| queued != item);
+        self.items.retain(|queued| queued != item);
     }
 
-    /// Records the runs of entries that `event` carries.
-    pub fn record_event(&mut self, event: &Event) {
-        let runs = event.body().payload.items.iter().filter(|item| item.get_carried_run().is_some());
+    /// Records the runs that `event` carries, and skips its creator for the requests that it has evidently missed: those
+    /// before one that it carries, and unless the event is full, all that were due by `created_at`.
+    pub fn record_event(&mut self, now: Instant, event: &Event, created_at: Option<Instant>) {
+        let (payload, creator) = (&event.body().payload, event.id().voter);
+        let carried = self.held.extract_if(.., |held| payload.items.contains(&held.item));
+        let carried_times = carried.filter(|held| held.carriers.last() == Some(&creator)).map(|held| held.due_since);
+        let cutoff = carried_times.chain(created_at.filter(|_| has_capacity(payload))).max();
+        for held in self.held.iter_mut().filter(|held| Some(held.due_since) < cutoff) {
+            if held.carriers.pop_if(|next| *next == creator).is_some() {
+                held.due_since = now;
+            }
+        }
+        let runs = payload.items.iter().filter(|item| item.get_carried_run().is_some());
         self.carried_runs.extend(runs.map(|run| (run.clone(), event.id())));
         self.carried_runs.drain(..self.carried_runs.len().saturating_sub(MAX_QUEUED_ITEMS));
     }
 
-    /// Releases the held items that are due and still needed. Returns whether there were any, and when the next is due.
-    pub fn release_items(&mut self, now: Instant, has_effect: impl Fn(&Item) -> bool) -> (bool, Option<Instant>) {
-        let mut has_released = false;
-        self.items.retain_mut(|(due_at, item)| {
-            let is_due = due_at.take_if(|time| *time <= now).is_some();
-            let is_released = is_due && is_needed(&self.carried_runs, item, &has_effect);
-            has_released |= is_released;
-            is_released || !is_due
-        });
-        (has_released, self.items.iter().filter_map(|(due_at, _)| *due_at).min())
+    /// Skips each carrier at `get_timeout` of its item, and queues the items that have none left and would execute.
+    /// `is_early` tells whether entries that are not final precede an item. Returns the next timeout.
+    pub fn release_items(
+        &mut self,
+        now: Instant,
+        get_timeout: impl Fn(VoterId, Instant) -> Instant,
+        is_early: impl Fn(&Item) -> bool,
+        has_effect: impl Fn(&Item) -> bool,
+        is_live: impl Fn(EventId) -> bool,
+    ) -> Option<Instant> {
+        if self.held.is_empty() {
+            return None;
+        }
+        // An event whose voter has left the roster is never ordered, so its runs need another carrier.
+        self.carried_runs.retain(|&(_, id)| is_live(id));
+        for mut held in std::mem::take(&mut self.held) {
+            let mut earlier = self.items.iter().chain(self.carried_runs.iter().rev().map(|(run, _)| run));
+            let is_blocked = is_early(&held.item) && !earlier.any(|run| is_predecessor(run, &held.item));
+            if is_blocked || held.carriers.pop_if(|next| get_timeout(*next, held.due_since) <= now).is_some() {
+                held.due_since = now;
+            }
+            match (is_blocked, held.carriers.is_empty()) {
+                (true, _) if now - held.received_at > ORDERING_TIMEOUT => {}
+                (false, true) if is_needed(&self.carried_runs, &held.item, &has_effect) => self.push_item(held.item),
+                (false, true) => {}
+                _ => self.held.push(held),
+            }
+        }
+        self.held.iter().filter_map(|held| Some(get_timeout(*held.carriers.last()?, held.due_since))).min()
     }
 
-    /// Moves the oldest released items into `payload`. Drops those for which `has_effect` is false, and runs whose
+    /// Moves the oldest queued items into `payload`. Drops those for which `has_effect` is false, and runs whose
     /// nonces are in an event that `is_live`.
     pub fn fill_payload(
         &mut self,
@@ -95,33 +147,30 @@ impl ItemQueue {
         is_live: impl Fn(EventId) -> bool,
     ) {
         self.carried_runs.retain(|&(_, id)| is_live(id));
-        while codec::get_encoded_size(payload) < FULL_PAYLOAD_BYTES
-            && let Some(index) = self.items.iter().position(|(due_at, _)| due_at.is_none())
-            && let Some((_, item)) = self.items.remove(index)
-        {
+        while let Some(item) = self.items.pop_front_if(|_| has_capacity(payload)) {
             // An item that exceeds the limits on its own would block the queue.
             if is_needed(&self.carried_runs, &item, &has_effect)
                 && let Err(item) = payload.try_push(item)
                 && !payload.is_empty()
             {
-                return self.items.push_front((None, item));
+                return self.items.push_front(item);
             }
         }
     }
 
     /// Returns the first proof that still has an effect, and drops the proofs that have none.
     pub fn find_proof(&mut self, has_effect: impl Fn(&Item) -> bool) -> Option<Item> {
-        self.items.retain(|(_, item)| !item.is_proof() || has_effect(item));
-        self.items.iter().map(|(_, item)| item).find(|item| item.is_proof()).cloned()
+        self.items.retain(|item| !item.is_proof() || has_effect(item));
+        self.items.iter().find(|item| item.is_proof()).cloned()
     }
 
-    /// Returns whether no item is released.
+    /// Returns whether no item is queued for the next event.
     pub fn is_empty(&self) -> bool {
-        self.items.iter().all(|(due_at, _)| due_at.is_some())
+        self.items.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
-        self.items.len() >= MAX_QUEUED_ITEMS
+        self.items.len() + self.held.len() >= MAX_QUEUED_ITEMS
     }
 }
 
@@ -132,12 +181,14 @@ fn is_needed(carried_runs: &VecDeque<(Item, EventId)>, item: &Item, has_effect: 
 
 /// What a non-voter has to send, and how it hears the group.
 pub(crate) struct Backlog {
-    /// Those of the run to send.
-    pub nonces: Range<Nonce>,
+    /// The nonces of its entries that are not final.
+    pub pending: Range<Nonce>,
     /// How long a voter takes to answer with an event. `None` while this node cannot read the latest events.
     pub echo_timeout: Option<Duration>,
     /// The time per byte at which all members' retries together use half of the group's share of the channel.
     pub byte_interval: Duration,
+    /// The sum of the times for which newer entries wait for further ones, while a request is in flight.
+    pub batch_interval: Duration,
     /// Whether at least three voters hear a request.
     pub has_backups: bool,
     /// When any voter was last heard.
@@ -146,8 +197,8 @@ pub(crate) struct Backlog {
 
 /// Decides when a node next asks the voters to carry its entries.
 ///
-/// A costly request is followed by another only once an event carries it or it is presumed lost, which batches a busy
-/// sender's entries at the group's own pace. A retry holds all entries that are not final, and so replaces the last.
+/// Requests form a sliding window, in which an event that carries one acknowledges it. A retry holds all entries that are
+/// not final, and so replaces the earlier requests.
 #[derive(Default)]
 pub(crate) struct CarrySchedule {
     sent_at: Instant,
@@ -155,7 +206,7 @@ pub(crate) struct CarrySchedule {
     sent_start: Nonce,
     sent_end: Nonce,
     carried_end: Nonce,
-    /// The size of the last request's operations.
+    /// The size of the last request's run.
     sent_bytes: usize,
     /// The requests since the last progress.
     attempt_count: u32,
@@ -164,18 +215,22 @@ pub(crate) struct CarrySchedule {
 }
 
 impl CarrySchedule {
-    /// Returns the nonce at which the next request for the `pending` entries starts. At most two are in flight.
-    pub fn get_first_nonce(&self, pending: Range<Nonce>) -> Nonce {
-        let is_pipelined = self.carried_end >= self.sent_end
-            && pending.start >= self.sent_start
-            && pending.end >= self.sent_end + MIN_PIPELINED_COUNT;
+    /// Returns the nonce at which the next request starts. Without backups, a request is too often lost to send
+    /// another before it is carried.
+    pub fn get_first_nonce(&self, &Backlog { ref pending, has_backups, .. }: &Backlog) -> Nonce {
+        let awaited_end = if has_backups { self.sent_start } else { self.sent_end };
+        // A voter can check a later run only once the account is open.
+        let is_pipelined =
+            pending.start > 0 && pending.end > self.sent_end && self.carried_end.max(pending.start) >= awaited_end;
         if is_pipelined { self.sent_end.max(pending.start) } else { pending.start }
     }
 
     pub fn get_send_time(&self, backlog: &Backlog) -> Instant {
-        let &Backlog { ref nonces, echo_timeout, byte_interval, has_backups, heard_at } = backlog;
-        if self.is_complete(nonces) {
-            return self.sent_at;
+        let &Backlog { ref pending, echo_timeout, byte_interval, batch_interval, has_backups, heard_at } = backlog;
+        let nonces = self.get_first_nonce(backlog)..pending.end;
+        if self.is_complete(&nonces) {
+            let interval = if nonces == *pending { Duration::ZERO } else { batch_interval };
+            return self.sent_at + interval / nonces.count() as u32;
         }
         let airtime_timeout = Duration::from_secs_f64(self.sent_bytes as f64 / RETRY_BYTES_PER_S);
         let echo_timeout = match echo_timeout {
@@ -183,9 +238,6 @@ impl CarrySchedule {
             Some(timeout) => timeout,
             None => airtime_timeout.max(MAX_RETRY_INTERVAL),
         };
-        if nonces.end > self.sent_end && self.sent_bytes <= MAX_EXTENSIBLE_BYTES && self.attempt_count <= 1 {
-            return self.sent_at + echo_timeout.min(MAX_RETRY_INTERVAL) / 8;
-        }
         let is_carried = !nonces.is_empty() && self.carried_end >= self.sent_end;
         let timeout = if is_carried { ORDERING_TIMEOUT.max(2 * echo_timeout) } else { echo_timeout };
         let timeout = timeout.max(byte_interval * (self.sent_bytes + REQUEST_OVERHEAD_BYTES) as u32);
@@ -224,33 +276,98 @@ impl CarrySchedule {
 
 #[cfg(test)]
 mod tests {
+    use huddle_types::{Entries, EventBody, GroupId, Operation, SecretKey, SignedEntries};
+
     use super::*;
 
     const START: Instant = Instant(1_000_000);
+    const DELAY: Duration = Duration::from_millis(200);
 
-    fn create_backlog(nonces: Range<Nonce>, heard_at: Option<Instant>) -> Backlog {
+    fn create_backlog(pending: Range<Nonce>, heard_at: Option<Instant>) -> Backlog {
         Backlog {
-            nonces,
-            echo_timeout: Some(Duration::from_millis(200)),
+            pending,
+            echo_timeout: Some(DELAY),
             byte_interval: Duration::ZERO,
+            batch_interval: 3 * DELAY,
             has_backups: false,
             heard_at,
         }
     }
 
+    fn create_run(nonces: Range<Nonce>) -> Item {
+        let entries = Entries::new(nonces.start, 0, nonces.map(|_| Operation::Suspend).collect());
+        Item::Carried(Box::new(SignedEntries::sign(&GroupId([0; 32]), entries, &SecretKey::from_seed([1; 32]))))
+    }
+
+    fn hold_run(queue: &mut ItemQueue, now: Instant, nonces: Range<Nonce>, carriers: &[u32]) {
+        let carriers = carriers.iter().rev().copied().map(VoterId).collect();
+        queue.hold_item(HeldItem { item: create_run(nonces), carriers, due_since: now, received_at: now });
+    }
+
+    fn record_event(queue: &mut ItemQueue, created_at: Instant, voter: u32, items: Vec<Item>) {
+        let id = EventId { voter: VoterId(voter), sequence: 1 };
+        let body = EventBody { id, timestamp_ms: 0, coin: false, parents: Vec::new(), payload: Payload { items } };
+        queue.record_event(
+            created_at,
+            &Event::sign(&GroupId([0; 32]), body, &SecretKey::from_seed([2; 32])),
+            Some(created_at),
+        );
+    }
+
+    /// Returns the items of the next event. No carrier times out, and no entry is final.
+    fn take_items(queue: &mut ItemQueue) -> Vec<Item> {
+        let is_early = |item: &Item| item.get_carried_run().is_some_and(|run| run.nonces.start > 0);
+        queue.release_items(START + 3 * DELAY, |_, _| Instant(u64::MAX), is_early, |_| true, |_| true);
+        let mut payload = Payload::default();
+        queue.fill_payload(&mut payload, |_| true, |_| true);
+        payload.items
+    }
+
     #[test]
-    fn entries_after_a_costly_request_wait_until_an_event_carries_it() {
+    fn backup_carries_a_run_once_each_earlier_carrier_has_omitted_it() {
+        let mut queue = ItemQueue::default();
+        hold_run(&mut queue, START, 0..1, &[5, 6]);
+        for (created_at, voter) in [(Instant(0), 5), (START + DELAY, 6), (START + DELAY, 5), (START + 2 * DELAY, 6)] {
+            assert_eq!(take_items(&mut queue), []);
+            record_event(&mut queue, created_at, voter, Vec::new());
+        }
+        assert_eq!(take_items(&mut queue), [create_run(0..1)]);
+    }
+
+    #[test]
+    fn run_is_queued_again_once_its_event_cannot_be_ordered() {
+        let mut queue = ItemQueue::default();
+        record_event(&mut queue, START, 5, vec![create_run(0..1)]);
+        for is_live in [true, false] {
+            hold_run(&mut queue, START, 0..1, &[]);
+            queue.release_items(START, |_, _| START, |_| false, |_| true, |_| is_live);
+            assert_eq!(queue.is_empty(), is_live);
+        }
+    }
+
+    #[test]
+    fn run_waits_for_an_event_with_its_predecessor() {
+        let mut queue = ItemQueue::default();
+        hold_run(&mut queue, START, 0..2, &[5]);
+        hold_run(&mut queue, START, 2..3, &[]);
+        assert_eq!(take_items(&mut queue), []);
+        record_event(&mut queue, START + DELAY, 5, vec![create_run(0..2)]);
+        assert_eq!(take_items(&mut queue), [create_run(2..3)]);
+    }
+
+    #[test]
+    fn window_holds_two_requests_with_backups_and_one_without() {
         let mut schedule = CarrySchedule::default();
-        schedule.record_sent(START, &(0..1), 200, 0.0);
-        assert_eq!(schedule.get_first_nonce(0..5), 0);
-        assert_eq!(schedule.get_send_time(&create_backlog(0..5, None)), START + Duration::from_millis(200));
-        schedule.record_carried(1);
-        assert_eq!([2, 5].map(|end| schedule.get_first_nonce(0..end)), [0, 1]);
-        assert_eq!(schedule.get_send_time(&create_backlog(0..2, None)), START + ORDERING_TIMEOUT);
-        assert_eq!(schedule.get_send_time(&create_backlog(1..5, None)), START);
-        schedule.record_sent(START, &(1..5), 200, 0.0);
-        schedule.record_carried(5);
-        assert_eq!([0, 1].map(|start| schedule.get_first_nonce(start..9)), [0, 5]);
+        let with_backups = |pending| Backlog { has_backups: true, ..create_backlog(pending, None) };
+        schedule.record_sent(START, &(1..2), 200, 0.0);
+        assert_eq!(schedule.get_first_nonce(&create_backlog(1..5, None)), 1);
+        assert_eq!(schedule.get_first_nonce(&with_backups(1..5)), 2);
+        let get_delay = |pending| schedule.get_send_time(&with_backups(pending)) - START;
+        assert_eq!([1..3, 1..5, 2..3].map(get_delay), [3 * DELAY, DELAY, Duration::ZERO]);
+        schedule.record_sent(START, &(2..5), 200, 0.0);
+        assert_eq!(schedule.get_first_nonce(&with_backups(1..9)), 1);
+        schedule.record_carried(2);
+        assert_eq!(schedule.get_first_nonce(&with_backups(1..9)), 5);
     }
 
     #[test]

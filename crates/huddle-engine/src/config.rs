@@ -49,7 +49,7 @@ pub struct GroupSettings {
     pub credit_limit: u64,
     /// Suspension never takes the roster below this size.
     pub min_voters: u8,
-    /// The most that one prepaid ticket may draw in this group, in minor units.
+    /// The most that one payment (in a version-2 group, one ticket in all) may draw from tickets, in minor units.
     pub draw_limit: u64,
     /// Whether members who join with a ticket vote. Off by default, so that customers who walk off cannot stop a stall.
     /// Turn it on where ticket holders stay for long and should not have to trust the staff.

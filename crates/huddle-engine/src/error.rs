@@ -43,6 +43,10 @@ pub enum Error {
     NotMember,
     #[error("an earlier purchase at this stall went through, so this one was not paid; repeat it to pay again")]
     AlreadyPaid,
+    #[error(
+        "a purchase at this vendor's stall {0} is pending and may be paid already; ask the vendor, and to pay again leave that stall first"
+    )]
+    PurchasePending(huddle_types::GroupId),
     #[error("a later purchase at this stall replaced this one, which was not paid")]
     Superseded,
     #[error("the group is dissolved; settle up from its statement, or create a new group")]
@@ -109,6 +113,7 @@ impl Error {
             Self::ChainUnavailable => ("chain_unavailable", ErrorClass::Retryable),
             Self::Refused(error) => (error.get_code(), ErrorClass::Conflict),
             Self::NotMember => ("not_member", ErrorClass::Conflict),
+            Self::PurchasePending(_) => ("purchase_pending", ErrorClass::Conflict),
             Self::AlreadyPaid => ("already_paid", ErrorClass::Conflict),
             Self::Superseded => ("superseded", ErrorClass::Conflict),
             Self::Dissolved => ("dissolved", ErrorClass::Conflict),

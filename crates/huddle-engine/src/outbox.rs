@@ -216,6 +216,12 @@ impl Outbox {
         })
     }
 
+    /// Ends the timeout of submission `index`, so that it is never signed.
+    pub fn expire_submission(&mut self, index: SubmissionIndex) {
+        self.expiries.entry(index).and_modify(|expiry| expiry.timeout_s = 0);
+        self.changed.insert(index);
+    }
+
     pub fn has_expiry(&self, index: SubmissionIndex) -> bool {
         self.expiries.contains_key(&index)
     }

@@ -17,10 +17,11 @@ pub(crate) const PRESENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 const READING_LIFETIME: Duration = Duration::from_secs(25);
 /// The answers to one salt count together for this long. It is also the longest interval between queries.
 const ROUND_DURATION: Duration = Duration::from_secs(4);
-/// The interval between queries is about a round trip, and doubles once they are relayed.
+/// The interval between queries starts at about a round trip, and grows by half from the second on, because on a
+/// channel with many groups the answers are queued rather than lost.
 const FIRST_QUERY_INTERVAL: Duration = Duration::from_millis(150);
 /// Later queries are relayed, in case the voters are several hops away.
-const NEIGHBOR_QUERY_COUNT: u32 = 4;
+const NEIGHBOR_QUERY_COUNT: u32 = 6;
 
 /// Asks each voter for a [`ClockReply`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,10 +114,10 @@ impl StallClock {
         self.round.take_if(|round| now - round.started_at >= ROUND_DURATION);
         let round = self.round.get_or_insert(Round { salt, started_at: now, replies: BTreeMap::new() });
         self.query_count = self.query_count.saturating_add(1);
-        let relayed_count = self.query_count.saturating_sub(NEIGHBOR_QUERY_COUNT);
-        self.next_query_at = now + (FIRST_QUERY_INTERVAL * (1 << relayed_count.min(8))).min(ROUND_DURATION);
+        let backoff = 1.5_f64.powi(self.query_count.saturating_sub(2).min(32) as i32);
+        self.next_query_at = now + FIRST_QUERY_INTERVAL.mul_f64(backoff).min(ROUND_DURATION);
         let answered = round.replies.keys().copied().collect();
-        ClockQuery { salt: round.salt, is_relayed: relayed_count > 0, answered, credential }
+        ClockQuery { salt: round.salt, is_relayed: self.query_count > NEIGHBOR_QUERY_COUNT, answered, credential }
     }
 
     /// Records the `reply` of `voter`. One that answers another payer gives a reading too, so payers share queries.

@@ -32,6 +32,11 @@ struct GroupUse {
 }
 
 impl HeldTicket {
+    /// Returns the end of the offsets that are signed for `group`.
+    pub(crate) fn get_signed_end_in(&self, group: &GroupId) -> Amount {
+        self.groups.get(group).and_then(|used| used.signed.last()).map_or(0, |range| range.end)
+    }
+
     /// Wraps a ticket of which no part has been signed.
     pub fn new(bearer: BearerTicket) -> Self {
         Self { bearer, revocation: None, is_unverified: false, signed_end: 0, groups: BTreeMap::new() }

@@ -93,9 +93,14 @@ private suspend fun testKitty(network: Network) {
     check("5.00 EUR" in verifyProof(receipt, ann.getId()))
     assertFails("invalid_proof") { verifyProof(receipt, "00".repeat(32)) }
 
+    zoe.applyRequest(Request.Dissolve)
+    pollValue { ann.listMembers().singleOrNull { it.hasDissolveVote } }
+    ann.applyRequest(Request.AppointHost(zoe.getStatus().key))
+    assertEquals(listOf(true, true), ann.listMembers().map { it.isHost })
     ann.applyRequest(Request.Dissolve)
     val statement = pollValue { zoe.exportStatement().takeIf { it.isClosed } }
     assertEquals(listOf(300L, -300L), statement.balances.map { it.balance })
+    assertEquals("Ann" to 300uL, statement.payments.single().let { it.payee.name to it.amount })
     val (annHead, zoeHead) = listOf(ann, zoe).map { pollValue { it.getLogHeadAt(statement.logLength) } }
     assertEquals(annHead, zoeHead)
 }
@@ -143,6 +148,8 @@ private suspend fun testVendor(network: Network, program: String) {
     val sale = pollValue { staff.readSales(0u, 10u, isDescending = false).entries.singleOrNull() }
     assertEquals(position to price.reference, sale.position to sale.reference)
     assertEquals("042", formatOrderNumber(1042u))
+    staff.applyRequest(Request.Refund(position, 50u, ""))
+    pollValue { customer.listTickets().singleOrNull { it.remaining == 4600uL } }
 
     tillNode.stopNode()
     assertEquals(stall.getId(), staffNode.reopenStall(staff).getStatus().stall?.previousGroup)

@@ -3,13 +3,16 @@
 
 /// The turns over which collisions are averaged, and over which needless repetitions are.
 const AVERAGED_TURN_COUNTS: (f64, f64) = (256.0, 48.0);
-/// The most that collisions, or a member that fakes them, take off the turns' share.
+/// The most that collisions, or a member that fakes them, take off the scheduler's rate.
 const MAX_COLLIDED_FRACTION: f64 = 0.2;
 /// A voter in a fade also repeats needlessly.
 const TOLERATED_NEEDLESS_FRACTION: f64 = 0.06;
+/// A repetition that collides too arrives so late that the votes on its slot split, which delays a block by two periods.
+pub(crate) const REPETITION_COPY_COUNT: usize = 2;
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Collisions {
+    pub is_saturated: bool,
     collided_fraction: f64,
     needless_fraction: f64,
 }
@@ -36,6 +39,8 @@ impl Collisions {
 
     /// Returns whether missing acknowledgements currently indicate collisions rather than delay.
     pub fn is_repetition_useful(&self) -> bool {
-        self.needless_fraction < TOLERATED_NEEDLESS_FRACTION + self.collided_fraction
+        !self.is_saturated
+            && self.needless_fraction
+                < TOLERATED_NEEDLESS_FRACTION + REPETITION_COPY_COUNT as f64 * self.collided_fraction
     }
 }

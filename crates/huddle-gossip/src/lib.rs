@@ -6,6 +6,7 @@
 
 mod coding;
 mod collisions;
+mod cpu_load;
 mod gossip;
 mod loss_meter;
 mod neighborhood;
@@ -14,6 +15,7 @@ mod pacer;
 mod peers;
 mod pool;
 mod puller;
+mod relay;
 mod repair_rate;
 mod responder;
 mod statistics;

@@ -49,7 +49,7 @@ impl LossMeter {
         &mut self,
         now: Instant,
         (last_heard_at, lost_count): (Instant, Sequence),
-        period: Duration,
+        (period, round_trip): (Duration, Duration),
         measure_silence: impl Fn(Instant) -> Duration,
     ) {
         let interval = (now - last_heard_at) / lost_count.saturating_add(1);
@@ -68,11 +68,13 @@ impl LossMeter {
             let silences =
                 (1..=lost_count).map(|index| measure_silence(last_heard_at + interval * index).min(MAX_FADE));
             self.silence_sum += silences.map(|silence| silence.saturating_sub(self.usual_silence)).sum::<Duration>();
-            if lost_count == 0 {
-                let weight = (self.event_count - self.lost_count).min(INITIAL_EVENT_COUNT * 4.0).recip();
-                let silence = measure_silence(last_heard_at + interval / 2).min(period);
-                self.usual_silence = self.usual_silence.mul_f64(1.0 - weight) + silence.mul_f64(weight);
-            }
+        }
+        // The turns of one beacon interval arrive together, so each silence counts by its length.
+        if lost_count == 0 && interval < period * 5 / 4 + round_trip {
+            let averaged_count = (self.event_count - self.lost_count).min(INITIAL_EVENT_COUNT * 4.0);
+            let weight = (interval.div_duration_f64(period) / averaged_count).min(1.0);
+            let silence = measure_silence(last_heard_at + interval / 2);
+            self.usual_silence = self.usual_silence.mul_f64(1.0 - weight) + silence.mul_f64(weight);
         }
     }
 
@@ -80,9 +82,9 @@ impl LossMeter {
         self.lost_count / self.event_count
     }
 
-    /// Returns the mean length of the silence that a lost event is part of, beyond the usual one.
+    /// Returns the mean length of the silence that a lost event is part of, beyond the usual one and its error.
     pub fn get_fade(&self) -> Duration {
-        self.silence_sum.div_f64(self.lost_count.max(1.0))
+        self.silence_sum.div_f64(self.lost_count.max(1.0)).saturating_sub(self.usual_silence / 2)
     }
 }
 
@@ -96,7 +98,9 @@ mod tests {
     fn measure_gaps(gaps: impl Iterator<Item = u32>) -> LossMeter {
         let mut meter = LossMeter::default();
         gaps.for_each(|gap| {
-            meter.record_direct_event(Instant(0) + PERIOD * (gap + 1), (Instant(0), gap), PERIOD, |_| SILENCE * gap)
+            meter.record_direct_event(Instant(0) + PERIOD * (gap + 1), (Instant(0), gap), (PERIOD, PERIOD), |_| {
+                SILENCE * gap
+            })
         });
         meter
     }
@@ -111,7 +115,8 @@ mod tests {
     fn silences_between_beacons_are_no_fade() {
         let mut meter = LossMeter::default();
         for gap in (0..20_000).map(|index| u32::from(index % 8 == 0)) {
-            meter.record_direct_event(Instant(0) + PERIOD * (gap + 1), (Instant(0), gap), PERIOD, |_| SILENCE);
+            meter
+                .record_direct_event(Instant(0) + PERIOD * (gap + 1), (Instant(0), gap), (PERIOD, PERIOD), |_| SILENCE);
         }
         assert!(meter.get_fade() < SILENCE / 100);
     }

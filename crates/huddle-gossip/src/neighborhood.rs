@@ -9,9 +9,6 @@ use crate::loss_meter::get_range_timeout;
 use crate::pacer::Pacer;
 use crate::wire::{Feedback, FrameFlags};
 
-/// Feedback counts for this many range timeouts.
-const FEEDBACK_TIMEOUT_FACTOR: u32 = 2;
-
 /// The size of turns is averaged over most of a period, within this range of turns.
 const AVERAGED_TURN_COUNTS: (f64, f64) = (12.0, 48.0);
 
@@ -73,6 +70,10 @@ impl Neighborhood {
         *mean_bytes += (airtime_bytes + pending_bytes.min(2.0 * *mean_bytes) - *mean_bytes) / turn_count;
     }
 
+    pub fn set_turn_bytes(&mut self, airtime_bytes: f64) {
+        self.mean_turn_bytes = Some(airtime_bytes);
+    }
+
     pub fn record_feedback(&mut self, now: Instant, peer: PeerId, feedback: Feedback) {
         self.neighbors.get_or_insert(now, peer).feedback = Some((now, feedback));
     }
@@ -91,6 +92,15 @@ impl Neighborhood {
     /// Returns how many voters in range take turns without a backlog.
     pub fn count_advancing_voters(&self, now: Instant, period: Duration) -> usize {
         self.iter_speakers(now, period).filter(|neighbor| !neighbor.has_backlog).count()
+    }
+
+    /// Iterates over the neighbors that have just taken a turn without a backlog.
+    pub fn iter_current_voters(&self, now: Instant, period: Duration) -> impl Iterator<Item = PeerId> {
+        let start = Some(now.saturating_sub(2 * period));
+        self.neighbors
+            .iter()
+            .filter(move |(_, neighbor)| neighbor.turn_at >= start && !neighbor.has_backlog)
+            .map(|(peer, _)| peer)
     }
 
     /// Returns the mean airtime of the latest turns, in bytes.
@@ -113,13 +123,23 @@ impl Neighborhood {
             round_trip: select_median(|feedback| feedback.round_trip.into()).round_trip,
             loss_percent: select_median(|feedback| feedback.loss_percent.into()).loss_percent,
             burst_length: select_median(|feedback| feedback.burst_length.into()).burst_length,
+            deficit: 0,
             audible_percent: select_median(|feedback| feedback.audible_percent.into()).audible_percent,
         }
     }
 
+    /// Returns the geometric mean of the voters' reported intervals between events. Unlike medians, it leaves no stable
+    /// border between a fast region and a slow one.
+    pub fn compute_mean_interval(&self, period: Duration) -> Option<Duration> {
+        let reports = self.iter_speakers(self.turn_at, period).filter_map(|neighbor| neighbor.feedback);
+        let logarithms = Vec::from_iter(reports.map(|(_, feedback)| f64::from(feedback.event_interval_us.max(1)).ln()));
+        let mean = logarithms.iter().copied().reduce(|sum, term| sum + term)? / logarithms.len() as f64;
+        Some(Duration::from_micros(mean.exp() as u64))
+    }
+
     /// Iterates over the recent feedback of all neighbors, with or without a vote.
     pub fn iter_feedback(&self, now: Instant, period: Duration) -> impl Iterator<Item = Feedback> {
-        let timeout = get_range_timeout(period) * FEEDBACK_TIMEOUT_FACTOR;
+        let timeout = get_range_timeout(period);
         let reports = self.neighbors.values().filter_map(|neighbor| neighbor.feedback);
         reports.filter(move |&(reported_at, _)| now - reported_at < timeout).map(|(_, feedback)| feedback)
     }

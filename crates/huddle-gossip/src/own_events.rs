@@ -13,18 +13,24 @@ const SAMPLE_COUNT: usize = 64;
 const MAX_JITTER_FACTOR: f64 = 1.5;
 /// An event has collided once this many neighbors' repair data has left it out, although it would have reached them.
 const MIN_OMISSION_COUNT: usize = 4;
-/// After this many round trips, every frame that arrives was sent after the event had arrived.
-const OMISSION_DELAY_ROUND_TRIPS: f64 = 1.2;
 const MAX_REPEAT_COUNT: u32 = 2;
 
 struct UncitedEvent {
     id: EventId,
     published_at: Instant,
     sent_at: Instant,
-    /// How many more times it may be repeated. None are left once a neighbor's repair data has covered it.
+    /// Whether a neighbor's repair data has covered it.
+    is_covered: bool,
+    /// How many more times it may be repeated.
     repeat_allowance: u32,
     /// The neighbors whose repair data has left it out.
     omitting_peers: BTreeSet<PeerId>,
+}
+
+impl UncitedEvent {
+    fn has_collided(&self) -> bool {
+        self.omitting_peers.len() >= MIN_OMISSION_COUNT
+    }
 }
 
 pub(crate) struct OwnEvents {
@@ -56,6 +62,11 @@ impl OwnEvents {
         self.uncited.back().map(|event| event.id)
     }
 
+    /// Returns whether `id` is an own event that no neighbor has cited or covered.
+    pub fn is_unacknowledged(&self, id: EventId) -> bool {
+        self.uncited.iter().any(|event| event.id == id && !event.is_covered)
+    }
+
     pub fn record_event(&mut self, now: Instant, id: EventId) {
         self.uncited.retain(|event| {
             event.id.voter == id.voter
@@ -66,6 +77,7 @@ impl OwnEvents {
             id,
             published_at: now,
             sent_at: now,
+            is_covered: false,
             repeat_allowance,
             omitting_peers: BTreeSet::new(),
         });
@@ -91,8 +103,8 @@ impl OwnEvents {
     pub fn record_coverage(&mut self, now: Instant, peer: PeerId, is_covered: impl Fn(EventId) -> bool) {
         for event in &mut self.uncited {
             if is_covered(event.id) {
-                event.repeat_allowance = 0;
-            } else if now - event.sent_at > self.round_trip.mul_f64(OMISSION_DELAY_ROUND_TRIPS) {
+                event.is_covered = true;
+            } else if now - event.sent_at > self.round_trip {
                 event.omitting_peers.insert(peer);
             }
         }
@@ -100,16 +112,17 @@ impl OwnEvents {
 
     /// Returns an event that has collided, and counts its repetition.
     pub fn take_collided_event(&mut self, now: Instant) -> Option<EventId> {
-        self.take_event(now, |event| event.omitting_peers.len() >= MIN_OMISSION_COUNT)
+        self.take_event(now, UncitedEvent::has_collided)
     }
 
-    /// Returns an event that nobody has acknowledged for `timeout`, and counts its repetition.
+    /// Returns an event that has collided or that nobody has acknowledged for `timeout`, and counts its repetition.
     pub fn take_overdue_event(&mut self, now: Instant, timeout: Duration) -> Option<EventId> {
-        self.take_event(now, |event| now - event.sent_at > timeout)
+        self.take_event(now, |event| event.has_collided() || now - event.sent_at > timeout)
     }
 
     fn take_event(&mut self, now: Instant, is_due: impl Fn(&UncitedEvent) -> bool) -> Option<EventId> {
-        let event = self.uncited.iter_mut().find(|event| event.repeat_allowance > 0 && is_due(event))?;
+        let event =
+            self.uncited.iter_mut().find(|event| !event.is_covered && event.repeat_allowance > 0 && is_due(event))?;
         (event.sent_at, event.omitting_peers) = (now, BTreeSet::new());
         event.repeat_allowance -= 1;
         Some(event.id)

@@ -24,7 +24,9 @@ const MAX_PERIOD: Duration = Duration::from_secs(60);
 const DEMAND_GAIN: f64 = 0.08;
 /// The least and the most period, relative to what the latest turns demand. The channel still has room at the least.
 const PERIOD_TOLERANCE: (f64, f64) = (0.82, 1.15);
-/// The weight of the own measurement against the neighbors' periods. It makes the voters agree, also over several hops.
+/// Over several hops, the turns in range are longer or shorter than the mean of all by up to this factor.
+const MULTI_HOP_TOLERANCE: f64 = 3.0;
+/// The weight of the own measurement against the neighbors' periods. It makes the voters agree.
 const OWN_WEIGHT: f64 = 0.3;
 /// The part of its phase error that a voter corrects per turn.
 const PHASE_GAIN: f64 = 0.3;
@@ -69,19 +71,26 @@ impl Pacer {
         self.voter_count = voter_count.max(1) as u32;
     }
 
+    /// Returns the least useful interval between events, if each has `receiver_count` receivers.
+    pub fn compute_min_interval(&self, round_trip: Duration, receiver_count: usize) -> Duration {
+        let min_period = round_trip.mul_f64(MIN_PERIOD_PER_ROUND_TRIP).clamp(MIN_PERIOD, 5 * MIN_PERIOD);
+        let min_period = min_period.max(MIN_PERIOD_PER_RECEIVER * receiver_count as u32);
+        round_trip.div_f64(MAX_EVENTS_PER_ROUND_TRIP).max(min_period / self.voter_count)
+    }
+
     /// Derives the period from the interval between events that the latest turns `demand`, and the one that the neighbors
-    /// have `reported`. Each turn has `receiver_count` receivers.
+    /// have `reported`.
+    ///
+    /// If the group `is_multi_hop`, the turns in range are no sample of all turns: relays send long ones, and a slower
+    /// region relays more per turn. Agreement then takes precedence over the own measurement.
     pub fn update_period(
         &mut self,
         now: Instant,
         demand: Duration,
         reported: Duration,
-        round_trip: Duration,
-        receiver_count: usize,
+        min_interval: Duration,
+        is_multi_hop: bool,
     ) {
-        let min_period = round_trip.mul_f64(MIN_PERIOD_PER_ROUND_TRIP).clamp(MIN_PERIOD, 5 * MIN_PERIOD);
-        let min_period = min_period.max(MIN_PERIOD_PER_RECEIVER * receiver_count as u32);
-        let min_interval = round_trip.div_f64(MAX_EVENTS_PER_ROUND_TRIP).max(min_period / self.voter_count);
         let limit_interval = |interval_s: f64| {
             let (low, high) = (demand.mul_f64(PERIOD_TOLERANCE.0), demand.mul_f64(PERIOD_TOLERANCE.1));
             interval_s.clamp(low.as_secs_f64(), high.as_secs_f64())
@@ -90,7 +99,11 @@ impl Pacer {
         let gain =
             DEMAND_GAIN * (now - std::mem::replace(&mut self.updated_at, now)).div_duration_f64(self.period).min(2.0);
         *mean_s = limit_interval(*mean_s + gain * (demand.as_secs_f64() - *mean_s));
-        let interval_s = limit_interval(OWN_WEIGHT * *mean_s + (1.0 - OWN_WEIGHT) * reported.as_secs_f64());
+        let mix_intervals = |own_weight: f64| own_weight * *mean_s + (1.0 - own_weight) * reported.as_secs_f64();
+        let interval_s = match is_multi_hop {
+            true => mix_intervals(OWN_WEIGHT / 2.0).clamp(*mean_s / MULTI_HOP_TOLERANCE, *mean_s * MULTI_HOP_TOLERANCE),
+            false => limit_interval(mix_intervals(OWN_WEIGHT)),
+        };
         let period = (Duration::from_secs_f64(interval_s).max(min_interval) * self.voter_count).min(MAX_PERIOD);
         // All voters rescale their wait at about the same time, which keeps their order.
         if self.next_turn > now {

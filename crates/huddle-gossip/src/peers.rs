@@ -52,6 +52,8 @@ impl Peer {
 pub(crate) struct Peers {
     peers: FxHashMap<PeerId, Peer>,
     bindings: Bindings,
+    /// Their frames wait for seconds in their own queues, which also drop most of them.
+    pub flooders: Vec<PeerId>,
     /// The suspects that each voter last listed, in increasing order.
     accusations: BTreeMap<VoterId, Vec<VoterId>>,
     pending_announcement_count: u8,
@@ -102,6 +104,10 @@ impl Peers {
 
     pub fn get_peer(&self, voter: VoterId) -> Option<PeerId> {
         Some(self.bindings.get(&voter)?.0)
+    }
+
+    pub fn is_flooding(&self, voter: VoterId) -> bool {
+        self.get_peer(voter).is_some_and(|peer| self.flooders.contains(&peer))
     }
 
     fn is_voter_trusted(&self, voter: VoterId) -> bool {

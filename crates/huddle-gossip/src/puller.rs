@@ -35,7 +35,8 @@ pub(crate) struct PullTiming {
     /// From a pull to its answer.
     pub round_trip: Duration,
     pub period: Duration,
-    pub is_voter: bool,
+    /// Whether ordering may depend on this node: it votes, or may be the only path between voters.
+    pub is_needed: bool,
     /// Whether turns bring this node symbols that may fill a gap.
     pub has_coded_repair: bool,
     pub voter_count: u32,
@@ -128,7 +129,7 @@ impl Puller {
         let timeout =
             (timing.round_trip + timing.period + spread) * (1 << self.probe_count.min(MAX_PROBE_DOUBLING_COUNT));
         let start = if self.probe_count == 0 { self.progress_at } else { self.probed_at };
-        (self.is_waiting && (timing.is_voter || self.probe_count < MAX_PROBE_COUNT) || self.is_behind_peer)
+        (self.is_waiting && (timing.is_needed || self.probe_count < MAX_PROBE_COUNT) || self.is_behind_peer)
             .then_some(start + timeout)
     }
 
@@ -187,14 +188,24 @@ impl Puller {
         }
         let server =
             due_gaps.first().and_then(|(pull_count, hint, _)| select_server(now, pool, hint, *pull_count, rng));
+        // A withholder always has a gap, and must not attract the probes.
+        let server = server.filter(|_| !is_probe || awaited_count > 0);
         let mut ranges = Vec::new();
         due_gaps.into_iter().for_each(|(_, hint, detail)| append_event(&mut ranges, hint, detail.max(min_detail)));
         let has_summary =
             is_probe || ranges.len() > MAX_RANGE_COUNT || timing.hears_few_voters || timing.poll_interval.is_some();
-        let summary = has_summary.then(|| (pool.build_selective_summary(), min_detail));
+        let is_decodable = |id: EventId| {
+            let gap = pool.gaps.entries.get(&id.into());
+            !is_probe && gap.is_some_and(|gap| is_left_to_decoder(id, gap, pivots, timing))
+        };
+        let summary = has_summary.then(|| (pool.build_selective_summary(is_decodable), min_detail));
         if has_summary {
             let voters = pool.table.get_voters();
-            ranges.retain(|range| range.detail > min_detail || !voters.contains(&range.first.id.voter));
+            ranges.retain(|range| {
+                range.detail > min_detail
+                    || !voters.contains(&range.first.id.voter)
+                    || pool.peers.is_flooding(range.first.id.voter)
+            });
             pool.open_pull_until = now + 2 * timing.round_trip + timing.period;
         }
         ranges.truncate(MAX_RANGE_COUNT);
@@ -226,7 +237,7 @@ impl Puller {
     /// an own attempt, so a dishonest member cannot postpone the gaps for good.
     pub fn defer_gaps(&mut self, now: Instant, pool: &mut Pool, pull: &Pull) {
         if !self.is_behind_peer
-            && pull.summary.as_ref().is_some_and(|(summary, _)| *summary == pool.build_selective_summary())
+            && pull.summary.as_ref().is_some_and(|(summary, _)| *summary == pool.build_selective_summary(|_| false))
         {
             self.record_probe(now);
         }
@@ -237,6 +248,11 @@ impl Puller {
             }
         }
     }
+}
+
+/// An event with an equation is solved by the arrival of the others, so it is pulled only once an answer is overdue.
+fn is_left_to_decoder(id: EventId, gap: &Gap, pivots: &FxHashSet<EventId>, timing: &PullTiming) -> bool {
+    pivots.contains(&id) && timing.count_expected_answers(gap.pull_count) <= 1.0
 }
 
 /// Counts an attempt for each gap that is due, and lists those to ask for with their earlier attempts.
@@ -252,8 +268,7 @@ fn take_due_gaps(
             return true;
         }
         let is_sought = timing.count_expected_answers(gap.pull_count) < MAX_EXPECTED_ANSWERS;
-        // An event with an equation is solved by the arrival of the others.
-        if is_sought && (gap.pull_count > 1 || !pivots.contains(&hint.id)) {
+        if is_sought && !is_left_to_decoder(hint.id, gap, pivots, timing) {
             due_gaps.push((gap.pull_count, hint.clone(), gap.detail));
         }
         (gap.pull_count, gap.updated_at) = (gap.pull_count + 1, now);
@@ -266,14 +281,18 @@ fn take_due_gaps(
 
 fn is_available(now: Instant, pool: &Pool, voter: VoterId) -> bool {
     let heard_at = pool.table.get_chain(voter).and_then(|chain| chain.direct_at).max(pool.peers.get_heard_at(voter));
-    !pool.forks.is_exposed(voter) && heard_at.is_some_and(|heard_at| now - heard_at < get_range_timeout(pool.period))
+    !pool.forks.is_exposed(voter)
+        && !pool.peers.is_flooding(voter)
+        && heard_at.is_some_and(|heard_at| now - heard_at < get_range_timeout(pool.period))
 }
 
 /// Prefers a voter that has cited `hint` to its creator, and finally asks everybody. Members that miss the
 /// same event make the same first choice, and share its answer.
 fn select_server(now: Instant, pool: &Pool, hint: &ParentHint, pull_count: u32, rng: &mut impl Rng) -> Option<VoterId> {
     let is_available = |&voter: &VoterId| is_available(now, pool, voter);
-    let creator = Some(hint.id.voter).filter(is_available);
+    // A forker has no reason to serve the other side of its fork.
+    let is_fork_side = !hint.hash_prefix.is_empty() && pool.find_header(hint.id).is_some();
+    let creator = Some(hint.id.voter).filter(|voter| !is_fork_side && is_available(voter));
     let mut holders = pool.list_holders(hint).into_iter().filter(is_available);
     match pull_count % 6 {
         0 => holders.next().or(creator),

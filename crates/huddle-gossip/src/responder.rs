@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_link::{PeerTable, TrafficClass};
+use huddle_link::{GUARANTEED_FRACTION, PeerTable, TrafficClass};
 use huddle_types::{ChannelEstimate, EventId, EventRef, Hash, Instant, PeerId, codec};
 use rustc_hash::FxHashMap;
 
@@ -13,8 +13,6 @@ use crate::wire::{Detail, ExplicitEvent, ParentHint, Pull, Section};
 
 const MAX_REQUESTER_COUNT: usize = 128;
 const MAX_SIDES_PER_EVENT: usize = 4;
-/// The fraction of the turns' airtime that all requesters' own shares add up to. A requester may be two answers ahead.
-const REQUESTER_FRACTION: f64 = 0.25;
 /// By this time the requester has pulled again.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -65,6 +63,10 @@ pub(crate) fn list_requested_events(pool: &Pool, pull: &Pull) -> Vec<(EventRef, 
         for (last, mask) in
             table.expand_summary(summary).unwrap_or_default().into_iter().zip(summary.iter_received_masks())
         {
+            // Most of a flooder's events are never cited. A requester lists those that it needs.
+            if pool.peers.is_flooding(last.voter) {
+                continue;
+            }
             let ids = (last.sequence..table.get_latest(last.voter))
                 .map(|sequence| EventId { sequence: sequence + 1, ..last });
             let held_ids = ids.take_while(|&id| table.get_records(id).iter().any(|record| record.event.is_some()));
@@ -103,8 +105,8 @@ pub(crate) fn build_event_section(table: &Table, event: &EventRef, detail: Detai
 }
 
 impl Responder {
-    /// Charges an answer of `byte_count` bytes to `requester`, and returns the class in which it is served. The members
-    /// that seldom pull thus come before those that always do.
+    /// Charges an answer of `byte_count` bytes to `requester`, and returns the class in which it is served. Each member
+    /// has an equal part of the guaranteed airtime, and may be two answers ahead. The members that seldom pull thus come first.
     pub fn charge_requester(
         &mut self,
         now: Instant,
@@ -114,7 +116,7 @@ impl Responder {
         member_count: usize,
     ) -> TrafficClass {
         let get_cost = |byte_count: usize| {
-            channel.get_frame_interval(byte_count as f64).mul_f64(member_count as f64 / REQUESTER_FRACTION)
+            channel.get_frame_interval(byte_count as f64).mul_f64(member_count as f64 / GUARANTEED_FRACTION)
         };
         let repaid_at = self.repaid_times.get_or_insert(now, requester);
         if *repaid_at + get_cost(byte_count) > now + get_cost(Pull::MAX_ANSWER_BYTES) {

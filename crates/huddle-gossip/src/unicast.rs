@@ -15,9 +15,9 @@ use rand::{Rng, RngExt};
 const MAX_NEIGHBOR_COUNT: usize = 256;
 /// With up to this many links, the transport copies a turn to all of them. A shared channel affords no more copies.
 const MAX_SPARSE_LINK_COUNT: usize = 8;
-/// The first copy goes to the neighbor whose turn is heard this many round trips later. Earlier turns cannot cite the
-/// event. The measured round trip includes this offset, so a value near 1 would make it grow without bound.
-const FIRST_TURN_OFFSET: f64 = 0.55;
+/// The first copy goes to the neighbor whose turn is heard this many of the shortest answer times later, which allows for
+/// jitter. Earlier turns cannot cite the event.
+const FIRST_TURN_OFFSET: f64 = 1.25;
 /// Bounds the datagram rate on fast links.
 const MIN_COPY_INTERVAL: Duration = Duration::from_millis(4);
 /// The interval between hellos starts at this, or at twice their cost, and doubles this many times.
@@ -33,8 +33,8 @@ const HUB_PROBABILITIES: (f64, f64) = (0.85, 0.1);
 const POLL_OVERHEAD_FRACTION: f64 = 0.25;
 /// The interval between pulls in units of the answer time, and how often a pulled event is then sent. On its own link a
 /// node overlaps its pulls, because events spread through a mesh by one neighbor per pull.
-const SHARED_POLLING: (f64, f64) = (1.15, 1.6);
-const OWN_LINK_POLLING: (f64, f64) = (0.5, 3.5);
+const SHARED_POLLING: (f64, f64) = (1.15, 1.6 / (1.0 - POLL_OVERHEAD_FRACTION));
+const OWN_LINK_POLLING: (f64, f64) = (0.35, 4.0);
 
 #[derive(Default)]
 struct Neighbor {
@@ -55,6 +55,10 @@ pub(crate) struct Unicast {
     neighbors: BTreeMap<PeerId, Neighbor>,
     /// The mean time from a pull to its answer.
     answer_time: Duration,
+    /// The least such time of the recent answers. Unlike the time to a citation, it does not depend on the order of copies.
+    min_answer_time: Duration,
+    /// The mean airtime of the answers to the latest pulls, in bytes.
+    answer_bytes: f64,
     hello_at: Option<Instant>,
     hello_count: u32,
 }
@@ -68,6 +72,8 @@ impl Unicast {
             voters,
             neighbors,
             answer_time,
+            min_answer_time: answer_time.div_f64(FIRST_TURN_OFFSET),
+            answer_bytes: 0.0,
             hello_at,
             hello_count,
         }
@@ -115,17 +121,19 @@ impl Unicast {
         }
     }
 
-    /// Records a frame of an answer from `peer`.
-    pub fn record_answer(&mut self, now: Instant, peer: PeerId) {
+    /// Records a frame of an answer from `peer`, which took `airtime_bytes`.
+    pub fn record_answer(&mut self, now: Instant, peer: PeerId, airtime_bytes: f64) {
+        self.answer_bytes += airtime_bytes / 2.0;
         if let Some(neighbor) = self.neighbors.get_mut(&peer)
             && std::mem::take(&mut neighbor.unanswered_count) == 1
         {
-            self.answer_time =
-                (self.answer_time * 7 + (now - neighbor.pulled_at).clamp(MIN_COPY_INTERVAL, 2 * self.answer_time)) / 8;
+            let sample = (now - neighbor.pulled_at).clamp(MIN_COPY_INTERVAL, 2 * self.answer_time);
+            self.answer_time = (self.answer_time * 7 + sample) / 8;
+            self.min_answer_time = sample.min(self.min_answer_time * 513 / 512);
         }
     }
 
-    fn is_sparse(&self) -> bool {
+    pub fn is_sparse(&self) -> bool {
         self.neighbors.len() <= MAX_SPARSE_LINK_COUNT
     }
 
@@ -156,14 +164,14 @@ impl Unicast {
     }
 
     /// Lists the receivers of a turn, first those that speak next.
-    pub fn list_turn_receivers(&self, now: Instant, period: Duration, round_trip: Duration) -> Vec<Destination> {
+    pub fn list_turn_receivers(&self, now: Instant, period: Duration) -> Vec<Destination> {
         let mut voters = self.list_voters();
         if self.is_sparse() {
             return vec![Destination::Broadcast];
         } else if self.has_hub() {
             return Vec::from_iter(self.find_hub().map(Destination::Peer));
         }
-        let first_turn = now + round_trip.mul_f64(FIRST_TURN_OFFSET);
+        let first_turn = now + self.min_answer_time.mul_f64(FIRST_TURN_OFFSET);
         let get_wait_us = |neighbor: &Neighbor| {
             (neighbor.turn_at.0 as i64 - first_turn.0 as i64).rem_euclid(period.as_micros() as i64)
         };
@@ -181,13 +189,18 @@ impl Unicast {
         let preferred =
             voters.iter().find(|(_, neighbor)| neighbor.voter == server).or_else(|| voters.iter().find(is_hub));
         let get_weight = |(_, neighbor): &(&PeerId, &Neighbor)| {
-            (if neighbor.voter.is_some() { VOTER_WEIGHT } else { 1 })
-                << ((MAX_UNANSWERED_COUNT - neighbor.unanswered_count) / 2)
+            (if neighbor.voter.is_some() && !self.is_sparse() { VOTER_WEIGHT } else { 1 })
+                << ((MAX_UNANSWERED_COUNT - neighbor.unanswered_count.max(1)) / 2)
         };
         let peer = match preferred {
             Some(&(peer, _)) => peer,
+            // The neighbor that was asked longest ago has the most news. Rotation halves the mean wait of a random choice.
+            None if self.is_sparse() => {
+                *self.neighbors.iter().max_by_key(|entry| (now - entry.1.pulled_at) * get_weight(entry))?.0
+            }
             None => *Vec::from_iter(&self.neighbors).choose_weighted(rng, get_weight).ok()?.0,
         };
+        self.answer_bytes /= 2.0;
         let neighbor = self.neighbors.get_mut(&peer)?;
         (neighbor.pulled_at, neighbor.unanswered_count) =
             (now, MAX_UNANSWERED_COUNT.min(neighbor.unanswered_count + 1));
@@ -208,7 +221,9 @@ impl Unicast {
         let cost = self
             .get_own_channel(channel)
             .get_frame_interval(channel.frame_overhead_bytes + 1.5 * self.voters.len() as f64);
-        cost.div_f64(POLL_OVERHEAD_FRACTION).max(self.answer_time.mul_f64(self.get_polling().0))
+        // Overlapping pulls bring the same events, and a backlog's copies would fill the own link.
+        let download_time = channel.get_frame_interval(self.answer_bytes);
+        cost.div_f64(POLL_OVERHEAD_FRACTION).max(self.answer_time.mul_f64(self.get_polling().0)).max(download_time)
     }
 
     /// Returns how many members without a vote pull from this voter on average. A period that ignored them would let the
@@ -237,7 +252,12 @@ impl Unicast {
         let pull_count = self.count_served_followers().max(f64::from(is_polling || self.has_hub()));
         let byte_count = copies_per_event * turn_bytes + pull_count * self.get_polling().1 * event_bytes;
         let interval = self.get_own_channel(channel).get_frame_interval(byte_count - channel.frame_overhead_bytes);
-        interval.max(MIN_COPY_INTERVAL.mul_f64(copies_per_event))
+        // An event takes several pulls to cross a mesh, so a shorter period only adds to what a lagging member must pull.
+        // That holds for founders too, whose roster would otherwise be closed before the joins of the second hop arrive.
+        let is_founder = !self.is_shared && self.voters.len() <= 2 && self.neighbors.len() > 2;
+        let min_period =
+            if (is_polling || is_founder) && self.is_sparse() { 2 * self.answer_time } else { Duration::ZERO };
+        interval.max(MIN_COPY_INTERVAL.mul_f64(copies_per_event)).max(min_period / self.voters.len().max(1) as u32)
     }
 
     fn get_hello_interval(&self, channel: ChannelEstimate, doubling_count: u32) -> Duration {

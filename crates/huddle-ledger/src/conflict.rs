@@ -110,9 +110,9 @@ impl Ledger {
 pub struct HistoryConflict<S = Statement> {
     /// Each proves one of the histories.
     pub statements: [S; 2],
-    /// Covers the second statement's log, if the statements alone show no contradiction.
+    /// They cover the log of each statement, if the statements alone show no contradiction.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub subtrees: Option<Subtrees>,
+    pub subtrees: Option<[Subtrees; 2]>,
 }
 
 impl HistoryConflict {
@@ -136,11 +136,11 @@ impl HistoryConflict {
 impl HistoryConflict<VerifiedStatement> {
     pub(crate) fn find_contradiction(&self) -> Option<Contradiction> {
         let [first, second] = &self.statements;
-        let mut second_history = (first.group() == second.group()).then(|| History::from_statement(second))?;
-        if let Some(subtrees) = &self.subtrees {
+        let mut histories = (first.group() == second.group()).then(|| [first, second].map(History::from_statement))?;
+        for (history, subtrees) in histories.iter_mut().zip(self.subtrees.iter().flatten()) {
             let (log, nodes) = subtrees.compute_nodes()?;
-            second_history.nodes.extend((log == *second.log()).then_some(nodes)?);
+            history.nodes.extend((log == history.state.log).then_some(nodes)?);
         }
-        History::from_statement(first).check_against(&second_history).err()
+        histories[0].check_against(&histories[1]).err()
     }
 }

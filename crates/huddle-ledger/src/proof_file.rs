@@ -1,6 +1,7 @@
 //! The JSON file format of everything that verifies offline, and its one verification entry point.
 
 use std::fmt;
+use std::time::Duration;
 
 use huddle_types::{CertificateConflict, DoubleDrawProof, ForkProof, GroupId, InvalidEvent, Purpose, Verifier};
 use serde::{Deserialize, Serialize};
@@ -63,6 +64,11 @@ pub enum ProofError {
     /// An event after the checkpoint is forged or malformed.
     #[error("an event after the checkpoint is invalid: {0}")]
     Event(#[from] InvalidEvent),
+    /// The events after the checkpoint take too long to order.
+    #[error(
+        "the events after the checkpoint take over {0:?} of CPU time to order; export the file again after the group's next checkpoint"
+    )]
+    ReplayTimeout(Duration),
     /// The proof does not show what it claims.
     #[error("{0}")]
     Invalid(&'static str),

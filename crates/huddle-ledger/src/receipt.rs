@@ -1,6 +1,8 @@
 //! Offline evidence that one record is final.
 
-use huddle_types::{AccountId, ArchivedAccount, Certificate, Genesis, InclusionProof, LogRecord, Position, Verifier};
+use huddle_types::{
+    AccountId, ArchivedAccount, Certificate, Genesis, Hash, InclusionProof, LogRecord, Position, Verifier,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::verify_chain_from_genesis;
@@ -22,11 +24,36 @@ pub struct Receipt<S = Statement> {
     /// The preimage of the group id.
     pub genesis: Genesis,
     proof: InclusionProof,
-    /// Empty if no checkpoint covers the record, which the tail of `statement` then decides.
+    /// Empty if `statement` proves the record instead, by its tail or by `history`.
     chain: Vec<Certificate>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    history: Option<HistoryProof>,
     /// A state that includes the record, with the signatures that settlement needs to pay it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub statement: Option<S>,
+}
+
+/// Links a record to the [`huddle_types::Account::history_digest`] of one of its parties. That party can build it from
+/// its own history, whereas a Merkle path may need the records that it skipped with a checkpoint.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HistoryProof {
+    account: AccountId,
+    previous_digest: Hash,
+    /// The position and the leaf of each later record of `account`.
+    later_leaves: Vec<(Position, Hash)>,
+}
+
+impl HistoryProof {
+    fn verify(&self, position: Position, record: &LogRecord, statement: &VerifiedStatement) -> bool {
+        let digest = merkle::extend_history(&self.previous_digest, position, &merkle::hash_record(record));
+        let expected = (self.account, fold_history(digest, &self.later_leaves));
+        statement.list_accounts().iter().any(|account| (account.id, account.history_digest) == expected)
+    }
+}
+
+fn fold_history(digest: Hash, leaves: &[(Position, Hash)]) -> Hash {
+    leaves.iter().fold(digest, |digest, (position, leaf)| merkle::extend_history(&digest, *position, leaf))
 }
 
 impl Receipt {
@@ -46,11 +73,34 @@ impl Receipt {
     /// Assembles the receipt for `record`, which the tail of `statement` decides.
     pub fn from_tail(statement: Statement, position: Position, record: LogRecord) -> Self {
         let (genesis, proof) = (statement.genesis.clone(), InclusionProof::default());
-        Self { position, record, parties: Vec::new(), genesis, proof, chain: Vec::new(), statement: Some(statement) }
+        Self {
+            position,
+            record,
+            parties: Vec::new(),
+            genesis,
+            proof,
+            chain: Vec::new(),
+            history: None,
+            statement: Some(statement),
+        }
+    }
+
+    /// Assembles the receipt for `record` from `leaves`, which make up the history digest of `account` in `statement`.
+    /// Returns `None` if they lack `position`.
+    pub fn from_history(
+        statement: Statement,
+        (position, record): (Position, LogRecord),
+        account: AccountId,
+        leaves: &[(Position, Hash)],
+    ) -> Option<Self> {
+        let index = leaves.binary_search_by_key(&position, |leaf| leaf.0).ok()?;
+        let previous_digest = fold_history(Hash::ZERO, &leaves[..index]);
+        let history = HistoryProof { account, previous_digest, later_leaves: leaves[index + 1..].to_vec() };
+        Some(Self { history: Some(history), ..Self::from_tail(statement, position, record) })
     }
 
     /// Returns the receipt without `statement`, so that it shows no account but its parties, and cannot be settled.
-    /// Returns `None` if no checkpoint covers the record.
+    /// Returns `None` if it has no Merkle path to a checkpoint.
     pub fn remove_statement<S>(receipt: Receipt<S>) -> Option<Self> {
         (!receipt.chain.is_empty()).then(|| receipt.replace_statement(None))
     }
@@ -62,8 +112,11 @@ impl Receipt {
         ensure(is_same_group, ProofError::Invalid("the receipt's statement belongs to another group"))?;
         match statement.as_ref().filter(|_| self.chain.is_empty() && self.parties.is_empty()) {
             Some(statement) => ensure(
-                statement.find_tail_record(self.position) == Some(&self.record),
-                ProofError::Invalid("the events do not decide that record at that position"),
+                self.history.as_ref().map_or_else(
+                    || statement.find_tail_record(self.position) == Some(&self.record),
+                    |history| history.verify(self.position, &self.record, statement),
+                ),
+                ProofError::Invalid("the statement does not show that record at that position"),
             )?,
             None => self.verify_inclusion(verifier)?,
         }
@@ -84,8 +137,8 @@ impl Receipt {
 
 impl<S> Receipt<S> {
     fn replace_statement<T>(self, statement: Option<T>) -> Receipt<T> {
-        let Self { position, record, parties, genesis, proof, chain, .. } = self;
-        Receipt { position, record, parties, genesis, proof, chain, statement }
+        let Self { position, record, parties, genesis, proof, chain, history, .. } = self;
+        Receipt { position, record, parties, genesis, proof, chain, history, statement }
     }
 }
 

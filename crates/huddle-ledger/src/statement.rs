@@ -14,6 +14,7 @@ use crate::audit::{Auditor, check_conservation, check_uniqueness};
 use crate::chain::verify_chain_from_genesis;
 use crate::execution::ensure;
 use crate::state::State;
+use crate::tail::REPLAY_TIMEOUT;
 use crate::{AuditError, Ledger, OpenRequest, ProofError, SnapshotError, Tail};
 
 type ArchivedAccounts = BTreeMap<AccountId, ArchivedAccount>;
@@ -125,7 +126,7 @@ impl Statement {
             auditor.audit_active_accounts(&state)?;
             Ledger::from_checkpoint(self.genesis.clone(), checkpoint, state, ledger_verifier)
         };
-        let tail_records = self.events.replay(&mut ledger, verifier)?;
+        let tail_records = self.events.replay(&mut ledger, verifier, REPLAY_TIMEOUT)?;
         let state = ledger.state;
         ensure(self.is_closed == state.is_dissolved, ProofError::Invalid("is_closed contradicts the log"))?;
         ensure(

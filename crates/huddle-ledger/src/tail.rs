@@ -4,13 +4,24 @@
 //! subset of a group's events yields a prefix of its log, and any other log needs the signatures of dishonest voters.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use huddle_consensus::{Consensus, Output};
+use huddle_consensus::{Consensus, MAX_DEPTH, Output};
 use huddle_types::{Event, EventCodec, LogRecord, Verifier};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use serde_with::{As, base64::Base64};
 
+use crate::execution::ensure;
 use crate::{Ledger, ProofError};
+
+/// The CPU time that one tail may take. Anyone can found a group and sign forks whose ordering takes quadratic time or
+/// worse. A bound on counts that excluded those would also refuse an honest member's journal after an attack.
+pub(crate) const REPLAY_TIMEOUT: Duration = Duration::from_secs(30);
+
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
 
 /// One [`EventCodec`] stream, in which each event follows those that admitted its voter.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,14 +45,26 @@ impl Tail {
     }
 
     /// Verifies and orders the events, executes those that they decide on `ledger`, and returns the new records.
-    pub(crate) fn replay(&self, ledger: &mut Ledger, verifier: &dyn Verifier) -> Result<Vec<LogRecord>, ProofError> {
+    pub(crate) fn replay(
+        &self,
+        ledger: &mut Ledger,
+        verifier: &dyn Verifier,
+        timeout: Duration,
+    ) -> Result<Vec<LogRecord>, ProofError> {
+        let deadline = read_thread_cpu_time() + timeout;
         let (mut codec, mut input) = (EventCodec::default(), &self.0[..]);
         let (mut consensus, mut records) = (ledger.create_consensus(), Vec::new());
         while !input.is_empty() {
+            ensure(read_thread_cpu_time() < deadline, ProofError::ReplayTimeout(timeout))?;
             let unverified = (codec.decode_event(ledger.group(), &mut input))
                 .map_err(|_| ProofError::Invalid("the events after the checkpoint do not decode"))?;
             // A node keeps the events of a voter that it has retired since, and they have no effect.
             let Some(voter) = ledger.roster().find_voter(unverified.id().voter) else { continue };
+            // No node admits such an event. One election step over longer chains could exceed `timeout` by itself.
+            let frontier = ledger.ordering().frontier.get(&voter.id).copied().unwrap_or(0);
+            if unverified.id().sequence.saturating_sub(frontier) as usize > MAX_DEPTH {
+                continue;
+            }
             let (body, signature) = (unverified.body().clone(), unverified.signed_header().signature);
             let event = Event::verify(ledger.group(), body, signature, &voter.key, verifier)?;
             consensus.insert_trusted_event(Arc::new(event));
@@ -66,5 +89,53 @@ impl Ledger {
     pub fn create_consensus(&self) -> Consensus {
         Consensus::new(self.group, self.roster.clone(), self.next_voter_id(), self.ordering().clone())
             .with_version(self.genesis.version)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_types::{DirectVerifier, EventBody, EventId, EventRef, Hash, VoterId};
+
+    use super::*;
+    use crate::testing::{FOUNDER, create_genesis, derive_key};
+
+    fn sign_child(parent: Option<EventRef>) -> Arc<Event> {
+        let id = EventId { voter: VoterId(0), sequence: parent.map_or(0, |parent| parent.id.sequence) + 1 };
+        let body = EventBody {
+            id,
+            timestamp_ms: 0,
+            coin: false,
+            parents: Vec::from_iter(parent),
+            payload: Default::default(),
+        };
+        Arc::new(Event::sign(&create_genesis(0).compute_group_id(), body, &derive_key(FOUNDER)))
+    }
+
+    /// Returns events of the only voter, each of which decides a block.
+    fn sign_chain(length: usize) -> Vec<Arc<Event>> {
+        std::iter::successors(Some(sign_child(None)), |parent| Some(sign_child(Some(parent.to_ref()))))
+            .take(length)
+            .collect()
+    }
+
+    fn count_blocks(events: impl IntoIterator<Item = Arc<Event>>, timeout: Duration) -> Result<u64, ProofError> {
+        let mut ledger = Ledger::from_genesis(create_genesis(0), Arc::new(DirectVerifier)).unwrap();
+        Tail::from_iter(events).replay(&mut ledger, &DirectVerifier, timeout).map(|_| ledger.height())
+    }
+
+    #[test]
+    fn forks_that_every_block_must_examine_end_at_the_timeout() {
+        let missing_id = EventId { voter: VoterId(0), sequence: 1000 };
+        let forks = (0..2000)
+            .map(|index| sign_child(Some(EventRef { id: missing_id, hash: Hash::compute("missing", &index) })));
+        let result = count_blocks(forks.chain(sign_chain(999)), Duration::from_millis(1));
+        assert!(matches!(result, Err(ProofError::ReplayTimeout(_))), "{result:?}");
+    }
+
+    #[test]
+    fn events_that_no_node_admits_have_no_effect() {
+        let chain = sign_chain(MAX_DEPTH + 10);
+        assert_eq!(count_blocks(chain.clone(), REPLAY_TIMEOUT).unwrap(), MAX_DEPTH as u64 + 10);
+        assert_eq!(count_blocks(chain.into_iter().rev(), REPLAY_TIMEOUT).unwrap(), MAX_DEPTH as u64);
     }
 }

@@ -107,6 +107,15 @@ impl From<Priority> for TrafficClass {
     }
 }
 
+/// The fractions of the latest turns that were lost.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct TurnLoss {
+    /// At the median voter.
+    pub median_fraction: f64,
+    /// At every receiver.
+    pub collided_fraction: f64,
+}
+
 /// An output of [`Link::poll_event`](crate::Link::poll_event).
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum LinkEvent {

@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use huddle_types::{Destination, Instant, Medium, PeerId};
-use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
@@ -96,20 +95,27 @@ impl Directory {
         nearest.map_or(MAX_HOP_COUNT, |distance| distance.saturating_add(1).min(MAX_HOP_COUNT))
     }
 
-    /// Returns a random one of the neighbors that claim the fewest hops to a voter.
+    /// Returns a random one of the neighbors that claim the fewest hops to a voter, other than the message's `previous_hop`.
+    /// At times the origin chooses any neighbor, so that its retries get past a false claim.
     pub fn select_hop_to_voter(
-        &mut self,
+        &self,
         now: Instant,
+        previous_hop: Option<PeerId>,
         topology: Topology,
         rng: &mut impl Rng,
     ) -> Option<(MemberId, PeerId)> {
-        let own_distance =
-            Some(self.compute_voter_distance(now, topology)).filter(|&distance| distance < MAX_HOP_COUNT)?;
-        let hops = self.neighbors.iter_mut().filter_map(|(peer, neighbor)| {
-            let is_nearer = neighbor.voter_distance? < own_distance && neighbor.is_linked(now, topology);
-            is_nearer.then_some((neighbor.member?, peer))
+        let min_distance =
+            if previous_hop.is_none() && rng.random_bool(BYPASS_PROBABILITY) { MAX_HOP_COUNT } else { 0 };
+        let hops = self.neighbors.iter().filter_map(|(peer, neighbor)| {
+            let is_candidate = Some(peer) != previous_hop && neighbor.is_linked(now, topology);
+            is_candidate.then_some((
+                neighbor.voter_distance?.max(min_distance),
+                rng.random::<u32>(),
+                neighbor.member?,
+                peer,
+            ))
         });
-        hops.choose(rng)
+        hops.min().map(|(.., member, peer)| (member, peer))
     }
 
     pub fn is_neighbor(&self, now: Instant, member: MemberId, topology: Topology) -> bool {

@@ -1,6 +1,9 @@
 //! RaptorQ coding of one byte string: any `k` of its symbols, rarely one or two more, restore its `k` source symbols.
 
-use raptorq::{EncodingPacket, ObjectTransmissionInformation, PayloadId, SourceBlockDecoder, SourceBlockEncoder};
+use raptorq::{
+    EncodingPacket, ObjectTransmissionInformation, PayloadId, SourceBlockDecoder, SourceBlockEncoder,
+    SourceBlockEncodingPlan,
+};
 
 /// Decoding fails with this many symbols beyond `k` only if their sender chose dependent ones.
 pub(crate) const MAX_EXTRA_SYMBOL_COUNT: usize = 8;
@@ -51,7 +54,11 @@ impl Encoder {
         if let Some(source_symbol) = self.padded_bytes.chunks(self.layout.symbol_bytes.into()).nth(index.into()) {
             return source_symbol.to_vec();
         }
-        let build_encoder = || SourceBlockEncoder::new(0, &self.layout.to_config(), &self.padded_bytes);
+        // `SourceBlockEncoder::new` would keep 64 plans, several megabytes, for the life of the process.
+        let build_encoder = || {
+            let plan = SourceBlockEncodingPlan::generate(self.layout.symbol_count as u16);
+            SourceBlockEncoder::with_encoding_plan(0, &self.layout.to_config(), &self.padded_bytes, &plan)
+        };
         let repair_index = u32::from(index) - self.layout.symbol_count as u32;
         self.block_encoder.get_or_insert_with(build_encoder).repair_packets(repair_index, 1).remove(0).split().1
     }

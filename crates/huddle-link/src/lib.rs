@@ -25,10 +25,9 @@ mod peer_table;
 mod router;
 mod scheduler;
 mod seal;
-mod token_bucket;
 
 pub use api::*;
+pub use channel::GUARANTEED_FRACTION;
 pub use inspector::Inspector;
 pub use link::Link;
 pub use peer_table::PeerTable;
-pub use token_bucket::{RateLimit, TokenBucket};

@@ -120,9 +120,25 @@ impl Link {
         self.directory.iter_mut().for_each(|directory| directory.is_voter = is_voter);
     }
 
-    /// Sets the fraction of the turns that every receiver misses. Traffic other than turns borrows less idle airtime then.
-    pub fn set_collided_fraction(&mut self, collided_fraction: f64) {
-        self.channel.collided_fraction = collided_fraction;
+    /// Sets the loss of the latest turns, from which the link infers contention.
+    pub fn set_turn_loss(&mut self, loss: TurnLoss) {
+        self.channel.turn_loss = loss;
+    }
+
+    /// Sets whether the group spans several broadcast hops. Turns then leave more airtime to members that sync.
+    pub fn set_relayed(&mut self, is_relayed: bool) {
+        self.channel.set_relayed(is_relayed);
+    }
+
+    /// Returns the neighbors whose messages take far more airtime than an honest voter's. A source address
+    /// can be forged, so this must not affect signed traffic.
+    pub fn get_flooders(&self) -> &[PeerId] {
+        self.channel.flood.flooders()
+    }
+
+    /// Returns whether the other senders leave this node little more airtime than its turns take.
+    pub fn is_saturated(&self) -> bool {
+        self.channel.is_saturated()
     }
 
     /// Returns how many members were heard in the last minute, this one included.
@@ -131,8 +147,8 @@ impl Link {
     }
 
     /// Processes a datagram. Pass every datagram that the device hears to the link of each of its groups: other
-    /// groups' traffic is rejected cheaply, and counts toward the channel's load.
-    pub fn handle_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) {
+    /// groups' traffic is rejected cheaply, and counts toward the channel's load. Returns whether it is this group's.
+    pub fn handle_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) -> bool {
         self.run_maintenance(now);
         match self.cipher.open_datagram(datagram) {
             Ok((content, plaintext)) => {
@@ -143,14 +159,16 @@ impl Link {
                     Ok(()) => {}
                     Err(Rejection::Malformed) => self.statistics.drops.malformed += 1,
                 }
+                true
             }
             Err(error) => {
-                self.channel.record_foreign(now, peer, datagram.len());
+                self.channel.record_foreign(now, peer, datagram);
                 match error {
                     OpenError::Truncated => self.statistics.drops.malformed += 1,
                     OpenError::UnknownVersion => self.statistics.drops.unknown_version += 1,
                     OpenError::WrongKey => self.statistics.drops.wrong_key += 1,
                 }
+                false
             }
         }
     }
@@ -159,6 +177,7 @@ impl Link {
     pub fn handle_timeout(&mut self, now: Instant) {
         self.run_maintenance(now);
         self.send_granted_messages();
+        self.channel.scheduler.has_shared_stream = self.blob_sender.has_shared_stream();
         for priority in [Priority::Urgent, Priority::Spare] {
             while self.is_granted(priority.into())
                 && let Some((destination, symbol)) = self.blob_sender.build_symbol(now, priority)
@@ -227,6 +246,15 @@ impl Link {
         Ok(())
     }
 
+    /// Sends a control message at once and charges it to [`TrafficClass::Sync`], so that it precedes the next symbol.
+    /// On a flooded or saturated channel it would also precede the next turns, and so needs a grant.
+    pub fn send_sync_message(&mut self, now: Instant, recipient: Recipient, payload: &[u8]) -> Result<(), LinkError> {
+        if (self.is_saturated() || !self.get_flooders().is_empty()) && !self.is_granted(TrafficClass::Sync) {
+            return self.send_message(now, recipient, payload);
+        }
+        self.send_message_as(now, TrafficClass::Sync, recipient, payload)
+    }
+
     /// Sends a control message without a grant, as a dishonest member would.
     pub fn send_unscheduled_message(
         &mut self,
@@ -234,9 +262,25 @@ impl Link {
         recipient: Recipient,
         payload: &[u8],
     ) -> Result<(), LinkError> {
+        self.send_message_as(now, TrafficClass::Message, recipient, payload)
+    }
+
+    fn send_message_as(
+        &mut self,
+        now: Instant,
+        class: TrafficClass,
+        recipient: Recipient,
+        payload: &[u8],
+    ) -> Result<(), LinkError> {
         for (destination, packet) in self.route_message(now, recipient, payload)? {
-            for plaintext in self.split_packet(TrafficClass::Message, packet) {
-                self.send_plaintext(destination, TrafficClass::Message, Content::Packet, &plaintext);
+            let packet = match decode_packet(&packet) {
+                Ok((Header::Message(header), _)) if class == TrafficClass::Sync && self.is_broadcast() => {
+                    encode_packet(Header::SyncMessage(header), payload)
+                }
+                _ => packet,
+            };
+            for plaintext in self.split_packet(class, packet) {
+                self.send_plaintext(destination, class, Content::Packet, &plaintext);
             }
         }
         Ok(())
@@ -408,7 +452,9 @@ impl Link {
                 self.events.push_back(LinkEvent::Gossip { peer, frame: frame.to_vec() });
                 Ok(())
             }
-            (Header::Message(header), payload) => self.handle_message(now, peer, header, payload),
+            (Header::Message(header) | Header::SyncMessage(header), payload) => {
+                self.handle_message(now, peer, header, payload)
+            }
             _ => Err(Rejection::Malformed),
         }
     }
@@ -420,14 +466,15 @@ impl Link {
         header: MessageHeader,
         payload: &[u8],
     ) -> Result<(), Rejection> {
-        self.update_hop_to_voter(header.recipient);
+        self.update_hop_to_voter(header.recipient, Some(peer));
         let disposition = self.router.handle_message(now, peer, (header, payload), self.get_routing_topology())?;
         self.directory.iter_mut().for_each(|directory| directory.record_message(now, peer, &header));
         if disposition.is_delivered {
             let sender = Sender { member: header.origin, peer };
             self.events.push_back(LinkEvent::Message { sender, payload: payload.to_vec() });
         }
-        if let Some(forwarding) = disposition.forwarding {
+        let is_amplified = header.recipient == Recipient::All && self.get_flooders().contains(&peer);
+        if let Some(forwarding) = disposition.forwarding.filter(|_| !is_amplified) {
             self.queue_message(Requester::Peer(peer), encode_copies([forwarding], payload));
             self.send_granted_messages();
         }
@@ -442,7 +489,7 @@ impl Link {
     ) -> Result<Vec<(Destination, Vec<u8>)>, LinkError> {
         check_length(payload, MAX_MESSAGE_BYTES)?;
         self.run_maintenance(now);
-        self.update_hop_to_voter(recipient);
+        self.update_hop_to_voter(recipient, None);
         let (topology, directory) = (self.get_routing_topology(), self.directory.as_mut());
         Ok(match directory.and_then(|directory| directory.select_receivers(now, recipient, topology, &mut self.rng)) {
             Some(destinations) => {
@@ -454,11 +501,11 @@ impl Link {
         })
     }
 
-    fn update_hop_to_voter(&mut self, recipient: Recipient) {
+    fn update_hop_to_voter(&mut self, recipient: Recipient, previous_hop: Option<PeerId>) {
         if recipient == Recipient::NearestVoter {
             let (topology, directory) = (self.get_routing_topology(), self.directory.as_mut());
-            self.router.hop_to_voter =
-                directory.and_then(|directory| directory.select_hop_to_voter(self.now, topology, &mut self.rng));
+            self.router.hop_to_voter = directory
+                .and_then(|directory| directory.select_hop_to_voter(self.now, previous_hop, topology, &mut self.rng));
         }
     }
 

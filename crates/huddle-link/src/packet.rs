@@ -29,6 +29,8 @@ pub(crate) enum Header {
     Probe(ProbeHeader),
     /// The body is a gossip frame. Only unicast media use it.
     Identity(Identity),
+    /// The body is a control message that announces symbols, and is charged like them.
+    SyncMessage(MessageHeader),
 }
 
 impl Header {
@@ -39,6 +41,7 @@ impl Header {
             Self::Gossip(class, _) | Self::Fragment(FragmentHeader { class, .. }) => class,
             Self::Symbol(priority) => priority.into(),
             Self::Message(_) => TrafficClass::Message,
+            Self::SyncMessage(_) => TrafficClass::Sync,
         }
     }
 }

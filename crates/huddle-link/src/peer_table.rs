@@ -37,7 +37,8 @@ impl<T: Default> PeerTable<T> {
         self.remove_unused_since(now.saturating_sub(PEER_TIMEOUT));
     }
 
-    pub(crate) fn remove_unused_since(&mut self, cutoff: Instant) {
+    /// Removes the peers that were last used before `cutoff`.
+    pub fn remove_unused_since(&mut self, cutoff: Instant) {
         self.entries.retain(|_, (use_time, _)| *use_time >= cutoff);
     }
 
@@ -48,6 +49,11 @@ impl<T: Default> PeerTable<T> {
     /// Iterates over the peers' states.
     pub fn values(&self) -> impl Iterator<Item = &T> {
         self.entries.values().map(|(_, state)| state)
+    }
+
+    /// Iterates over the peers and their states.
+    pub fn iter(&self) -> impl Iterator<Item = (PeerId, &T)> {
+        self.entries.iter().map(|(peer, (_, state))| (*peer, state))
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (PeerId, &mut T)> {

@@ -26,6 +26,8 @@ const MAX_TURN_BACKLOG_S: f64 = 0.3;
 const MAX_DATAGRAMS_PER_SENDER: f64 = 4.0;
 /// How much of its own airtime a node keeps queued in the transport.
 const MAX_TRANSPORT_BACKLOG: Duration = Duration::from_millis(20);
+/// The part of the guaranteed airtime that the shared stream keeps, however many forged streams and floods there are.
+const SHARED_STREAM_FRACTION: f64 = 0.5;
 const MAX_SENDER_COUNT: usize = 512;
 
 /// The rates of the fluid server, as fractions of the channel's capacity.
@@ -39,8 +41,18 @@ pub(crate) struct ServiceRates {
     pub backfill: f64,
     /// The most for this node's messages. Any member can start to send some, and a saturated channel hides how many wait.
     pub max_own_messages: f64,
+    /// The most for all its datagrams other than turns, while a saturated channel gives it no more than that.
+    pub max_own: Option<f64>,
     /// How many senders each overheard one stands for, because of loss and range.
     pub senders_per_heard: f64,
+    /// The same for turns.
+    pub turns_per_heard: f64,
+}
+
+impl ServiceRates {
+    pub fn get_senders_per_heard(&self, class: TrafficClass) -> f64 {
+        if class == TrafficClass::Turn { self.turns_per_heard } else { self.senders_per_heard }
+    }
 }
 
 /// The airtime, in seconds, that the server has yet to work off for each sender of one class. `None` is this node.
@@ -90,13 +102,20 @@ pub(crate) struct Scheduler {
     rates: ServiceRates,
     updated_at: Instant,
     turn_backlog_s: f64,
+    /// The airtime that would be waiting if the server had the whole channel.
+    channel_backlog_s: f64,
     backlogs: BTreeMap<TrafficClass, ClassBacklog>,
     /// When this node last sent a message, and its airtime.
     last_message: (Instant, Duration),
+    /// When [`ServiceRates::max_own`] allows the next datagram.
+    own_allowed_at: Instant,
+    was_bulk_last: bool,
     /// When the transport has sent all own datagrams.
     transport_idle_at: Instant,
     /// Bulk classes get no grant in this interval, so that none of their long datagrams delays the own turn.
     pub reserved: Range<Instant>,
+    /// Whether this node's symbols get [`SHARED_STREAM_FRACTION`].
+    pub has_shared_stream: bool,
 }
 
 impl Scheduler {
@@ -106,10 +125,14 @@ impl Scheduler {
             rates,
             updated_at: now,
             turn_backlog_s: 0.0,
+            channel_backlog_s: 0.0,
             backlogs,
             last_message,
+            own_allowed_at: Instant::default(),
+            was_bulk_last: false,
             transport_idle_at: now,
             reserved: now..now,
+            has_shared_stream: false,
         }
     }
 
@@ -121,10 +144,15 @@ impl Scheduler {
     /// Records that `sender`, or with `None` this node, has used `airtime_s` of the channel.
     pub fn record_airtime(&mut self, now: Instant, sender: Option<PeerId>, class: TrafficClass, airtime_s: f64) {
         self.run_server(now);
+        let sender_count = sender.map_or(1.0, |_| self.rates.get_senders_per_heard(class));
+        self.channel_backlog_s = (self.channel_backlog_s + sender_count * airtime_s).min(MAX_TURN_BACKLOG_S);
         if class == TrafficClass::Turn {
-            let sender_count = sender.map_or(1.0, |_| self.rates.senders_per_heard);
             self.turn_backlog_s = (self.turn_backlog_s + sender_count * airtime_s).min(MAX_TURN_BACKLOG_S);
             return;
+        }
+        if let (None, Some(max_own)) = (sender, self.rates.max_own) {
+            self.own_allowed_at = now + Duration::from_secs_f64(airtime_s / max_own);
+            self.was_bulk_last = matches!(class, TrafficClass::Sync | TrafficClass::Backfill);
         }
         if (sender, class) == (None, TrafficClass::Message) {
             self.last_message = (now, Duration::from_secs_f64(airtime_s));
@@ -144,6 +172,9 @@ impl Scheduler {
         }
         let served_at = self.compute_wait_s(class).map(|wait_s| self.updated_at + Duration::from_secs_f64(wait_s));
         let time = served_at.unwrap_or_default().max(self.get_grant_time(now, TrafficClass::Turn));
+        // Symbols are polled first, so after one of them a pull or an answer gets the first claim to the limited airtime.
+        let is_deferred = self.rates.max_own.is_some() && matches!(class, TrafficClass::Sync | TrafficClass::Backfill);
+        let time = time.max(self.own_allowed_at + Duration::from_millis((is_deferred && self.was_bulk_last).into()));
         match class {
             TrafficClass::Message => {
                 time.max(self.last_message.0 + self.last_message.1.div_f64(self.rates.max_own_messages))
@@ -152,6 +183,11 @@ impl Scheduler {
             _ if self.reserved.contains(&time.max(now)) => self.reserved.end,
             _ => time,
         }
+    }
+
+    /// Returns whether datagrams are waiting for the channel, so that acknowledgements are late.
+    pub fn is_busy(&self) -> bool {
+        self.channel_backlog_s > 1.5 * MAX_TRANSPORT_BACKLOG.as_secs_f64()
     }
 
     /// Returns how long the server takes for this node's backlog in `class`, if it has one.
@@ -166,12 +202,15 @@ impl Scheduler {
         };
         let work_s: f64 = WEIGHTS.iter().filter_map(get_work_s).sum();
         let ServiceRates { total, guaranteed, .. } = self.rates;
-        Some((work_s / guaranteed).min((work_s + self.turn_backlog_s) / total))
+        let wait_s = (work_s / guaranteed).min((work_s + self.turn_backlog_s) / total);
+        let stream_wait_s = backlog.0[&None] / (SHARED_STREAM_FRACTION * guaranteed);
+        Some(if class == TrafficClass::Sync && self.has_shared_stream { wait_s.min(stream_wait_s) } else { wait_s })
     }
 
     fn run_server(&mut self, now: Instant) {
         let elapsed_s = (now - self.updated_at).as_secs_f64();
         self.updated_at = self.updated_at.max(now);
+        self.channel_backlog_s = (self.channel_backlog_s - elapsed_s).max(0.0);
         let turn_work_s = self.turn_backlog_s.min(elapsed_s * (self.rates.total - self.rates.guaranteed));
         self.turn_backlog_s -= turn_work_s;
         if let Some(backlog) = self.backlogs.get_mut(&TrafficClass::Backfill) {
@@ -195,8 +234,15 @@ impl Scheduler {
 mod tests {
     use super::*;
 
-    const RATES: ServiceRates =
-        ServiceRates { total: 0.9, guaranteed: 0.2, backfill: 0.05, max_own_messages: 1.0, senders_per_heard: 1.0 };
+    const RATES: ServiceRates = ServiceRates {
+        total: 0.9,
+        guaranteed: 0.2,
+        backfill: 0.05,
+        max_own_messages: 1.0,
+        max_own: None,
+        senders_per_heard: 1.0,
+        turns_per_heard: 1.0,
+    };
     const AIRTIME_S: f64 = 0.004;
 
     /// Returns the fraction of the channel that this node gets in `class`, while each of `others` sends a datagram of its
@@ -236,6 +282,16 @@ mod tests {
         let flooders = [(TrafficClass::Repair, 1); 2];
         assert_share(measure_share(TrafficClass::Repair, &flooders), RATES.total / 3.0);
         assert_share(measure_share(TrafficClass::Sync, &flooders), RATES.total / 4.0);
+    }
+
+    #[test]
+    fn the_shared_stream_keeps_its_part_among_forged_streams() {
+        let mut scheduler = Scheduler { has_shared_stream: true, ..Scheduler::new(Instant(0), RATES) };
+        for sender in (0..26).map(|peer| Some(PeerId(peer))).chain([None]) {
+            scheduler.record_airtime(Instant(0), sender, TrafficClass::Sync, AIRTIME_S);
+        }
+        let wait = scheduler.get_grant_time(Instant(0), TrafficClass::Sync) - Instant(0);
+        assert_share(AIRTIME_S / wait.as_secs_f64(), SHARED_STREAM_FRACTION * RATES.guaranteed);
     }
 
     #[test]

@@ -31,6 +31,11 @@ pub(crate) enum OpenError {
     WrongKey,
 }
 
+/// Returns the bits of `datagram` that are the same for all of its group.
+pub(crate) fn get_group_hint(datagram: &[u8]) -> u8 {
+    datagram.first().map_or(0, |header| header & GROUP_HINT_MASK)
+}
+
 pub(crate) struct Cipher {
     mac_key: [u8; 32],
     stream_key: [u8; 32],

@@ -157,6 +157,7 @@ impl Group {
     }
 
     pub(crate) fn handle_frames(&self, frames: &[ReceivedFrame]) {
+        let started_at = std::time::Instant::now();
         // A group that is not running ignores frames.
         let _ = self.drive_engine(|engine, _| {
             for frame in frames {
@@ -164,6 +165,9 @@ impl Group {
                 engine.handle_datagram(arrival_time, frame.source, frame.payload);
             }
         });
+        if let Ok(engine) = &mut *self.0.engine.lock() {
+            engine.record_processing_time(started_at.elapsed());
+        }
     }
 
     /// Runs the engine's timers if they are due, and schedules the next one.

@@ -93,7 +93,8 @@ impl Store {
         self.skip_epochs(ledger.roster().epoch);
         self.checkpoints.pending = None;
         let pending = self.create_pending(ledger, &certified.certificate.checkpoint, certified.state.clone())?;
-        self.advance_checkpoint(pending, certified.certificate.clone())
+        self.advance_checkpoint(pending, certified.certificate.clone())?;
+        self.extend_genesis_chain()
     }
 
     fn create_pending(&self, ledger: &Ledger, checkpoint: &Checkpoint, state: Arc<CheckpointState>) -> Result<Pending> {
@@ -130,6 +131,6 @@ impl Store {
         self.database.put_row(&CERTIFICATE, &(), &certified.certificate);
         self.insert_certificate(&certified.certificate)?;
         self.checkpoints.certified = Some(certified);
-        Ok(())
+        if self.lacks_genesis_chain() { self.extend_genesis_chain() } else { Ok(()) }
     }
 }

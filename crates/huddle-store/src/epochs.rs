@@ -17,6 +17,8 @@ const CERTIFICATES: Table<Epoch, Certificate> = Table::new("store.certificates")
 /// The change that ends each epoch.
 const CHANGES: Table<Epoch, RosterChange> = Table::new("store.roster_changes");
 const MISSING_EPOCHS: Table<(), Range<Epoch>> = Table::new("store.missing_epochs");
+/// A chain from genesis to the last installed checkpoint or a later one, which spans the missing epochs.
+const GENESIS_CHAIN: Table<(), Vec<Certificate>> = Table::new("store.genesis_chain");
 
 /// Consecutive epochs, and one certificate that the roster of each endorses.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,11 +52,12 @@ impl EpochRun {
 pub(crate) struct Epochs {
     /// The value of [`Store::get_missing_epochs`].
     missing: Range<Epoch>,
+    lacks_genesis_chain: bool,
 }
 
 impl Epochs {
     pub fn load(database: &Database) -> Result<Self> {
-        Ok(Self { missing: database.get_row(&MISSING_EPOCHS, &())?.unwrap_or_default() })
+        Ok(Self { missing: database.get_row(&MISSING_EPOCHS, &())?.unwrap_or_default(), lacks_genesis_chain: false })
     }
 }
 
@@ -90,6 +93,55 @@ impl Store {
     /// of [`Self::get_certified_state`]. Returns `None` if a certificate that it needs is not backfilled yet.
     pub fn read_chain(&self, trusted: &Roster) -> Result<Option<Vec<Certificate>>> {
         self.get_certified_state().map_or(Ok(None), |certified| self.read_chain_to(trusted, &certified.certificate))
+    }
+
+    /// Returns whether [`Self::read_genesis_chain`] awaits [`Self::insert_genesis_chain`] or the founder's signature.
+    pub fn lacks_genesis_chain(&self) -> bool {
+        self.epochs.lacks_genesis_chain
+    }
+
+    /// Like [`Self::read_chain`] from the initial roster, but needs no backfill. It is empty before the first checkpoint.
+    pub fn read_genesis_chain(&self) -> Result<Option<Vec<Certificate>>> {
+        self.complete_chain(&self.database.get_row(&GENESIS_CHAIN, &())?.unwrap_or_default())
+    }
+
+    /// Continues the shortest possible prefix of `chain`, which starts at genesis, to the certified checkpoint.
+    fn complete_chain(&self, chain: &[Certificate]) -> Result<Option<Vec<Certificate>>> {
+        let Some(certified) = self.get_certified_state() else { return Ok(Some(Vec::new())) };
+        let next_rosters = chain.iter().map(|certificate| certificate.checkpoint.get_next_roster());
+        for (length, trusted) in
+            [self.get_owner()?.genesis.get_initial_roster()].into_iter().chain(next_rosters).enumerate()
+        {
+            let prefix = &chain[..length];
+            if prefix.last().is_some_and(|last| last.checkpoint == certified.certificate.checkpoint) {
+                return Ok(Some(prefix.to_vec()));
+            }
+            if let Some(suffix) = self.read_chain(&trusted)? {
+                return Ok(Some([prefix, &suffix].concat()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Saves `chain`, which the caller has verified from genesis. Returns false if no prefix of it leads to the
+    /// certified checkpoint.
+    pub fn insert_genesis_chain(&mut self, chain: &[Certificate]) -> Result<bool> {
+        let Some(chain) = self.complete_chain(chain)? else { return Ok(false) };
+        self.database.put_row(&GENESIS_CHAIN, &(), &chain);
+        self.epochs.lacks_genesis_chain = false;
+        Ok(true)
+    }
+
+    /// Saves the chain to the present certificate, because the next one may lack the signatures that link it.
+    pub(crate) fn extend_genesis_chain(&mut self) -> Result<()> {
+        let chain = self.database.get_row(&GENESIS_CHAIN, &())?.unwrap_or_default();
+        self.epochs.lacks_genesis_chain = !self.insert_genesis_chain(&chain)?;
+        Ok(())
+    }
+
+    pub(crate) fn check_genesis_chain(&mut self) -> Result<()> {
+        self.epochs.lacks_genesis_chain = self.read_genesis_chain()?.is_none();
+        Ok(())
     }
 
     /// Like [`Self::read_chain`], but the chain ends with `target`.

@@ -81,7 +81,7 @@ impl Store {
 
     fn open_disk(disk: Arc<dyn StorageBackend>) -> Result<Self> {
         let database = Database::open(disk)?;
-        Ok(Self {
+        let mut store = Self {
             owner: database.get_row(&OWNER, &())?,
             journal: Journal::load(&database)?,
             log: Log::load(&database)?,
@@ -89,7 +89,9 @@ impl Store {
             epochs: Epochs::load(&database)?,
             counter: None,
             database,
-        })
+        };
+        store.check_genesis_chain()?;
+        Ok(store)
     }
 
     /// Adds the rollback counter at `path`, which is locked, and created if necessary. Keep it out of the store's

@@ -46,8 +46,10 @@ pub enum GroupVersion {
     /// The rules of release 0.1, and the version of a genesis record without an extension.
     #[default]
     V2,
-    /// The rules of every new group.
+    /// The rules of release 0.2.
     V3,
+    /// The rules of every new group.
+    V4,
 }
 
 /// The parameters of a version-3 group. A version-2 group has the default, which must mean the version-2 behaviour.
@@ -116,7 +118,7 @@ impl Genesis {
             credit_limit: 0,
             draw_limit: Self::DEFAULT_DRAW_LIMIT,
             min_voters: Self::DEFAULT_MIN_VOTERS,
-            version: GroupVersion::V3,
+            version: GroupVersion::V4,
             extension: GenesisExtension::default(),
         }
     }
@@ -125,6 +127,12 @@ impl Genesis {
     /// version 2 depends on this, because a restart replays a version-2 journal.
     pub fn is_v3(&self) -> bool {
         self.version >= GroupVersion::V3
+    }
+
+    /// Returns whether the group follows the version-4 rules. Every ordering or execution rule that differs from
+    /// version 3 depends on this, because restarts and statements replay an older group's journal.
+    pub fn is_v4(&self) -> bool {
+        self.version >= GroupVersion::V4
     }
 
     /// Returns the account that receives a stall's sales: the founder's, in a group whose issuer is someone else.

@@ -49,6 +49,8 @@ pub struct ChannelEstimate {
     /// The fraction of the capacity that the gossip frames of the whole group may use. On [`Medium::Unicast`], the
     /// fraction of its own link that one device may use.
     pub airtime_share: f64,
+    /// Whether frames are probably waiting for the channel at this moment.
+    pub is_busy: bool,
 }
 
 impl ChannelEstimate {

@@ -151,16 +151,8 @@ fn request_events(context: &mut HookContext, server: Voter) {
 }
 
 fn send_request(context: &mut HookContext, slot: Slot, subject: Subject) {
-    let responders = Responders::Ranks { offset: context.rng.random(), count: u8::MAX };
-    let request = wire::Request {
-        slot,
-        serial: 0,
-        round_trip_ms: 0,
-        responders,
-        subject: Some(subject),
-        held_counts: Vec::new(),
-        authenticator: None,
-    };
+    let responders = Responders { seed: context.rng.random(), count: u8::MAX, server: None };
+    let request = wire::Request::new(slot, responders, Some(subject));
     context.send_message(Recipient::Neighbors, &Message::CatchUp(Box::new(wire::Message::Request(Box::new(request)))));
 }
 

@@ -175,7 +175,7 @@ fn forge_answer(context: &HookContext, query: &Query) -> Option<Answer> {
         }
         Query::Page(page_query) => {
             let mut page = context.store.read_page(page_query).ok()??;
-            page.slice.records.iter_mut().for_each(|(_, record)| record.elapsed_s ^= 1);
+            page.records.iter_mut().for_each(|(_, record)| record.elapsed_s ^= 1);
             Answer::Page(page)
         }
         _ => return None,

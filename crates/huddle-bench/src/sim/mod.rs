@@ -52,7 +52,7 @@ pub fn run_scenario(scenario: &Scenario) -> Result<Report> {
     create_driver(scenario)?.run_scenario()
 }
 
-/// Nodes and their radio in virtual time. Computing takes no virtual time.
+/// Nodes and their radio in virtual time. By default, computing takes no virtual time.
 pub struct Simulation {
     now: Instant,
     window: Duration,
@@ -117,6 +117,11 @@ impl Simulation {
     /// Returns the disk of `node`, on which a test can inject faults.
     pub fn get_disk(&self, node: NodeId) -> &MemoryDisk {
         &self.nodes[node.0 as usize].disk
+    }
+
+    /// Makes `node` short of CPU: it takes `processing_time` per datagram, and its outputs and timers wait meanwhile.
+    pub fn set_processing_time(&mut self, node: NodeId, processing_time: Duration) {
+        self.nodes[node.0 as usize].processing_time = processing_time;
     }
 
     /// Passes each frame that the radio delivers from now on through `filter`, replacing any earlier one.

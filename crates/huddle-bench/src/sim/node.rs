@@ -1,6 +1,7 @@
 //! One simulated device: its process, its disk, its clock and its client.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,6 +49,10 @@ struct Process {
     engine: Engine,
     /// While the process is paused, the datagrams in its socket.
     paused_socket: Option<Vec<(PeerId, Arc<[u8]>)>>,
+    /// While the process is busy with a batch of datagrams, when that started and when it finishes.
+    batch_interval: Option<Range<Instant>>,
+    /// The next batch, with arrival times.
+    busy_socket: Vec<(Instant, PeerId, Arc<[u8]>)>,
     /// When the running commit ends. Its writes reach the disk only then.
     commit_end: Option<Instant>,
     /// The submit calls that have no answer yet.
@@ -62,6 +67,8 @@ pub(super) struct Node {
     pub disk_bytes_max: u64,
     pub radio_actions: Vec<(Instant, RadioAction)>,
     pub observations: Vec<Observation>,
+    /// The time for which each datagram keeps the process busy.
+    pub processing_time: Duration,
     environment: Arc<Environment>,
     process: Option<Box<Process>>,
     tickets: Arc<MemoryTickets>,
@@ -87,6 +94,7 @@ impl Node {
             disk_bytes_max: 0,
             radio_actions: Vec::new(),
             observations: Vec::new(),
+            processing_time: Duration::ZERO,
             environment,
             process: None,
             tickets: Arc::new(MemoryTickets::new(None)),
@@ -114,7 +122,7 @@ impl Node {
     }
 
     pub fn push_input(&mut self, time: Instant, input: Input) {
-        let index = self.inputs.partition_point(|&(other_time, _)| other_time <= time);
+        let index = self.inputs.iter().rposition(|&(other_time, _)| other_time <= time).map_or(0, |index| index + 1);
         self.inputs.insert(index, (time, input));
     }
 
@@ -166,15 +174,36 @@ impl Node {
     fn receive_datagram(&mut self, source: PeerId, datagram: Arc<[u8]>) {
         let Some(process) = &mut self.process else { return };
         match &mut process.paused_socket {
-            None => process.engine.handle_datagram(self.now, source, &datagram),
+            None if self.processing_time.is_zero() && process.batch_interval.is_none() => {
+                process.engine.handle_datagram(self.now, source, &datagram)
+            }
+            None if process.busy_socket.len() < SOCKET_CAPACITY => {
+                process.busy_socket.push((self.now, source, datagram))
+            }
             Some(socket) if socket.len() < SOCKET_CAPACITY => socket.push((source, datagram)),
-            Some(_) => {}
+            _ => {}
         }
     }
 
     fn poll_engine(&mut self) {
         self.timeout = None;
         let Some(mut process) = self.process.take_if(|process| process.paused_socket.is_none()) else { return };
+        let finished_batch = process.batch_interval.take_if(|interval| interval.end <= self.now);
+        if process.batch_interval.is_none() {
+            self.drain_outputs(&mut process);
+            if let Some(interval) = finished_batch {
+                process.engine.record_processing_time(interval.end - interval.start);
+            }
+            for (arrival_time, source, datagram) in process.busy_socket.drain(..) {
+                process.engine.handle_datagram(arrival_time, source, &datagram);
+                process.batch_interval.get_or_insert(self.now..self.now).end += self.processing_time;
+            }
+        }
+        self.timeout = process.batch_interval.as_ref().map(|interval| interval.end).or(self.timeout);
+        self.process = Some(process);
+    }
+
+    fn drain_outputs(&mut self, process: &mut Process) {
         while let Some(transmit) = process.engine.poll_transmit(self.now) {
             self.radio_actions.push((self.now, RadioAction::Transmit(transmit)));
         }
@@ -204,7 +233,6 @@ impl Node {
             .chain(process.commit_end)
             .min()
             .map(|timeout| timeout.max(self.now).max(self.earliest_timeout));
-        self.process = Some(process);
     }
 
     fn run_command(&mut self, command: Command) {
@@ -221,6 +249,8 @@ impl Node {
                     self.process = Some(Box::new(Process {
                         engine,
                         paused_socket: None,
+                        batch_interval: None,
+                        busy_socket: Vec::new(),
                         commit_end: None,
                         open_submissions: Vec::new(),
                     }));

@@ -48,13 +48,17 @@ fn get_counter(driver: &Driver<Simulation>, node: NodeId, name: &str) -> u64 {
 
 #[test]
 fn frames_reveal_no_key_to_an_outsider() {
-    let mut driver = create_idle_driver("seed=1");
-    let frames = record_formation(&mut driver);
-    assert!(frames.len() > 50);
-    for node in driver.groups()[0].list_nodes() {
-        let key_prefix = &driver.groups()[0].get_key(node).0[..4];
-        assert!(!frames.iter().any(|frame| frame.windows(4).any(|window| window == key_prefix)));
+    let mut frame_count = 0;
+    for setting in ["seed=1", "seed=2"] {
+        let mut driver = create_idle_driver(setting);
+        let frames = record_formation(&mut driver);
+        frame_count += frames.len();
+        for node in driver.groups()[0].list_nodes() {
+            let key_prefix = &driver.groups()[0].get_key(node).0[..4];
+            assert!(!frames.iter().any(|frame| frame.windows(4).any(|window| window == key_prefix)));
+        }
     }
+    assert!(frame_count > 50);
 }
 
 #[test]

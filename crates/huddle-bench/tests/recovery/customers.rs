@@ -9,7 +9,7 @@ use huddle_engine::{EntryKind, MemberState, PageQuery, Phase, Request, Submissio
 use crate::TestGroup;
 
 impl TestGroup {
-    fn form_stall(staff_count: u32, customer_count: u32, transfers_per_s: f64, seed: u64) -> Self {
+    pub fn form_stall(staff_count: u32, customer_count: u32, transfers_per_s: f64, seed: u64) -> Self {
         let member_count = staff_count + customer_count;
         Self::from_settings(&format!("members = {member_count}, staff_count = {staff_count}"), transfers_per_s, seed)
     }
@@ -91,6 +91,16 @@ fn a_first_payment_is_ordered_before_the_customer_has_the_ledger() {
     assert_eq!(group.get_status(newcomer.0).log_head.length, 0);
     group.0.backend.set_delivery_filter(None);
     group.assert_convergence();
+}
+
+#[test]
+fn four_tills_carry_the_purchases_of_a_few_busy_customers() {
+    for seed in 1..=3 {
+        let mut group = TestGroup::form_stall(4, 16, 100.0, seed);
+        group.run_for(20.0);
+        let report = group.assert_convergence();
+        assert!(report.findings.latency_ms.p99 < 2000.0, "{report}");
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Tests of the engine's recovery from faults, on the simulator.
 
+mod airtime;
 mod customers;
 mod departures;
 mod quorum;

@@ -55,6 +55,34 @@ fn a_group_whose_quorum_needs_the_lost_stores_renews_its_voter_ids() {
 }
 
 #[test]
+fn a_signer_that_gets_a_renewal_by_sync_keeps_its_records() {
+    let mut synced_count = 0;
+    for seed in 0..16 {
+        let mut group = TestGroup::form(3, 10.0, seed);
+        let epoch = group.get_status(0).epoch;
+        group.lose_stores(FaultKind::WipeDisk, 2..3);
+        group.wait_until(12.0, |group| group.get_status(0).epoch > epoch);
+        assert_eq!(group.get_status(0).missing_entry_count, 0, "seed {seed}");
+        synced_count += 1 - group.get_counter(0, "engine_renewals");
+        group.wait_for_voters(0..3);
+        group.assert_convergence();
+    }
+    assert!(synced_count > 0);
+}
+
+#[test]
+fn a_renewal_ends_on_a_shared_unicast_channel() {
+    for seed in 0..4 {
+        let text = format!(
+            "name = 'test'\nseed = {seed}\nduration_s = 20\ngroup.members = 6\nload.transfers_per_s = 2\n\
+             radio.medium = 'shared_unicast'\nfault = [{{ at_s = 5, kind = 'wipe_disk', count = 2, duration_s = 2 }}]"
+        );
+        let report = create_driver(&Scenario::parse(&text, &[]).unwrap()).unwrap().run_scenario().unwrap();
+        assert!(crate::is_successful(&report) && report.findings.longest_stall_ms < 25_000.0, "{report}");
+    }
+}
+
+#[test]
 fn a_renewal_survives_power_loss_at_any_time() {
     for step in 0..24 {
         let mut group = TestGroup::form(3, 10.0, step);

@@ -88,3 +88,15 @@ fn a_full_disk_refuses_a_queued_submission_only_if_it_never_executes() {
         assert!(!is_retained || group.get_submission_state(1, &id) == SubmissionState::Applied);
     }
 }
+
+#[test]
+fn a_member_that_sleeps_during_a_commit_gives_notice_first() {
+    for step in 0..60 {
+        let mut group = TestGroup::form_with_slow_disks(5, 0.0, 1, 200);
+        group.run_for(10.0);
+        group.submit_transfer(0, "waking", 1, 1).unwrap();
+        group.run_for(f64::from(step) * 0.1);
+        group.0.backend.call_engine(NodeId(1), |engine, now| engine.sleep(now)).unwrap().unwrap();
+        assert_eq!(group.get_engine(1).get_phase(), Phase::Suspending, "step {step}");
+    }
+}

@@ -37,10 +37,12 @@ fn a_member_that_hears_two_voters_follows_the_group() {
     let mut group = TestGroup::form(24, 20.0, 1);
     group.set_links(|source, receiver| source.min(receiver) > 0 || source.max(receiver) <= 2);
     for _ in 0..2 {
+        let start_length = group.get_log_length(1);
+        group.run_for(12.0);
         let log_length = group.get_log_length(1);
-        group.run_for(20.0);
-        assert!(group.get_log_length(1) > log_length + 50, "the group must keep ordering");
-        assert!(group.get_log_length(0) >= log_length, "node 0 is more than 20 s behind");
+        group.run_for(8.0);
+        assert!(log_length > start_length + 50, "the group must keep ordering");
+        assert!(group.get_log_length(0) >= log_length, "node 0 is more than 8 s behind");
     }
     group.assert_convergence();
 }

@@ -1,5 +1,6 @@
 //! Holds received pieces until they make a checkpoint that a trusted roster certified.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use huddle_ledger::{Ledger, Snapshot};
@@ -49,8 +50,8 @@ impl Assembly {
         (self.trusted, self.pieces) = Default::default();
     }
 
-    pub fn clear_pieces(&mut self) {
-        self.pieces.clear();
+    pub fn remove_segments(&mut self) {
+        self.pieces.retain(|held| !matches!(held.piece, Piece::Segment(_)));
     }
 
     /// Trusts the roster of `ledger`, unless a later one is trusted. Returns the latest trusted epoch, and whether only
@@ -89,18 +90,17 @@ impl Assembly {
         self.pieces.iter().map(|held| held.tag)
     }
 
-    pub fn has_segment(&self) -> bool {
-        self.pieces.iter().any(|held| matches!(held.piece, Piece::Segment(_)))
-    }
-
     pub fn insert_piece(&mut self, tag: BlobTag, piece: Piece, source: Source) {
         self.pieces.retain(|held| held.tag != tag);
         self.pieces.push(HeldPiece { tag, byte_count: codec::get_encoded_size(&piece), piece, source });
         while self.pieces.len() > MAX_HELD_COUNT
             || self.pieces.iter().map(|held| held.byte_count).sum::<usize>() > 4 * MAX_BLOB_BYTES
         {
-            // A checkpoint's pieces are few and come first. Unsigned pieces cannot displace signed ones.
-            let get_value = |held: &HeldPiece| (held.source.signer.is_some(), !matches!(held.piece, Piece::Segment(_)));
+            // Unsigned pieces cannot displace signed ones, nor one source's another's. A checkpoint's pieces come first.
+            let get_value = |held: &HeldPiece| {
+                let count = self.pieces.iter().filter(|other| other.source == held.source).count();
+                (held.source.signer.is_some(), Reverse(count), !matches!(held.piece, Piece::Segment(_)))
+            };
             let index = (0..self.pieces.len()).min_by_key(|&index| get_value(&self.pieces[index]));
             self.pieces.remove(index.unwrap_or(0));
         }

@@ -62,11 +62,6 @@ impl BackfillClient {
         }
     }
 
-    /// The group has evidently moved on, and its members may hold what others lacked.
-    pub fn handle_restore(&mut self, now: Instant) {
-        *self = Self::new(now);
-    }
-
     pub fn handle_overheard_query(&mut self, context: &Context, shared: &mut Shared, query: &Query) {
         (self.free_time, self.start_time) = (self.free_time.max(context.now + TRANSFER_DURATION), None);
         if self.client.get_query().is_none() && is_useful(context, query) {
@@ -74,7 +69,7 @@ impl BackfillClient {
             self.is_overheard = true;
         }
         if self.client.get_query() == Some(query) {
-            self.client.exchange.skip_request(context, shared);
+            self.client.exchange.skip_request();
         }
     }
 
@@ -96,7 +91,7 @@ impl BackfillClient {
         let Some((source, answer)) = self.client.poll_answer(context, shared) else { return Ok(false) };
         let is_accepted = self.insert_answer(context.store, shared, answer)?;
         tracing::debug!(query = ?self.client.get_query(), is_accepted, "received backfill");
-        self.client.finish_answer(now, shared, source, is_accepted);
+        self.client.finish_answer(context, shared, source, is_accepted);
         if is_accepted {
             // The member that asked goes on first, so that the others overhear its next query too.
             (self.failure_count, self.free_time) = (0, now + context.round_trip * 4 * self.is_overheard.into());

@@ -113,7 +113,7 @@ impl HistoryClient {
             }
             _ => false,
         };
-        self.client.finish_answer(now, shared, source, is_accepted);
+        self.client.finish_answer(context, shared, source, is_accepted);
         if let Some(missed) = self.missed.pop_front_if(|missed| missed.is_finished()) {
             self.save_history(context.store, missed)?;
         }

@@ -10,7 +10,7 @@ mod records;
 mod sync;
 
 pub(crate) use self::assembly::is_endorsed;
-pub(crate) use self::exchange::{HEIGHT_TOLERANCE, RESPONDER_COUNT};
+pub(crate) use self::exchange::RESPONDER_GROWTH;
 pub(crate) use self::proofs::ProofSubject;
 pub(crate) use self::records::RecordClient;
 pub(crate) use self::sync::SyncClient;

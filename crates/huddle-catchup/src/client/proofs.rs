@@ -1,6 +1,7 @@
-//! Fetches the proofs that a submission or a receipt waits for: an archived account's state, or a record's Merkle path.
+//! Fetches the proofs that a submission or a receipt waits for: the certificate chain from genesis, an archived account's
+//! state, or a record's Merkle path.
 
-use huddle_ledger::Ledger;
+use huddle_ledger::{Ledger, verify_chain};
 use huddle_store::{Result, SliceQuery, Store};
 use huddle_types::{AccountId, Position};
 
@@ -58,13 +59,20 @@ impl ProofClient {
                 slice.records.iter().any(|record| record.0 == position)
                     && store.insert_slice(&SliceQuery { range, filter }, slice)?
             }
+            (Some(Query::GenesisChain), Answer::GenesisChain(chain)) => {
+                verify_chain(&shared.group, &shared.genesis.get_initial_roster(), &chain, &*shared.verifier).is_ok()
+                    && store.insert_genesis_chain(&chain)?
+            }
             _ => false,
         };
-        self.client.finish_answer(context.now, shared, source, is_accepted);
+        self.client.finish_answer(context, shared, source, is_accepted);
         Ok(true)
     }
 
     fn select_query(&mut self, store: &Store, shared: &mut Shared, ledger: &Ledger) -> Result<Option<Query>> {
+        if store.lacks_genesis_chain() {
+            return Ok(Some(Query::GenesisChain));
+        }
         if let Some(id) = store.get_own_account().filter(|_| store.get_missing_history_count().is_none()) {
             self.add_subject(ProofSubject::ArchivedAccount(id));
         }

@@ -9,7 +9,7 @@ use crate::context::Shared;
 use crate::wire::{Answer, Digest, Piece, Query, Slot, Subject};
 
 /// After this many requests in a row without an answer, no neighbor presumably has one.
-const MAX_UNANSWERED_COUNT: u32 = 4;
+const MAX_UNANSWERED_COUNT: u32 = 5;
 
 pub(super) struct QueryClient {
     pub exchange: Exchange,
@@ -44,7 +44,7 @@ impl QueryClient {
                 Piece::Answer(digest, answer) if Some(digest) == self.query.as_ref().map(Digest::compute) => {
                     self.answer = Some((source, answer));
                 }
-                _ => self.finish_answer(context.now, shared, source, false),
+                _ => self.finish_answer(context, shared, source, false),
             }
         }
         self.answer.is_some()
@@ -53,7 +53,7 @@ impl QueryClient {
     /// Returns an answer if there is one, after which the caller calls [`Self::finish_answer`]. Otherwise sends the
     /// query when it is due.
     pub fn poll_answer(&mut self, context: &Context, shared: &mut Shared) -> Option<(Source, Answer)> {
-        self.exchange.check_deadline(context.now);
+        self.exchange.check_deadline(context, shared);
         if let Some(query) =
             self.query.as_ref().filter(|_| self.answer.is_none() && self.exchange.is_request_due(context.now))
         {
@@ -63,12 +63,12 @@ impl QueryClient {
     }
 
     /// Ends the query if the answer of `source` `is_accepted`, and otherwise asks other servers.
-    pub fn finish_answer(&mut self, now: Instant, shared: &mut Shared, source: Source, is_accepted: bool) {
+    pub fn finish_answer(&mut self, context: &Context, shared: &mut Shared, source: Source, is_accepted: bool) {
         if is_accepted {
-            self.set_query(now, shared, None);
+            self.set_query(context.now, shared, None);
             self.exchange.record_success();
         } else {
-            self.exchange.reject_answer(now, shared, source);
+            self.exchange.reject_answer(context, shared, source);
         }
     }
 

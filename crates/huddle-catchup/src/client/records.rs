@@ -33,7 +33,12 @@ impl RecordClient {
     /// Notes that `restored` is about to replace the ledger.
     pub fn handle_restore(&mut self, context: &Context, shared: &Shared, restored: &Ledger) {
         self.history.handle_restore(context.ledger, restored, &shared.key);
-        self.backfill.handle_restore(context.now);
+        self.pause_backfill(context.now);
+    }
+
+    /// Starts backfill again after a pause. The group has moved on, and its members may hold what others lacked.
+    pub fn pause_backfill(&mut self, now: Instant) {
+        self.backfill = BackfillClient::new(now);
     }
 
     pub fn handle_overheard_request(&mut self, context: &Context, shared: &mut Shared, request: &Request) {

@@ -1,6 +1,6 @@
 //! Asks the neighbors for whatever this member lacks, until it is level with one and no longer stalled.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,34 +8,45 @@ use huddle_ledger::Ledger;
 use huddle_link::blob::Symbol;
 use huddle_link::{MemberId, Sender};
 use huddle_store::Result;
-use huddle_types::{Event, EventId, EventRef, Hash, Height, Instant, PeerId, RosterPin, VoterId};
+use huddle_types::{Event, EventId, EventRef, Hash, Height, Instant, MAX_VOTERS, Medium, PeerId, RosterPin, VoterId};
+use rand::RngExt;
 
 use super::assembly::{Assembly, Restored};
-use super::exchange::{Exchange, HEIGHT_TOLERANCE, Source, push_bounded};
+use super::exchange::{Exchange, MAX_REQUEST_INTERVAL, Source, push_bounded};
 use crate::context::{SYNCING_NEIGHBOR_TIMEOUT, Shared};
 use crate::journal::is_obsolete;
 use crate::segment::MAX_SEGMENT_LENGTH;
-use crate::wire::{Offer, Piece, Request, Segment, Slot, Subject, Summary, SyncState};
+use crate::wire::{HEIGHT_TOLERANCE, Offer, Piece, Request, Segment, Slot, Subject, SyncState};
 use crate::{Context, Output};
 
 /// While a stalled member is told that it lacks nothing, one in this many requests is strict. Only those reveal forks.
 const PROBES_PER_STRICT_PROBE: u32 = 4;
+/// A stalled group sends one probe in this many round trips. A probe leaves the events of twice that time to gossip.
+const PROBE_ROUND_TRIPS: u32 = 2;
 /// After this long without a frame, the member may have been out of range.
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) struct SyncClient {
-    pub exchange: Exchange,
+    exchange: Exchange,
     assembly: Assembly,
     /// The member has presumably overheard the group since this time.
     buffer_start: Instant,
     last_frame_at: Instant,
     hears_few_voters: bool,
+    /// The senders of the frames since the start.
+    frame_senders: BTreeSet<PeerId>,
     /// The height that a neighbor claimed in this attempt.
     target_height: Option<Height>,
     has_reached_target: bool,
     is_far_behind: bool,
+    /// The height of an offer without data that has followed the last request.
+    empty_offer_height: Option<Height>,
+    /// How many requests in a row had only such offers.
     probe_count: u32,
-    /// The height of the last restored checkpoint, until the attempt ends.
+    /// No request is sent before this time while `is_probing`, which is that nothing suggests that a neighbor has data.
+    probe_time: Instant,
+    is_probing: bool,
+    /// The height of the last restored checkpoint, until a block follows or the attempt ends.
     restored_height: Option<Height>,
     /// The decoded events that wait for their turn or for their voter's admission.
     unverified: VecDeque<(Event, Source)>,
@@ -58,10 +69,14 @@ impl SyncClient {
             buffer_start: Instant::default(),
             last_frame_at: Instant::default(),
             hears_few_voters: false,
+            frame_senders: BTreeSet::new(),
             target_height: None,
             has_reached_target: false,
             is_far_behind: false,
+            empty_offer_height: None,
             probe_count: 0,
+            probe_time: Instant::default(),
+            is_probing: false,
             restored_height: None,
             unverified: VecDeque::new(),
             hashes: BTreeMap::new(),
@@ -72,20 +87,26 @@ impl SyncClient {
         }
     }
 
-    pub fn start(&mut self, now: Instant) {
+    pub fn start(&mut self, now: Instant, has_reached_target: bool) {
         self.exchange.start(now, &Subject::Sync(SyncState::default()));
-        (self.buffer_start, self.target_height, self.has_reached_target, self.probe_count) = (now, None, false, 0);
+        (self.buffer_start, self.has_reached_target) = (now, has_reached_target);
+        (self.target_height, self.empty_offer_height, self.probe_count, self.is_probing) = Default::default();
     }
 
     pub fn stop(&mut self, shared: &mut Shared) {
         self.exchange.stop(shared);
+        self.check_anchors(true);
         self.exchange.record_success();
         self.assembly.clear();
-        (self.unverified, self.hashes, self.is_far_behind) = Default::default();
+        (self.unverified, self.hashes, self.frame_senders, self.is_far_behind) = Default::default();
     }
 
     pub fn is_active(&self) -> bool {
         self.exchange.is_active()
+    }
+
+    pub fn is_probing(&self) -> bool {
+        self.is_active() && self.is_probing
     }
 
     pub fn is_far_behind(&self) -> bool {
@@ -100,7 +121,10 @@ impl SyncClient {
         self.is_active() && self.exchange.has_server() && !self.exchange.has_failed() && !self.has_reached_target
     }
 
-    pub fn handle_frame(&mut self, now: Instant, hears_few_voters: bool) {
+    pub fn handle_frame(&mut self, now: Instant, peer: PeerId, hears_few_voters: bool) {
+        if self.is_active() && self.frame_senders.len() < MAX_VOTERS {
+            self.frame_senders.insert(peer);
+        }
         self.hears_few_voters = hears_few_voters;
         if now - std::mem::replace(&mut self.last_frame_at, now) > CONTACT_TIMEOUT && !self.exchange.has_server() {
             self.buffer_start = now;
@@ -108,29 +132,12 @@ impl SyncClient {
         self.exchange.handle_frame(now);
     }
 
-    /// Relies on a neighbor's request if it would get the same answer.
-    pub fn handle_overheard_request(
-        &mut self,
-        context: &Context,
-        shared: &mut Shared,
-        sender: Sender,
-        request: &Request,
-    ) {
+    pub fn handle_overheard_request(&mut self, context: &Context, shared: &Shared, sender: Sender, request: &Request) {
         let (true, Some(Subject::Sync(other))) = (shared.is_broadcast(), &request.subject) else { return };
         let known_height = context.ledger.map(Ledger::height).max(self.target_height.filter(|_| self.is_active()));
         if other.summary.as_ref().is_some_and(|summary| Some(summary.height) < known_height) {
             self.returning_neighbors.retain(|(_, member)| *member != sender.member);
             push_bounded(&mut self.returning_neighbors, (context.now, sender.member));
-        }
-        let is_voter = context.ledger.is_some_and(|ledger| ledger.roster().find_voter_by_key(&shared.key).is_some());
-        let is_same = |other: &Summary| {
-            let own = shared.journal.build_summary(false);
-            own.height == other.height && (own.live_counts == other.live_counts || !is_voter)
-        };
-        let is_probing =
-            self.is_active() && self.has_reached_target && !self.exchange.has_server() && !self.exchange.is_strict();
-        if is_probing && other.summary.as_ref().is_some_and(is_same) {
-            self.exchange.skip_request(context, shared);
         }
     }
 
@@ -148,56 +155,43 @@ impl SyncClient {
             };
             self.target_height = self.target_height.filter(|&target| !replaces(target)).or(Some(offer.height));
         }
-        if !is_addressed
-            && !self.exchange.has_server()
-            && context.ledger.is_some_and(|ledger| offer.height > ledger.height())
-        {
-            if is_ahead {
-                self.exchange.record_progress(context);
+        // Gossip has failed this member, so it does not wait for its part of the group's probes.
+        if is_addressed && offer.has_data {
+            self.probe_time = self.probe_time.min(context.now + context.round_trip * 2 * PROBE_ROUND_TRIPS);
+        }
+        if is_addressed && !offer.has_data {
+            self.empty_offer_height = self.empty_offer_height.max(Some(offer.height));
+            if is_ahead && !self.exchange.is_data_offered {
+                self.exchange.advance_request(context, shared);
             }
-            self.exchange.advance_request(context, shared);
-        } else if is_addressed && !offer.has_data {
-            self.handle_empty_offer(context, sender, offer.height);
         }
     }
 
-    /// A server has nothing for the time before the buffer, so the buffer must be incomplete or the group stalled.
-    fn handle_empty_offer(&mut self, context: &Context, sender: Sender, offered_height: Height) {
-        let is_below_by = |count| context.ledger.is_none_or(|ledger| ledger.height() + count < offered_height);
-        let (is_below, is_far_below) = (is_below_by(0), is_below_by(4 * HEIGHT_TOLERANCE));
-        if self.exchange.is_served_by_other(sender) {
-            return;
-        }
+    /// No server has anything for the time before the buffer, so the buffer must be incomplete or the group stalled.
+    fn handle_empty_answer(&mut self, context: &Context, shared: &mut Shared, offered_height: Height) {
+        let is_far_below = context.ledger.is_none_or(|ledger| ledger.height() + 4 * HEIGHT_TOLERANCE < offered_height);
+        self.check_anchors(is_far_below);
         self.buffer_start = context.now;
-        self.exchange.end_attempt();
-        self.check_anchors(context, is_far_below);
         self.probe_count += 1;
-        if self.probe_count.is_multiple_of(PROBES_PER_STRICT_PROBE) {
-            self.exchange.require_strict_request();
-        } else if self.assembly.has_segment() || is_below && self.assembly.iter_tags().next().is_some() {
-            // The server counts on pieces that this member cannot use.
-            self.fail_attempt(context.now);
-        } else {
-            self.exchange.record_success();
+        self.exchange.restart_attempt(shared, self.probe_count.is_multiple_of(PROBES_PER_STRICT_PROBE));
+        if self.exchange.is_strict() {
+            // Sent later, it could be the first to find a healed partition, and start a stream of its own.
+            self.probe_time = context.now;
         }
+        self.forget_events();
     }
 
     /// Avoids the source of the last checkpoint's anchors if no block has followed it, although the group `is_ahead`.
-    fn check_anchors(&mut self, context: &Context, is_ahead: bool) {
-        let is_unfollowed = self.restored_height.take() == context.ledger.map(Ledger::height);
+    fn check_anchors(&mut self, is_ahead: bool) {
+        let is_unfollowed = self.restored_height.take().is_some();
         if let Some(source) = self.assembly.anchor_source.take().filter(|_| is_unfollowed && is_ahead) {
             self.exchange.avoid_source(source);
         }
     }
 
-    fn fail_attempt(&mut self, now: Instant) {
-        self.exchange.fail_attempt(now, false);
-        self.forget_attempt(now);
-    }
-
-    fn forget_attempt(&mut self, now: Instant) {
-        self.assembly.clear_pieces();
-        (self.buffer_start, self.target_height) = (now, None);
+    /// Drops the segments and events that this member could not use, so that servers no longer count on them.
+    fn forget_events(&mut self) {
+        self.assembly.remove_segments();
         (self.unverified, self.hashes) = Default::default();
     }
 
@@ -234,11 +228,15 @@ impl SyncClient {
 
     pub fn poll_event(&mut self, context: &Context, shared: &mut Shared) -> Option<(Arc<Event>, Option<VoterId>)> {
         let ledger = context.ledger.filter(|_| self.has_input)?;
-        // An event that consensus refuses is no progress.
-        if self.last_event.take().is_some_and(|event| shared.journal.is_live(&event) || is_obsolete(ledger, event.id)) {
-            match std::mem::replace(&mut self.progress_height, ledger.height()) < ledger.height() {
-                true => self.exchange.record_progress(context),
-                false => self.exchange.record_event(context),
+        // An event that consensus refuses is no progress, and a forker can sign any number of sides.
+        if let Some(event) = self.last_event.take()
+            && (std::mem::replace(&mut self.progress_height, ledger.height()) < ledger.height()
+                || shared.journal.is_only_side(&event))
+        {
+            self.exchange.record_progress(context);
+            // The answer to a strict probe is not shared with other members.
+            if self.exchange.is_strict() && !self.exchange.has_failed() && !self.exchange.has_server() {
+                self.exchange.restart_attempt(shared, false);
             }
         }
         loop {
@@ -268,7 +266,7 @@ impl SyncClient {
                 }
                 // Without whole hashes, an honest server's event fails too if this member holds another side of a fork.
                 Err(_) if source.signer.is_none() && !self.exchange.is_strict() => {
-                    self.exchange.fail_attempt(context.now, true)
+                    self.exchange.fail_attempt(context, shared, true)
                 }
                 Err(_) => self.exchange.blame_source(shared, source),
             }
@@ -281,8 +279,8 @@ impl SyncClient {
     fn decode_segment(&mut self, ledger: &Ledger, shared: &Shared) -> bool {
         let journal_hashes = std::cell::LazyCell::new(|| shared.journal.collect_hashes());
         let find_hash = |id| self.hashes.get(&id).or_else(|| journal_hashes.get(&id)).copied();
-        // A dishonest voter can cite an event that does not exist, so a parent is awaited only while blobs arrive.
-        let awaits_parents = self.exchange.has_partial_blobs();
+        // A dishonest voter can cite an event that does not exist, so a parent is awaited only while a server has more.
+        let awaits_parents = self.exchange.has_partial_blobs() && self.empty_offer_height.is_none();
         let decode = |segment: &Segment| {
             let is_missing = |id| !is_obsolete(ledger, id) && find_hash(id).is_none();
             let is_early = segment.min_height > ledger.height()
@@ -303,18 +301,27 @@ impl SyncClient {
         if !self.is_active() {
             return;
         }
-        if self.exchange.check_deadline(context.now) {
-            self.check_anchors(context, true);
-            self.forget_attempt(context.now);
+        self.restored_height
+            .take_if(|height| context.ledger.is_some_and(|ledger| ledger.is_closed() || ledger.height() > *height));
+        if self.exchange.check_deadline(context, shared) {
+            self.check_anchors(true);
+            self.forget_events();
+            self.target_height = None;
+        }
+        if self.exchange.is_request_due(context.now)
+            && let Some(height) = self.empty_offer_height.take().filter(|_| !self.exchange.is_data_offered)
+        {
+            self.handle_empty_answer(context, shared, height);
         }
         self.has_input = true;
         let height = context.ledger.map(|ledger| if ledger.is_closed() { Height::MAX } else { ledger.height() });
-        if let Some(ledger) = context.ledger.filter(|_| self.target_height.is_some() && height >= self.target_height) {
-            if !std::mem::replace(&mut self.has_reached_target, true) {
+        if let Some(ledger) = context.ledger.filter(|_| height >= self.target_height) {
+            if self.target_height.is_some() && !std::mem::replace(&mut self.has_reached_target, true) {
                 shared.outputs.push_back(Output::Close { log_length: ledger.log().length() });
             }
             // A checkpoint alone may be too old for the buffer.
-            if !context.is_stalled && self.restored_height != height {
+            if self.has_reached_target && !context.is_stalled && self.restored_height.is_none() {
+                self.exchange.clear_suspects();
                 return self.stop(shared);
             }
         }
@@ -322,14 +329,50 @@ impl SyncClient {
             |target: Height| height.is_none_or(|height| target > height.saturating_add(HEIGHT_TOLERANCE));
         self.is_far_behind =
             !self.exchange.is_strict() && self.exchange.has_server() && self.target_height.is_some_and(is_far_below);
-        if self.exchange.is_request_due(context.now) {
+        let is_probing = self.is_level(context) && !context.is_behind && !self.exchange.has_server();
+        if std::mem::replace(&mut self.is_probing, is_probing) && !is_probing && !self.exchange.has_server() {
+            // Many members may notice at once that they are behind, so they ask the first ranks again.
+            self.exchange.record_progress(context);
+        }
+        if self.exchange.is_request_due(context.now) && (!self.is_probing || self.probe_time <= context.now) {
             self.send_request(context, shared);
         }
     }
 
+    /// Returns whether no neighbor has claimed a block that this member lacks.
+    fn is_level(&self, context: &Context) -> bool {
+        self.has_reached_target && context.ledger.map(Ledger::height) >= self.target_height
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.exchange.poll_timeout().map(|time| if self.is_probing { time.max(self.probe_time) } else { time })
+    }
+
+    pub fn draw_probe_time(&mut self, context: &Context, shared: &mut Shared) {
+        let voter_count = context.ledger.map_or(0, |ledger| ledger.roster().voters.len());
+        let member_count = match shared.medium {
+            // Only two members share a link.
+            Medium::Unicast => 2,
+            _ => voter_count.max(shared.count_syncing_neighbors(context.now)) as u32,
+        };
+        let max_interval = (context.round_trip * 2 * PROBE_ROUND_TRIPS * member_count).min(MAX_REQUEST_INTERVAL);
+        self.probe_time = context.now + max_interval.mul_f64(shared.rng.random());
+    }
+
     fn send_request(&mut self, context: &Context, shared: &mut Shared) {
+        self.draw_probe_time(context, shared);
         let is_in_range = self.probe_count == 0 && context.now - self.last_frame_at < context.round_trip;
-        if !shared.is_broadcast() || self.hears_few_voters || !self.exchange.has_server() && !is_in_range {
+        // Gossip's estimate is too low while the roster is out of date.
+        let voter_count = context.ledger.map_or(0, |ledger| ledger.roster().voters.len());
+        let hears_few_voters = self.hears_few_voters && 3 * self.frame_senders.len() < voter_count;
+        // Gossip has read all that a member has overheard while it was only stalled.
+        let is_buffering = context.is_behind || !self.has_reached_target || self.restored_height.is_some();
+        let max_age = if is_buffering { MAX_REQUEST_INTERVAL } else { context.round_trip * 2 * PROBE_ROUND_TRIPS };
+        let earliest_start = context.now.saturating_sub(max_age);
+        self.buffer_start = self.buffer_start.max(earliest_start);
+        if self.is_probing {
+            self.buffer_start = earliest_start;
+        } else if !shared.is_broadcast() || hears_few_voters || !self.exchange.has_server() && !is_in_range {
             self.buffer_start = context.now;
         }
         self.assembly.remove_unusable_anchors(&mut self.exchange);
@@ -340,6 +383,7 @@ impl SyncClient {
             needs_roster,
             chunk_tags: self.assembly.build_dictionary(context.ledger).list_tags(),
             buffered_ms: (context.now - self.buffer_start).as_millis().try_into().unwrap_or(u32::MAX),
+            is_probe: self.is_level(context) && self.restored_height.is_none() && self.exchange.unanswered_count < 2,
         };
         self.exchange.send_request(context, shared, Subject::Sync(state), self.assembly.iter_tags());
     }

@@ -14,14 +14,14 @@ use huddle_ledger::Ledger;
 use huddle_link::blob::{Blob, Order, Requester, Symbol, Topic};
 use huddle_link::{MemberId, Priority, Sender};
 use huddle_store::Result;
-use huddle_types::{Destination, Height, Instant, TimestampMs};
+use huddle_types::{Destination, Height, Instant, TimestampMs, Voter};
 
 use self::cache::PieceCache;
 use self::offers::PendingOffers;
 use self::sync::SyncServer;
-use crate::client::{HEIGHT_TOLERANCE, RESPONDER_COUNT, SyncClient};
+use crate::client::RESPONDER_GROWTH;
 use crate::context::Shared;
-use crate::wire::{Digest, MAX_PIECE_COUNT, Offer, Piece, Request, Responders, Slot, Subject};
+use crate::wire::{Digest, MAX_PIECE_COUNT, Offer, Piece, Request, Slot, Subject};
 use crate::{Context, Output};
 
 const MAX_DEMAND_COUNT: usize = 256;
@@ -34,10 +34,10 @@ const RESERVE_RANK: u8 = 24;
 /// A response up to this size is one blob, so that one margin for loss covers all its pieces.
 const MAX_BUNDLE_BYTES: usize = 16 * 1024;
 
-/// A member that sends a blob of this size is the present server. For this many round trips after its last symbol, it
-/// answers every first request, because the ranks that one selects may be absent or silenced by its stream.
-pub(crate) const STREAM_BYTES: usize = 3 * 1024;
-const STREAM_ROUND_TRIPS: u32 = 8;
+/// A blob of this size counts as a stream.
+const STREAM_BYTES: usize = 3 * 1024;
+/// A member counts as present for this many round trips after its offer.
+const PRESENCE_ROUND_TRIPS: u32 = 8;
 
 /// A request that selects this member.
 struct Demand {
@@ -46,7 +46,11 @@ struct Demand {
     subject: Subject,
     topic: Topic,
     received_at: Instant,
+    /// The sender has overheard the events that arrived from this time on.
+    buffer_start: Instant,
     rank: u8,
+    /// Whether this member sends the symbols. Otherwise it only offers.
+    is_sender: bool,
     /// When to answer. `None` once the answer is complete, and while this member has no ledger.
     due_time: Option<Instant>,
     is_answered: bool,
@@ -102,10 +106,10 @@ pub(crate) struct Server {
     offers: PendingOffers,
     sync: SyncServer,
     earliest_service_time: Instant,
-    /// When another member last sent a symbol to those that sync.
-    overheard_stream_time: Instant,
-    /// Until when this member is the present server.
-    serving_until: Instant,
+    /// When this member last ordered a stream, or overheard a symbol of one.
+    stream_time: Instant,
+    /// The lowest rank that has offered a sync in the last [`PRESENCE_ROUND_TRIPS`], and until when that holds.
+    lowest_offer: (u8, Instant),
     pub last_reserve_time: Option<Instant>,
 }
 
@@ -113,14 +117,17 @@ fn get_claimed_height(ledger: &Ledger) -> Height {
     if ledger.is_closed() { Height::MAX } else { ledger.height() }
 }
 
+fn get_buffer_duration(subject: &Subject) -> Duration {
+    match subject {
+        Subject::Sync(state) => Duration::from_millis(state.buffered_ms.into()),
+        Subject::Query(_) => Duration::ZERO,
+    }
+}
+
 impl Server {
     /// Returns whether this member or another is sending a stream.
     pub fn is_stream_active(&self, now: Instant, round_trip: Duration) -> bool {
-        now < self.serving_until.max(self.overheard_stream_time + round_trip * STREAM_ROUND_TRIPS)
-    }
-
-    fn is_stream_overheard(&self, context: &Context) -> bool {
-        context.now - self.overheard_stream_time < 2 * context.round_trip
+        now < self.stream_time + 2 * round_trip
     }
 
     pub fn handle_restore(&mut self, now: Instant) {
@@ -162,72 +169,58 @@ impl Server {
         Requester::Address(sender.peer)
     }
 
-    fn compute_rank(context: &Context, shared: &Shared, responders: Responders, is_server: bool) -> Option<u8> {
-        let (offset, count) = match responders {
-            Responders::Member(member) => return (member == MemberId::from(&shared.key)).then_some(0),
-            Responders::Ranks { offset, count } => (usize::from(offset), count),
-        };
+    fn compute_rank(context: &Context, shared: &Shared, requester: MemberId, seed: u32) -> u8 {
         let voters = context.ledger.map_or(&[][..], |ledger| &ledger.roster().voters);
-        let rank = match voters.iter().position(|voter| voter.key == shared.key) {
-            Some(index) => ((index + voters.len() - offset % voters.len()) % voters.len()) as u8,
-            None => RESERVE_RANK + shared.key.0[0].wrapping_add(offset as u8) / 2,
-        };
-        (rank < count || is_server).then_some(rank)
+        // The order of two voters is the same in every roster.
+        let permute_id = |voter: &Voter| voter.id.0.wrapping_add(1).wrapping_mul(seed | 1);
+        let others = voters.iter().filter(|voter| MemberId::from(&voter.key) != requester);
+        match voters.iter().find(|voter| voter.key == shared.key) {
+            Some(own) => others.filter(|other| permute_id(other) < permute_id(own)).count() as u8,
+            None => RESERVE_RANK + shared.key.0[0].wrapping_add(seed as u8) / 2,
+        }
     }
 
-    pub fn handle_request(
-        &mut self,
-        context: &mut Context,
-        shared: &Shared,
-        sender: Sender,
-        mut request: Request,
-        client: &SyncClient,
-    ) {
-        if context.now < self.serving_until && context.link.blob_sender().has_symbol(Priority::Urgent) {
-            self.serving_until = context.now + context.round_trip * STREAM_ROUND_TRIPS;
-        }
-        let is_behind = client.is_far_behind();
-        let is_unsigned = shared.is_broadcast() && request.slot == Slot::Sync && request.authenticator.is_none();
-        let is_first = is_unsigned && matches!(request.responders, Responders::Ranks { offset: 0, .. });
-        let is_server = is_first && context.now < self.serving_until && !is_behind;
-        // The sender stops naming its server after one lost request.
-        let previous = self.demands.get(&(Requester::Address(sender.peer), request.slot)).filter(|_| is_unsigned);
-        let was_named = previous.is_some_and(|previous| previous.is_answered && previous.rank == 0);
-        let rank = Self::compute_rank(context, shared, request.responders, is_server || was_named);
-        let requester = match rank {
-            Some(_) => self.identify_requester(context, shared, sender, &request),
-            None => Requester::Address(sender.peer),
-        };
-        let (now, key) = (context.now, (requester, request.slot));
-        let previous = self.demands.remove(&key);
-        let Some((mut rank, subject)) = rank.zip(request.subject.take()) else {
-            return context.link.blob_sender().cancel_order(key.0, key.1 as u8);
-        };
-        if let (Subject::Sync(state), Responders::Ranks { count, .. }) = (&subject, request.responders)
-            && (is_behind || !SyncServer::has_chain(context, state))
+    pub fn handle_request(&mut self, context: &mut Context, shared: &Shared, sender: Sender, mut request: Request) {
+        let responders = request.responders;
+        let is_sender = |rank| responders.server.map_or(rank == 0, |server| server == MemberId::from(&shared.key));
+        let is_shared = shared.is_broadcast() && request.slot == Slot::Sync && request.authenticator.is_none();
+        // A member that sends a stream offers it to all that have no server, so that they share it.
+        let is_streaming = context.link.blob_sender().has_symbol(Priority::Urgent);
+        let is_joinable = is_shared && is_streaming && responders.server.is_none() && responders.count > 0;
+        // A lower rank that is evidently present gets two more requests before this one competes with it.
+        let may_yield = is_shared && responders.count < u8::MAX && context.now < self.lowest_offer.1;
+        let lowest_rank = if may_yield { self.lowest_offer.0 } else { u8::MAX };
+        let get_divisor = |rank| if rank > lowest_rank && !is_streaming { RESPONDER_GROWTH.pow(2) } else { 1 };
+        let is_selected = |rank| is_sender(rank) || is_joinable || rank < responders.count / get_divisor(rank);
+        let mut rank = Self::compute_rank(context, shared, sender.member, if is_shared { 0 } else { responders.seed });
+        if let Some(Subject::Sync(state)) = request.subject.as_ref().filter(|_| is_selected(rank))
+            && (context.is_behind && request.authenticator.is_none() || !SyncServer::has_chain(context, state))
         {
             rank = rank.saturating_add(RESERVE_RANK);
-            if rank >= count {
-                return;
-            }
         }
-        // The lower ranks go first, in tiers of doubling size. A member that is serving the sender continues at once.
-        let previous = previous.filter(|previous| previous.topic == subject.get_topic());
-        let is_serving =
-            is_server || previous.as_ref().is_some_and(|previous| previous.is_answered && previous.rank == 0);
-        let tier = if is_serving { 0 } else { (u32::from(rank) + 1).ilog2() };
-        let delay = if shared.is_broadcast() { context.round_trip * 2 / 3 * tier } else { Duration::ZERO };
-        // A stream may be meant for others or be forged, so it does not silence the first ranks of a repeated request.
-        let is_repeated = matches!(request.responders, Responders::Ranks { count, .. } if count > RESPONDER_COUNT);
-        let may_yield =
-            !is_serving && (rank > 0 || is_first && client.is_active()) && !(is_repeated && rank < RESPONDER_COUNT);
-        if may_yield && request.slot == Slot::Sync && self.is_stream_overheard(context) {
-            return context.link.blob_sender().cancel_order(key.0, key.1 as u8);
+        let requester = match is_selected(rank) {
+            true => self.identify_requester(context, shared, sender, &request),
+            false => Requester::Address(sender.peer),
+        };
+        let (now, key, is_sender) = (context.now, (requester, request.slot), is_sender(rank));
+        let previous = self.demands.remove(&key);
+        if !is_sender || request.subject.is_none() {
+            context.link.blob_sender().cancel_order(key.0, key.1 as u8);
         }
+        let Some(subject) = request.subject.take().filter(|_| is_selected(rank)) else { return };
+        // The lower ranks go first, in tiers of doubling size.
+        let tier = if is_sender || !shared.is_broadcast() { 0 } else { (u32::from(rank) + 1).ilog2() };
+        let tier = if is_joinable { tier.min(1) } else { tier };
+        let (topic, due_time) = (subject.get_topic(), now + context.round_trip / 2 * tier);
+        let previous = previous.filter(|previous| previous.topic == topic);
+        // A request that has waited in a queue understates a buffer that has only grown.
+        let buffer_start = (previous.as_ref())
+            .filter(|previous| get_buffer_duration(&previous.subject) < get_buffer_duration(&subject))
+            .map_or(now, |previous| previous.buffer_start)
+            .min(now.saturating_sub(get_buffer_duration(&subject)));
         let has_order = previous.as_ref().is_some_and(|previous| previous.has_order);
-        let earlier_time = previous.and_then(|previous| previous.due_time).filter(|_| !is_serving);
-        let due_time = context.ledger.map(|_| earlier_time.map_or(now + delay, |time| time.min(now + delay)));
-        let topic = subject.get_topic();
+        let due_time = previous.and_then(|previous| previous.due_time).map_or(due_time, |time| time.min(due_time));
+        let due_time = context.ledger.map(|_| due_time);
         self.demands.insert(
             key,
             Demand {
@@ -236,7 +229,9 @@ impl Server {
                 subject,
                 topic,
                 received_at: now,
+                buffer_start,
                 rank,
+                is_sender,
                 due_time,
                 is_answered: false,
                 has_order,
@@ -252,38 +247,30 @@ impl Server {
         }
     }
 
-    /// Leaves to the sender of `offer` the requests that it answers at least as well. Rank 0 always answers.
-    pub fn handle_overheard_offer(&mut self, context: &mut Context, shared: &Shared, offer: &Offer) {
-        let height = context.ledger.map_or(0, get_claimed_height);
-        let is_replaced = |demand: &Demand| {
-            let is_as_good = match &demand.subject {
-                Subject::Sync(state) if !offer.has_data => !SyncServer::is_ahead(context, shared, demand, state),
-                Subject::Sync(_) => offer.height.saturating_add(HEIGHT_TOLERANCE) >= height,
-                Subject::Query(_) => true,
-            };
-            is_as_good && (offer.rank < demand.rank || !demand.is_answered && demand.rank > 0)
+    /// Leaves to the sender of `offer` the requests that it answers at least as well. The server always answers.
+    pub fn handle_overheard_offer(&mut self, context: &Context, shared: &Shared, offer: &Offer) {
+        if offer.has_data
+            && offer.topic == Topic::default()
+            && (offer.rank <= self.lowest_offer.0 || self.lowest_offer.1 <= context.now)
+        {
+            self.lowest_offer = (offer.rank, context.now + context.round_trip * PRESENCE_ROUND_TRIPS);
+        }
+        let is_replaced = |demand: &Demand| match &demand.subject {
+            Subject::Sync(state) if !offer.has_data => !SyncServer::is_ahead(context, shared, demand, state),
+            _ => offer.rank < demand.rank,
         };
         let is_addressed =
             |demand: &Demand| demand.topic == offer.topic && offer.find_serial(demand.sender.member).is_some();
-        let replaced =
-            Vec::from_iter(self.demands.extract_if(.., |_, demand| is_addressed(demand) && is_replaced(demand)));
-        replaced
-            .into_iter()
-            .for_each(|((requester, slot), _)| context.link.blob_sender().cancel_order(requester, slot as u8));
+        self.demands.retain(|_, demand| demand.is_sender || !is_addressed(demand) || !is_replaced(demand));
     }
 
-    /// Takes a symbol as a sign of an offer that was lost. A requester that it does not help asks again.
+    /// Takes a symbol as a sign that the offer of rank 0 was lost. A requester that it does not help asks again.
     pub fn handle_overheard_symbol(&mut self, now: Instant, symbol: &Symbol) {
-        if symbol.header.topic == Topic::default() && symbol.header.blob_bytes as usize >= STREAM_BYTES {
-            self.overheard_stream_time = now;
+        if symbol.header.topic != Topic::default() {
+            self.demands.retain(|_, demand| demand.is_sender || demand.topic != symbol.header.topic);
+        } else if symbol.header.blob_bytes as usize >= STREAM_BYTES {
+            self.stream_time = now;
         }
-        // Behind any transfer, the offer of a lower rank may still be queued.
-        self.demands.retain(|_, demand| {
-            demand.is_answered
-                || demand.rank == 0
-                || demand.topic != symbol.header.topic
-                    && (demand.rank < RESPONDER_COUNT || demand.request.slot != Slot::History)
-        });
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context, shared: &mut Shared) -> Result<()> {
@@ -318,7 +305,7 @@ impl Server {
             }
             if has_data {
                 self.last_reserve_time = self.last_reserve_time.max((demand.rank >= RESERVE_RANK).then_some(now));
-                self.demands.insert(key, demand);
+                self.demands.extend(demand.is_sender.then_some((key, demand)));
             }
         }
         Ok(())
@@ -334,10 +321,12 @@ impl Server {
         demand: &mut Demand,
     ) -> Result<Option<bool>> {
         demand.due_time = None;
-        let is_sender = shared.is_broadcast() || demand.rank == 0;
+        let is_sender = demand.is_sender;
         let response = match &demand.subject {
             Subject::Sync(state) if !is_sender => {
-                return Ok(Some(SyncServer::is_ahead(context, shared, demand, state)));
+                let has_data = SyncServer::is_ahead(context, shared, demand, state);
+                let needs_height = !state.is_probe && demand.request.responders.server.is_none();
+                return Ok((has_data || needs_height).then_some(has_data));
             }
             Subject::Sync(state) => self.sync.plan_response(context, shared, &mut self.cache, demand, state)?,
             Subject::Query(query) => {
@@ -349,12 +338,15 @@ impl Server {
                 Response { blobs: Vec::from_iter(is_sender.then_some(blob)), ..Response::default() }
             }
         };
-        // Several ranks may have missed each other's offers. Only the one that the requester names goes on.
-        if response.is_incomplete && (demand.rank == 0 || context.now < self.serving_until) {
+        if response.is_incomplete {
             demand.due_time = Some(context.now + 2 * SERVICE_INTERVAL);
         }
         if self.sync.take_checkpoint_request() {
             shared.outputs.push_back(Output::CheckpointNeeded);
+        }
+        if response.is_incomplete && response.blobs.is_empty() && demand.has_order {
+            // The earlier order goes on until there is a better one.
+            return Ok(Some(true));
         }
         let mut order = demand.create_order(shared, response.blobs);
         if response.is_spare {
@@ -372,10 +364,8 @@ impl Server {
             order = demand.create_order(shared, [bundle]);
         }
         let is_stream = order.blobs.iter().any(|(blob, _)| blob.bytes().len() >= STREAM_BYTES);
-        let is_preferred = matches!(demand.request.responders, Responders::Ranks { offset: 0, .. })
-            && (demand.rank == 0 || !self.is_stream_overheard(context));
-        if is_stream && is_preferred && demand.request.slot == Slot::Sync && !demand.is_strict() {
-            self.serving_until = context.now + context.round_trip * STREAM_ROUND_TRIPS;
+        if is_stream && demand.request.slot == Slot::Sync {
+            self.stream_time = context.now;
         }
         let has_data = !order.blobs.is_empty() || response.is_incomplete || !is_sender;
         if !demand.is_answered || !response.is_incomplete {

@@ -18,6 +18,7 @@ pub(super) fn answer_query(store: &Store, ledger: &Ledger, query: &Query) -> Res
         Query::Page(query) => Ok(store.read_page(query)?.map(Answer::Page)),
         Query::Slice(query) => Ok(store.read_slice(query)?.map(Answer::Slice)),
         Query::RevivalProof(id) => Ok(store.find_revival_proof(ledger, *id)?.map(Box::new).map(Answer::RevivalProof)),
+        Query::GenesisChain => Ok(store.read_genesis_chain()?.map(Answer::GenesisChain)),
         Query::EpochRuns(epochs) => read_epoch_runs(store, epochs.clone()),
         Query::RosterChanges(epochs) if epochs.len() >= EpochRun::MAX_LENGTH => Ok(None),
         Query::RosterChanges(epochs) => Ok(store.read_changes(epochs.clone())?.map(Answer::RosterChanges)),

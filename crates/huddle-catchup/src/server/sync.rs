@@ -1,8 +1,6 @@
 //! Chooses the cheapest way to bring a requester level: the journal alone, a held checkpoint and the journal after it,
 //! or a new checkpoint.
 
-use std::time::Duration;
-
 use huddle_ledger::Ledger;
 use huddle_link::blob::Blob;
 use huddle_link::{MemberId, Priority};
@@ -75,20 +73,11 @@ fn is_idle_follower(ledger: &Ledger, demand: &Demand, state: &SyncState) -> bool
         && ledger.roster().voters.iter().all(|voter| MemberId::from(&voter.key) != demand.sender.member)
 }
 
-fn get_buffer_start(demand: &Demand, state: &SyncState) -> Instant {
-    demand.received_at.saturating_sub(Duration::from_millis(state.buffered_ms.into()))
-}
-
 /// Returns the gap above the requester's own ledger, if the index reaches it.
 fn find_own_gap(shared: &Shared, demand: &Demand, state: &SyncState) -> Option<Gap> {
     let summary = state.summary.as_ref()?;
     let held = shared.journal.expand_summary(summary)?;
-    Some(Gap {
-        height: summary.height,
-        first_height: summary.first_height,
-        held,
-        buffer_start: get_buffer_start(demand, state),
-    })
+    Some(Gap { height: summary.height, first_height: summary.first_height, held, buffer_start: demand.buffer_start })
 }
 
 impl SyncServer {
@@ -201,7 +190,7 @@ impl SyncServer {
             if context.is_stalled && !served.has_quorum() {
                 continue;
             }
-            let buffer_start = if is_closed { Instant::default() } else { get_buffer_start(demand, state) };
+            let buffer_start = if is_closed { Instant::default() } else { demand.buffer_start };
             let gap = Gap { height, first_height: height, held: Default::default(), buffer_start };
             let plan = self.create_plan(context, shared, demand, Some(index), gap);
             let is_better =
@@ -259,7 +248,9 @@ impl SyncServer {
             return Ok(Response { is_incomplete: true, ..response });
         }
         let Some(plan) = plan else { return Ok(response) };
-        if !demand.is_strict() && !self.join_batch(context, demand, &plan) {
+        // Each of a few requesters gets its checkpoint sooner by queueing than by waiting to share the next.
+        let is_batched = !demand.is_strict() && shared.count_syncing_neighbors(context.now) > MAX_CHECKPOINT_COUNT;
+        if is_batched && !self.join_batch(context, demand, &plan) {
             return Ok(Response { is_incomplete: true, ..response });
         }
         let Plan { checkpoint, gap, selection, .. } = plan;

@@ -67,8 +67,8 @@ fn checkpoint_signed_only_by_its_own_roster_is_refused() {
         start_with_servers(&mut network, client, &forgers);
         assert!(forgers.iter().any(|&index| network.nodes[index].link.get_statistics().sent_urgent_bytes > 0));
         assert!(network.nodes[client].results.is_empty());
-        // Their streams silence all ranks but 0, and a third of the draws select an absent voter.
-        network.run_until(10, |network| network.nodes[client].is_following);
+        network.run_until(5, |network| network.nodes[client].is_following);
+        assert!(network.nodes[client].catch_up.get_statistics().rejected_count > 0);
         network.wait_for_backfill(client, 60);
     }
 }
@@ -149,22 +149,13 @@ fn flooding_peer_gets_bounded_service_and_does_not_block_others() {
     let flooder = network.add_newcomer(AccountId(100));
     network.nodes[flooder].is_online = true;
     network.start_catch_up(&[RETURNER]);
-    let responders = Responders::Ranks { offset: 0, count: u8::MAX };
+    let responders = Responders { count: u8::MAX, ..Responders::default() };
     for start in 0..400 {
         let query = Query::Slice(SliceQuery { range: start..6000, filter: Some((AccountId(1), u64::MAX)) });
         for (slot, subject) in
             [(Slot::Sync, Subject::Sync(SyncState::default())), (Slot::History, Subject::Query(query))]
         {
-            let request = Request {
-                slot,
-                serial: 0,
-                round_trip_ms: 0,
-                responders,
-                subject: Some(subject),
-                held_counts: Vec::new(),
-                authenticator: None,
-            };
-            let message = Message::Request(Box::new(request));
+            let message = Message::Request(Box::new(Request::new(slot, responders, Some(subject))));
             let now = network.now;
             network.nodes[flooder]
                 .link
@@ -232,7 +223,7 @@ fn second_sync_avoids_the_source_of_anchors_that_no_block_followed() {
         network.groups[0].certify_checkpoint();
         network.nodes[RETURNER].follows_after_restore = true;
         network.start_catch_up(&[RETURNER]);
-        network.run_until(15, |network| network.nodes[RETURNER].is_following);
+        network.run_until(5, |network| network.nodes[RETURNER].is_following);
         assert!(!has_wrong_anchors(&network), "seed {seed}");
     }
 }
@@ -248,5 +239,20 @@ fn offers_and_wrong_symbols_under_the_servers_address_cannot_stop_a_sync() {
         network.start_catch_up(&[RETURNER]);
         network.run_until(30, |network| network.nodes[RETURNER].is_following);
         assert!(network.nodes[RETURNER].catch_up.get_statistics().strict_request_count > 0);
+    }
+}
+
+#[test]
+fn forged_streams_do_not_displace_an_honest_server() {
+    for seed in 0..8 {
+        let mut network = create_absence(13, seed);
+        for index in network.add_group(create_forged_group()) {
+            network.nodes[index].forger = Some(Box::new(|store, subject| {
+                if matches!(subject, Subject::Sync(_)) { list_checkpoint_pieces(store) } else { Vec::new() }
+            }));
+        }
+        network.start_catch_up(&[RETURNER]);
+        network.run_until(3, |network| network.nodes[RETURNER].is_following);
+        assert_eq!(network.nodes[RETURNER].catch_up.get_statistics().strict_request_count, 0);
     }
 }

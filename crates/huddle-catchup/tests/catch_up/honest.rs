@@ -58,6 +58,17 @@ fn members_that_are_level_learn_so_and_fall_silent() {
 }
 
 #[test]
+fn stalled_group_probes_at_a_rate_that_does_not_grow_with_its_size() {
+    for voter_count in [5, 30] {
+        let mut network = Network::new(create_group(voter_count), 0);
+        network.is_stalled = true;
+        network.run_for(20.0);
+        let request_count: u64 = network.nodes.iter().map(|node| node.catch_up.get_statistics().request_count).sum();
+        assert!((20..160).contains(&request_count), "{voter_count} voters sent {request_count} requests");
+    }
+}
+
+#[test]
 fn member_out_of_range_backs_off_and_never_gives_up() {
     let mut network = create_absence(8, 0);
     network.run_for(0.1);

@@ -70,6 +70,7 @@ impl Node {
                 now,
                 round_trip,
                 is_stalled,
+                is_behind: !self.is_following,
                 keeps_whole_log: true,
                 link,
                 store,
@@ -142,6 +143,9 @@ impl Node {
 
     fn handle_outputs(&mut self, now: Instant, group: &mut TestGroup, is_stalled: bool) {
         self.is_stalled = is_stalled && self.is_following;
+        if self.is_stalled {
+            self.call_catch_up(now, CatchUp::start_probing);
+        }
         while let Some((event, _)) = self.call_catch_up(now, CatchUp::poll_event) {
             self.synced_events.push(event);
         }
@@ -149,7 +153,9 @@ impl Node {
             match output {
                 Output::Message(recipient, mut message) => {
                     (self.alter_message)(&mut message);
-                    self.link.send_message(now, recipient, &codec::encode(&message)).unwrap();
+                    let is_part_of_transfer = message.is_part_of_transfer(true);
+                    let send_message = if is_part_of_transfer { Link::send_sync_message } else { Link::send_message };
+                    send_message(&mut self.link, now, recipient, &codec::encode(&message)).unwrap();
                 }
                 Output::CheckpointNeeded if is_stalled => {}
                 Output::CheckpointNeeded => drop(group.carry_item(Item::RequestCheckpoint)),

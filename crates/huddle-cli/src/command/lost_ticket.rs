@@ -150,6 +150,17 @@ impl ReissueCommand {
                 format!("--statements has no statement of stall {}", stall.group),
             ));
         }
+        if let Some(stall) =
+            settlement.withheld_groups.iter().find(|each| matches!(each.reason, WithholdingReason::MissingAccounts(_)))
+        {
+            return Err(build_error(
+                "invalid_argument",
+                format!(
+                    "--statements lacks archived accounts of stall {}, which may hold the ticket; add a statement from its till",
+                    stall.group
+                ),
+            ));
+        }
         if let Some(vendor) = settlement.missing_vendors.first() {
             return Err(build_error(
                 "invalid_argument",

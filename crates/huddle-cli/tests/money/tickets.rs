@@ -1,5 +1,9 @@
 //! What a ticket holder can and cannot spend.
 
+use huddle_ledger::testing::{TestGroup, create_genesis};
+use huddle_ledger::{Proof, Statement};
+use huddle_types::Genesis;
+
 use crate::common::{Network, wait_until};
 use crate::support::{Operator, Stall, get_remaining_value, start_customer};
 
@@ -151,6 +155,58 @@ async fn lost_ticket_is_reissued_once_and_blocked_without_a_proof() {
     assert_eq!(issued[1]["order"], "1001");
     assert_eq!(describe(&row["ticket_key"]), ["14.50", "37.50", "0.00", "2.00", "", &issued[1]["ticket_key"]]);
     assert_eq!(describe(&issued[1]["ticket_key"]), ["30.00", "0.00", "7.50", "0.00", "", ""]);
+}
+
+#[tokio::test]
+async fn each_file_settles_its_sale_after_the_stall_has_lost_its_quorum() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let stall = operator.open_stall(&network, "Tacos", "Tia").await;
+    let mut staff = Vec::new();
+    for name in ["Sam", "Sue", "Sid"] {
+        let phone = network.start_phone(name).await;
+        phone.run_line(format!("join {} --name {name}", stall.vendor.run_text(&["invite"]).await)).await;
+        staff.push(phone);
+    }
+    stall.vendor.wait_for_status(|status| status.voter_count == 4).await;
+    let ada = start_customer(&network, "Ada", &operator.run_text("issuer ticket 30 --key issuer.key").await).await;
+    stall.serve_customer(&ada, "2").await;
+    let position = stall.serve_customer(&ada, "10").await;
+    for phone in &mut staff {
+        phone.process.kill().await.unwrap();
+    }
+    stall.vendor.run_command(&["dissolve", "--timeout", "1"]).await.expect_text(4);
+    for phone in [&stall.vendor, &ada] {
+        for command in ["statement".to_owned(), format!("receipt {position}")] {
+            phone.run_line(format!("{command} --output {}", operator.get_path("file.json").display())).await;
+            let line = format!("settle file.json --issuer {} --json", operator.issuer);
+            let report = operator.run_command(line).await.expect_json(0);
+            assert_eq!(report["currencies"][0]["totals"]["owed"], 1200, "{} {command}", phone.name);
+        }
+    }
+}
+
+#[tokio::test]
+async fn reissue_refuses_a_statement_that_lacks_the_archived_account_of_the_ticket() {
+    let operator = Operator::create().await;
+    operator.write_file("orders.csv", format!("amount\n{}", "50\n".repeat(130)));
+    operator.run_text("issuer ticket --csv orders.csv --output tickets.csv --key issuer.key").await;
+    let mut stall = TestGroup::new(Genesis { issuer: operator.issuer.parse().unwrap(), ..create_genesis(0) });
+    let rows = operator.read_csv("tickets.csv");
+    for bearer in rows.iter().map(|row| row["ticket"].parse().unwrap()) {
+        let customer = stall.join_by_ticket(&bearer).unwrap();
+        stall.pay_from_ticket(customer, &bearer, 0..1000, 1000).unwrap();
+        stall.run_block();
+    }
+    let (snapshot, genesis) = (stall.certify_checkpoint(), stall.ledger.genesis());
+    let reissue_ticket = async |archived_accounts: &[_]| {
+        let chain = stall.select_chain(&genesis.get_initial_roster());
+        let statement = Statement::new(genesis.clone(), chain, &snapshot.bytes, archived_accounts).unwrap();
+        operator.write_file("stall.json", Proof::Statement(Box::new(statement)).to_json());
+        let options = "--key issuer.key --tickets tickets.csv --statements stall.json --json";
+        operator.run_command(format!("issuer reissue {} {options}", rows[0]["ticket_key"])).await
+    };
+    assert_eq!(reissue_ticket(&[]).await.expect_json(1)["error"]["code"], "invalid_argument");
+    assert_eq!(reissue_ticket(&stall.list_archived_accounts()).await.expect_json(0)["amount"], 4000);
 }
 
 #[tokio::test]

@@ -36,7 +36,11 @@ async fn staff_refund_and_reopen_and_the_vendor_is_paid_for_both_stalls() {
     drop(till);
     let reopened = staff.run_line("stall reopen").await;
     assert_eq!(reopened["stall"]["previous_group"], opened["group_id"]);
-    customer.run_line(format!("buy {} 4", staff.run_text(&["invite", "--stall"]).await)).await;
+    customer.run_line(format!("buy {code} 12.50 --no-wait")).await;
+    let second_attempt = format!("buy {} 4", staff.run_text(&["invite", "--stall"]).await);
+    assert_eq!(customer.expect_rejection(&second_attempt).await, "purchase_pending");
+    customer.run_line(format!("leave --no-wait --group {}", opened["group_id"].as_str().unwrap())).await;
+    customer.run_line(second_attempt).await;
     staff.run_line("dissolve").await;
     let next_day = staff.run_line(format!("stall open {}", vendor["vendor"])).await;
     assert_eq!(next_day["stall"]["previous_group"], reopened["group_id"]);

@@ -49,6 +49,16 @@ export function formatCount(count, singular) {
 }
 
 /**
+ * @param {string[]} items
+ * @param {number} maxCount
+ * @returns {string} The first `maxCount` items, and the number of the others.
+ */
+export function formatList(items, maxCount) {
+  const remainder = items.length > maxCount ? [formatCount(items.length - maxCount, "other")] : [];
+  return [...items.slice(0, maxCount), ...remainder].join(", ");
+}
+
+/**
  * @param {unknown} error
  * @returns {string}
  */
@@ -56,7 +66,10 @@ export function formatError(error) {
   const message = error instanceof Error ? error.message : String(error);
   // The forms label these parameters of the API differently.
   return capitalizeText(
-    message.replace(/^invalid founder_name/, "invalid name").replace(/^invalid reference/, "invalid memo"),
+    message
+      .replace(/^invalid founder_name/, "invalid name")
+      .replace(/^invalid reference/, "invalid memo")
+      .replace(/^invalid invite/, "invalid code"),
   );
 }
 

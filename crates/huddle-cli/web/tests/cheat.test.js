@@ -8,6 +8,7 @@ import {
   openPage,
   runCommand,
   saveScreenshot,
+  startNode,
   startProcess,
   startRadio,
   verifyDownload,
@@ -16,9 +17,7 @@ import {
 
 test("an equivocating member is exposed and expelled", async () => {
   const transport = await startRadio();
-  for (const name of ["Ann", "Ben", "Cleo", "Dev"]) {
-    await startProcess(["node", "--supervised", transport, getDataOption(name)], "ready\n");
-  }
+  for (const name of ["Ann", "Ben", "Cleo", "Dev"]) await startNode(name, transport);
   const cheatArguments = ["dishonest-node", "--behavior=equivocate", "--supervised", transport, getDataOption("Mal")];
   const cheat = await startProcess(cheatArguments, "ready\n", "huddle-bench");
   await runCommand("create", "Camp", "--name=Ann", "--credit-limit=100", getDataOption("Ann"));

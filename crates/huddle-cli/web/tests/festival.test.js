@@ -2,19 +2,19 @@
 // from the previous one.
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
 import {
   clickButton,
-  directory,
+  createIssuer,
   downloadFile,
   joinGroup,
   openNewWallet,
   pasteCode,
+  payStall,
   pointCameraAt,
+  readOrder,
   runCommand,
   saveScreenshot,
-  scanScreen,
   selectTab,
   startRadio,
   submitForm,
@@ -22,11 +22,7 @@ import {
   waitForItem,
 } from "./harness.js";
 
-/** @import { Locator, Page } from "playwright-core" */
-
-const keyPath = join(directory, "issuer.key");
-const issuer = await runCommand("issuer", "create-key", keyPath);
-const issueCode = (/** @type {string[]} */ ...options) => runCommand("issuer", ...options, "--key", keyPath);
+const { issuer, issueCode } = await createIssuer();
 const vendor = JSON.parse(await issueCode("vendor", "Tia’s Tacos", "--json"));
 const transport = await startRadio();
 const [till, sam, bo] = [
@@ -37,29 +33,6 @@ const [till, sam, bo] = [
 const ada = await openNewWallet("ada", transport, { permissions: ["camera"] });
 const cy = await openNewWallet("cy", transport);
 let firstOrder = "";
-
-/**
- * @param {Page | Locator} scope
- * @param {string} amount
- * @returns {Promise<string[]>} The lines of the card of a paid order of `amount`.
- */
-async function readOrder(scope, amount) {
-  const card = scope.locator(".order.final", { hasText: amount });
-  return (await card.innerText()).split("\n");
-}
-
-/**
- * @param {Page} customer
- * @param {Page} staff Shows the stall's code.
- * @param {string} amount
- * @returns {Promise<void>}
- */
-async function payStall(customer, staff, amount) {
-  await staff.getByRole("img", { name: "Stall code" }).scrollIntoViewIfNeeded();
-  await clickButton(customer, "Pay a stall");
-  await scanScreen(customer, staff);
-  await submitForm(customer, { Amount: amount });
-}
 
 test("a vendor's code opens a stall with its code on screen, and a staff phone joins", async () => {
   await pasteCode(till, "Open a stall", vendor.vendor);
@@ -178,6 +151,12 @@ test("a payment to a lost till is not shown as paid, and a staff phone reopens t
   await clickButton(sam, "Reopen on this device");
   await submitForm(sam);
   await waitForItem(sam, "Sales", "No sales yet");
+  await payStall(cy, sam, "4");
+  await cy.getByRole("alert").getByText("may be paid already").waitFor();
+  await cy.keyboard.press("Escape");
+  await clickButton(cy, "Leave this stall");
+  await submitForm(cy);
+  await cy.getByRole("dialog").waitFor({ state: "hidden" });
   await payStall(cy, sam, "4");
   const [order = ""] = await readOrder(cy, "4.00 EUR");
   await waitForItem(sam, "Sales", order, "+4.00 EUR");

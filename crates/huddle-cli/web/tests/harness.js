@@ -1,7 +1,7 @@
 // Starts real `huddle` processes and opens their pages in Chromium.
 
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -25,17 +25,18 @@ export const directory = await mkdtemp(join(tmpdir(), "huddle-browser-"));
 const CAMERA_PATH = join(directory, "camera.mjpeg");
 await writeFile(CAMERA_PATH, "");
 const browser = await chromium.launch({
-  executablePath: process.env.CHROMIUM,
+  executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
   args: ["--use-fake-device-for-media-stream", `--use-file-for-fake-video-capture=${CAMERA_PATH}`],
 });
-/** @type {(() => Promise<unknown>)[]} */
-const processStoppers = [];
+/** @type {ChildProcess[]} */
+const children = [];
+process.on("exit", () => children.forEach((child) => child.kill("SIGKILL")));
 /** @type {string[]} */
 const pageErrors = [];
 
 after(async () => {
   await browser.close();
-  await Promise.all(processStoppers.map((stopProcess) => stopProcess()));
+  await Promise.all(children.map(async (child) => child.kill("SIGKILL") && once(child, "exit")));
   await rm(directory, { recursive: true, maxRetries: 5 });
   assert.deepEqual(pageErrors, []);
 });
@@ -51,8 +52,7 @@ export function startProcess(commandArguments, readyText, programName = "huddle"
   const child = spawn(join(dirname(PROGRAM), programName), commandArguments, {
     env: { TMPDIR: directory, XDG_STATE_HOME: directory },
   });
-  process.on("exit", () => child.kill("SIGKILL"));
-  processStoppers.push(async () => child.kill("SIGKILL") && once(child, "exit"));
+  children.push(child);
   return new Promise((resolve, reject) => {
     let output = "";
     for (const stream of [child.stdout, child.stderr]) {
@@ -87,6 +87,35 @@ export async function openPage(url, options = {}) {
 }
 
 /**
+ * @param {string} name
+ * @param {string} transport
+ * @returns {Promise<ChildProcess>}
+ */
+export async function startNode(name, transport) {
+  return (await startProcess(["node", "--supervised", getDataOption(name), transport], "ready\n")).child;
+}
+
+/**
+ * Starts a node with no page, which buys `count` times for 0.10 at the stall of `code`, and then kills it.
+ * @param {{transport: string, ticket: string, code: string, count: number}} options
+ * @returns {Promise<void>}
+ */
+export async function makePurchases({ transport, ticket, code, count }) {
+  const name = crypto.randomUUID();
+  const node = await startNode(name, transport);
+  await runCommand("ticket", "add", ticket, getDataOption(name));
+  for (let index = 0; index < count; index++) await runCommand("buy", code, "0.10", getDataOption(name));
+  node.kill("SIGKILL");
+}
+
+/** @returns {Promise<{issuer: string, issueCode: (...options: string[]) => Promise<string>}>} */
+export async function createIssuer() {
+  const keyPath = join(directory, `${crypto.randomUUID()}.key`);
+  const issuer = await runCommand("issuer", "create-key", keyPath);
+  return { issuer, issueCode: (...options) => runCommand("issuer", ...options, "--key", keyPath) };
+}
+
+/**
  * Starts a node and opens its wallet.
  * @param {string} name
  * @param {string} transport
@@ -94,7 +123,7 @@ export async function openPage(url, options = {}) {
  * @returns {Promise<Page & {node: ChildProcess}>}
  */
 export async function openNewWallet(name, transport, options = {}) {
-  const { child: node } = await startProcess(["node", "--supervised", getDataOption(name), transport], "ready\n");
+  const node = await startNode(name, transport);
   return Object.assign(await openPage(await runCommand("wallet", getDataOption(name)), options), { node });
 }
 
@@ -260,9 +289,12 @@ export function getIconName(item) {
   return item.locator("[data-icon]").getAttribute("data-icon");
 }
 
-/** @returns {Promise<string>} The `--transport` option for a new radio emulator. */
-export async function startRadio() {
-  const { output } = await startProcess(["radio", "--listen=127.0.0.1:0", "--json"], "\n");
+/**
+ * @param {string[]} options
+ * @returns {Promise<string>} The `--transport` option for a new radio emulator.
+ */
+export async function startRadio(...options) {
+  const { output } = await startProcess(["radio", "--listen=127.0.0.1:0", "--json", ...options], "\n");
   return `--transport=radio:${JSON.parse(output).address}`;
 }
 
@@ -292,4 +324,27 @@ export async function downloadFile(page, buttonName) {
  */
 export async function verifyDownload(page, buttonName) {
   return runCommand("verify", await downloadFile(page, buttonName));
+}
+
+/**
+ * @param {Page | Locator} scope
+ * @param {string} amount
+ * @returns {Promise<string[]>} The lines of the card of a paid order of `amount`.
+ */
+export async function readOrder(scope, amount) {
+  const card = scope.locator(".order.final", { hasText: amount });
+  return (await card.innerText()).split("\n");
+}
+
+/**
+ * @param {Page} customer
+ * @param {Page} staff Shows the stall's code.
+ * @param {string} amount
+ * @returns {Promise<void>}
+ */
+export async function payStall(customer, staff, amount) {
+  await staff.getByRole("img", { name: "Stall code" }).scrollIntoViewIfNeeded();
+  await clickButton(customer, "Pay a stall");
+  await scanScreen(customer, staff);
+  await submitForm(customer, { Amount: amount });
 }

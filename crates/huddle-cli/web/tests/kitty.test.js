@@ -75,6 +75,24 @@ test("a split shows its total, memo and each share's state, also afterwards", as
   await clickButton(cleo, "Close");
 });
 
+test("a split needs another member, can leave members out, and can be withdrawn", async () => {
+  await clickButton(ben, "Split");
+  await clickButton(ben, "Clear the selection");
+  await ben.getByRole("checkbox", { name: "Ben" }).check();
+  await submitForm(ben, { Amount: "٣٠", Memo: "Taxi" });
+  await ben.getByRole("alert").getByText("Choose at least one other member").waitFor();
+  await saveScreenshot(ben, "split-refused");
+  await ben.getByRole("checkbox", { name: "Dev" }).check();
+  await submitForm(ben);
+  await waitForItem(dev, "Payment requests", "Taxi", "15.00 EUR");
+  await clickButton(await waitForItem(ben, "Payment requests", "Taxi"), "Withdraw");
+  await submitForm(ben);
+  await waitForItem(dev, "Activity", "Ben withdrew a request");
+  await (await waitForItem(dev, "Activity", "Request by Ben")).click();
+  await waitForItem(dev, "Shares", "Dev", "15.00 EUR", "Withdrawn");
+  await clickButton(dev, "Close");
+});
+
 test("every member sees a vote to dissolve", async () => {
   await selectTab(dev, "More");
   await clickButton(dev, "Dissolve the group");
@@ -114,6 +132,12 @@ test("the closing statement says who pays whom as `huddle settle` does, with the
   await saveScreenshot(ben, "who-pays-whom");
   const settlement = await runCommand("settle", await downloadFile(ben, "Save the statement"));
   assert.match(settlement, /Ann @0 +Ben @\d +125\.00 EUR\n.*Ann @0 +Cleo @\d +50\.00 EUR/);
+});
+
+test("the founder that left learns whom it pays", async () => {
+  await ann.reload();
+  await clickButton(ann, "Closing statement");
+  await waitForItem(ann, "Who pays whom", "You pay Ben", "125.00 EUR");
 });
 
 test("a member deletes the finished group", async () => {

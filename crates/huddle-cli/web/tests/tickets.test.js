@@ -1,10 +1,9 @@
 // What the wallet shows of a chosen ticket, a lapsed purchase and a refund after leaving.
 
-import { join } from "node:path";
 import { test } from "node:test";
 import {
   clickButton,
-  directory,
+  createIssuer,
   getDataOption,
   openNewWallet,
   pasteCode,
@@ -14,8 +13,7 @@ import {
   waitForItem,
 } from "./harness.js";
 
-const keyPath = join(directory, "issuer.key");
-const issuer = await runCommand("issuer", "create-key", keyPath);
+const { issuer, issueCode } = await createIssuer();
 const transport = await startRadio();
 const [till, ada, ben] = [
   await openNewWallet("till", transport),
@@ -27,7 +25,7 @@ const stallCode = await runCommand("invite", "--stall", getDataOption("till"));
 
 test("a ticket's button pays from that ticket, although an older one could", async () => {
   for (const value of ["20", "30"]) {
-    const ticket = await runCommand("issuer", "ticket", value, "--key", keyPath);
+    const ticket = await issueCode("ticket", value);
     await runCommand("ticket", "add", ticket, getDataOption("ada"));
   }
   await ada.reload();

@@ -1,11 +1,10 @@
 // Two new nodes go from an empty wallet to a dissolved group. Each test continues from the previous one.
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
 import {
   clickButton,
-  directory,
+  createIssuer,
   getDataOption,
   getIconName,
   openNewWallet,
@@ -161,13 +160,12 @@ test("after dissolution both wallets save the same closing statement", async () 
 });
 
 test("a stall with no vendor identity still takes tickets, under a warning", async () => {
-  const keyPath = join(directory, "issuer.key");
-  const issuer = await runCommand("issuer", "create-key", keyPath);
+  const { issuer, issueCode } = await createIssuer();
   await runCommand("create", "Taco stall", "--name=Tacos", "--issuer", issuer, getDataOption("ann"));
   for (const page of [ann, ben]) for (const name of ["Close", "Home"]) await clickButton(page, name);
   await (await waitForItem(ann, "Your groups", "Taco stall")).click();
   await ann.getByRole("img", { name: "Stall code" }).waitFor();
-  await pasteCode(ben, "Add a prepaid ticket", await runCommand("issuer", "ticket", "50", "--key", keyPath));
+  await pasteCode(ben, "Add a prepaid ticket", await issueCode("ticket", "50"));
   await clickButton(ben, "Pay a stall");
   await scanScreen(ben, ann);
   await ben.getByText("Name not verified").waitFor();

@@ -2,7 +2,6 @@
 
 import { createButton, createElement } from "../common/dom.js";
 import { formatCode, formatTime, quoteMemo } from "../common/format.js";
-import { fetchJson } from "../common/http.js";
 import { createBadge, createDescriptionList, createRow } from "./components.js";
 import { openDialog, runAction } from "./dialog.js";
 import { describeCondition } from "./notices.js";
@@ -293,9 +292,7 @@ function openEntryDialog(group, entry) {
  * @returns {Promise<void>}
  */
 async function openPositionDialog(group, position) {
-  const query = `scope=${group.isStaff() ? "all" : "own"}&cursor=${position}&limit=1`;
-  /** @type {Schemas["EntryPage"]} */
-  const { entries } = await fetchJson("GET", `${group.path}/entries?${query}`);
-  if (entries[0]?.position !== position) throw new Error("This device has not fetched that payment yet.");
-  openEntryDialog(group, entries[0]);
+  const entry = await group.fetchEntry(position);
+  if (!entry) throw new Error("This device has not fetched that payment yet. Try again later.");
+  openEntryDialog(group, entry);
 }

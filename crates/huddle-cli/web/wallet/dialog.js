@@ -51,6 +51,7 @@ export function openForm({ title, fields, submitLabel, submit }) {
       (error) => {
         alert.textContent = formatError(error);
         button.disabled = false;
+        button.scrollIntoView({ block: "nearest" });
       },
     );
   });

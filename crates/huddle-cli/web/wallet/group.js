@@ -1,14 +1,14 @@
 // One group's live state, and the requests that change it.
 
 import { formatMoney } from "../common/format.js";
-import { fetchJson, sendRequest, waitForDelay } from "../common/http.js";
+import { ApiError, fetchJson, sendRequest, waitForDelay } from "../common/http.js";
 import { EntryFeed } from "./entry-feed.js";
 import { renderQrCode } from "./qr-code.js";
 
 /** @import { Schemas } from "../common/http.js" */
 
 /** Other members' balances and the list of missing voters change with no line on the stream. */
-const POLL_INTERVAL_MS = 2000;
+export const POLL_INTERVAL_MS = 2000;
 const MIN_REFRESH_INTERVAL_MS = 100;
 
 /**
@@ -18,6 +18,14 @@ const MIN_REFRESH_INTERVAL_MS = 100;
  */
 export function findReplacement(groups, groupId) {
   return groups.find(({ stall, is_customer: isCustomer }) => !isCustomer && stall?.previous_group === groupId);
+}
+
+/**
+ * @param {Schemas["MemberView"]} member
+ * @returns {boolean} Whether `member` can pay and be paid.
+ */
+export function isOpenMember({ state }) {
+  return state !== "left" && state !== "expelled";
 }
 
 /** Dispatches `change` after each refresh. */
@@ -39,7 +47,6 @@ export class Group extends EventTarget {
   /** @type {Schemas["PaymentRequestView"][]} */
   requests = [];
 
-  #abortController = new AbortController();
   #requestRefresh = () => {};
 
   /**
@@ -56,13 +63,13 @@ export class Group extends EventTarget {
   }
 
   /**
-   * Keeps the state current until `stopUpdates`.
+   * Keeps the state current until `signal` aborts.
+   * @param {AbortSignal} signal
    * @param {(error: unknown) => void} onError
    * @returns {Promise<void>}
    */
-  async followUpdates(onError) {
-    const { signal } = this.#abortController;
-    void this.#followStream();
+  async followUpdates(signal, onError) {
+    void this.#followStream(signal);
     // A member that has left fetches later refunds only on request.
     if (this.status.phase === "left") await this.sendCommand("wake").catch(onError);
     while (!signal.aborted) {
@@ -76,14 +83,11 @@ export class Group extends EventTarget {
     }
   }
 
-  /** @returns {void} */
-  stopUpdates() {
-    this.#abortController.abort();
-  }
-
-  /** @returns {Promise<void>} */
-  async #followStream() {
-    const { signal } = this.#abortController;
+  /**
+   * @param {AbortSignal} signal
+   * @returns {Promise<void>}
+   */
+  async #followStream(signal) {
     while (!signal.aborted) {
       try {
         const query = `scope=${this.isStaff() ? "all" : "own"}&cursor=${this.status.log_head.length}`;
@@ -140,6 +144,19 @@ export class Group extends EventTarget {
   }
 
   /**
+   * @param {number} position Of an entry of this account, or of any entry if this device is of the staff.
+   * @returns {Promise<Schemas["EntryView"] | undefined>} Nothing if the node has yet to fetch the entry.
+   */
+  async fetchEntry(position) {
+    const query = `scope=${this.isStaff() ? "all" : "own"}&cursor=${position}&limit=1`;
+    /** @type {Schemas["EntryPage"] | undefined} */
+    const page = await fetchJson("GET", `${this.path}/entries?${query}`).catch((error) => {
+      if (!(error instanceof ApiError && error.code === "log_unavailable")) throw error;
+    });
+    return page?.entries.find((entry) => entry.position === position);
+  }
+
+  /**
    * @param {string} id
    * @param {Schemas["Request"]} request
    * @returns {Promise<void>}
@@ -188,9 +205,9 @@ export class Group extends EventTarget {
     return this.balance.spendable + this.getTicketRemainder();
   }
 
-  /** @returns {Schemas["MemberView"][]} The members that can pay and be paid. */
+  /** @returns {Schemas["MemberView"][]} The members that can pay and be paid, by name. */
   listOpenMembers() {
-    return this.members.filter((member) => member.state !== "left" && member.state !== "expelled");
+    return this.members.filter(isOpenMember).sort((left, right) => left.name.localeCompare(right.name));
   }
 
   /** @returns {Schemas["MemberView"][]} The other members that can pay and be paid. */

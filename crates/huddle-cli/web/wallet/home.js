@@ -1,10 +1,11 @@
 // The home screen: this device's tickets and groups.
 
-import { createButton, createElement, getElement, updateChildren } from "../common/dom.js";
+import { createButton, createElement, updateChildren } from "../common/dom.js";
 import { formatCode, formatMoney } from "../common/format.js";
+import { fetchJson } from "../common/http.js";
 import { scanCode } from "./codes.js";
 import { createBadge, createRow, saveFile } from "./components.js";
-import { openDialog } from "./dialog.js";
+import { loadDialog } from "./dialog.js";
 import { findReplacement } from "./group.js";
 import { openDeleteForm } from "./membership.js";
 import { showGroup } from "./navigation.js";
@@ -14,10 +15,10 @@ import { showGroup } from "./navigation.js";
 /**
  * @param {Schemas["GroupList"]} list
  * @param {Schemas["TicketView"][]} tickets
- * @param {Schemas["TicketEvidence"][]} evidence
+ * @param {boolean} hasEvidence Whether a stall has given value back to a ticket.
  * @returns {void}
  */
-export function renderHome({ groups, unavailable }, tickets, evidence) {
+export function renderHome({ groups, unavailable }, tickets, hasEvidence) {
   document.title = "Huddle wallet";
   updateChildren("title", [createElement("h1", {}, "Huddle")]);
   updateChildren("welcome", tickets.length > 0 ? createRemainders(tickets) : createWelcome());
@@ -25,8 +26,7 @@ export function renderHome({ groups, unavailable }, tickets, evidence) {
     "ticket-list",
     tickets.filter((ticket) => tickets.length > 1 || ticket.is_unverified).map(createTicketRow),
   );
-  const evidenceButton = createButton("Proofs of refunds", () => openEvidenceDialog(evidence));
-  getElement("ticket-evidence").replaceChildren(...(evidence.length > 0 ? [evidenceButton] : []));
+  updateChildren("ticket-evidence", [hasEvidence && createButton("Proofs of refunds", openEvidenceDialog)]);
   updateChildren("group-list", [
     ...groups.map((status) =>
       createRow({
@@ -99,15 +99,16 @@ function describeRole(status, groups) {
   return status.is_customer ? "Customer" : "Your stall";
 }
 
-/**
- * @param {Schemas["TicketEvidence"][]} evidence
- * @returns {void}
- */
-function openEvidenceDialog(evidence) {
+/** @returns {Promise<void>} */
+function openEvidenceDialog() {
   const text =
     "These files prove that stalls gave money back to your tickets. Give them to the operator if it doubts that.";
-  const buttons = evidence.map(({ group_id: groupId, file }) =>
-    createButton(`Save for stall ${groupId.slice(0, 8)}`, () => saveFile(`refunds-${groupId.slice(0, 8)}.json`, file)),
-  );
-  openDialog("Proofs of refunds", createElement("p", {}, text), ...buttons);
+  return loadDialog("Proofs of refunds", async () => {
+    /** @type {Schemas["TicketEvidence"][]} */
+    const evidence = await fetchJson("GET", "/v1/ticket-evidence");
+    const buttons = evidence.map(({ group_id: id, file }) =>
+      createButton(`Save for stall ${id.slice(0, 8)}`, () => saveFile(`refunds-${id.slice(0, 8)}.json`, file)),
+    );
+    return [createElement("p", {}, text), ...buttons];
+  });
 }

@@ -2,10 +2,10 @@
 
 import { getElement, updateChildren } from "../common/dom.js";
 import { formatError } from "../common/format.js";
-import { ApiError, fetchJson } from "../common/http.js";
+import { ApiError, fetchJson, waitForDelay } from "../common/http.js";
 import { scanCode } from "./codes.js";
 import { createNotice } from "./components.js";
-import { Group } from "./group.js";
+import { Group, POLL_INTERVAL_MS } from "./group.js";
 import { renderHome } from "./home.js";
 import { openCreateForm } from "./membership.js";
 import { setNavigationListener, showGroup, showHome } from "./navigation.js";
@@ -16,8 +16,8 @@ import { renderGroup } from "./overview.js";
 
 const SELECTED_GROUP_KEY = "huddle-group";
 
-/** @type {Group | undefined} */
-let selectedGroup;
+/** Stops the updates of the present screen. */
+let screenController = new AbortController();
 
 /**
  * @param {"group" | "home"} id
@@ -42,30 +42,44 @@ function showConnectionError(error) {
 
 /**
  * @param {GroupTarget} target
+ * @param {AbortSignal} signal
  * @returns {void}
  */
-function selectGroup({ status, submission }) {
+function selectGroup({ status, submission }, signal) {
   sessionStorage.setItem(SELECTED_GROUP_KEY, status.group_id);
   // The previous group's elements have listeners that act on that group.
   for (const section of document.querySelectorAll("#group > [id]")) section.replaceChildren();
   for (const tab of getElement("group").querySelectorAll("input")) tab.checked = false;
   const group = new Group(status, submission);
-  selectedGroup = group;
   group.addEventListener("change", () => {
     renderGroup(group);
     showScreen("group");
   });
-  void group.followUpdates(showConnectionError);
+  void group.followUpdates(signal, showConnectionError);
 }
 
-/** @returns {Promise<void>} */
-async function selectHome() {
+/**
+ * Keeps the home screen current until `signal` aborts, because refunds and lapsed purchases change the tickets.
+ * @param {AbortSignal} signal
+ * @returns {Promise<void>}
+ */
+async function selectHome(signal) {
   sessionStorage.removeItem(SELECTED_GROUP_KEY);
-  const [list, tickets] = [await fetchJson("GET", "/v1/groups"), await fetchJson("GET", "/v1/tickets")];
-  const evidence = await fetchJson("GET", "/v1/ticket-evidence");
-  if (selectedGroup) return;
-  renderHome(list, tickets, evidence);
-  showScreen("home");
+  /** @type {Schemas["TicketEvidence"][]} */
+  let evidence = [];
+  for (let previousTickets = ""; !signal.aborted; await waitForDelay(POLL_INTERVAL_MS)) {
+    try {
+      const [list, tickets] = [await fetchJson("GET", "/v1/groups"), await fetchJson("GET", "/v1/tickets")];
+      // The evidence is large, and changes only with the tickets.
+      if (JSON.stringify(tickets) !== previousTickets) evidence = await fetchJson("GET", "/v1/ticket-evidence");
+      previousTickets = JSON.stringify(tickets);
+      if (signal.aborted) return;
+      renderHome(list, tickets, evidence.length > 0);
+      showScreen("home");
+    } catch (error) {
+      if (!signal.aborted) showConnectionError(error);
+    }
+  }
 }
 
 /**
@@ -80,10 +94,10 @@ function showInitialScreen({ groups, unavailable }) {
 }
 
 setNavigationListener((target) => {
-  selectedGroup?.stopUpdates();
-  selectedGroup = undefined;
-  if (target) selectGroup(target);
-  else selectHome().catch(showConnectionError);
+  screenController.abort();
+  screenController = new AbortController();
+  if (target) selectGroup(target, screenController.signal);
+  else void selectHome(screenController.signal);
 });
 getElement("create-group").addEventListener("click", openCreateForm);
 getElement("join-group").addEventListener("click", () => scanCode("invite"));

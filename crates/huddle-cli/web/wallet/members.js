@@ -3,6 +3,7 @@
 import { createButton, createElement } from "../common/dom.js";
 import { formatCount } from "../common/format.js";
 import { createBadge, createRow } from "./components.js";
+import { isOpenMember } from "./group.js";
 import { openSubmissionForm } from "./payments.js";
 
 /** @import { Schemas } from "../common/http.js" */
@@ -53,7 +54,7 @@ function createMemberRow(group, member) {
     ? { text: "Not voting", tone: /** @type {const} */ ("neutral") }
     : MEMBER_BADGES[member.state];
   const badge = createBadge(isMissing ? { text: "Out of range", tone: "pending" } : stateBadge);
-  const canAppoint = group.isOpen() && group.isHost() && !member.is_host && group.listOpenMembers().includes(member);
+  const canAppoint = group.isOpen() && group.isHost() && !member.is_host && isOpenMember(member);
   const button = createButton("Make a host", () => openAppointForm(group, member), "compact");
   return createRow({
     key: member.key,

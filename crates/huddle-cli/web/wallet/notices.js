@@ -1,7 +1,7 @@
 // Notices that say why payments wait, and who was caught cheating.
 
 import { createButton, createElement } from "../common/dom.js";
-import { capitalizeText, formatCount } from "../common/format.js";
+import { capitalizeText, formatCount, formatList } from "../common/format.js";
 import { sendRequest } from "../common/http.js";
 import { createNotice, saveFile } from "./components.js";
 import { loadDialog, runAction } from "./dialog.js";
@@ -113,13 +113,12 @@ export function describeCondition(group) {
       title: "The till is out of range",
       text: "No sale or refund completes until it is back.",
     };
-  const names = missingVoters.slice(0, MAX_LISTED_NAMES).map((voter) => group.formatAccount(voter));
-  if (missingVoters.length > names.length) names.push(formatCount(missingVoters.length - names.length, "other"));
+  const names = missingVoters.map((voter) => group.formatAccount(voter));
   return {
     tone: "pending",
     icon: "clock",
     title: `${formatCount(neededCount, "more member")} needed`,
-    text: `Out of range: ${names.join(", ")}. No payment becomes final until enough of them are back.`,
+    text: `Out of range: ${formatList(names, MAX_LISTED_NAMES)}. No payment becomes final until enough of them are back.`,
   };
 }
 
@@ -175,7 +174,7 @@ function createVoteNotice(group) {
     tone: "pending",
     icon: "warning",
     title: `${names.length} of ${group.status.quorum} votes to dissolve the group`,
-    text: `Voted so far: ${names.join(", ")}.`,
+    text: `Voted so far: ${formatList(names, MAX_LISTED_NAMES)}.`,
   });
 }
 

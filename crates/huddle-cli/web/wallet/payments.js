@@ -52,12 +52,10 @@ export function createAmountField(settings, hint, initialAmount) {
 
 /**
  * @param {Group} group
- * @param {Schemas["MemberView"][]} choices
+ * @param {Schemas["MemberView"][]} members
  * @returns {HTMLSelectElement} Its value is the chosen member's key.
  */
-export function createMemberSelect(group, choices) {
-  const members = [...choices];
-  members.sort((left, right) => left.name.localeCompare(right.name));
+export function createMemberSelect(group, members) {
   return createElement(
     "select",
     { required: true },

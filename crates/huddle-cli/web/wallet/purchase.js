@@ -1,6 +1,6 @@
 // A customer's purchase: the form that confirms it, and the order that both sides then show.
 
-import { createElement } from "../common/dom.js";
+import { createButton, createElement } from "../common/dom.js";
 import { formatMoney, formatTime } from "../common/format.js";
 import { ApiError, fetchJson } from "../common/http.js";
 import { createBadge, createNotice } from "./components.js";
@@ -38,7 +38,9 @@ export async function openPurchaseForm(code, preview, ticket) {
     return;
   }
   const hint = `${formatMoney(spendable, settings)} left to spend`;
-  const { field, readAmount } = createAmountField(settings, hint);
+  const { draw_limit: limit = 0 } = settings;
+  const limitHint = spendable > limit ? `. Tickets pay at most ${formatMoney(limit, settings)} at once here.` : "";
+  const { field, readAmount } = createAmountField(settings, hint + limitHint);
   const priceText = price ? formatMoney(price, settings) : "";
   const warning = "Anyone can give a stall this name. Pay only if the code is on the vendor’s own screen.";
   const fields = [
@@ -143,5 +145,17 @@ function createUnpaidCard(group, state, amount, reason) {
     createElement("strong", {}, group.formatMoney(amount ?? 0)),
     createStateBadge(state),
     createElement("p", {}, text),
+    isPending && group.status.phase !== "leaving" && createButton("Leave this stall", () => openLeaveStallForm(group)),
   );
+}
+
+/**
+ * @param {Group} group A stall with a pending purchase.
+ * @returns {void}
+ */
+function openLeaveStallForm(group) {
+  const text =
+    "Leaving lets you pay at this vendor’s other stalls. This payment may still complete, so ask the vendor first.";
+  const fields = [createElement("p", {}, text)];
+  openForm({ title: "Leave this stall", fields, submitLabel: "Leave", submit: () => group.sendCommand("leave") });
 }

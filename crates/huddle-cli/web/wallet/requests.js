@@ -1,7 +1,7 @@
 // Payment requests, split expenses and refunds.
 
 import { createButton, createElement } from "../common/dom.js";
-import { formatTime, quoteMemo } from "../common/format.js";
+import { formatList, formatTime, quoteMemo } from "../common/format.js";
 import { fetchJson } from "../common/http.js";
 import { createBadge, createDescriptionList, createRow } from "./components.js";
 import { createField, loadDialog } from "./dialog.js";
@@ -9,6 +9,8 @@ import { createAmountField, createMemberSelect, openSubmissionForm } from "./pay
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
+
+const MAX_LISTED_DEBTS = 3;
 
 /** @type {Record<Schemas["ShareState"], Parameters<typeof createBadge>[0]>} */
 const SHARE_BADGES = {
@@ -48,10 +50,13 @@ export function openSplitForm(group) {
     const checkbox = createElement("input", { type: "checkbox", checked: true, value: member.key });
     choices.append(createElement("label", { class: "choice" }, checkbox, group.formatAccount(member)));
   }
-  const fields = [field, createField("Memo", memo), choices];
+  const checkboxes = [...choices.querySelectorAll("input")];
+  const clearButton = createButton("Clear the selection", () => checkboxes.forEach((each) => (each.checked = false)));
+  const fields = [field, createField("Memo", memo), checkboxes.length > 2 && clearButton, choices];
   openSubmissionForm(group, { title: "Split an expense", fields, submitLabel: "Request the shares" }, async () => {
-    const checkboxes = [...choices.querySelectorAll("input")].filter((checkbox) => checkbox.checked);
-    const participants = checkboxes.map((checkbox) => ({ account: checkbox.value }));
+    const participants = checkboxes.filter(({ checked }) => checked).map(({ value }) => ({ account: value }));
+    if (participants.every(({ account }) => account === group.status.key))
+      throw new Error("Choose at least one other member.");
     return { split: { total: await readAmount(), participants, reference: memo.value } };
   });
 }
@@ -131,7 +136,7 @@ export function createRequestRow(group, { position, payee, reference, shares }) 
   return createRow({
     key: position,
     title,
-    details: [quoteMemo(reference), !ownShare && debts.join(", ")],
+    details: [quoteMemo(reference), !ownShare && formatList(debts, MAX_LISTED_DEBTS)],
     aside: [amount],
     click: () => openRequestDialog(group, position),
     footer: !isAnswerPending(group, position) && createElement("div", { class: "buttons" }, ...answers),

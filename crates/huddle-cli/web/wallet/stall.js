@@ -40,7 +40,12 @@ export function openStallCodeDialog(code) {
  */
 export function openChargeForm(group) {
   const { field, readAmount } = createAmountField(group.status.settings);
-  const submit = async () => openPriceDialog(group, await readAmount());
+  const submit = async () => {
+    const [amount, limit = 0] = [await readAmount(), group.status.settings.draw_limit];
+    if (amount > limit)
+      throw new Error(`A ticket pays at most ${group.formatMoney(limit)} at once. Charge it in parts.`);
+    await openPriceDialog(group, amount);
+  };
   openForm({ title: "Charge a customer", fields: [field], submitLabel: "Show the price code", submit });
 }
 

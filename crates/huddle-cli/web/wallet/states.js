@@ -24,7 +24,17 @@ const REASON_TEXTS = {
   ticket_exhausted: "The ticket has too little left. Add another ticket.",
   ticket_used: "Another device used this ticket here. Pay from that device.",
   deposit_used: "This top-up was already credited.",
-  refund_too_large: "More than the rest of the payment.",
+  refund_too_large: "More than the rest of the payment. Refund less.",
+  stale_refund: "The refund waited too long. Send it again.",
+  insufficient_funds: "Insufficient funds. Pay less, or add money first.",
+  invalid_ticket: "This stall does not accept the ticket. Use one from its operator.",
+  invalid_deposit: "The top-up is not for this account. Ask the operator for a new one.",
+  draw_overlap: "Another device already spent this part of the ticket. Ask the operator.",
+  unknown_request: "The request is no longer open. Nothing was paid.",
+  recipient_closed: "That member has left. Settle with them directly.",
+  account_archived: "That member has been away for long. Try again once they have opened the group.",
+  not_host: "Only a host can do this. Ask one.",
+  limit_reached: "Too many open requests, top-ups or tickets. Withdraw a request, or ask the operator.",
 };
 
 /**

@@ -3,7 +3,7 @@
 use huddle_types::VoterId;
 
 use crate::network::{Network, build_payload};
-use crate::support::Membership;
+use crate::support::{Membership, Node, build_body, build_event};
 
 #[test]
 fn one_payload_wakes_an_idle_group_of_any_size() {
@@ -112,4 +112,36 @@ fn parents_omit_events_that_another_parent_descends_from() {
     network.deliver_all(0);
     assert_eq!(network.create_event(0).body().parents, [events[0].to_ref(), events[2].to_ref(), descendant.to_ref()]);
     assert_eq!(network.create_event(0).body().parents.len(), 1);
+}
+
+/// Runs a rotation of four voters. Voter 3 skips `skipped_turns`, and afterwards cites only its own events.
+fn run_rotation_with_withholder(skipped_turns: std::ops::Range<u32>) -> Node {
+    let mut node = Node::new(Membership::new(4));
+    let mut tips = [None; 4];
+    for (turn, voter) in (0..40).flat_map(|turn| (0..4).map(move |voter| (turn, voter))) {
+        if voter < 3 || !skipped_turns.contains(&turn) {
+            let first_cited = if voter == 3 && turn >= skipped_turns.end { 3 } else { 0 };
+            let event = build_event(build_body(voter, tips[first_cited..].iter().flatten().copied().collect()));
+            tips[voter as usize] = Some(event.to_ref());
+            node.receive_event(&event);
+        }
+    }
+    node
+}
+
+#[test]
+fn a_voter_that_cites_nobody_gets_no_slot_back() {
+    let node = run_rotation_with_withholder(10..16);
+    let (state, withholder) = (node.consensus.state(), VoterId(3));
+    assert!(state.frontier[&withholder] > 20 && !state.turn_offsets.contains_key(&withholder), "{state:?}");
+}
+
+#[test]
+fn an_avoided_voter_is_cited_only_if_its_latest_event_is_fresh() {
+    let is_cited = |skipped_turns, is_avoided: bool| {
+        let (mut node, voter) = (run_rotation_with_withholder(skipped_turns), VoterId(3));
+        node.consensus.set_avoided_voters(Vec::from_iter(is_avoided.then_some(voter)));
+        node.consensus.select_parents(VoterId(0), None).iter().any(|parent| parent.id.voter == voter)
+    };
+    assert_eq!([is_cited(10..10, false), is_cited(10..10, true), is_cited(40..40, true)], [true, false, true]);
 }

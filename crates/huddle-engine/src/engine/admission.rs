@@ -32,8 +32,10 @@ pub(super) struct EntryBudget {
 }
 
 impl EntryBudget {
-    pub fn record_payload(&mut self, payload: &Payload) {
-        self.mean_payload_bytes += (codec::get_encoded_size(payload) as f64 - self.mean_payload_bytes) / 32.0;
+    /// Averages over two periods. A shorter window misleads the voter whose turn follows those of the busiest payers.
+    pub fn record_payload(&mut self, payload: &Payload, voter_count: usize) {
+        let difference = codec::get_encoded_size(payload) as f64 - self.mean_payload_bytes;
+        self.mean_payload_bytes += difference / (2 * voter_count) as f64;
     }
 }
 

@@ -1,25 +1,25 @@
 //! Gets the entries and proofs of an account outside the roster into one voter's event.
 //!
 //! On a broadcast medium a request is one frame that all voters hear. It names a first carrier, and the next few voters
-//! of the roster carry it in turn unless they see it in an event, so a lost frame rarely costs a retry.
+//! of the roster carry it in turn once the earlier ones have evidently missed it, so a lost frame rarely costs a retry.
 
 use std::time::Duration;
 
+use huddle_ledger::Ledger;
 use huddle_link::{MemberId, Recipient};
-use huddle_types::{Event, Instant, Item, RunSender, SignedEntries, Voter, codec};
+use huddle_types::{AccountId, Event, EventId, Instant, Item, RunSender, SignedEntries, Voter, codec};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::Engine;
-use crate::carry::Backlog;
+use crate::carry::{Backlog, HeldItem};
 use crate::message::{CarryRequest, Message};
+use crate::outbox::ChainHead;
 
 /// The first carrier and its backups.
 const CARRIER_COUNT: usize = 4;
 /// After this many unanswered broadcasts, every other request is routed, in case no voter is in range.
 const BROADCAST_COUNT: u32 = 3;
-/// In a mesh, one in this many requests names its carrier, in case the path to the nearest voter drops them.
-const REQUESTS_PER_FLOOD: u32 = 8;
 /// The limit on the entries of one request, before they are abridged.
 const MAX_ENTRY_BYTES: usize = 2560;
 const MAX_ITEM_BYTES: usize = 1200;
@@ -30,6 +30,19 @@ const MAX_COPY_DURATION: Duration = Duration::from_millis(25);
 const RESENT_EVENT_COUNT: usize = 2;
 /// How much likelier a voter that was just heard is to be asked than another, and again one that is in range.
 const PRESENT_WEIGHT: u32 = 64;
+
+/// Returns the account whose entries `item` carries.
+fn find_sender(ledger: &Ledger, item: &Item) -> Option<AccountId> {
+    match item.get_carried_run()?.sender {
+        RunSender::Key(key) => ledger.find_account_id(&key),
+        RunSender::Account(account) => Some(account),
+    }
+}
+
+/// Returns whether the event `id` is unordered and can still be ordered.
+pub(super) fn is_event_live(ledger: &Ledger, id: EventId) -> bool {
+    ledger.roster().find_index(id.voter).is_some() && ledger.ordering().frontier.get(&id.voter) < Some(&id.sequence)
+}
 
 impl Engine {
     /// Asks the voters to carry what this node cannot order by itself, if that is due.
@@ -45,41 +58,36 @@ impl Engine {
         let is_archived = self.order.own_account.is_some_and(|account| self.ledger.is_archived(account));
         let max_bytes = if is_following { MAX_ENTRY_BYTES } else { MAX_SYNCING_ENTRY_BYTES };
         let final_nonce = self.get_final_nonce();
-        let end_nonce = final_nonce + self.outbox.iter_operations(final_nonce).count() as u64;
-        let first_nonce = self.carry_schedule.get_first_nonce(final_nonce..end_nonce);
-        let entries =
-            self.outbox.build_entries(self.get_own_account(), first_nonce, max_bytes).filter(|_| !is_archived);
-        if entries.is_none() && items.is_empty() {
+        let pending_count = if is_archived { 0 } else { self.outbox.iter_operations(final_nonce).count() };
+        if pending_count == 0 && items.is_empty() {
             return;
         }
         let voter_count = self.ledger.roster().voters.len();
-        let mut backlog = Backlog {
-            nonces: entries.as_ref().map_or(0..0, |entries| entries.get_nonces()),
+        let backlog = Backlog {
+            pending: final_nonce..final_nonce + pending_count as u64,
             echo_timeout: (is_following && (voter_count == 1 || !self.gossip.is_lagging(self.now)))
                 .then(|| self.get_echo_timeout()),
             byte_interval: self.get_byte_interval() * 2 * self.link.count_members() as u32,
+            batch_interval: 2 * self.get_carrier_delay(),
             has_backups: self.link.is_broadcast() && voter_count >= 3,
-            heard_at: self.ledger.roster().voters.iter().filter_map(|voter| self.get_last_heard(voter)).max(),
+            heard_at: self.get_roster_last_heard(),
         };
         if !self.check_timer(self.carry_schedule.get_send_time(&backlog)) {
             return;
         }
-        let mut sent_bytes = 0;
-        if let Some(mut entries) = entries {
-            let sign_entries = |entries| {
-                self.ledger.abridge_entries(SignedEntries::sign(self.ledger.group(), entries, &self.secret_key))
-            };
-            sent_bytes = codec::get_encoded_size(&entries.operations).min(MAX_ITEM_BYTES);
-            let mut item = sign_entries(entries.clone());
-            if codec::get_encoded_size(&item) > MAX_ITEM_BYTES {
-                entries =
-                    self.outbox.build_entries(self.get_own_account(), first_nonce, MAX_ITEM_BYTES).unwrap_or(entries);
-                backlog.nonces = entries.get_nonces();
-                item = sign_entries(entries);
-            }
-            items.push(item);
-        }
-        let retry_count = self.carry_schedule.record_sent(self.now, &backlog.nonces, sent_bytes, self.rng.random());
+        let build_run = |max_bytes| {
+            let first_nonce = self.carry_schedule.get_first_nonce(&backlog);
+            let entries =
+                self.outbox.build_entries(self.get_own_account(), first_nonce, max_bytes).filter(|_| !is_archived)?;
+            Some(self.ledger.abridge_entries(SignedEntries::sign(self.ledger.group(), entries, &self.secret_key)))
+        };
+        let run = build_run(max_bytes)
+            .filter(|run| codec::get_encoded_size(run) <= MAX_ITEM_BYTES)
+            .or_else(|| build_run(MAX_ITEM_BYTES));
+        let nonces = run.as_ref().and_then(Item::get_carried_run).map_or(0..0, |run| run.nonces);
+        let sent_bytes = run.as_ref().map_or(0, codec::get_encoded_size);
+        items.extend(run);
+        let retry_count = self.carry_schedule.record_sent(self.now, &nonces, sent_bytes, self.rng.random());
         self.check_timer(self.carry_schedule.get_send_time(&backlog));
         self.send_carry_request(items, retry_count);
     }
@@ -103,10 +111,11 @@ impl Engine {
 
     fn send_carry_request(&mut self, items: Vec<Item>, retry_count: u32) {
         let Some((index, carrier)) = self.choose_carrier() else { return };
-        let names_carrier = match self.link.is_broadcast() {
-            true => retry_count >= BROADCAST_COUNT && retry_count % 2 == 1,
-            false => (retry_count + 1).is_multiple_of(REQUESTS_PER_FLOOD),
-        };
+        // The voters in range of a member that is far behind may all be newer than its roster.
+        let names_carrier = self.link.is_broadcast()
+            && retry_count >= BROADCAST_COUNT
+            && retry_count % 2 == 1
+            && !self.gossip.is_group_far_ahead(self.now);
         let is_routed = self.has_ledger() && (!self.link.is_broadcast() || names_carrier);
         let (recipient, carrier_index) = match is_routed {
             // A message to a distant member of a mesh is flooded, which takes hundreds of copies.
@@ -144,7 +153,10 @@ impl Engine {
 
     /// Stops the retries for the entries of this account that `event` carries.
     pub(super) fn record_carried_entries(&mut self, event: &Event) {
-        self.items.record_event(event);
+        let heard_at = self.gossip.find_neighbor(event.id().voter).map(|(_, time)| time);
+        // A request reaches all voters at about the same time, and an event takes half a round trip and some jitter.
+        let created_at = heard_at.map(|time| time.saturating_sub(self.gossip.get_round_trip() * 2 / 3));
+        self.items.record_event(self.now, event, created_at);
         let own_senders = [Some(RunSender::Key(self.key)), self.order.own_account.map(RunSender::Account)];
         for item in &event.body().payload.items {
             if let Some(run) = item.get_carried_run()
@@ -166,15 +178,19 @@ impl Engine {
         if rank >= CARRIER_COUNT {
             return;
         }
-        let due_at = (rank > 0).then(|| self.now + self.get_carrier_delay() * (rank * (rank + 1) / 2) as u32);
+        let carriers = Vec::from_iter((0..rank).rev().map(|rank| roster.voters[(first_index + rank) % voter_count].id));
         for item in request.items.into_iter().take(CarryRequest::MAX_ITEMS) {
             let item = self.find_revival(&item).unwrap_or(item);
             let is_carriable = item.get_carried_run().is_some() || item.is_proof() || matches!(item, Item::Revive(_));
             if self.items.is_full() {
                 self.increment_counter("refused_carry_requests");
             } else if is_carriable && self.ledger.can_carry(&item) {
-                self.items.push_item(due_at, item);
-                self.creator.is_rule_stale = true;
+                self.items.hold_item(HeldItem {
+                    item,
+                    carriers: carriers.clone(),
+                    due_since: self.now,
+                    received_at: self.now,
+                });
             } else if voter_count == 1 && item.get_carried_run().is_some() {
                 // The sender missed the event that executed its entries, and no later turn repairs that.
                 let latest = self.order.recently_ordered.iter().rev().take(RESENT_EVENT_COUNT).rev();
@@ -185,22 +201,29 @@ impl Engine {
 
     /// Returns the item that revives the sender of `item`, which may not know that it is archived. Its retry succeeds.
     fn find_revival(&self, item: &Item) -> Option<Item> {
-        let account = match item.get_carried_run()?.sender {
-            RunSender::Key(key) => self.ledger.find_account_id(&key),
-            RunSender::Account(account) => Some(account),
-        };
+        let account = find_sender(&self.ledger, item);
         let archived = self.store.find_revival_proof(&self.ledger, account.filter(|&id| self.ledger.is_archived(id))?);
         Some(Item::Revive(Box::new(archived.ok()??)))
     }
 
     /// Takes over the items that their first carrier has not put into an event.
     pub(super) fn release_backup_items(&mut self) {
-        // The events that this node cannot read yet probably carry them, and duplicates would add to the congestion.
-        if self.gossip.is_lagging(self.now) {
-            return;
-        }
-        let (has_released, due_at) = self.items.release_items(self.now, |item| self.ledger.can_carry(item));
-        self.creator.is_rule_stale |= has_released;
-        self.set_deadline(due_at);
+        let delay = self.get_carrier_delay();
+        // A carrier that is still heard has probably carried the item in an event that this node cannot read yet.
+        let get_timeout = |carrier, due_since: Instant| {
+            let silent_at = self.gossip.get_last_heard(carrier).unwrap_or_default() + 2 * delay;
+            silent_at.clamp(due_since + delay, due_since + CARRIER_COUNT as u32 * delay)
+        };
+        let is_early = |item: &Item| {
+            item.get_carried_run().is_some_and(|run| {
+                let account = find_sender(&self.ledger, item).and_then(|id| self.ledger.get_account(id));
+                run.nonces.start > ChainHead::from_account(account).nonce
+            })
+        };
+        let is_live = |id| is_event_live(&self.ledger, id);
+        let timeout =
+            self.items.release_items(self.now, get_timeout, is_early, |item| self.ledger.can_carry(item), is_live);
+        self.creator.is_rule_stale |= !self.items.is_empty();
+        self.set_deadline(timeout);
     }
 }

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use huddle_catchup::{CatchUp, Context, Output};
 use huddle_ledger::Ledger;
+use huddle_link::Recipient;
 use huddle_store::{CertifiedState, Direction, Result as StoreResult};
-use huddle_types::{Instant, Item, PeerId};
+use huddle_types::{Instant, Item, PeerId, codec};
 
 use super::Engine;
 use crate::message::Message;
@@ -38,6 +39,7 @@ pub(super) struct Contact {
     pub last_turn_at: Instant,
     pub is_yielding: bool,
     is_stalled: bool,
+    is_behind: bool,
     was_returning: bool,
 }
 
@@ -54,10 +56,14 @@ impl Engine {
     }
 
     pub(super) fn call_catch_up<T>(&mut self, call: impl FnOnce(&mut CatchUp, &mut Context) -> T) -> T {
+        // Citations come late during a stall, although the channel may be idle.
+        let max_round_trip = if self.link.is_broadcast() { 2 * self.gossip.get_period() } else { Duration::MAX };
+        let group_round_trip = self.gossip.get_round_trip().min(max_round_trip);
         let mut context = Context {
             now: self.now,
-            round_trip: self.gossip.get_round_trip().max(self.catch_up.get_round_trip()),
+            round_trip: group_round_trip.max(self.catch_up.get_round_trip()),
             is_stalled: self.contact.is_stalled,
+            is_behind: self.contact.is_behind,
             keeps_whole_log: !self.is_customer(),
             ledger: self.has_ledger().then_some(&self.ledger),
             link: &mut self.link,
@@ -116,7 +122,7 @@ impl Engine {
 
     pub(super) fn handle_gossip_frame(&mut self, peer: PeerId, frame: &[u8]) {
         self.gossip.handle_frame(self.now, peer, frame);
-        self.catch_up.handle_frame(self.now, self.gossip.hears_few_voters());
+        self.catch_up.handle_frame(self.now, peer, self.gossip.hears_few_voters());
         self.creator.is_rule_stale = true;
     }
 
@@ -140,11 +146,13 @@ impl Engine {
 
     pub(super) fn run_catch_up(&mut self) -> StoreResult<()> {
         self.contact.is_stalled = self.check_block_timeout();
+        self.contact.is_behind = self.is_returning()
+            || self.contact.is_stalled && (self.contact.far_behind_since.is_some() || self.gossip.is_lagging(self.now));
         // Nothing can be ahead of a closed ledger or of the only voter.
         if self.ledger.is_closed() || self.ledger.roster().voters.len() == 1 && self.get_signing_voter().is_some() {
             self.catch_up.stop();
         } else if self.contact.is_stalled {
-            self.catch_up.start(self.now);
+            self.call_catch_up(CatchUp::start_probing);
         }
         if self.catch_up.poll_timeout().is_some_and(|time| time <= self.now) {
             self.call_catch_up(CatchUp::handle_timeout)?;
@@ -177,7 +185,7 @@ impl Engine {
     pub(super) fn handle_catch_up_outputs(&mut self) -> StoreResult<()> {
         while let Some(output) = self.catch_up.poll_output() {
             match output {
-                Output::Message(recipient, message) => self.send_message(recipient, &Message::CatchUp(message)),
+                Output::Message(recipient, message) => self.send_catch_up_message(recipient, message),
                 Output::CheckpointNeeded if self.creator.voter.is_some() => self.submit_item(Item::RequestCheckpoint),
                 Output::CheckpointNeeded | Output::HistoryExtended => {}
                 Output::Restored(ledger, certified, chain) => {
@@ -196,14 +204,26 @@ impl Engine {
         self.check_backfilled_log()
     }
 
+    fn send_catch_up_message(&mut self, recipient: Recipient, message: Box<huddle_catchup::Message>) {
+        let is_part_of_transfer = message.is_part_of_transfer(self.link.is_broadcast());
+        let message = Message::CatchUp(message);
+        if is_part_of_transfer {
+            self.link.send_sync_message(self.now, recipient, &codec::encode(&message)).expect("its lists are bounded");
+        } else {
+            self.send_message(recipient, &message);
+        }
+    }
+
     fn install_checkpoint(&mut self, ledger: Ledger, certified: &CertifiedState) -> StoreResult<()> {
         tracing::debug!(from_height = self.ledger.height(), height = ledger.height(), "installing a checkpoint");
+        self.keep_renewal_records(&ledger)?;
         let missed = self.ledger.log().length()..ledger.log().length();
         self.store.install_checkpoint(&ledger, certified)?;
         self.detect_unknown_entries(&ledger);
         self.ledger = ledger;
         self.contact.record_block(self.now);
-        self.contact.far_behind_since = None;
+        // Pulls fill the gaps of the buffered frames.
+        (self.contact.far_behind_since, self.contact.returning_until) = Default::default();
         self.local.missed_ranges.push(missed);
         self.save_local_state();
         self.progress.record_ordered(self.now);

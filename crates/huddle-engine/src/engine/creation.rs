@@ -1,16 +1,22 @@
 //! When this voter creates an event, and what the event holds.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{Event, EventBody, EventId, EventRef, Height, Item, Nonce, Payload, Sequence, VoterId, codec};
+use huddle_types::{
+    Event, EventBody, EventId, EventRef, Height, Instant, Item, Nonce, Payload, Sequence, VoterId, codec,
+};
 use rand::RngExt;
 
 use super::Engine;
 use super::admission::EntryBudget;
+use super::carrying::is_event_live;
 
 /// Bounds the events that a voter creates while it lags.
 const MAX_LAGGING_EVENT_COUNT: Sequence = 40;
+/// A voter that could create no event for this long cites flooders again. One may be honest, with a forged address.
+const AVOIDANCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Creator {
@@ -23,6 +29,8 @@ pub(super) struct Creator {
     unsent_nonce: Nonce,
     pub budget: EntryBudget,
     signed_checkpoint: Option<Height>,
+    /// The height at which this customer has something unordered, and since when.
+    pub unordered_since: Option<(Height, Instant)>,
 }
 
 impl Creator {
@@ -52,6 +60,8 @@ impl Engine {
         if !is_decision_due {
             return Ok(());
         }
+        let is_blocked = self.now - self.contact.last_turn_at > AVOIDANCE_TIMEOUT;
+        self.consensus.set_avoided_voters(if is_blocked { Vec::new() } else { self.gossip.list_flooding_voters() });
         let has_payload = self.has_payload();
         let voter = self
             .get_signing_voter()
@@ -62,20 +72,22 @@ impl Engine {
                     || self.is_lagging_behind_quorum(voter)
             });
         (self.creator.is_active, self.creator.is_rule_stale) = (voter.is_some(), false);
-        let is_waiting = voter.is_some()
-            || has_payload
-            || self.order.needs_blocks
-            || !self.recovery.is_ready
-            || self.consensus.has_unordered_payload();
+        let is_waiting = voter.is_some() || has_payload || !self.recovery.is_ready || self.should_await_blocks();
         self.progress.set_waiting(self.now, is_waiting);
-        self.gossip.set_channel(self.link.get_channel_estimate(), self.link.count_members());
-        self.link.set_collided_fraction(self.gossip.get_collided_fraction());
         self.gossip.set_active(self.now, voter.is_some());
         self.gossip.set_waiting(self.now, is_waiting);
         match voter {
+            Some(_) if !has_payload && self.is_group_quiet() && self.gossip.try_skip_turn(self.now) => Ok(()),
             Some(voter) if self.gossip.is_turn_due(self.now) => self.create_event(voter),
             _ => Ok(()),
         }
+    }
+
+    /// Returns whether at most two unordered events hold entries. Otherwise skipped turns would make the chains uneven, which
+    /// splits the votes.
+    fn is_group_quiet(&self) -> bool {
+        let has_entries = |event: &&Arc<Event>| event.body().payload.items.iter().any(|item| item.count_entries() > 0);
+        self.consensus.iter_live_events().filter(has_entries).nth(2).is_none()
     }
 
     /// Returns whether a quorum keeps creating events that this node cannot verify yet. It then takes its turns with
@@ -101,7 +113,7 @@ impl Engine {
         self.record_own_event(&event);
         self.contact.last_turn_at = self.now;
         self.store.append_event(&event);
-        self.items.record_event(&event);
+        self.items.record_event(self.now, &event, None);
         // Frames leave gossip only after the sync that this requests has succeeded.
         self.report.request_sync(self.now);
         self.gossip.publish_event(self.now, event.clone());
@@ -157,16 +169,14 @@ impl Engine {
                 self.creator.unsent_nonce = end_nonce;
             }
         }
-        let (roster, frontier) = (self.ledger.roster(), &self.ledger.ordering().frontier);
-        let is_live =
-            |id: EventId| roster.find_index(id.voter).is_some() && frontier.get(&id.voter) < Some(&id.sequence);
+        let is_live = |id| is_event_live(&self.ledger, id);
         self.items.fill_payload(&mut payload, |item| self.ledger.can_carry(item), is_live);
         payload
     }
 
     /// Queues `item` for this voter's next event.
     pub(super) fn submit_item(&mut self, item: Item) {
-        self.items.push_item(None, item);
+        self.items.push_item(item);
         self.creator.is_rule_stale = true;
     }
 }

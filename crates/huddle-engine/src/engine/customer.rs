@@ -1,11 +1,29 @@
 //! A customer joined with a ticket. It follows the order and verifies finality itself, and never asks for a vote.
 
+use std::time::Duration;
+
 use huddle_types::Operation;
 use rand::RngExt;
 
 use super::Engine;
 
+/// Gossip has brought an idle customer level by then, unless it is stuck.
+const IDLE_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
+
 impl Engine {
+    /// Returns whether the group has something to order, and this node should ask for it if it does not come. An idle
+    /// customer does so only if it still hears a voter after [`IDLE_BLOCK_TIMEOUT`], so it is silent out of range.
+    pub(super) fn should_await_blocks(&mut self) -> bool {
+        let (height, is_due) =
+            (self.ledger.height(), self.order.needs_blocks || self.consensus.has_unordered_payload());
+        self.creator.unordered_since.take_if(|(earlier_height, _)| !is_due || *earlier_height != height);
+        if !is_due || !self.is_idle_customer() {
+            return is_due;
+        }
+        let (_, since) = *self.creator.unordered_since.get_or_insert((height, self.now));
+        self.get_roster_last_heard() > Some(since + IDLE_BLOCK_TIMEOUT)
+    }
+
     pub(super) fn is_customer(&self) -> bool {
         match (self.order.own_account, &self.local.join) {
             (Some(account), _) if self.ledger.is_archived(account) => {
@@ -28,12 +46,9 @@ impl Engine {
         (is_signed || is_answered) && self.is_customer() && (!self.has_ledger() || self.signer.is_verified())
     }
 
-    /// Returns whether this node's archived account must be revived. A stall archives idle customers within a minute.
-    pub(super) fn needs_revival(&self) -> bool {
-        !self.is_customer()
-            || !self.recovery.is_fresh
-            || self.local.is_leaving
-            || !self.outbox.list_indices().is_empty()
+    /// Returns whether this node is a current customer with nothing pending.
+    pub(super) fn is_idle_customer(&self) -> bool {
+        self.recovery.is_fresh && !self.local.is_leaving && self.is_customer() && self.outbox.list_indices().is_empty()
     }
 
     /// Queues the entry whose ordering shows a customer that its log is current, unless it knows that or one is pending.

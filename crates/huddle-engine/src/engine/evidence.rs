@@ -27,7 +27,6 @@ pub(super) struct Evidence {
     /// The keys whose submission was postponed, which happens once only.
     postponed: BTreeSet<PublicKey>,
     branches: branches::Branches,
-    replaced_histories: conflicts::ReplacedHistories,
 }
 
 impl Engine {

@@ -95,6 +95,7 @@ pub(super) fn get_hook(hook: &mut Option<Box<dyn Hook>>) -> Option<&mut (dyn Hoo
 impl Engine {
     /// Installs `hook` until the engine stops, replacing any earlier one.
     #[cfg(feature = "hook")]
+    #[inline(never)] // `.ci/hook` looks for its symbol.
     pub fn set_hook(&mut self, now: Instant, hook: Box<dyn Hook>) {
         self.begin_call(now);
         self.hook = Some(hook);

@@ -77,10 +77,12 @@ impl Engine {
         self.begin_call(now);
         self.check_can_submit()?;
         self.get_host_account()?;
+        // A newer roster may stall before it signs a checkpoint, and a joiner that trusts it could accept none.
+        let certified_roster = self.store.get_certified_state().map(|state| &state.certificate.checkpoint.roster);
         Ok(Invite {
             genesis: self.ledger.genesis().clone(),
             group_key: self.local.group_key,
-            pin: RosterPin::new(self.ledger.roster()),
+            pin: RosterPin::new(certified_roster.unwrap_or(self.ledger.roster())),
             secret: None,
             addresses: Vec::new(),
         })
@@ -209,7 +211,7 @@ impl Engine {
 
     /// Queues a `Resume` if this node is awake and neither has nor is about to get a voter id that it can use.
     pub(super) fn queue_resume(&mut self) {
-        if self.is_customer() || self.is_nonvoting_staff() {
+        if self.is_customer() || self.is_nonvoting_staff() || !self.has_ledger() {
             return self.queue_barrier();
         }
         // A `Leave` waits for earlier requests, and only a current node can fail one.
@@ -254,9 +256,9 @@ impl Engine {
         if !self.local.is_leaving && self.lifecycle.sleep_deadline.is_none() {
             return;
         }
-        let Some(account) = self.get_own_account().filter(|account| account.is_open()) else { return };
-        let membership = self.ledger.get_membership(account.id);
-        let is_counted_on = (membership.voter.is_some() || membership.is_resuming) && !membership.is_retiring;
+        if !self.get_own_account().is_some_and(|account| account.is_open()) {
+            return;
+        }
         // A request whose nonce an unknown entry consumed gets another once the history shows that.
         let has_unassigned_requests = self.outbox.iter_unassigned().next().is_some() || self.has_unknown_entries();
         match (self.local.is_leaving, self.find_pending_membership_operation()) {
@@ -264,9 +266,16 @@ impl Engine {
                 self.queue_operation(Operation::Leave);
             }
             (false, Some(Operation::Resume { .. })) => self.queue_operation(Operation::Suspend),
-            (false, None) if is_counted_on => self.queue_operation(Operation::Suspend),
+            (false, None) if self.needs_notice() => self.queue_operation(Operation::Suspend),
             _ => {}
         }
+    }
+
+    /// Returns whether the ledger expects this node to vote.
+    fn needs_notice(&self) -> bool {
+        let membership = self.get_own_account().map(|account| self.ledger.get_membership(account.id));
+        membership
+            .is_some_and(|membership| (membership.voter.is_some() || membership.is_resuming) && !membership.is_retiring)
     }
 
     /// Returns the last membership operation that is not executed yet.
@@ -353,7 +362,9 @@ impl Engine {
 
     /// Returns whether staying awake would help neither the group nor this account's pending entries.
     fn is_suspension_complete(&self) -> bool {
-        let has_pending_entries = self.outbox.iter_operations(self.get_final_nonce()).next().is_some();
+        // During a commit the notice is not queued yet.
+        let has_pending_entries =
+            self.needs_notice() || self.outbox.iter_operations(self.get_final_nonce()).next().is_some();
         // `min_voters` can keep a voter in the roster, and then the ledger needs no further block.
         let is_needed =
             self.creator.voter.is_some() && (self.order.needs_blocks || self.consensus.has_unordered_payload());

@@ -34,6 +34,7 @@ mod watchdog;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use huddle_catchup::CatchUp;
 use huddle_consensus::Consensus;
@@ -116,12 +117,20 @@ impl Engine {
     /// groups are counted and dropped. Here `now` is the arrival time, which may precede the `now` of earlier calls.
     pub fn handle_datagram(&mut self, now: Instant, source: PeerId, datagram: &[u8]) {
         if self.is_radio_on() {
+            let had_input = self.has_input;
             self.begin_call(now);
             self.call_hook(|hook, _| hook.observe_datagram(datagram));
             if now >= self.contact.stale_until && !self.commits.is_stalled(self.now) {
-                self.link.handle_datagram(now, source, datagram);
+                // Another group's datagram can only postpone what is due.
+                self.has_input = self.link.handle_datagram(now, source, datagram) || had_input;
             }
         }
+    }
+
+    /// Records the wall time that the last batch of datagrams took, up to the end of
+    /// [`poll_transmit`](Self::poll_transmit). The group slows down if a third of its voters are short of CPU.
+    pub fn record_processing_time(&mut self, processing_time: Duration) {
+        self.gossip.record_processing_time(processing_time);
     }
 
     /// Runs the timers that are due. Calling it early is harmless.
@@ -207,6 +216,10 @@ impl Engine {
     }
 
     fn run_steps(&mut self) -> StoreResult<()> {
+        self.gossip.set_channel(self.link.get_channel_estimate(), self.link.count_members());
+        self.link.set_turn_loss(self.gossip.get_turn_loss());
+        self.link.set_relayed(self.gossip.has_relays());
+        self.gossip.set_congestion(self.link.is_saturated(), self.link.get_flooders());
         while let Some(event) = self.link.poll_event() {
             self.call_hook(|hook, context| hook.observe_input(context, &event));
             self.handle_link_event(event)?;
@@ -271,9 +284,11 @@ impl Engine {
 
     fn handle_message(&mut self, sender: Sender, payload: &[u8]) -> StoreResult<()> {
         self.record_heard_member(sender);
+        let is_flooder = self.link.get_flooders().contains(&sender.peer);
         match codec::decode(payload) {
             Ok(Message::CatchUp(message))
-                if matches!(*message, huddle_catchup::Message::Request(_)) && !self.should_serve_requests() => {}
+                if matches!(&*message, huddle_catchup::Message::Request(request)
+                    if !self.should_serve_requests() || request.authenticator.is_none() && is_flooder) => {}
             Ok(Message::CatchUp(message)) => {
                 self.call_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message))
             }

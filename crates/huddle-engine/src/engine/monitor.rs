@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_link::{MemberId, PeerTable, RateLimit, Recipient, Sender, TokenBucket};
+use huddle_link::{MemberId, Recipient, Sender};
 use huddle_types::{Instant, Item, Medium, Roster, Voter, VoterId};
 
 use super::Engine;
@@ -22,7 +22,8 @@ const EARLY_PING_LEAD: Duration = Duration::from_secs(1);
 const NEIGHBOR_PING_COUNT: u32 = 4;
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PING_COUNT: u32 = 9;
-const PING_LIMIT: RateLimit = RateLimit { tokens_per_s: 4.0, burst_tokens: 8.0 };
+/// A voter that syncs takes no turns, and sends a request at about this interval.
+const MESSAGE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Monitor {
@@ -33,7 +34,6 @@ pub(super) struct Monitor {
     silent_since: Instant,
     ping_count: u32,
     silence_timeout: Duration,
-    ping_buckets: PeerTable<TokenBucket>,
     detector: SilenceDetector,
 }
 
@@ -57,20 +57,44 @@ impl Engine {
         self.monitor.heard_at.entry(sender.member).and_modify(|heard_at| *heard_at = Some(self.now));
     }
 
+    fn get_last_message_time(&self, voter: &Voter) -> Option<Instant> {
+        *self.monitor.heard_at.get(&MemberId::from(&voter.key))?
+    }
+
     pub(super) fn get_last_heard(&self, voter: &Voter) -> Option<Instant> {
-        let message_heard_at = self.monitor.heard_at.get(&MemberId::from(&voter.key)).copied().flatten();
-        self.gossip.get_last_heard(voter.id).max(message_heard_at)
+        self.gossip.get_last_heard(voter.id).max(self.get_last_message_time(voter))
+    }
+
+    pub(super) fn get_roster_last_heard(&self) -> Option<Instant> {
+        self.ledger.roster().voters.iter().filter_map(|voter| self.get_last_heard(voter)).max()
     }
 
     /// Returns the report for the event that this voter is creating, if it has one.
     pub(super) fn report_silence(&mut self) -> Option<Item> {
-        let get_last_heard =
-            |voter: &Voter| if voter.key == self.key { Some(self.now) } else { self.get_last_heard(voter) };
+        let get_last_heard = |voter: &Voter| {
+            let next_message_at = self.get_last_message_time(voter).map(|time| self.now.min(time + MESSAGE_INTERVAL));
+            if voter.key == self.key {
+                Some(self.now)
+            } else {
+                self.gossip.get_last_heard(voter.id).max(next_message_at)
+            }
+        };
         let last_heard =
             Vec::from_iter(self.ledger.roster().voters.iter().map(|voter| (voter.id, get_last_heard(voter))));
         let mut voters = self.monitor.detector.record_turn(self.now, &last_heard);
-        voters.retain(|&voter| self.ledger.accepts_silence_report(voter));
-        (!voters.is_empty()).then_some(Item::ReportSilence(voters))
+        // A report must be ordered, so reports of late turns would keep a group with irregular turns awake for good.
+        let is_absent = |voter| {
+            last_heard
+                .iter()
+                .any(|&(id, time)| id == voter && time.is_none_or(|time| self.now - time > BASE_SILENCE_TIMEOUT))
+        };
+        let is_busy = || {
+            let mut items = self.consensus.iter_live_events().flat_map(|event| &event.body().payload.items);
+            items.any(|item| !matches!(item, Item::ReportSilence(_)))
+        };
+        voters.retain(|&voter| self.ledger.accepts_silence_report(voter) && (is_absent(voter) || is_busy()));
+        let report = (!voters.is_empty()).then_some(Item::ReportSilence(voters));
+        report.inspect(|report| tracing::trace!(?report, "reporting silent voters"))
     }
 
     pub(super) fn monitor_successor(&mut self) {
@@ -103,11 +127,7 @@ impl Engine {
     }
 
     pub(super) fn handle_ping(&mut self, sender: Sender, voter: VoterId) {
-        let bucket = self.monitor.ping_buckets.get_or_insert(self.now, sender.peer);
-        if self.creator.voter == Some(voter)
-            && bucket.try_consume(self.now, PING_LIMIT, 1.0)
-            && !self.ledger.is_closed()
-        {
+        if self.creator.voter == Some(voter) && !self.ledger.is_closed() {
             self.send_message(Recipient::Member(sender.member), &Message::Pong);
         }
     }

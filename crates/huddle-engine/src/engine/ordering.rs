@@ -108,7 +108,7 @@ impl Engine {
         }
         self.record_carried_entries(event);
         self.record_carried_proofs(event);
-        self.creator.budget.record_payload(&event.body().payload);
+        self.creator.budget.record_payload(&event.body().payload, self.ledger.roster().voters.len());
         self.execute_ordered_events()?;
         // A chain of refused events is admitted from its end, each event revealing the next. An event that is
         // refused again stays missing, and requesting it at once would never end.
@@ -177,10 +177,11 @@ impl Engine {
         tracing::trace!(height = self.ledger.height(), period = ?self.gossip.get_period(), round_trip = ?self.gossip.get_round_trip(), channel = ?self.link.get_channel_estimate(), "finished a block");
         let frontier = &self.ledger.ordering().frontier;
         self.gossip.set_frontier(self.now, frontier);
-        if let (Some(_), Some((_, _, certified_frontier))) = (&outcome.certificate, self.store.get_pending_state()) {
-            self.gossip.prune(certified_frontier);
+        if outcome.is_roster_changed {
+            self.apply_roster();
         }
-        self.store.save_block(&self.ledger, &outcome, || self.gossip.export_anchors(frontier))?;
+        let export_anchors = || self.gossip.export_anchors(&self.ledger.ordering().frontier);
+        self.store.save_block(&self.ledger, &outcome, export_anchors)?;
         self.consensus.start_block(self.ledger.roster().clone(), self.ledger.next_voter_id());
         self.retry_refused_events();
         self.contact.record_block(self.now);
@@ -189,9 +190,6 @@ impl Engine {
             self.confirm_handover(&certificate.checkpoint.change);
             // The journal has just dropped the ordered events, and the last own event may be one of them.
             self.save_local_state();
-        }
-        if outcome.is_roster_changed {
-            self.apply_roster();
         }
         if outcome.snapshot.is_some()
             && let Some(roster) = self.find_next_roster()

@@ -9,7 +9,8 @@ use huddle_ledger::{CLOCK_TOLERANCE_S, PrepareError};
 use huddle_link::{MemberId, Recipient, Sender};
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, Ticket, TimestampMs, Voter, VoterId,
+    Amount, Genesis, Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, Ticket, TimestampMs, Voter,
+    VoterId,
 };
 use rand::RngExt;
 
@@ -18,7 +19,7 @@ use super::requests::Unprepared;
 use crate::message::Message;
 use crate::outbox::{Expiry, SubmissionIndex};
 use crate::stall_clock::{ClockQuery, ClockReply, PRESENCE_TIMEOUT, StallClock};
-use crate::{Error, Request, Result, SubmissionState};
+use crate::{Error, HeldTicket, Request, Result, SubmissionState};
 
 /// For how long a voter's frame shows that it is present, in a busy group of several. A purchase that is carried
 /// after the quorum is lost applies when it returns, however late, so this is short, and an idle group is always asked.
@@ -83,11 +84,30 @@ impl Engine {
         if is_paid { Err(Error::AlreadyPaid) } else { Ok(()) }
     }
 
+    /// Refuses a purchase at the stall of `genesis`, if this is another stall of its vendor and has a pending one. No
+    /// order spans both, and this stall may never answer, so only the customer can decide to pay again: by leaving it.
+    pub fn check_purchase_elsewhere(&self, genesis: &Genesis) -> Result<()> {
+        let get_vendor = |genesis: &Genesis| genesis.extension.vendor.as_ref().map(|proof| proof.key);
+        let is_second_attempt = get_vendor(genesis)
+            .is_some_and(|vendor| Some(vendor) == get_vendor(self.ledger.genesis()))
+            && genesis != self.ledger.genesis()
+            && !self.has_ended()
+            && self.list_pending_submissions().iter().any(|view| view.request.is_purchase());
+        if is_second_attempt { Err(Error::PurchasePending(*self.ledger.group())) } else { Ok(()) }
+    }
+
     /// Fails the purchases that waited for one which has now been applied.
     pub(super) fn fail_second_attempts(&mut self) {
+        let has_history = self.signer.is_verified() && self.is_current() && !self.has_unknown_entries();
         let waiting = self.outbox.iter_unassigned().filter(|(_, client)| client.request.is_purchase());
-        for index in waiting.map(|(index, _)| index).collect::<Vec<_>>() {
-            self.fail_submission(index, &Error::AlreadyPaid);
+        let is_new = |client| has_history && matches!(self.find_unclaimed_entry(client), Ok(None));
+        for (index, is_new) in Vec::from_iter(waiting.map(|(index, client)| (index, is_new(client)))) {
+            if is_new {
+                self.fail_submission(index, &Error::AlreadyPaid);
+            } else {
+                // A lost store may have executed it. It gets that result, or else fails once this node is current.
+                self.outbox.expire_submission(index);
+            }
         }
     }
 
@@ -127,6 +147,7 @@ impl Engine {
             }
             result => result?,
         };
+        self.signer.record_purchase();
         if self.ledger.genesis().is_v3() {
             return Ok(Operation::Purchase(Box::new(Purchase {
                 transfer,
@@ -170,6 +191,19 @@ impl Engine {
             && self.ledger.roster().voters.iter().filter(is_audible).count() >= self.ledger.roster().get_quorum()
     }
 
+    /// Returns whether a ticket records a draw for this group that the store lacks, which a lost store has signed.
+    fn has_unknown_draw(&self) -> bool {
+        let is_archived = self.order.own_account.is_some() && self.get_own_account().is_none();
+        let is_unknown = |held: &HeldTicket| {
+            let ticket = &held.bearer.ticket;
+            let final_end = self.get_own_account().map_or(0, |account| account.get_next_offset(&ticket.key));
+            let draws = self.outbox.iter_operations(0).flat_map(Operation::get_draws);
+            let ends = draws.filter(|draw| draw.ticket == *ticket).map(|draw| draw.range.end);
+            held.get_signed_end_in(self.ledger.group()) > ends.fold(final_end, Amount::max)
+        };
+        !is_archived && self.list_accepted_tickets().iter().any(is_unknown)
+    }
+
     /// Fails the payments that are not signed and have lapsed or were repeated. Lets the others proceed once the
     /// group is heard.
     pub(super) fn expire_purchases(&mut self) -> StoreResult<()> {
@@ -180,9 +214,13 @@ impl Engine {
         self.lifecycle.is_outbox_stale |=
             !std::mem::replace(&mut self.purchases.was_clock_known, is_clock_known) && is_clock_known;
         // A later state of a restored store may have signed them. A first visit has no such state.
-        let first_index =
-            if self.signer.is_verified() { Some(0) } else { self.purchases.first_index.filter(|_| !self.has_ledger()) };
-        let Some(first_index) = first_index.filter(|_| !self.has_unknown_entries()) else { return Ok(()) };
+        let first_index = if self.signer.is_verified() {
+            Some(0)
+        } else {
+            self.purchases.first_index.filter(|_| !self.has_ledger() && !self.signer.is_restored)
+        };
+        let lacks_history = self.has_unknown_entries() || !self.is_current() && self.has_unknown_draw();
+        let Some(first_index) = first_index.filter(|_| !lacks_history) else { return Ok(()) };
         let last_purchase =
             self.outbox.iter_expiring().rfind(|(_, request, ..)| request.is_purchase()).map(|last| last.0);
         let unsigned: Vec<_> = (self
@@ -195,8 +233,12 @@ impl Engine {
             let remaining = expiry.get_remaining_time(self.get_wall_time_ms());
             if !is_superseded && !remaining.is_zero() {
                 self.set_deadline(Some(self.now + remaining));
-            } else if !self.claim_entry(index)? {
-                let error = if is_superseded { Error::Superseded } else { Error::Refused(Rejection::Lapsed.into()) };
+            } else if !self.claim_entry(index)? && (expiry.timeout_s > 0 || self.is_current()) {
+                let error = match expiry.timeout_s {
+                    0 => Error::AlreadyPaid,
+                    _ if is_superseded => Error::Superseded,
+                    _ => Error::Refused(Rejection::Lapsed.into()),
+                };
                 self.fail_submission(index, &error);
                 self.lifecycle.is_outbox_stale = true;
             }

@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use huddle_ledger::{Cut, Renewal, get_max_lost_count};
-use huddle_link::Recipient;
+use huddle_ledger::{Cut, Ledger, Renewal, get_max_lost_count};
+use huddle_link::{Recipient, TrafficClass};
 use huddle_store::Result as StoreResult;
-use huddle_types::{Hash, Height, Instant, Medium, Operation, PublicKey, Signature, Voter};
+use huddle_types::{Hash, Height, Instant, Operation, PublicKey, Signature, Voter};
 use rand::RngExt;
-use rand::seq::SliceRandom;
 
 use super::Engine;
 use super::start::load_ledger;
@@ -42,6 +41,8 @@ pub(super) struct RenewalState {
     /// This voter's latest announcement, and whether to send it.
     announcement: Option<Announcement>,
     is_announcement_due: bool,
+    /// On unicast media, the voters that have yet to get a copy in this pass.
+    recipients: Vec<PublicKey>,
     next_step_at: Instant,
 }
 
@@ -119,9 +120,7 @@ impl Engine {
     }
 
     fn get_announcement_interval(&self) -> Duration {
-        let voter_count = self.ledger.roster().voters.len() as u32;
-        let copy_count = if self.medium == Medium::SharedUnicast { voter_count.div_ceil(2) } else { 1 };
-        ANNOUNCEMENT_INTERVAL_PER_VOTER * voter_count * copy_count
+        ANNOUNCEMENT_INTERVAL_PER_VOTER * self.ledger.roster().voters.len() as u32
     }
 
     /// Returns whether this voter cannot use its id, and the group has not replaced it in time.
@@ -203,6 +202,20 @@ impl Engine {
         Ok(())
     }
 
+    /// Appends the records of the renewal that this voter has signed, if a sync has brought its result, `restored`. Only
+    /// the signers hold those records, and the one that completed the renewal may lose its store again.
+    pub(super) fn keep_renewal_records(&mut self, restored: &Ledger) -> StoreResult<()> {
+        let is_result =
+            |signing: &mut Signing| signing.renewal.list_checkpoints().pop() == restored.get_pending_checkpoint();
+        let Some(signing) = self.renewal.signing.take_if(is_result) else { return Ok(()) };
+        for (ledger, outcome) in signing.renewal.into_blocks(&self.ledger, &BTreeMap::new()) {
+            self.ledger = ledger;
+            self.store.append_records(&self.ledger, &outcome.records)?;
+            self.process_new_records(outcome.records)?;
+        }
+        Ok(())
+    }
+
     /// Returns the head that this account's entries have after the renewal that this voter has signed.
     pub(super) fn find_renewed_head(&self) -> Option<ChainHead> {
         Some(ChainHead::from_account(self.renewal.signing.as_ref()?.renewal.get_last_ledger().find_account(&self.key)))
@@ -238,26 +251,37 @@ impl Engine {
     }
 
     pub(super) fn send_announcement(&mut self) {
-        let Some(announcement) = self.renewal.announcement.as_ref() else { return };
-        if !self.renewal.is_announcement_due || self.signer.has_changes() {
-            return;
-        }
-        let message = Message::Renewal(Box::new(announcement.clone()));
+        let is_due = self.renewal.is_announcement_due || !self.renewal.recipients.is_empty();
+        let announcement = self.renewal.announcement.as_ref().filter(|_| is_due && !self.signer.has_changes());
+        let Some(announcement) = announcement.cloned() else { return };
         // Each step of a running renewal sends once. Answers after it are limited to the same rate.
-        if announcement.is_complete {
-            if !self.check_timer(self.renewal.next_step_at) {
-                return;
+        if self.renewal.recipients.is_empty() {
+            if announcement.is_complete {
+                if !self.check_timer(self.renewal.next_step_at) {
+                    return;
+                }
+                self.renewal.next_step_at = self.now + self.get_announcement_interval();
             }
-            self.renewal.next_step_at = self.now + self.get_announcement_interval();
+            self.renewal.is_announcement_due = false;
+            if self.link.is_broadcast() {
+                return self.send_message(Recipient::All, &Message::Renewal(Box::new(announcement)));
+            }
+            // A message to all would be relayed to each voter several times.
+            self.renewal.recipients = self.list_renewal_keys().into_iter().filter(|key| *key != self.key).collect();
         }
-        self.renewal.is_announcement_due = false;
-        if self.link.is_broadcast() {
-            return self.send_message(Recipient::All, &message);
+        // A copy is built only when it is granted, because the link drops messages that have waited for long.
+        // Each step queues one anyway, or the queued sync requests would take every grant.
+        while !self.renewal.recipients.is_empty()
+            && (std::mem::take(&mut self.renewal.is_announcement_due)
+                || self.check_timer(self.link.get_grant_time(TrafficClass::Message)))
+            && let Some(key) = self.renewal.recipients.pop()
+        {
+            let mut copy = Box::new(announcement.clone());
+            if self.renewal.signing.as_ref().is_some_and(|signing| signing.signatures.contains_key(&key)) {
+                copy.agreement.endorsements.retain(|endorser, _| *endorser == self.key);
+            }
+            self.send_message(Recipient::Member((&key).into()), &Message::Renewal(copy));
         }
-        // A message to all would be relayed to each voter several times. A slow link drops the last copies.
-        let mut others = Vec::from_iter(self.list_renewal_keys().into_iter().filter(|key| *key != self.key));
-        others.shuffle(&mut self.rng);
-        others.iter().for_each(|key| self.send_message(Recipient::Member(key.into()), &message));
     }
 
     /// Says why this node or its group waits, if a lost or restored store is the cause.

@@ -1,11 +1,11 @@
 //! Statements and receipts, and the checkpoints that they need.
 
-use huddle_ledger::{Clearing, Payment, Proof, Receipt, Statement};
-use huddle_store::Result as StoreResult;
-use huddle_types::{AccountId, ArchivedAccount, Instant, Item, LogRecord, Position};
+use huddle_ledger::{Clearing, Payment, Proof, Receipt, Statement, merkle};
+use huddle_store::{Direction, Result as StoreResult};
+use huddle_types::{AccountId, ArchivedAccount, Instant, Item, LogRecord, Position, RecordBody};
 
 use super::Engine;
-use crate::{AccountBalance, AccountLabel, Error, PaymentView, Result, StatementView};
+use crate::{AccountBalance, AccountLabel, Error, PageQuery, PaymentView, Result, StatementView};
 
 #[derive(Default)]
 pub(super) struct Certification {
@@ -60,26 +60,58 @@ impl Engine {
         self.begin_call(now);
         let record = self.get_final_record(position)?;
         self.request_checkpoint(position);
-        let mut archived_accounts = Vec::new();
-        for account in record.get_involved_accounts() {
-            archived_accounts.extend(self.store.get_archived_account(account)?);
+        let parties = record.get_involved_accounts();
+        let own_party = self.order.own_account.filter(|own| parties.contains(own));
+        let (mut archived_accounts, mut has_parties) = (Vec::new(), true);
+        for id in parties {
+            has_parties &= !self.ledger.is_archived(id) || self.store.find_revival_proof(&self.ledger, id)?.is_some();
+            archived_accounts.extend(self.store.get_archived_account(id)?);
         }
-        let certified_length = self.get_certified_length();
-        let receipt = if position < certified_length {
-            if self.order.own_account.is_some_and(|own| record.get_involved_accounts().contains(&own)) {
-                self.catch_up.request_inclusion_proof(self.now, position);
-            }
+        let (certified_length, mut receipt) = (self.get_certified_length(), None);
+        if position >= certified_length {
+            receipt = Some(Receipt::from_tail(self.build_statement(&archived_accounts)?, position, record.clone()));
+        } else if let Some(proof) = self.store.build_inclusion_proof(position, certified_length)? {
             let statement = self.read_certified_statement(&archived_accounts)?.sign(&self.secret_key);
-            (self.store.build_inclusion_proof(position, certified_length)?)
-                .and_then(|proof| Receipt::from_checkpoint(statement, (position, record, proof)))
-                .ok_or(Error::LogUnavailable { position })?
-        } else {
-            Receipt::from_tail(self.build_statement(&archived_accounts)?, position, record)
-        };
-        Ok(Proof::Receipt(Box::new(receipt)).to_json())
+            receipt = Receipt::from_checkpoint(statement, (position, record.clone(), proof));
+        }
+        if let (None, Some(account)) = (&receipt, own_party) {
+            self.catch_up.request_inclusion_proof(self.now, position);
+            if has_parties {
+                let statement = (self.ledger.log().length(), self.build_statement(&archived_accounts)?);
+                receipt = self.build_history_receipt(statement, (position, record.clone()), account)?;
+            }
+            // A later checkpoint may have skipped own records, or the archiving of a party.
+            if receipt.is_none()
+                && let Some(statement) = self.find_replaced_statement(position + 1)?
+            {
+                receipt = self.build_history_receipt(statement, (position, record), account)?;
+            }
+        }
+        Ok(Proof::Receipt(Box::new(receipt.ok_or(Error::LogUnavailable { position })?)).to_json())
     }
 
-    fn get_certified_length(&self) -> u64 {
+    /// Proves `record` by the history of the own `account` below `log_length`, unless a part of that is missing.
+    fn build_history_receipt(
+        &self,
+        (log_length, statement): (u64, Statement),
+        record: (Position, LogRecord),
+        account: AccountId,
+    ) -> Result<Option<Receipt>> {
+        let (mut leaves, mut cursor) = (Vec::new(), log_length);
+        while let page @ [.., (first_position, _)] =
+            &self.store.read_history(cursor, Direction::Descending, PageQuery::MAX_LIMIT)?[..]
+        {
+            cursor = *first_position;
+            // An `Archived` record holds the digest, and so is not part of it.
+            let digested = page.iter().filter(|(_, record)| !matches!(record.body, RecordBody::Archived(_)));
+            leaves.extend(digested.map(|(position, record)| (*position, merkle::hash_record(record))));
+        }
+        leaves.reverse();
+        Ok(Receipt::from_history(statement, record, account, &leaves)
+            .filter(|receipt| receipt.clone().verify(&*self.verifier).is_ok()))
+    }
+
+    pub(super) fn get_certified_length(&self) -> u64 {
         self.store.get_certified_state().map_or(0, |certified| certified.certificate.checkpoint.log_length)
     }
 
@@ -90,11 +122,20 @@ impl Engine {
             self.sync_for_client(|_| {})?;
         }
         let statement = self.read_certified_statement(archived_accounts)?;
-        if self.ledger.log().length() == self.get_certified_length() {
-            return Ok(statement.sign(&self.secret_key));
+        Ok(self.append_journal(statement, archived_accounts)?)
+    }
+
+    /// Extends `statement`, which is that of the certified checkpoint, to the ledger's whole log, and signs it.
+    pub(super) fn append_journal(
+        &self,
+        mut statement: Statement,
+        archived_accounts: &[ArchivedAccount],
+    ) -> StoreResult<Statement> {
+        if self.ledger.log().length() > self.get_certified_length() {
+            let events = self.store.read_journal()?.collect::<StoreResult<_>>()?;
+            statement = statement.with_tail(events, &self.ledger, archived_accounts);
         }
-        let events = self.store.read_journal()?.collect::<StoreResult<_>>()?;
-        Ok(statement.with_tail(events, &self.ledger, archived_accounts).sign(&self.secret_key))
+        Ok(statement.sign(&self.secret_key))
     }
 
     fn read_certified_statement(&self, archived_accounts: &[ArchivedAccount]) -> Result<Statement> {
@@ -102,7 +143,7 @@ impl Engine {
         let Some(certified) = self.store.get_certified_state() else {
             return self.has_ledger().then(|| Statement::from_genesis(genesis)).ok_or(Error::NotCertified);
         };
-        let chain = self.store.read_chain(&genesis.get_initial_roster())?.ok_or(Error::ChainUnavailable)?;
+        let chain = self.store.read_genesis_chain()?.ok_or(Error::ChainUnavailable)?;
         Statement::new(genesis, chain, &certified.state.snapshot, archived_accounts)
             .map_err(|error| Error::Storage(error.to_string()))
     }
@@ -118,12 +159,10 @@ impl Engine {
         }
     }
 
-    /// Returns whether this customer cannot export a statement yet. It walks off as soon as it sees a payment as final,
-    /// so it reports none until then. An invited member stays, and backfills the chain.
+    /// Returns whether this node cannot export a statement yet. It may lose contact as soon as it reports a payment as
+    /// final, so it reports none until then.
     pub(super) fn awaits_certificate_chain(&self) -> bool {
-        !self.store.get_missing_epochs().is_empty()
-            && self.is_customer()
-            && matches!(self.store.read_chain(&self.ledger.genesis().get_initial_roster()), Ok(None))
+        self.store.lacks_genesis_chain()
     }
 
     /// Releases the results that waited for the chain.

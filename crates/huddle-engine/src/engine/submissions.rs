@@ -226,7 +226,8 @@ impl Engine {
         if self.ledger.is_dissolved() {
             self.fail_unexecuted_submissions(&Error::Dissolved);
         } else if let Some(account) = archived_account {
-            if self.needs_revival() {
+            // A stall archives idle customers within a minute.
+            if !self.is_idle_customer() {
                 self.request_revival(account)?;
             }
         } else {

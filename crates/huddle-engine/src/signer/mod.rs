@@ -16,9 +16,6 @@ use serde::{Deserialize, Serialize};
 
 use self::negotiation::Agreement;
 
-/// An account has few salted entries in flight, because each waits for the previous one's result or follows a sleep.
-const MAX_SALTED_ENTRY_COUNT: usize = 8;
-
 /// Identifies the store's content between two changes that a rollback must not hide.
 pub(crate) type Generation = u64;
 
@@ -80,7 +77,7 @@ pub(crate) struct Signer {
     first_voter: VoterId,
     /// Ids from this one on may be in use by another run, until a salted entry of this store is ordered.
     end_voter: Option<VoterId>,
-    /// The hashes of this store's salted entries that are not ordered yet.
+    /// The hashes of this store's salted entries that are not ordered yet. A forgotten one would count as another store's.
     salted_entries: Vec<Hash>,
     pledge: Option<Pledge>,
     /// Whether this store has ever been found to lack something that the key had signed.
@@ -150,13 +147,15 @@ impl Signer {
         self.change = self.change.max(if is_first { Change::State } else { Change::Event });
     }
 
+    /// Records a signed purchase. A store that lacks it would let a repetition lapse although it has applied.
+    pub fn record_purchase(&mut self) {
+        self.change = Change::State;
+    }
+
     /// Records that this store has created an entry with the hash `entry`, whose salt no other run can have drawn.
     pub fn record_salted_entry(&mut self, entry: Hash) {
         if self.has_salted_entry(&entry) {
             return;
-        }
-        if self.salted_entries.len() == MAX_SALTED_ENTRY_COUNT {
-            self.salted_entries.remove(0);
         }
         self.salted_entries.push(entry);
         self.change = Change::State;

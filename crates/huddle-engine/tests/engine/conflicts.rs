@@ -4,14 +4,18 @@ use std::time::Duration;
 
 use huddle_engine::{Engine, Phase};
 use huddle_ledger::{Proof, verify_proof_file};
-use huddle_types::DirectVerifier;
+use huddle_store::MemoryDisk;
+use huddle_types::{Admission, BearerTicket, DirectVerifier, KeySeed};
 
-use crate::network::Network;
+use crate::network::{Network, derive_key};
 
 const VICTIM: usize = 3;
 
 fn create_branches() -> (Network, Network) {
-    let mut network = Network::form_group(4);
+    clone_voters(Network::form_group(4))
+}
+
+fn clone_voters(mut network: Network) -> (Network, Network) {
     network.run_for(Duration::from_secs(30));
     let mut clones = Network { now: network.now, devices: Vec::new() };
     network.devices[..VICTIM].iter().for_each(|device| clones.add_device(device.disk.create_copy(), Engine::open));
@@ -21,9 +25,17 @@ fn create_branches() -> (Network, Network) {
 /// Moves the victim to `clones`, where it must halt and stay halted across a restart. Returns its proof file.
 fn meet_clones(network: &Network, clones: &mut Network) -> String {
     clones.add_device(network.devices[VICTIM].disk.create_copy(), Engine::open);
-    clones.wait_for_phase(VICTIM, Phase::Halted);
+    wait_for_proof(clones)
+}
+
+fn restart_victim(clones: &mut Network) {
     let disk = clones.devices.pop().unwrap().disk;
     clones.add_device(disk.create_copy(), Engine::open);
+}
+
+fn wait_for_proof(clones: &mut Network) -> String {
+    clones.wait_for_phase(VICTIM, Phase::Halted);
+    restart_victim(clones);
     let engine = &mut clones.devices[VICTIM].engine;
     assert_eq!(engine.get_status(clones.now).fault.unwrap().code, "conflicting_certificates");
     assert_eq!(engine.poll_transmit(clones.now), None);
@@ -61,19 +73,60 @@ fn longer_log_that_lacks_an_uncertified_payment_halts_the_group() {
     assert_eq!(statement.balances[VICTIM].balance, 500);
 }
 
+/// Pays `payee` once in `network`, and more often and more in total in `clones`.
+fn raise_totals(network: &mut Network, clones: &mut Network, payee: usize) {
+    network.complete_transfer(0, "original", payee, 5);
+    network.wait_until(VICTIM, |engine| engine.list_members()[payee].balance == 5);
+    // One block orders two payments, so no checkpoint has the length of the victim's log, whose root would show it.
+    clones.submit_transfer(0, "first", payee, 1);
+    (0..200).for_each(|index| clones.complete_transfer(0, &format!("clone-{index}"), payee, 1));
+}
+
+#[test]
+fn customer_that_backfills_no_record_halts_on_a_rewritten_log() {
+    let mut network = Network::form_group(VICTIM);
+    let code = network.devices[0].engine.create_stall_code(network.now).unwrap();
+    let bearer = BearerTicket::issue(code.genesis.currency.clone(), 100, KeySeed([1; 32]), &derive_key(0));
+    let admission =
+        Admission::from_ticket(&code.genesis.compute_group_id(), &derive_key(VICTIM).get_public_key(), &bearer);
+    network.add_device(MemoryDisk::new(), |config, store, now| {
+        Engine::join_with_admission(config, store, &code, "", admission, now)
+    });
+    network.wait_for_phase(VICTIM, Phase::Following);
+    let (mut network, mut clones) = clone_voters(network);
+    raise_totals(&mut network, &mut clones, 1);
+    assert!(meet_clones(&network, &mut clones).contains("subtrees"), "the totals showed the rewrite");
+}
+
+#[test]
+fn proof_of_a_rewrite_survives_restarts_and_a_second_checkpoint() {
+    let (mut network, mut clones) = create_branches();
+    raise_totals(&mut network, &mut clones, 1);
+    let mut disk = network.devices.pop().unwrap().disk;
+    for visit in 0..2 {
+        clones.add_device(disk.create_copy(), Engine::open);
+        let now = clones.now;
+        let count_missing_entries = |engine: &Engine| engine.get_status(now).missing_entry_count;
+        let previous_count = count_missing_entries(&clones.devices[VICTIM].engine);
+        clones.wait_until(VICTIM, |engine| count_missing_entries(engine) > previous_count);
+        clones.run_with_filter(Duration::from_secs(1), |_, destination| destination != VICTIM);
+        assert_ne!(clones.devices[VICTIM].engine.get_phase(), Phase::Halted);
+        disk = clones.devices.pop().unwrap().disk;
+        (0..200).for_each(|index| clones.complete_transfer(0, &format!("absent-{visit}-{index}"), 1, 1));
+    }
+    clones.add_device(disk.create_copy(), Engine::open);
+    wait_for_proof(&mut clones);
+}
+
 #[test]
 fn rewritten_log_that_exceeds_every_total_halts_the_group() {
     let (mut network, mut clones) = create_branches();
-    network.complete_transfer(0, "original", VICTIM, 5);
-    network.wait_until(VICTIM, |engine| engine.get_balance().final_balance == 5);
-    // One block orders two payments, so no checkpoint has the length of the victim's log, whose root would show it.
-    clones.submit_transfer(0, "first", VICTIM, 1);
-    (0..200).for_each(|index| clones.complete_transfer(0, &format!("clone-{index}"), VICTIM, 1));
+    raise_totals(&mut network, &mut clones, VICTIM);
     let file = meet_clones(&network, &mut clones);
 
     let mut json: serde_json::Value = serde_json::from_str(&file).unwrap();
     let subtrees = json["proof"]["history_conflict"]["subtrees"].as_array_mut().expect("the totals showed the rewrite");
-    subtrees[0][1] = "00".repeat(32).into();
+    subtrees[1][0][1] = "00".repeat(32).into();
     assert!(verify_proof_file(json.to_string().as_bytes(), None, &DirectVerifier).is_err());
 }
 

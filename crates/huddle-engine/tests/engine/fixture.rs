@@ -63,6 +63,8 @@ fn group_continues_from_the_stores_of_every_format_version() {
     for version in VERSIONS {
         let certified_length = Store::open_memory(&read_fixture(version, 1).store).unwrap().get_log_length();
         let mut network = Network::default();
+        // A device's seed depends on the time. With that of the fixture's writer, it could issue the same invite again.
+        network.run_for(Duration::from_secs(1));
         (0..2).for_each(|index| network.add_device(read_fixture(version, index), Engine::open));
         let get_submission =
             |engine: &Engine, amount: u64| engine.get_submission(&amount.to_string().parse().unwrap()).unwrap();
@@ -88,7 +90,8 @@ fn group_continues_from_the_stores_of_every_format_version() {
 fn migration_creates_the_counter_that_detects_a_restore_of_the_old_store() {
     let mut network = Network::default();
     (0..2).for_each(|index| network.add_device(read_fixture(2, index), Engine::open));
-    network.complete_transfer(1, "before-restore", 0, 1);
+    // The counter's file would repair a store that lacks only one event.
+    ["first", "second"].into_iter().for_each(|id| network.complete_transfer(1, id, 0, 1));
     let (expected_balance, mut disk) = (network.devices[1].engine.get_balance(), network.devices.pop().unwrap().disk);
     disk.store = read_fixture(2, 1).store;
     network.add_device(disk, Engine::open);

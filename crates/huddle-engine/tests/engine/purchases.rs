@@ -13,7 +13,7 @@ use huddle_settlement::{Terms, settle};
 use huddle_store::MemoryDisk;
 use huddle_types::{Admission, DirectVerifier, GroupId, PublicKey};
 
-use crate::network::Network;
+use crate::network::{Disk, Network};
 use crate::settlement::verify_file;
 
 const TWO_HOURS_MS: i64 = 7_200_000;
@@ -80,14 +80,19 @@ impl Stall {
             network.wait_for_phase(index, Phase::Voting);
         }
         network.run_for(Duration::from_secs(5));
-        let code = network.devices[0].engine.create_stall_code(network.now).unwrap();
-        network.add_device(MemoryDisk::new(), |config, store, now| {
+        let mut stall = Self { network, customer, wallet: wallet.clone() };
+        stall.add_customer(Disk::default(), skews_ms[customer]);
+        stall
+    }
+
+    fn add_customer(&mut self, disk: Disk, skew_ms: i64) {
+        let code = self.network.devices[0].engine.create_stall_code(self.network.now).unwrap();
+        self.network.add_device(disk, |config, store, now| {
             let (group, key) = (code.genesis.compute_group_id(), config.secret_key.get_public_key());
-            let admission = Admission::from_ticket(&group, &key, &wallet.list_tickets()[0].bearer);
-            Engine::join_with_admission(skew_clock(config, skews_ms[customer]), store, &code, "", admission, now)
+            let admission = Admission::from_ticket(&group, &key, &self.wallet.list_tickets()[0].bearer);
+            Engine::join_with_admission(skew_clock(config, skew_ms), store, &code, "", admission, now)
         });
-        network.devices[customer].engine.set_ticket_store(wallet.clone());
-        Self { network, customer, wallet: wallet.clone() }
+        self.network.devices[self.customer].engine.set_ticket_store(self.wallet.clone());
     }
 
     fn submit_request(&mut self, device: usize, id: &str, request: Request) {
@@ -249,9 +254,48 @@ fn customer_of_a_busy_stall_needs_no_clock_query() {
             ![(3, 4), (4, 0), (4, 1), (4, 2)].contains(&(source, destination))
         });
     }
+    // A group with nothing to order is always asked.
+    stall.submit_request(1, "unordered", Request::Transfer { payee, amount: 1, reference: String::new() });
+    stall.network.run_for(Duration::from_millis(25));
+    assert_eq!(stall.network.devices[1].engine.get_status(stall.network.now).pending_count, 1);
     stall.submit_purchase("second", 100, None);
     stall.network.run_for(Duration::from_millis(10));
     assert_eq!((count_queries(&stall), stall.wallet.list_remaining()), (query_count, vec![4800]));
+}
+
+#[test]
+fn applied_purchase_that_is_repeated_after_the_loss_of_the_store_never_fails() {
+    for has_counter in [true, false] {
+        let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[5000]));
+        stall.complete_purchase("first", 100);
+        let counter = stall.network.devices.pop().unwrap().disk.counter;
+        stall.add_customer(if has_counter { Disk { counter, ..Disk::default() } } else { Disk::default() }, 0);
+        stall.submit_purchase("first", 100, None);
+        stall.run_without(&[stall.customer], 70);
+        assert_eq!(stall.wait_for_result("first"), "applied");
+        assert_eq!((stall.get_takings(), stall.wallet.list_remaining()), (100, vec![4900]));
+    }
+}
+
+#[test]
+fn applied_purchase_that_is_repeated_after_a_rollback_never_fails() {
+    for (absence_s, are_tickets_old) in [(0, false), (70, false), (70, true)] {
+        let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[5000]));
+        stall.complete_purchase("first", 100);
+        stall.submit_purchase("pending", 100, None);
+        let backup = stall.network.devices[stall.customer].disk.store.create_copy();
+        assert_eq!(stall.wait_for_result("pending"), "applied");
+        stall.network.run_for(Duration::from_secs(1));
+        stall.complete_purchase("repeated", 100);
+        let counter = stall.network.devices.pop().unwrap().disk.counter;
+        stall.network.add_device(Disk { store: backup, counter }, Engine::open);
+        let wallet = if are_tickets_old { Wallet::create(&[5000]) } else { stall.wallet.clone() };
+        stall.network.devices[stall.customer].engine.set_ticket_store(wallet);
+        stall.submit_purchase("repeated", 100, None);
+        stall.run_without(&[stall.customer], absence_s);
+        assert_eq!(["pending", "repeated"].map(|id| stall.wait_for_result(id)), ["applied"; 2]);
+        assert_eq!(stall.get_takings(), 300);
+    }
 }
 
 #[test]
@@ -270,6 +314,71 @@ fn second_attempt_never_pays_twice() {
         assert_eq!(["first", "third"].map(|id| stall.wait_for_result(id)), expected);
         assert_eq!((stall.get_takings(), wallet.list_remaining()), (2000, vec![500]));
     }
+}
+
+#[test]
+fn purchase_that_coincides_with_a_loss_of_the_quorum_stays_pending_and_is_paid_at_most_once() {
+    let mut late_count = 0;
+    for cut_delay_ms in (0..200).step_by(10) {
+        let wallet = Wallet::create(&[5000]);
+        let mut stall = Stall::open("Tacos", &[0; 5], &wallet);
+        stall.complete_purchase("earlier", 500);
+        stall.network.run_for(Duration::from_secs(30));
+        stall.submit_purchase("first", 1500, None);
+        stall.network.run_for(Duration::from_millis(cut_delay_ms));
+        stall.run_without(&[2, 3], 100);
+        let reported_state = stall.get_submission("first").state;
+        if reported_state == SubmissionState::Applied {
+            continue;
+        }
+        let disk = stall.network.devices.pop().unwrap().disk;
+        stall.network.add_device(disk.create_copy(), Engine::open);
+        stall.network.devices[4].engine.set_ticket_store(wallet.clone());
+        stall.submit_purchase("second", 1500, None);
+        stall.run_without(&[2, 3], 5);
+        let results = ["first", "second"].map(|id| stall.wait_for_result(id));
+        match (reported_state, results.each_ref().map(String::as_str)) {
+            (SubmissionState::Pending, ["applied", "Failed: already_paid"]) => late_count += 1,
+            (SubmissionState::Pending, ["Rejected: lapsed", "applied"]) => {}
+            (SubmissionState::Failed, ["Failed: lapsed", "applied"]) => {}
+            other => panic!("cut_delay_ms={cut_delay_ms}: {other:?}"),
+        }
+        assert_eq!((stall.get_takings(), wallet.list_remaining()), (2000, vec![3000]), "cut_delay_ms={cut_delay_ms}");
+    }
+    assert!(late_count > 0, "no purchase was in an event when the quorum was lost");
+}
+
+#[test]
+fn customer_keeps_its_receipt_while_it_skips_the_archiving_of_its_account() {
+    let mut stall = Stall::open("Tacos", &[0, 0], &Wallet::create(&[5000]));
+    stall.complete_purchase("lunch", 1200);
+    let (position, network) = (stall.get_submission("lunch").position.unwrap(), &mut stall.network);
+    network.devices[1].engine.sleep(network.now).unwrap();
+    while network.devices[0].engine.list_members().iter().any(|member| member.id == 1) {
+        let code = network.devices[0].engine.create_stall_code(network.now).unwrap();
+        let bearer = issue_ticket(network.devices.len() as u64, 1);
+        assert!(network.devices.len() < 60, "no account was archived");
+        network.add_device(MemoryDisk::new(), |config, store, now| {
+            let admission =
+                Admission::from_ticket(&code.genesis.compute_group_id(), &config.secret_key.get_public_key(), &bearer);
+            Engine::join_with_admission(config, store, &code, "", admission, now)
+        });
+        network.run_for(Duration::from_secs(31));
+        // An export requests a checkpoint.
+        network.devices[0].engine.export_statement(network.now).unwrap();
+        network.run_for(Duration::from_secs(31));
+    }
+    network.devices[1].engine.wake(network.now).unwrap();
+    let mut replaced_count = 0;
+    for _ in 0..100 {
+        network.run_for(Duration::from_millis(10));
+        let engine = &mut network.devices[1].engine;
+        let view = engine.export_statement(network.now).unwrap();
+        let receipt = verify_file(&engine.export_receipt(network.now, position).unwrap()).unwrap();
+        replaced_count += usize::from(receipt.log().length() < view.log_length - view.uncertified_entry_count);
+        assert_eq!(settle(vec![receipt], &Terms::default()).groups[0].accounts[0].owed_by_issuer, 1200);
+    }
+    assert!(replaced_count > 0, "no receipt needed the statement from before the checkpoint");
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 use huddle_engine::{Engine, Phase, Request, SubmissionState};
 use huddle_ledger::{Proof, ProofError, Tail, VerifiedStatement, verify_proof_file};
 use huddle_settlement::{GroupSettlement, Terms, settle};
+use huddle_store::MemoryDisk;
 use huddle_types::{
     AccountId, DirectVerifier, Entries, Event, EventBody, EventCodec, EventId, GroupId, InvalidEvent, Item, Operation,
     Payload,
@@ -57,6 +58,48 @@ fn payment_settles_from_the_payers_files_after_the_quorum_is_lost() {
     assert_eq!(view.balances[1].balance, -700);
     for file in [view.file, engine.export_receipt(now, position).unwrap()] {
         assert_eq!(list_debts(&settle_file(&file)), [(1, 2, 700)]);
+    }
+}
+
+#[test]
+fn newcomer_settles_its_first_payment_from_its_own_files_after_the_first_voters_have_left() {
+    let mut network = Network::form_group(5);
+    for _ in 0..8 {
+        network.add_member();
+    }
+    let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+    network.devices[0].engine.leave(network.now).unwrap();
+    network.wait_for_phase(0, Phase::Left);
+    network.devices[1].engine.leave(network.now).unwrap();
+    network.run_for(Duration::from_secs(30));
+    let (newcomer, join_time) = (network.devices.len(), network.now);
+    network.add_device(MemoryDisk::new(), |config, store, now| Engine::join(config, store, &invite, "", now));
+    network.complete_transfer(newcomer, "first", 2, 700);
+    let (now, engine) = (network.now, &mut network.devices[newcomer].engine);
+    assert!(now - join_time < Duration::from_secs(3), "the payment waited for backfill");
+    let position = engine.get_submission(&"first".parse().unwrap()).unwrap().position.unwrap();
+    for file in [engine.export_statement(now).unwrap().file, engine.export_receipt(now, position).unwrap()] {
+        assert_eq!(list_debts(&settle_file(&file)), [(newcomer as u32, 2, 700)]);
+    }
+}
+
+#[test]
+fn payment_that_a_checkpoint_skipped_has_a_receipt_with_no_further_contact() {
+    let mut network = Network::form_group(5);
+    network.devices[4].engine.sleep(network.now).unwrap();
+    network.wait_for_phase(4, Phase::Asleep);
+    (0..200).for_each(|index| network.complete_transfer(1, &index.to_string(), if index == 99 { 4 } else { 2 }, 700));
+    let position = network.devices[1].engine.get_submission(&"99".parse().unwrap()).unwrap().position.unwrap();
+    network.devices[4].engine.wake(network.now).unwrap();
+    network.wait_until(4, |engine| engine.get_balance().final_balance == 700 && engine.find_history_gap().is_none());
+    let file = network.devices[4].engine.export_receipt(network.now, position).unwrap();
+    assert!(list_debts(&settle_file(&file)).contains(&(1, 4, 700)));
+
+    let json: Value = serde_json::from_str(&file).unwrap();
+    for (pointer, value) in [("position", position + 1), ("record/elapsed_s", 0), ("history/account", 1)] {
+        let mut edited = json.clone();
+        *edited.pointer_mut(&format!("/proof/receipt/{pointer}")).unwrap() = value.into();
+        assert!(matches!(verify_file(&edited.to_string()), Err(ProofError::Invalid(_))), "{pointer}");
     }
 }
 

@@ -67,6 +67,10 @@ impl Decoder {
         self.unknowns.iter().position(|unknown| predicate(unknown.chunk))
     }
 
+    pub fn count_unknowns(&self) -> usize {
+        self.unknowns.len()
+    }
+
     pub fn count_equations(&self) -> usize {
         self.unknowns.iter().filter(|unknown| unknown.row.is_some()).count()
     }

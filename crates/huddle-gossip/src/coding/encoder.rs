@@ -8,6 +8,8 @@ use crate::wire::{Coverage, CoverageRun, Repair};
 
 /// One misread sequence makes all symbols of a section useless, and the receiver that needs them most is the furthest off.
 const MIN_SEQUENCE_BITS: u32 = 4;
+/// A section covers a random range of this many voters, and the sender. That bounds its header and the work per symbol.
+const MAX_RUN_COUNT: usize = 40;
 
 impl Coder {
     fn select_coverage(&self, now: Instant, table: &Table, plan: &RepairPlan) -> Coverage {
@@ -15,9 +17,12 @@ impl Coder {
         let mut runs = Vec::new();
         // The most events of one voter that a receiver may hold beyond the last one covered.
         let mut max_lead = 1;
-        for (run, arrived_at) in
-            self.window.select_runs(now, now.saturating_sub(plan.window), table.get_voters(), max_length)
-        {
+        let mut candidates =
+            self.window.select_runs(now, now.saturating_sub(plan.window), table.get_voters(), max_length);
+        let first_index = (usize::from(plan.salt) * candidates.len()) >> u8::BITS;
+        let mut ranks = (0..candidates.len()).cycle().skip(first_index);
+        candidates.retain(|(run, _)| ranks.next() < Some(MAX_RUN_COUNT) || Some(run.voter) == plan.own_voter);
+        for (run, arrived_at) in candidates {
             let last = EventId { voter: run.voter, sequence: run.last_sequence };
             if Some(last) == plan.frame_event {
                 // If a collision took the previous own event from every receiver, nobody else can repair it.

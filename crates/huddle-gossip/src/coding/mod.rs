@@ -13,9 +13,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{EventId, Instant, PeerId, VoterId, codec};
+use huddle_types::{EventId, Instant, PeerId, Sequence, VoterId, codec};
+use rustc_hash::FxHashMap;
 
-use crate::pool::Pool;
+use crate::pool::{Pool, Table};
 use crate::wire::{Coverage, Repair};
 use decoder::{Chunk, Decoder, Sources};
 use field::{Combination, PaddedChunk};
@@ -31,6 +32,7 @@ pub(crate) struct RepairPlan {
     pub window: Duration,
     pub period: Duration,
     pub round_trip: Duration,
+    pub own_voter: Option<VoterId>,
     /// The event in the same frame, which needs no repair at any receiver of that frame.
     pub frame_event: Option<EventId>,
     pub symbol_count: usize,
@@ -55,6 +57,8 @@ struct ReceivedRepair {
 pub(crate) struct Coder {
     window: Window,
     decoder: Decoder,
+    /// Each voter's last covered sequence, if this node has not received that event.
+    covered_sequences: FxHashMap<VoterId, Sequence>,
     /// The latest repair data that covers unverified events.
     history: VecDeque<ReceivedRepair>,
     /// Whether the decoder has used data that proved wrong.
@@ -119,6 +123,11 @@ impl Coder {
         self.decoder.count_equations()
     }
 
+    /// Returns how many more equations would solve every unknown.
+    pub fn get_deficit(&self) -> usize {
+        self.decoder.count_unknowns() - self.decoder.count_equations()
+    }
+
     pub fn iter_pivots(&self) -> impl Iterator<Item = EventId> {
         self.decoder.iter_pivots()
     }
@@ -165,7 +174,7 @@ impl Coder {
     /// Feeds `repair` to the decoder if `peer` is trusted, and tells `pool` which events it reveals as missing. Returns
     /// its coverage, if that was readable.
     pub fn handle_repair(&mut self, now: Instant, peer: PeerId, repair: Repair, pool: &mut Pool) -> Option<Coverage> {
-        let coverage = repair.coverage.expand(|voter| pool.table.get_latest(voter))?;
+        let coverage = self.expand_coverage(&repair.coverage, &pool.table)?;
         // A sender's window can reach further back than this node's.
         for id in coverage.iter_ids() {
             if self.window.get(id).is_none()
@@ -191,6 +200,19 @@ impl Coder {
         Some(coverage)
     }
 
+    /// Restores the whole sequences of `coverage`. A node that loses many frames has not heard every voter recently, so
+    /// its second reference is what earlier repair data covered.
+    fn expand_coverage(&mut self, coverage: &Coverage, table: &Table) -> Option<Coverage> {
+        let get_covered = |voter| self.covered_sequences.get(&voter).copied().unwrap_or(0);
+        let expanded = (coverage.expand(|voter| table.get_latest(voter)))
+            .or_else(|| coverage.expand(|voter| table.get_latest(voter).max(get_covered(voter))))?;
+        self.covered_sequences
+            .retain(|&voter, sequence| table.get_chain(voter).is_some_and(|chain| chain.latest < *sequence));
+        let unheard = expanded.get_runs().iter().filter(|run| run.last_sequence > table.get_latest(run.voter));
+        self.covered_sequences.extend(unheard.map(|run| (run.voter, run.last_sequence)));
+        Some(expanded)
+    }
+
     fn add_equations(&mut self, now: Instant, repair: &mut ReceivedRepair, pool: &mut Pool) {
         repair.is_used = false;
         repair.solutions.clear();
@@ -212,11 +234,14 @@ impl Coder {
             let is_useful = self.decoder.add_equation(&terms, value, repair.source);
             repair.is_used |= is_useful;
             for (Chunk { id, .. }, _) in terms {
+                let is_withheld = pool.is_withholding(id.voter) || pool.peers.is_flooding(id.voter);
                 match pool.gaps.entries.get_mut(&id.into()) {
                     Some(gap) if is_useful && !self.has_failed_twice(now) && gap.pull_count == 0 => {
                         gap.updated_at = now
                     }
                     Some(_) => {}
+                    // Symbols also cover events that their sender could not verify.
+                    None if is_withheld => {}
                     None => pool.record_held_by_peer(now, id),
                 }
             }

@@ -6,13 +6,14 @@ mod overheard;
 mod rates;
 mod receive;
 mod restart;
+mod skipped_turns;
 mod transmit;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_link::MemberId;
+use huddle_link::{MemberId, TurnLoss};
 use huddle_types::{
     ChannelEstimate, Destination, Event, EventId, EventRef, ForkProof, Frontier, GroupId, Instant, Medium, PeerId,
     Roster, Verifier, VoterId,
@@ -23,12 +24,14 @@ use rand::{RngExt, SeedableRng};
 use crate::GossipStatistics;
 use crate::coding::Coder;
 use crate::collisions::Collisions;
+use crate::cpu_load::CpuLoad;
 use crate::loss_meter::LossMeter;
 use crate::neighborhood::Neighborhood;
 use crate::own_events::OwnEvents;
 use crate::pacer::Pacer;
 use crate::pool::Pool;
 use crate::puller::Puller;
+use crate::relay::Relay;
 use crate::repair_rate::RepairRate;
 use crate::responder::Responder;
 use crate::unicast::Unicast;
@@ -74,6 +77,7 @@ pub struct Gossip {
     pacer: Pacer,
     puller: Puller,
     responder: Responder,
+    relay: Relay,
     /// `None` on a broadcast medium.
     unicast: Option<Unicast>,
     /// The unicast neighbors that are due a hello.
@@ -83,12 +87,14 @@ pub struct Gossip {
 
     neighborhood: Neighborhood,
     loss: LossMeter,
+    cpu_load: CpuLoad,
     collisions: Collisions,
     /// The fraction of the active voters that are in range.
     audible_fraction: f64,
     own_events: OwnEvents,
     /// The own round trip, or the voters' median if that is shorter.
     typical_round_trip: Duration,
+    typical_loss: f64,
     mean_event_bytes: f64,
     far_ahead: FarAhead,
     repair_rate: RepairRate,
@@ -112,9 +118,11 @@ pub struct Gossip {
     is_active: bool,
     /// Whether the next turn is now, because this node wakes a quiet group.
     is_waking: bool,
+    skipped_turns: skipped_turns::SkippedTurns,
     is_catching_up: bool,
     last_event_at: Option<Instant>,
     frontier_moved_at: Instant,
+    unpruned_block_count: u32,
     statistics: GossipStatistics,
 }
 
@@ -133,6 +141,7 @@ impl Gossip {
             pacer: Pacer::new(now),
             puller: Puller::new(rng.random()),
             responder: Responder::default(),
+            relay: Relay::default(),
             unicast: (config.medium != Medium::Broadcast)
                 .then(|| Unicast::new(config.medium, own_events.get_round_trip())),
             new_neighbors: Vec::new(),
@@ -140,9 +149,11 @@ impl Gossip {
             is_replay_due: false,
             neighborhood: Neighborhood::default(),
             loss: LossMeter::default(),
+            cpu_load: CpuLoad::default(),
             collisions: Collisions::default(),
             audible_fraction: 1.0,
             typical_round_trip: own_events.get_round_trip(),
+            typical_loss: 0.0,
             own_events,
             mean_event_bytes: Repair::CHUNK_BYTES as f64,
             far_ahead: FarAhead::default(),
@@ -161,9 +172,11 @@ impl Gossip {
             summary_at: now,
             is_active: false,
             is_waking: false,
+            skipped_turns: Default::default(),
             is_catching_up: false,
             last_event_at: None,
             frontier_moved_at: now,
+            unpruned_block_count: 0,
             statistics: GossipStatistics::default(),
             rng,
         }
@@ -189,6 +202,7 @@ impl Gossip {
         }
         next_roster.into_iter().for_each(|next_roster| self.pool.table.add_roster(next_roster));
         self.set_frontier(now, frontier);
+        self.pool.request_conflicting_anchors(now);
         self.history.mark_all_unread();
         self.set_roster(now, roster, None);
     }
@@ -200,7 +214,9 @@ impl Gossip {
         self.pool.forks.retain_voters(|voter| self.pool.table.get_chain(voter).is_some());
         self.serving_voters.retain(|&voter| self.pool.table.get_chain(voter).is_some() && Some(voter) != own_voter);
         self.serving_voters.extend(own_voter);
+        self.reset_founding_sizes(roster.voters.len());
         self.pacer.set_voter_count(roster.voters.len());
+        self.relay.set_voter(own_voter);
         self.unicast.iter_mut().for_each(|unicast| unicast.set_roster(roster, own_voter));
         let is_new_voter = std::mem::replace(&mut self.own_voter, own_voter) != own_voter;
         self.update_rates(now);
@@ -218,7 +234,7 @@ impl Gossip {
         self.is_replay_due = true;
     }
 
-    /// Records the frontier after a block. Events up to it are no longer sought.
+    /// Records the frontier after a block. Events up to it are no longer sought, and those far below it are dropped.
     pub fn set_frontier(&mut self, now: Instant, frontier: &Frontier) {
         self.pool.table.set_frontier(frontier);
         self.pool.remove_obsolete(now);
@@ -228,11 +244,12 @@ impl Gossip {
             self.pool.table.get_chain(voter).is_none_or(|chain| sequence.saturating_add(margin) < chain.complete)
         });
         (self.frontier_moved_at, self.restart.new_turn_lead) = (now, None);
-    }
-
-    /// Drops the events that are well below the `frontier` of a certified checkpoint.
-    pub fn prune(&mut self, frontier: &Frontier) {
-        self.pool.table.prune(frontier, self.pool.get_max_gap());
+        // A peer that lags by more than `margin` syncs from the journal.
+        self.unpruned_block_count += 1;
+        if self.unpruned_block_count >= margin / 4 {
+            self.unpruned_block_count = 0;
+            self.pool.prune_events(frontier);
+        }
     }
 
     /// Describes the last events up to the `frontier` of the block that just ended, for [`Self::restore`].
@@ -280,9 +297,14 @@ impl Gossip {
         (self.channel, self.member_count) = (channel, member_count);
     }
 
-    /// Returns the fraction of the turns that every receiver misses.
-    pub fn get_collided_fraction(&self) -> f64 {
-        self.collisions.get_collided_fraction()
+    /// Returns the loss of the latest turns.
+    pub fn get_turn_loss(&self) -> TurnLoss {
+        TurnLoss { median_fraction: self.typical_loss, collided_fraction: self.collisions.get_collided_fraction() }
+    }
+
+    /// Records how long the frames since the last call took to process.
+    pub fn record_processing_time(&mut self, processing_time: Duration) {
+        self.cpu_load.record_batch(processing_time);
     }
 
     /// Sets whether this node has a reason to create an event at its next turn.

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use huddle_link::GUARANTEED_FRACTION;
 use huddle_types::{Instant, Medium};
 
 use super::Gossip;
 use crate::loss_meter::get_range_timeout;
 use crate::puller::PullTiming;
+use crate::relay::{MIN_ONE_HOP_FRACTION, MIN_SENDER_FRACTION};
 use crate::repair_rate::RepairRate;
 use crate::wire::{Feedback, Repair};
 
@@ -18,17 +20,17 @@ const MAX_RATIO_GROWTH: f64 = 0.25;
 const MIN_COPIED_FRACTION: f64 = 0.6;
 /// A higher loss does not add further pulls per gap.
 const MAX_PULL_LOSS: f64 = 0.75;
-/// If most voters hear fewer of the others, the group spans several hops.
-const MIN_ONE_HOP_FRACTION: f64 = 0.8;
 /// On a shared unicast channel a joiner hears no turns, and so no round trip. With a shorter one than the airtime of this
 /// many frames, its sync times out before the group has made a checkpoint, and then several servers send that.
 const MIN_SHARED_ROUND_TRIP_FRAMES: u32 = 100;
 
 impl Gossip {
     pub(super) fn is_polling(&self) -> bool {
-        self.unicast
-            .as_ref()
-            .is_some_and(|unicast| !unicast.expects_copies() || self.audible_fraction < MIN_COPIED_FRACTION)
+        self.unicast.as_ref().is_some_and(|unicast| {
+            !unicast.expects_copies()
+                || self.is_catching_up && unicast.is_sparse()
+                || self.audible_fraction < MIN_COPIED_FRACTION
+        })
     }
 
     fn has_coded_repair(&self) -> bool {
@@ -37,12 +39,24 @@ impl Gossip {
 
     pub(super) fn build_feedback(&self) -> Feedback {
         let to_percent = |fraction: f64| (100.0 * fraction.min(1.0)).round() as u8;
+        let (loss, audible_fraction) = match self.unicast {
+            None => (self.loss.get_loss(), self.audible_fraction),
+            Some(_) if self.is_polling() => (0.0, 1.0),
+            // Nobody relays the events of a voter without a link.
+            Some(_) => (1.0 - self.audible_fraction * (1.0 - self.loss.get_loss()), 1.0),
+        };
         Feedback {
             event_interval_us: self.pacer.get_event_interval().as_micros() as u32,
             round_trip: self.get_round_trip().div_duration_f64(Feedback::ROUND_TRIP_UNIT).round() as u8,
-            loss_percent: if self.is_polling() { 0 } else { to_percent(self.loss.get_loss()) },
+            loss_percent: to_percent(loss),
             burst_length: self.loss.get_fade().div_duration_f64(self.pacer.get_event_interval()).round() as u8,
-            audible_percent: if self.is_polling() { 100 } else { to_percent(self.audible_fraction) },
+            // The decoder's unknowns include events that a checkpoint has made needless.
+            deficit: if self.is_catching_up {
+                0
+            } else {
+                self.coder.get_deficit().min(self.pool.gaps.entries.len()).min(u8::MAX.into()) as u8
+            },
+            audible_percent: to_percent(audible_fraction),
         }
     }
 
@@ -54,18 +68,23 @@ impl Gossip {
 
     fn measure_audible_fraction(&self, now: Instant) -> Option<f64> {
         let (period, table) = (self.pacer.get_period(), &self.pool.table);
-        let timeout = get_range_timeout(period);
-        // A node that cannot follow the group does not learn which voters are active, and assumes that all are.
+        let (timeout, voters) = (get_range_timeout(period), table.get_voters());
+        let measured = table.compute_audible_fraction(timeout);
+        if self.unicast.is_some() {
+            return measured;
+        }
+        // A node that is behind does not learn which voters are active. A quorum that it has heard may be all of them.
+        let known_count = voters.iter().filter(|&&voter| self.pool.peers.get_peer(voter).is_some()).count();
+        let heard_count = known_count.max(self.neighborhood.count_speakers(now, period) + 1);
+        let heard = if 3 * heard_count > 2 * voters.len() { 1.0 } else { heard_count as f64 / voters.len() as f64 };
         let (first_turn_at, last_turn_at) = self.readable_turn_times;
-        let is_lost = self.unicast.is_none()
-            && now - last_turn_at < period
+        let is_lost = now - last_turn_at < period
             && now - first_turn_at > timeout
             && self.is_neighborhood_advancing(now)
             && table.is_stuck(now.saturating_sub(timeout));
-        match is_lost {
-            true => Some((self.neighborhood.count_speakers(now, period) + 1) as f64 / table.get_voters().len() as f64),
-            false => table.compute_audible_fraction(timeout),
-        }
+        let is_behind =
+            table.has_backlog() || now - self.frontier_moved_at > timeout / 2 || self.far_ahead.is_claimed(now);
+        if is_lost { Some(heard) } else { Some(measured?.max(if is_behind { heard } else { 0.0 })) }
     }
 
     pub(super) fn update_rates(&mut self, now: Instant) {
@@ -73,6 +92,7 @@ impl Gossip {
         self.audible_fraction = self.measure_audible_fraction(now).unwrap_or(self.audible_fraction);
         let mut typical =
             self.neighborhood.compute_typical_feedback(period, self.build_feedback(), self.own_voter.is_some());
+        self.typical_loss = typical.get_loss();
         let mut adopted_round_trip = Feedback::ROUND_TRIP_UNIT * typical.round_trip.into();
         if self.config.medium == Medium::SharedUnicast && self.own_voter.is_none() {
             adopted_round_trip = adopted_round_trip.max(channel.get_frame_interval(0.0) * MIN_SHARED_ROUND_TRIP_FRAMES);
@@ -81,9 +101,7 @@ impl Gossip {
         let turn_bytes = self.neighborhood.get_turn_bytes();
         let turn_bytes = turn_bytes.unwrap_or(INITIAL_TURN_BYTES + channel.frame_overhead_bytes);
         let demand = match &self.unicast {
-            None => channel
-                .get_frame_interval(turn_bytes - channel.frame_overhead_bytes)
-                .div_f64(1.0 - self.collisions.get_collided_fraction()),
+            None => channel.get_frame_interval(turn_bytes - channel.frame_overhead_bytes),
             // A node without turns follows the voters' pace, which its own links do not determine.
             Some(_)
                 if self.own_voter.is_none() && typical.event_interval_us != self.build_feedback().event_interval_us =>
@@ -101,7 +119,13 @@ impl Gossip {
             self.member_count.max(self.pool.table.get_voters().len()) * if self.unicast.is_some() { 2 } else { 1 };
         // A voter that lags hears its citations late, which must slow neither its turns nor its pulls.
         self.typical_round_trip = round_trip.min(Feedback::ROUND_TRIP_UNIT * typical.round_trip.into());
-        self.pacer.update_period(now, demand, typical.get_event_interval(), self.typical_round_trip, receiver_count);
+        let min_interval = self.pacer.compute_min_interval(self.typical_round_trip, receiver_count);
+        let cpu_interval =
+            self.cpu_load.compute_min_period(now, self.pool.table.get_voters()) / self.pacer.get_voter_count();
+        let is_multi_hop = self.is_multi_hop || self.relay.is_needed();
+        let mean_interval = is_multi_hop.then(|| self.neighborhood.compute_mean_interval(period)).flatten();
+        let reported = mean_interval.unwrap_or(typical.get_event_interval());
+        self.pacer.update_period(now, demand, reported, min_interval.max(cpu_interval), mean_interval.is_some());
         let period = self.pacer.get_period();
         typical.event_interval_us = self.pacer.get_event_interval().as_micros() as u32;
         let neighbors = self.neighborhood.iter_feedback(now, period);
@@ -114,12 +138,27 @@ impl Gossip {
             period.div_duration_f64(round_trip),
             round_trip,
         );
+        if self.unicast.is_none() {
+            let available_bytes =
+                min_interval.as_secs_f64() * channel.bytes_per_s * channel.airtime_share * (1.0 - GUARANTEED_FRACTION);
+            self.repair_rate.use_spare_airtime(available_bytes - channel.frame_overhead_bytes - self.mean_event_bytes);
+            let elapsed = (now - self.rates_updated_at).min(period.max(round_trip));
+            self.relay.update_reports(elapsed, period, self.audible_fraction);
+            // A report asks for events like a summary does.
+            if self.audible_fraction < 1.0 && self.relay.is_active() {
+                self.pool.open_pull_until = now + get_range_timeout(period);
+            }
+        }
         self.repair_rate.ratio = self.repair_rate.ratio.min(max_ratio);
         self.is_multi_hop = typical.get_audible_fraction() < MIN_ONE_HOP_FRACTION;
         let is_listening = !self.is_active && self.unicast.is_none() && self.is_neighborhood_advancing(now);
+        let feedback_age = (now - self.feedback_sent_at).div_duration_f64(get_range_timeout(period));
         self.is_feedback_due = is_listening
-            && now - self.feedback_sent_at > get_range_timeout(period)
-            && self.repair_rate.is_insufficient_for(&self.build_feedback());
+            && (feedback_age > 0.25
+                && !self.is_catching_up
+                && self.repair_rate.is_insufficient_for(&self.build_feedback())
+                || feedback_age > 1.0 && self.relay.is_needed());
+        tracing::trace!(?period, ?typical, turn_bytes, ?self.repair_rate, ?self.collisions, "updated the rates");
         (self.pool.period, self.rates_updated_at) = (period, now);
     }
 
@@ -137,25 +176,51 @@ impl Gossip {
         self.repair_credit = credit.min(Repair::MAX_SYMBOLS as f64);
     }
 
+    /// Forgets the sizes of events and turns before a unicast roster grows to `voter_count`, if that is several times as
+    /// many. The founders' events carry all joins, and the period of a roster of such voters would be many seconds.
+    /// A shared channel needs that time to deliver the founders' events.
+    pub(super) fn reset_founding_sizes(&mut self, voter_count: usize) {
+        if self.config.medium == Medium::Unicast && voter_count > 2 * self.pacer.get_voter_count() as usize {
+            self.mean_event_bytes = Repair::CHUNK_BYTES as f64;
+            self.neighborhood.set_turn_bytes(INITIAL_TURN_BYTES + self.channel.frame_overhead_bytes);
+        }
+    }
+
+    /// Equalizes the load of the voters' own links: one whose event of `event_bytes` is longer than the mean owes as many
+    /// fewer bytes of symbols, and the others owe more.
+    pub(super) fn balance_repair_credit(&mut self, event_bytes: usize) {
+        if self.config.medium == Medium::Unicast && self.has_coded_repair() {
+            let surplus = (event_bytes as f64 - self.mean_event_bytes) / Repair::CHUNK_BYTES as f64;
+            self.repair_credit = (self.repair_credit - surplus).max(0.0);
+        }
+    }
+
     pub(super) fn get_pull_timing(&self) -> PullTiming {
         let polling = self.unicast.as_ref().filter(|_| self.is_polling());
         PullTiming {
             round_trip: self.get_answer_time(),
             period: self.pacer.get_period(),
-            is_voter: self.own_voter.is_some(),
+            is_needed: self.own_voter.is_some()
+                || self.unicast.is_none() && self.audible_fraction < MIN_ONE_HOP_FRACTION,
             has_coded_repair: self.has_coded_repair(),
             voter_count: self.pool.table.get_voters().len().max(1) as u32,
             poll_interval: polling.map(|unicast| unicast.get_poll_interval(self.channel)),
             member_count: self.member_count.max(self.pool.table.get_voters().len()) as u32,
             heard_at: self.history.get_last_heard(),
             loss: self.loss.get_loss().min(MAX_PULL_LOSS),
-            hears_few_voters: self.hears_few_voters(),
+            hears_few_voters: self.hears_few_voters()
+                || (self.relay.is_needed() || self.unicast.is_some()) && self.pool.table.has_backlog(),
         }
+    }
+
+    /// Returns whether this node or a neighbor gets part of the events through relays.
+    pub fn has_relays(&self) -> bool {
+        self.relay.is_active()
     }
 
     /// Returns whether most voters are out of range, so that overheard frames hold few of the group's events.
     pub fn hears_few_voters(&self) -> bool {
-        self.audible_fraction < MIN_COPIED_FRACTION / 2.0
+        self.audible_fraction < MIN_SENDER_FRACTION
     }
 
     /// Returns the time from a pull to its answer. A citation also waits for a turn, which takes long on unicast media.

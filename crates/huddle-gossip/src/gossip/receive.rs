@@ -11,7 +11,7 @@ use rand::RngExt;
 use super::Gossip;
 use super::history::HeardFrame;
 use crate::coding::Confidence;
-use crate::pool::{Origin, PoolOutput};
+use crate::pool::{MAX_REORDERING, Origin, PoolOutput};
 use crate::responder::{Answer, AnswerPart, list_requested_events};
 use crate::wire::{CompactEvent, Detail, Frame, FrameFlags, Pull, RequestedRange, Section, Summary, WireError};
 
@@ -23,15 +23,39 @@ const RATE_UPDATE_INTERVAL: Duration = Duration::from_millis(120);
 const UNNAMED_SERVER_COUNT: f64 = 3.0;
 
 impl Gossip {
+    /// Sets whether own frames queue, and the `flooders`. Their pulls get no answer and their frames tune no rate, but their
+    /// events are accepted like any others.
+    pub fn set_congestion(&mut self, is_saturated: bool, flooders: &[PeerId]) {
+        self.collisions.is_saturated = is_saturated;
+        flooders.clone_into(&mut self.pool.peers.flooders);
+    }
+
+    /// Lists the voters whose addresses are those of flooders.
+    pub fn list_flooding_voters(&self) -> Vec<VoterId> {
+        self.pool.peers.flooders.iter().filter_map(|&peer| self.pool.peers.get_voter(peer)).collect()
+    }
+
+    /// Returns whether `id` is a flooder's, and this voter has stopped citing that chain.
+    fn is_avoided(&self, id: EventId) -> bool {
+        let table = &self.pool.table;
+        let Some(voter) = self.own_voter.filter(|_| self.pool.peers.is_flooding(id.voter)) else { return false };
+        let own_record = table.get_records(EventId { voter, sequence: table.get_latest(voter) }).first();
+        id.sequence.saturating_sub(table.get_next_sequence(own_record, id.voter)) > MAX_REORDERING
+    }
+
     /// Processes the plaintext of a gossip frame from `peer`.
     pub fn handle_frame(&mut self, now: Instant, peer: PeerId, bytes: &[u8]) {
+        self.cpu_load.batch_frame_count += 1;
         self.replay_unread_frames();
         if !self.is_turn_scheduled() {
             self.pacer.skip_turns_until(now);
         }
         let result = Frame::parse_head(&mut &*bytes).and_then(|(flags, sections)| {
-            self.measure_frame(now, peer, flags, &sections, bytes.len());
             let frame = Frame::parse(bytes, self.get_epochs());
+            if self.pool.peers.flooders.contains(&peer) {
+                return self.process_frame(now, peer, Frame { repair: None, ..frame? });
+            }
+            self.measure_frame(now, peer, flags, &sections, bytes.len());
             if flags.has_event {
                 self.record_turn(
                     now,
@@ -61,6 +85,13 @@ impl Gossip {
         sections: &[Section],
         byte_count: usize,
     ) {
+        if let Some(voter) = self.pool.peers.get_voter(peer).filter(|_| flags.has_event) {
+            let request = sections.iter().find_map(|section| match section {
+                &Section::MinPeriod(period_ms) => Some(period_ms),
+                _ => None,
+            });
+            self.cpu_load.record_request(now, voter, request);
+        }
         if flags.is_turn {
             self.neighborhood.record_turn_frame(
                 now,
@@ -81,15 +112,23 @@ impl Gossip {
         if self.unicast.as_mut().is_some_and(|unicast| unicast.record_frame(now, peer)) {
             self.new_neighbors.push(peer);
         }
+        if let (Some(Section::CompactEvent(_) | Section::ExplicitEvent(_)), Some(unicast), false) =
+            (sections.first(), &mut self.unicast, flags.is_turn)
+        {
+            let overhead_bytes =
+                byte_count.div_ceil(self.config.max_frame_bytes) as f64 * self.channel.frame_overhead_bytes;
+            unicast.record_answer(now, peer, byte_count as f64 + overhead_bytes);
+        }
         for section in sections {
             match (section, &mut self.unicast) {
                 (&Section::Feedback(feedback), _) => self.neighborhood.record_feedback(now, peer, feedback),
+                (Section::HopCounts(report), None) => {
+                    let voter = self.pool.peers.get_voter(peer).filter(|_| flags.is_turn);
+                    self.relay.record_report(peer, voter, report, &self.pool.table)
+                }
                 (&Section::Hello(member), Some(unicast)) => unicast.record_member(peer, member),
                 (Section::CompactEvent(_) | Section::ExplicitEvent(_) | Section::Fork(_), None) => {
                     self.responder.record_broadcast(now, section)
-                }
-                (Section::CompactEvent(_) | Section::ExplicitEvent(_), Some(unicast)) if !flags.is_turn => {
-                    unicast.record_answer(now, peer)
                 }
                 _ => {}
             }
@@ -117,9 +156,10 @@ impl Gossip {
         self.readable_turn_times =
             (if now - last_turn_at > 2 * self.pacer.get_period() { now } else { first_turn_at }, now);
         self.collisions.record_turn();
-        if let Some(gap) = self.pool.table.measure_direct_gap(id) {
-            self.loss
-                .record_direct_event(now, gap, self.pacer.get_period(), |time| self.history.measure_silence(now, time));
+        if let Some(gap) = self.pool.table.measure_direct_gap(id).filter(|_| !self.pool.is_beyond_window(id)) {
+            self.loss.record_direct_event(now, gap, (self.pacer.get_period(), self.get_round_trip()), |time| {
+                self.history.measure_silence(now, time)
+            });
         }
         if let Some(unicast) = &mut self.unicast {
             let copy_index = if let Some(&Section::CopyIndex(index)) = sections.last() { index } else { 0 };
@@ -227,8 +267,9 @@ impl Gossip {
 
     fn process_section(&mut self, now: Instant, peer: PeerId, section: Section) -> Result<(), WireError> {
         let (origin, gap_count) = (Origin::Retransmission(peer), self.pool.gaps.entries.len());
+        let is_answer = !matches!(section, Section::RelayedEvent(_));
         match section {
-            Section::CompactEvent(bytes) => {
+            Section::CompactEvent(bytes) | Section::RelayedEvent(bytes) => {
                 let parsed = self.pool.parse_compact(&bytes);
                 self.puller.has_unreadable_answer |= parsed == Err(WireError::UnknownEpoch);
                 self.pool.insert_compact(now, origin, parsed?);
@@ -242,9 +283,11 @@ impl Gossip {
             | Section::Summary(_)
             | Section::CopyIndex(_)
             | Section::Repeated
+            | Section::MinPeriod(_)
+            | Section::HopCounts(_)
             | Section::Hello(_) => {}
         }
-        if self.pool.gaps.entries.len() < gap_count {
+        if is_answer && self.pool.gaps.entries.len() < gap_count {
             self.puller.answered_at = self.puller.answered_at.max(now);
         }
         Ok(())
@@ -271,7 +314,7 @@ impl Gossip {
 
     fn process_pull(&mut self, now: Instant, peer: PeerId, pull: &Pull) {
         pull.summary.iter().for_each(|(summary, _)| self.process_summary(now, summary));
-        let events = list_requested_events(&self.pool, pull);
+        let mut events = list_requested_events(&self.pool, pull);
         let (voter_count, round_trip) = (self.pool.table.get_voters().len(), self.get_round_trip());
         let (mut class, mut due_at) = (TrafficClass::Repair, now);
         if self.unicast.is_none() {
@@ -280,15 +323,29 @@ impl Gossip {
                 .iter()
                 .filter_map(|(event, detail)| Some((self.pool.table.find_record(event)?.event.as_ref()?, detail)));
             let byte_count = records.map(|(event, detail)| detail.estimate_bytes(event)).sum();
-            class = self.responder.charge_requester(now, peer, byte_count, self.channel, voter_count);
-            if pull.server.is_none() {
+            // A flood leaves no airtime to the class of a requester that is over its share.
+            if self.pool.peers.flooders.is_empty() {
+                class = self.responder.charge_requester(now, peer, byte_count, self.channel, voter_count);
+            }
+            // A member at the edge of a group of several hops pulls for its whole neighborhood.
+            if self.is_multi_hop || self.relay.is_needed() {
+                class = TrafficClass::Repair;
+            }
+            // A creator may be the only holder of its events, so it need not wait for other answers.
+            let creator = pull.ranges.first().map(|range| range.first.id.voter);
+            let server = pull.server.or(creator.filter(|_| creator == self.own_voter));
+            if server.is_none() {
                 // A member without a vote answers only if no voter does.
                 let rank = self.rng.random::<f64>() + f64::from(self.own_voter.is_none());
                 let spread = round_trip.mul_f64(voter_count.saturating_sub(1) as f64 / (2.0 * UNNAMED_SERVER_COUNT));
                 due_at +=
                     spread.max(if self.own_voter.is_none() { 2 * round_trip } else { Duration::ZERO }).mul_f64(rank);
-            } else if !self.serving_voters.iter().any(|&voter| pull.server == Some(voter)) {
-                return;
+            } else if !self.serving_voters.iter().any(|&voter| server == Some(voter)) {
+                // The named server cannot hold an own event that every receiver has missed.
+                events.retain(|(event, _)| self.own_events.is_unacknowledged(event.id));
+                if events.is_empty() {
+                    return;
+                }
             }
         }
         let parts = events.into_iter().map(|(event, detail)| AnswerPart::Event(event, detail)).collect();
@@ -338,9 +395,13 @@ impl Gossip {
     }
 
     fn process_verified(&mut self, now: Instant, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
-        if let Some(compact) = compact {
+        if let Some(compact) = compact.clone().filter(|_| self.is_avoided(event.id())) {
+            // Few voters cite it, so symbols for it would only lengthen the period.
+            self.coder.restore_event(now, event.id(), compact);
+        } else if let Some(compact) = compact {
             self.mean_event_bytes +=
                 (compact.len() as f64 - self.mean_event_bytes) / self.pool.table.get_voters().len().max(8) as f64;
+            self.relay.record_event(&self.pool.table, event.id(), &compact);
             self.add_coded_event(now, event.id(), compact, Confidence::Verified);
         }
         for item in &event.body().payload.items {
@@ -353,7 +414,10 @@ impl Gossip {
             self.own_events.record_citation(now, cited.id);
         }
         self.last_event_at = self.last_event_at.max(Some(now));
-        self.puller.record_progress(now);
+        // A flooder's events never stop, and must not postpone the probe for a lost one.
+        if !self.pool.peers.is_flooding(event.id().voter) {
+            self.puller.record_progress(now);
+        }
         self.events.push_back(event);
     }
 

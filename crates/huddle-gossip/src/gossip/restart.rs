@@ -44,6 +44,8 @@ impl Gossip {
     /// this node. Peers can fake the evidence.
     pub fn poll_running_group(&mut self) -> bool {
         let voter_count = self.pool.table.get_voters().len() as isize;
+        // A third of the voters have restarted too, so the new turns that follow are no sign of a running group.
+        self.restart.new_turn_lead.take_if(|lead| 3 * *lead < -2 * voter_count);
         self.restart.new_turn_lead.take_if(|lead| 3 * *lead > voter_count).is_some()
     }
 

@@ -6,12 +6,14 @@ use std::time::Duration;
 use huddle_link::TrafficClass;
 use huddle_types::{Destination, Event, EventId, EventRef, Instant, Medium};
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 
 use super::Gossip;
 use crate::coding::{Confidence, RepairPlan};
+use crate::collisions::REPETITION_COPY_COUNT;
 use crate::responder::{Answer, AnswerPart, build_event_section};
 use crate::unicast::Unicast;
-use crate::wire::{Detail, ExplicitEvent, Frame, Pull, Repair, Section};
+use crate::wire::{Detail, ExplicitEvent, Frame, Pull, Section};
 
 /// The mean interval between two summaries of an idle group, and the least number of frames that its share affords in it.
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(1);
@@ -57,6 +59,7 @@ impl Gossip {
             Some(bytes) => {
                 self.statistics.sent_event_bytes += bytes.len() as u64;
                 self.add_coded_event(now, id, bytes.clone(), Confidence::Verified);
+                self.balance_repair_credit(bytes.len());
             }
             None => {
                 frame.sections.push(Section::ExplicitEvent(Box::new(ExplicitEvent::new(&event, Detail::HashPrefixes))))
@@ -103,10 +106,15 @@ impl Gossip {
             } else if !self.is_active && self.is_turn_scheduled() && now >= self.pacer.get_next_turn() {
                 // An active voter's turn stays due until its event, which may have to wait for a running commit.
                 self.queue_turn(now, Frame::default(), None);
-            } else if self.collisions.is_repetition_useful()
+            } else if self.unicast.is_none()
+                && self.collisions.is_repetition_useful()
+                && !self.channel.is_busy
+                && self.get_next_turn().is_none_or(|time| time > now + self.get_round_trip() / 2)
                 && let Some(section) = self.own_events.take_collided_event(now).and_then(|id| self.repeat_event(id))
             {
-                self.queue_turn_frame(now, Frame { sections: vec![section], ..Frame::default() });
+                for _ in 0..REPETITION_COPY_COUNT {
+                    self.queue_turn_frame(now, Frame { sections: vec![section.clone()], ..Frame::default() });
+                }
             }
         }
         let turn = self.turn_frames.pop_front_if(|_| get_grant_time(TrafficClass::Turn) <= now);
@@ -119,7 +127,7 @@ impl Gossip {
 
     /// Returns whether a timer runs for the next turn: for an event, or to send repair data without one.
     pub(super) fn is_turn_scheduled(&self) -> bool {
-        self.is_active || self.repair_credit >= 1.0 || !self.restart.events.is_empty()
+        self.is_active || self.relay.has_events() || self.repair_credit >= 1.0 || !self.restart.events.is_empty()
     }
 
     /// Sends `events` again, because a member has shown that it missed the group's last turn.
@@ -142,6 +150,7 @@ impl Gossip {
     /// Takes a turn, whose `frame` holds the own event `event_id` if there is one.
     fn queue_turn(&mut self, now: Instant, mut frame: Frame, event_id: Option<EventId>) {
         self.update_rates(now);
+        self.record_taken_turn(now, event_id.is_some());
         self.pacer.skip_turns_until(now);
         let round_trip = self.get_round_trip();
         if let Some(voter) = self.own_voter.filter(|_| self.unicast.is_none()) {
@@ -149,36 +158,69 @@ impl Gossip {
         }
         self.postpone_summary(now);
         self.turn_count += 1;
-        let is_feedback_due = self.turn_count.is_multiple_of(TURNS_PER_FEEDBACK);
-        frame.sections.extend(is_feedback_due.then(|| Section::Feedback(self.build_feedback())));
+        let is_feedback_due = self.turn_count.is_multiple_of(TURNS_PER_FEEDBACK)
+            || self.unicast.is_none() && self.repair_rate.is_insufficient_for(&self.build_feedback());
+        frame
+            .sections
+            .extend((is_feedback_due || self.relay.is_active()).then(|| Section::Feedback(self.build_feedback())));
         frame.sections.extend(self.pool.peers.take_announcement(now, is_feedback_due).map(Section::Suspects));
+        let request = self.cpu_load.take_request(self.pacer.get_period(), self.pool.table.get_voters().len());
+        self.own_voter.into_iter().for_each(|voter| self.cpu_load.record_request(now, voter, request));
+        frame.sections.extend(request.map(Section::MinPeriod));
+        frame.sections.extend(self.relay.take_report(&self.pool.table, is_feedback_due).map(Section::HopCounts));
         frame.sections.extend(self.pool.forks.take_announcements().map(Section::CitedSides));
         if self.unicast.is_none() && self.get_pull_time().is_some_and(|time| time <= now) {
             frame.sections.extend(self.build_pull(now).map(Section::Pull));
         }
+        let frame_event = if self.add_relayed_events(now, &mut frame) { event_id } else { None };
         let symbol_count = self.repair_credit as usize;
         self.repair_credit = self.repair_credit.fract();
         let (window, period) = (self.repair_rate.window, self.pacer.get_period());
-        let mut plan = RepairPlan { window, period, round_trip, frame_event: event_id, symbol_count, salt: 0 };
-        // Symbols that do not fit follow in further frames, where they also cover the new event.
-        while plan.symbol_count > 0 {
-            let used_bytes = frame.encode(self.get_epochs()).len()
-                + Repair::estimate_header_bytes(self.pool.table.get_voters().len());
-            let free_bytes = self.config.max_frame_bytes.saturating_sub(used_bytes);
-            if free_bytes >= Repair::CHUNK_BYTES || frame.is_empty() {
+        let mut plan =
+            RepairPlan { window, period, round_trip, own_voter: self.own_voter, frame_event, symbol_count, salt: 0 };
+        // Symbols in further frames also cover the new event.
+        let mut is_separate = self.repair_rate.has_separate_frame && self.unicast.is_none() && frame.event.is_some();
+        while plan.symbol_count > 0 || !frame.is_empty() {
+            if plan.symbol_count > 0 && !std::mem::take(&mut is_separate) {
                 plan.salt = self.rng.random();
-                frame.repair = self.coder.build_repair(now, &self.pool.table, &plan, free_bytes);
-                let Some(repair) = &frame.repair else { break };
-                plan.symbol_count -= repair.symbols.len();
-                self.statistics.sent_repair_bytes +=
-                    repair.symbols.iter().map(|symbol| symbol.len() as u64).sum::<u64>();
+                plan.symbol_count -= self.add_repair(now, &mut frame, &plan).unwrap_or(plan.symbol_count);
             }
-            self.queue_turn_frame(now, std::mem::take(&mut frame));
+            if !frame.is_empty() {
+                self.queue_turn_frame(now, std::mem::take(&mut frame));
+            }
             plan.frame_event = None;
         }
-        if !frame.is_empty() {
-            self.queue_turn_frame(now, frame);
+    }
+
+    /// Adds the symbols of `plan` that fit to `frame`, and at least one to an empty frame. Returns their number, or `None` if
+    /// there is nothing to cover.
+    fn add_repair(&mut self, now: Instant, frame: &mut Frame, plan: &RepairPlan) -> Option<usize> {
+        let min_count = usize::from(frame.is_empty());
+        frame.repair = self.coder.build_repair(now, &self.pool.table, plan, self.config.max_frame_bytes);
+        let excess_bytes = frame.encode(self.get_epochs()).len().saturating_sub(self.config.max_frame_bytes);
+        let mut repair = frame.repair.take()?;
+        let symbol_bytes = repair.symbols[0].len();
+        let symbol_count = repair.symbols.len().saturating_sub(excess_bytes.div_ceil(symbol_bytes)).max(min_count);
+        repair.symbols.truncate(symbol_count);
+        self.statistics.sent_repair_bytes += (symbol_count * symbol_bytes) as u64;
+        frame.repair = Some(repair).filter(|_| symbol_count > 0);
+        Some(symbol_count)
+    }
+
+    /// Adds the events that this voter relays to `frame`. Returns false if that was full, and has been queued and emptied.
+    fn add_relayed_events(&mut self, now: Instant, frame: &mut Frame) -> bool {
+        let mut is_first_frame = true;
+        while self.relay.has_events() {
+            let used_bytes = frame.encode(self.get_epochs()).len() + Frame::HEADER_BYTES;
+            let free_bytes = self.config.max_frame_bytes.saturating_sub(used_bytes);
+            if let Some(bytes) = self.relay.take_event(if frame.is_empty() { usize::MAX } else { free_bytes }) {
+                frame.sections.push(Section::RelayedEvent(bytes.to_vec()));
+            } else {
+                self.queue_turn_frame(now, std::mem::take(frame));
+                is_first_frame = false;
+            }
         }
+        is_first_frame
     }
 
     fn queue_turn_frame(&mut self, now: Instant, mut frame: Frame) {
@@ -190,7 +232,7 @@ impl Gossip {
             &self.pacer,
         );
         let Some(unicast) = &self.unicast else { return self.turn_frames.push_back((Destination::Broadcast, bytes)) };
-        let receivers = unicast.list_turn_receivers(now, self.pacer.get_period(), self.get_round_trip());
+        let receivers = unicast.list_turn_receivers(now, self.pacer.get_period());
         let section_count = frame.sections.len();
         for (destination, index) in receivers.into_iter().zip(0..=u8::MAX) {
             frame.sections.truncate(section_count);
@@ -236,7 +278,9 @@ impl Gossip {
     /// On a broadcast medium any member may send a request at any time, like a message. On unicast media pulls bring
     /// regular traffic, and their own interval bounds them.
     fn get_request_class(&self) -> TrafficClass {
-        if self.unicast.is_some() { TrafficClass::Repair } else { TrafficClass::Message }
+        // Under a flood, messages wait for seconds.
+        let is_repair = self.unicast.is_some() || self.collisions.is_saturated || !self.pool.peers.flooders.is_empty();
+        if is_repair { TrafficClass::Repair } else { TrafficClass::Message }
     }
 
     fn poll_request(&mut self, now: Instant) -> Option<(Destination, Vec<Section>)> {
@@ -253,7 +297,9 @@ impl Gossip {
         }
         if std::mem::take(&mut self.is_feedback_due) {
             self.feedback_sent_at = now;
-            return Some((Destination::Broadcast, vec![Section::Feedback(self.build_feedback())]));
+            let report = self.relay.take_report(&self.pool.table, true).map(Section::HopCounts);
+            let sections = report.into_iter().chain([Section::Feedback(self.build_feedback())]);
+            return Some((Destination::Broadcast, sections.collect()));
         }
         if is_due(self.get_summary_time()) {
             self.postpone_summary(now);
@@ -267,14 +313,21 @@ impl Gossip {
     }
 
     fn get_pull_time(&self) -> Option<Instant> {
-        let can_pull = !self.is_catching_up && !self.pool.table.get_voters().is_empty();
+        // A node that gets no copies would fall further behind during its sync.
+        let is_paused = self.is_catching_up
+            && !self.unicast.as_ref().is_some_and(|unicast| unicast.is_sparse() || unicast.has_hub());
+        // Beyond the voters' range, such members would pass ever older events on to each other.
+        let is_remote = self.own_voter.is_none()
+            && self.relay.is_needed()
+            && (self.audible_fraction == 0.0 || self.far_ahead.is_claimed(self.rates_updated_at));
+        let can_pull = !is_paused && !is_remote && !self.pool.table.get_voters().is_empty();
         can_pull.then(|| self.puller.get_pull_time(&self.get_pull_timing())).flatten()
     }
 
     /// Returns when a pull takes a frame of its own. On a broadcast medium it rather waits for a turn, which costs less
     /// and collides with no other.
     fn get_separate_pull_time(&self) -> Option<Instant> {
-        let (time, round_trip) = (self.get_pull_time()?, self.get_round_trip());
+        let (time, round_trip) = (self.get_pull_time()?, self.get_answer_time());
         if self.unicast.is_some() {
             return Some(time);
         }
@@ -283,9 +336,20 @@ impl Gossip {
     }
 
     fn build_pull(&mut self, now: Instant) -> Option<Pull> {
-        let (timing, pivots) = (self.get_pull_timing(), self.coder.iter_pivots().collect());
+        // A lost frame of relayed events leaves more unknowns than the window's symbols solve, and so does a backlog.
+        let skips_decoder = self.relay.is_active() || self.unicast.is_some() && self.pool.table.has_backlog();
+        let pivots = self.coder.iter_pivots().filter(|_| !skips_decoder).collect();
+        let timing = self.get_pull_timing();
         let max_bytes = self.config.max_frame_bytes.saturating_sub(2 * Frame::HEADER_BYTES);
-        let pull = self.puller.build_pull(now, &mut self.pool, &pivots, &timing, max_bytes, &mut self.rng)?;
+        let mut pull = self.puller.build_pull(now, &mut self.pool, &pivots, &timing, max_bytes, &mut self.rng)?;
+        // Over several hops the creator is often out of range, and the nearest voters lag together.
+        if self.relay.is_active()
+            && (pull.server.is_none() || pull.ranges.iter().all(|range| range.detail == Detail::Compact))
+        {
+            let peers = self.neighborhood.iter_current_voters(now, timing.period);
+            pull.server =
+                peers.filter_map(|peer| self.pool.peers.get_voter(peer)).choose(&mut self.rng).or(pull.server);
+        }
         tracing::trace!(?pull, gap_count = self.pool.gaps.entries.len(), "pulling events");
         self.statistics.sent_requests += 1;
         Some(pull)

@@ -72,7 +72,12 @@ impl Table {
         }
         let latest_records = Vec::from_iter(latest_records.into_iter().map(|(record, _)| record));
         anchors.extend(tips.iter().flat_map(|&tip| self.list_citable_events(tip, &latest_records)));
-        anchors
+        // One voter that cites old events would otherwise multiply their number.
+        let get_depth =
+            |id: &EventId| tips.iter().find(|tip| tip.voter == id.voter).map(|tip| tip.sequence - id.sequence);
+        let mut anchors = Vec::from_iter(anchors);
+        anchors.sort_by_cached_key(get_depth);
+        anchors.into_iter().take(tips.len() * (1 + get_max_depth(tips.len()))).collect()
     }
 
     /// Lists `tip` and the events below it that one of the voters' `latest_records` does not descend from.

@@ -25,6 +25,8 @@ pub(crate) struct Forks {
     /// When each forker was exposed, and by which events.
     exposures: BTreeMap<VoterId, (Instant, [SignedHeader; 2])>,
     repeated: BTreeSet<VoterId>,
+    /// The headers of each voter's last events that were pruned or skipped by a checkpoint, oldest first.
+    dropped_headers: BTreeMap<VoterId, VecDeque<SignedHeader>>,
     /// Unsigned claims: they direct guesses and requests, and never decide what is accepted.
     cited_sides: BTreeMap<VoterId, VecDeque<ParentHint>>,
     /// The sides that this node cited, and how many more frames list each.
@@ -38,6 +40,20 @@ impl Forks {
         let is_first = !self.is_exposed(id.voter);
         self.exposures.entry(id.voter).or_insert((now, headers));
         is_first
+    }
+
+    /// Keeps the `headers` of dropped events, up to `max_count` per voter.
+    pub fn record_dropped(&mut self, mut headers: Vec<SignedHeader>, max_count: usize) {
+        headers.sort_by_key(|signed| signed.header.id);
+        for signed in headers {
+            let kept = self.dropped_headers.entry(signed.header.id.voter).or_default();
+            kept.drain(..(kept.len() + 1).saturating_sub(max_count));
+            kept.push_back(signed);
+        }
+    }
+
+    pub fn find_dropped(&self, id: EventId) -> Option<&SignedHeader> {
+        self.dropped_headers.get(&id.voter)?.iter().find(|signed| signed.header.id == id)
     }
 
     pub fn is_exposed(&self, voter: VoterId) -> bool {
@@ -59,6 +75,7 @@ impl Forks {
 
     pub fn retain_voters(&mut self, is_retained: impl Fn(VoterId) -> bool) {
         self.exposures.retain(|&voter, _| is_retained(voter));
+        self.dropped_headers.retain(|&voter, _| is_retained(voter));
         self.repeated.retain(|&voter| is_retained(voter));
         self.cited_sides.retain(|&voter, _| is_retained(voter));
     }

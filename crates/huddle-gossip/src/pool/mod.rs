@@ -12,11 +12,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{Event, EventId, ForkProof, GroupId, Instant, PeerId, Sequence, SignedHeader, Verifier, codec};
+use huddle_types::{
+    Event, EventId, EventRef, ForkProof, Frontier, GroupId, Instant, PeerId, Sequence, SignedHeader, Verifier, codec,
+};
 
 pub(crate) use gaps::Gap;
 pub(crate) use orphans::Origin;
-pub(crate) use table::Table;
+pub(crate) use table::{MAX_REORDERING, Table};
 
 use crate::peers::Peers;
 use crate::wire::{CompactEvent, Detail, ExplicitEvent, ParentHint, WireError, expand_sequence};
@@ -24,7 +26,6 @@ use forks::Forks;
 use gaps::Gaps;
 use orphans::{Orphan, Orphans};
 use resolve::{Unresolved, WireEvent};
-use table::MAX_REORDERING;
 
 /// A checkpoint costs about as much airtime as replaying this many events.
 const MAX_REPLAYED_EVENTS: usize = 1280;
@@ -92,6 +93,7 @@ impl Pool {
     /// Drops all events, and keeps what is known about peers.
     pub fn clear(&mut self) {
         let fresh_since = self.fresh_since;
+        self.keep_headers(self.table.iter_records().filter_map(|(_, record)| record.get_header()).collect());
         *self = Self {
             peers: std::mem::take(&mut self.peers),
             forks: std::mem::take(&mut self.forks),
@@ -100,9 +102,31 @@ impl Pool {
         self.fresh_since = fresh_since;
     }
 
+    /// Drops the events far below `frontier`.
+    pub fn prune_events(&mut self, frontier: &Frontier) {
+        let headers = self.table.prune(frontier, self.count_retained_events());
+        self.keep_headers(headers);
+    }
+
+    /// A voter that lags can cite an event as far below the frontier as the window reaches above it.
+    fn keep_headers(&mut self, headers: Vec<SignedHeader>) {
+        self.forks.record_dropped(headers, 4 * self.get_max_gap() as usize);
+    }
+
+    /// Returns the header of an event with this `id` that this node has verified.
+    pub fn find_header(&self, id: EventId) -> Option<SignedHeader> {
+        let held = self.table.get_records(id).iter().find_map(table::Record::get_header);
+        held.or_else(|| self.is_ordered(id).then(|| self.forks.find_dropped(id).copied())?)
+    }
+
     /// Returns how many events per voter a node replays before it prefers a checkpoint.
     pub fn get_max_gap(&self) -> Sequence {
         (MAX_REPLAYED_EVENTS / self.table.get_voters().len().max(1)).min(64) as Sequence
+    }
+
+    /// Returns how many ordered events per voter a node keeps for the peers that lag.
+    pub fn count_retained_events(&self) -> Sequence {
+        ((3 * MAX_REPLAYED_EVENTS / 2 / self.table.get_voters().len().max(1)) as Sequence).min(4 * self.get_max_gap())
     }
 
     /// Parses the compact event at the start of `bytes`. Returns its id, the event and its exact encoding.
@@ -148,13 +172,18 @@ impl Pool {
             Origin::Retransmission(peer) => {
                 // An event that nobody asked for must not make this node seek the events before it.
                 let is_next = id.sequence <= self.table.get_latest(id.voter).saturating_add(MAX_REORDERING);
-                let is_expected = self.gaps.contains(id) || is_next && now < self.open_pull_until;
+                // Nothing else says how far a voter out of range is, so its relayed events would be pulled again.
+                let is_hidden = self.table.get_chain(id.voter).is_some_and(|chain| !chain.is_audible());
+                let is_expected = self.gaps.contains(id) || (is_next || is_hidden) && now < self.open_pull_until;
                 self.peers.is_trusted(peer) && (is_expected || is_next && self.peers.get_voter(peer) == Some(id.voter))
             }
             Origin::Decoder => true,
         };
         let is_exposed = self.forks.is_exposed(id.voter);
         let is_plausible = is_plausible && (!is_exposed || self.gaps.contains(id) || now < self.open_pull_until);
+        // A flooder's event is accepted if it verifies, but causes no pulls or symbols before that.
+        let is_flooded = origin.get_peer().is_some_and(|peer| self.peers.flooders.contains(&peer));
+        let is_plausible = is_plausible && (!is_flooded || self.gaps.contains(id));
         let missing_parents = Vec::new();
         let orphan = Orphan { id, event, compact, byte_count, origin, received_at: now, is_plausible, missing_parents };
         if is_plausible && !is_exposed && !self.is_withholding(id.voter) {
@@ -163,7 +192,8 @@ impl Pool {
         if is_plausible && self.table.record_skipped_event(now, id, matches!(origin, Origin::Creator(_))) {
             self.outputs.extend(orphan.compact.clone().map(|compact| PoolOutput::Received { id, compact, origin }));
         }
-        if !self.is_in_window(id) {
+        let is_other_side = |known: SignedHeader| !is_exposed && known.signature != orphan.event.get_signature();
+        if !self.is_in_window(id) && !self.find_header(id).is_some_and(is_other_side) {
             return;
         }
         if is_plausible {
@@ -196,7 +226,12 @@ impl Pool {
                     }
                     let id = orphan.id;
                     let side_count = self.table.get_records(id).len();
+                    let is_pulled = orphan.event.get_detail() == Detail::Hashes && orphan.is_plausible;
+                    let origin = orphan.origin;
                     self.accept_event(now, event, orphan);
+                    if is_pulled {
+                        self.seek_rest_of_chain(now, id, origin);
+                    }
                     if (1..self.table.get_records(id).len()).contains(&side_count) {
                         ready.extend(self.take_mismatched(|orphan| orphan.event.cites_voter(id.voter)));
                     }
@@ -210,14 +245,28 @@ impl Pool {
     /// Seeks the parents of `event` that conflict with held events. Ordering ignores those that are below its frontier,
     /// but each proves a fork.
     fn request_other_sides(&mut self, now: Instant, event: &Event) {
-        for parent in &event.body().parents {
-            let is_conflicting = |record: &table::Record| record.event.is_some() && record.hash != parent.hash;
-            if !self.forks.is_exposed(parent.id.voter) && self.table.get_records(parent.id).iter().any(is_conflicting) {
-                let side = ParentHint { id: parent.id, hash_prefix: parent.hash.0.to_vec() };
-                self.forks.record_side(event.id().voter, side.clone());
-                self.request_event(now, side);
+        for &parent in &event.body().parents {
+            if let Some(side) = self.request_if_conflicting(now, parent) {
+                self.forks.record_side(event.id().voter, side);
             }
         }
+    }
+
+    /// Seeks the events that a checkpoint's anchors name, if this node had verified others with their ids.
+    pub fn request_conflicting_anchors(&mut self, now: Instant) {
+        for anchor in Vec::from_iter(self.table.iter_records().map(|(id, record)| EventRef { id, hash: record.hash })) {
+            self.request_if_conflicting(now, anchor);
+        }
+    }
+
+    /// Asks for whole hashes, because the parents of that side may be pruned.
+    fn request_if_conflicting(&mut self, now: Instant, EventRef { id, hash }: EventRef) -> Option<ParentHint> {
+        let known = self.find_header(id).filter(|_| !self.forks.is_exposed(id.voter))?;
+        (known.header.compute_hash(&self.group) != hash).then(|| {
+            let side = ParentHint { id, hash_prefix: hash.0.to_vec() };
+            self.gaps.insert(now, side.clone(), Detail::Hashes);
+            side
+        })
     }
 
     /// Seeks the `sides` that `peer`'s voter has cited, and tries its ambiguous events again.
@@ -277,14 +326,16 @@ impl Pool {
 
     fn accept_event(&mut self, now: Instant, event: Event, Orphan { id, compact, origin, received_at, .. }: Orphan) {
         let is_requested = self.gaps.remove_verified(id, &event.hash().0);
-        let records = self.table.get_records(id);
-        if let Some(first) = records.iter().find_map(|record| record.event.as_ref()) {
-            let is_held = self.table.find_record(&event.to_ref()).is_some();
-            if is_held || records.len() >= MAX_UNREQUESTED_SIDES && !is_requested {
+        if let Some(first) = self.find_header(id) {
+            let side_count = self.table.get_records(id).len();
+            let is_held = self.table.find_record(&event.to_ref()).is_some_and(|record| record.event.is_some());
+            if is_held || side_count >= MAX_UNREQUESTED_SIDES && !is_requested {
                 return;
             }
-            if let Some(key) = self.table.get_chain(id.voter).and_then(|chain| chain.key) {
-                let proof = ForkProof::new(self.group, key, [*first.signed_header(), *event.signed_header()]);
+            if let Some(key) = self.table.get_chain(id.voter).and_then(|chain| chain.key)
+                && first.header != event.signed_header().header
+            {
+                let proof = ForkProof::new(self.group, key, [first, *event.signed_header()]);
                 self.outputs.push_back(PoolOutput::Fork(Box::new(proof)));
             }
         }
@@ -340,7 +391,24 @@ impl Pool {
                 }
             }
         }
+        self.request_if_forked(now, &orphan);
         self.orphans.insert(orphan, first_parent);
+    }
+
+    /// Seeks the self-parent of two unverified events that a creator sent under one id. No voter cites a chain that has a
+    /// gap or a retired id, so nothing else would make them verifiable.
+    fn request_if_forked(&mut self, now: Instant, orphan: &Orphan) {
+        let Orphan { id, origin, ref event, .. } = *orphan;
+        let self_parent = EventId { sequence: id.sequence - 1, ..id };
+        let is_other_side =
+            |other: &Orphan| other.origin == origin && other.event.get_signature() != event.get_signature();
+        if matches!(origin, Origin::Creator(_))
+            && !self.forks.is_exposed(id.voter)
+            && orphan.missing_parents.contains(&self_parent)
+            && self.orphans.get(id).iter().any(is_other_side)
+        {
+            self.gaps.insert(now, self_parent.into(), Detail::Hashes);
+        }
     }
 
     fn reject_event(&mut self, now: Instant, orphan: Orphan) {

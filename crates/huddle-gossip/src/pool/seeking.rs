@@ -65,12 +65,24 @@ impl Pool {
     /// Seeks with whole hashes the event `first`, and its voter's later known ones, which probably cite unknown parents too.
     pub(super) fn seek_chain_with_hashes(&mut self, now: Instant, first: EventId) {
         let last = first.sequence.max(self.table.get_latest(first.voter));
-        let is_stale = self
-            .table
-            .get_chain(first.voter)
-            .is_some_and(|chain| chain.direct_at.is_none_or(|at| now - at > 2 * self.period));
+        let is_stale = self.is_stale(now, first.voter);
         for sequence in (first.sequence..=last).take(if is_stale { self.get_max_gap() as usize } else { 1 }) {
             self.gaps.insert(now, EventId { sequence, ..first }.into(), Detail::Hashes);
+        }
+    }
+
+    fn is_stale(&self, now: Instant, voter: VoterId) -> bool {
+        self.table.get_chain(voter).is_some_and(|chain| chain.direct_at.is_none_or(|at| now - at > 2 * self.period))
+    }
+
+    /// Seeks the events after `id`, if it ends what this node has pulled of a chain whose creator takes no turns. Only
+    /// that creator's next summary would reveal them.
+    pub(super) fn seek_rest_of_chain(&mut self, now: Instant, id: EventId, origin: Origin) {
+        if origin.get_peer().and_then(|peer| self.peers.get_voter(peer)) == Some(id.voter)
+            && id.sequence == self.table.get_latest(id.voter)
+            && self.is_stale(now, id.voter)
+        {
+            self.record_held_by_peer(now, EventId { sequence: id.sequence.saturating_add(self.get_max_gap()), ..id });
         }
     }
 
@@ -121,30 +133,34 @@ impl Pool {
     }
 
     pub fn build_summary(&self) -> Summary {
-        Summary::new(
-            self.table.epoch,
-            &Vec::from_iter(self.table.iter_first_incomplete().map(|first| self.find_last_received(first))),
-        )
+        Summary::new(self.table.epoch, &self.list_last_sequences(|id| self.is_received(id)))
     }
 
-    /// Builds a summary that also names the received events after each gap, so that an answer leaves them out.
-    pub fn build_selective_summary(&self) -> Summary {
-        let build_mask = |first: EventId| {
-            let sequences = self.find_last_received(first).saturating_add(2)..=self.table.get_latest(first.voter);
+    /// Builds a summary that also names the received events after each gap, so that an answer leaves them out. An event
+    /// that `is_decodable` counts as received.
+    pub fn build_selective_summary(&self, is_decodable: impl Fn(EventId) -> bool) -> Summary {
+        let is_received = |id| self.is_received(id) || is_decodable(id);
+        let last_sequences = self.list_last_sequences(is_received);
+        let masks = self.table.iter_first_incomplete().zip(&last_sequences).map(|(first, last_sequence)| {
+            let sequences = last_sequence.saturating_add(2)..=self.table.get_latest(first.voter);
             let indexed = sequences.zip(0..u32::BITS.min(self.get_max_gap()));
-            indexed.map(|(sequence, index)| u32::from(self.is_received(EventId { sequence, ..first })) << index).sum()
-        };
-        self.build_summary().with_received_masks(&Vec::from_iter(self.table.iter_first_incomplete().map(build_mask)))
+            indexed.map(|(sequence, index)| u32::from(is_received(EventId { sequence, ..first })) << index).sum()
+        });
+        Summary::new(self.table.epoch, &last_sequences).with_received_masks(&Vec::from_iter(masks))
     }
 
-    fn find_last_received(&self, first: EventId) -> Sequence {
-        let sequences =
-            (first.sequence..u32::MAX).take_while(|&sequence| self.is_received(EventId { sequence, ..first }));
-        sequences.last().unwrap_or(first.sequence - 1)
+    /// Lists each voter's last sequence up to which every event `is_received`.
+    fn list_last_sequences(&self, is_received: impl Fn(EventId) -> bool) -> Vec<Sequence> {
+        let find_last = |first: EventId| {
+            let sequences =
+                (first.sequence..u32::MAX).take_while(|&sequence| is_received(EventId { sequence, ..first }));
+            sequences.last().unwrap_or(first.sequence - 1)
+        };
+        self.table.iter_first_incomplete().map(find_last).collect()
     }
 
     /// Returns whether the pulls for `voter`'s first missing event have failed. Only another voter's citation renews them.
-    pub(super) fn is_withholding(&self, voter: VoterId) -> bool {
+    pub fn is_withholding(&self, voter: VoterId) -> bool {
         self.table.get_chain(voter).is_some_and(|chain| chain.abandoned == chain.complete + 1)
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use huddle_types::{
     Epoch, Event, EventBody, EventId, EventRef, Frontier, Hash, Instant, PeerId, PublicKey, Roster, Sequence,
-    TimestampMs, VoterId,
+    SignedHeader, TimestampMs, VoterId,
 };
 use rustc_hash::FxHashMap;
 
@@ -13,7 +13,7 @@ use crate::loss_meter::MAX_RANDOM_GAP;
 use crate::wire::{CompactEvent, CompactTimestamp, EpochTable, ParentHint, Summary};
 
 /// By how many events a voter's later event may overtake an earlier one.
-pub(super) const MAX_REORDERING: Sequence = 2;
+pub(crate) const MAX_REORDERING: Sequence = 2;
 
 /// The highest sequence of each voter among an event's ancestors, indexed by [`Chain::column`].
 #[derive(Default)]
@@ -47,6 +47,12 @@ pub(crate) struct Record {
     pub index: u64,
 }
 
+impl Record {
+    pub fn get_header(&self) -> Option<SignedHeader> {
+        Some(*self.event.as_ref()?.signed_header())
+    }
+}
+
 /// One voter's progress.
 #[derive(Default)]
 pub(crate) struct Chain {
@@ -68,6 +74,13 @@ pub(crate) struct Chain {
     /// When an event of this voter last verified.
     pub verified_at: Option<Instant>,
     pub first_fresh: Option<FreshEvent>,
+}
+
+impl Chain {
+    /// Returns whether one of the voter's latest events came from the voter itself.
+    pub fn is_audible(&self) -> bool {
+        self.direct_at.is_some() && self.direct.saturating_add(MAX_RANDOM_GAP) >= self.complete
+    }
 }
 
 /// The first valid event that a peer sent as its own new one since [`Pool::fresh_since`](super::Pool::fresh_since).
@@ -186,9 +199,7 @@ impl Table {
         let chains = || self.get_voters().iter().filter_map(|&voter| self.get_chain(voter));
         let start = chains().filter_map(|chain| chain.verified_at).max()?.saturating_sub(timeout);
         let active = chains().filter(|chain| chain.verified_at >= Some(start));
-        let audible = active
-            .clone()
-            .filter(|chain| chain.direct_at.is_some() && chain.direct.saturating_add(MAX_RANDOM_GAP) >= chain.complete);
+        let audible = active.clone().filter(|chain| chain.is_audible());
         Some(audible.count() as f64 / active.count() as f64)
     }
 
@@ -247,13 +258,20 @@ impl Table {
         chain.latest = chain.latest.max(chain.complete);
     }
 
-    /// Drops the events that are more than `margin` below `frontier`, or below a retired voter's last event.
-    pub fn prune(&mut self, frontier: &Frontier, margin: Sequence) {
-        self.records.retain(|id, _| {
+    /// Drops the events that are more than `margin` below `frontier`, or below a retired voter's last event, and returns
+    /// their headers.
+    pub fn prune(&mut self, frontier: &Frontier, margin: Sequence) -> Vec<SignedHeader> {
+        let dropped = self.records.extract_if(|id, _| {
             let retired_chain = self.chains.get(&id.voter).filter(|chain| chain.ordered == Sequence::MAX);
             let limit = frontier.get(&id.voter).copied().or(retired_chain.map(|chain| chain.complete));
-            id.sequence.saturating_add(margin) > limit.unwrap_or(0)
+            id.sequence.saturating_add(margin) <= limit.unwrap_or(0)
         });
+        dropped.flat_map(|(_, records)| records).filter_map(|record| record.get_header()).collect()
+    }
+
+    /// Iterates over all records, in no particular order.
+    pub fn iter_records(&self) -> impl Iterator<Item = (EventId, &Record)> {
+        self.records.iter().flat_map(|(&id, records)| records.iter().map(move |record| (id, record)))
     }
 
     /// Returns whether a restored checkpoint ordered `id` and nothing of its voter has verified since. Buffered repair

@@ -18,13 +18,17 @@ impl Writer {
         self.0.write_var(bit_count, low_bits).expect("the value is masked and a Vec accepts every write");
     }
 
+    #[inline]
     pub fn write_flag(&mut self, flag: bool) {
-        self.write_bits(1, flag.into());
+        self.0.write_bit(flag).expect("a Vec accepts every write");
     }
 
     /// Writes `value` in `2 * floor(log2(value + 1)) + 1` bits.
     pub fn write_gamma(&mut self, value: u32) {
         let bit_count = (u64::from(value) + 1).ilog2();
+        if bit_count == 0 {
+            return self.write_flag(true);
+        }
         self.write_bits(bit_count, 0);
         self.write_flag(true);
         self.write_bits(bit_count, value.wrapping_add(1));
@@ -48,6 +52,7 @@ impl<'a> Reader<'a> {
         Ok(self.0.read_var(bit_count)?)
     }
 
+    #[inline]
     pub fn read_flag(&mut self) -> Result<bool, WireError> {
         Ok(self.0.read_bit()?)
     }

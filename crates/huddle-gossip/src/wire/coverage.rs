@@ -49,6 +49,10 @@ impl Coverage {
         (compute_checksum(&expanded.runs) == self.checksum).then_some(expanded)
     }
 
+    pub(crate) fn get_runs(&self) -> &[CoverageRun] {
+        &self.runs
+    }
+
     pub(super) fn count_events(&self) -> usize {
         self.runs.iter().map(|run| run.length as usize).sum()
     }

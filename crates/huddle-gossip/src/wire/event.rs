@@ -125,7 +125,8 @@ impl CompactEvent {
         writer.write_flag(has_skips);
         let mut parents = self.parents.iter().peekable();
         let others = voters.iter().filter(|&&voter| voter != self.voter);
-        let fields = Vec::from_iter(others.map(|voter| parents.next_if(|(parent_voter, _)| parent_voter == voter)));
+        let mut fields = Vec::with_capacity(voters.len());
+        fields.extend(others.map(|voter| parents.next_if(|(parent_voter, _)| parent_voter == voter)));
         let omission = Omission::write(writer, &Vec::from_iter(fields.iter().map(Option::is_some)));
         for (_, parent) in fields.into_iter().enumerate().filter(|&(index, _)| !omission.contains(index)) {
             writer.write_flag(parent.is_some());

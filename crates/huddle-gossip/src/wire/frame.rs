@@ -6,7 +6,9 @@ use huddle_link::MemberId;
 use huddle_types::{SignedHeader, VoterId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{CompactEvent, Coverage, EpochTable, ExplicitEvent, ParentHint, Pull, Reader, Summary, WireError, Writer};
+use super::{
+    CompactEvent, Coverage, EpochTable, ExplicitEvent, HopCounts, ParentHint, Pull, Reader, Summary, WireError, Writer,
+};
 
 const HAS_EVENT: u8 = 1 << 7;
 const HAS_REPAIR: u8 = 1 << 6;
@@ -34,11 +36,6 @@ impl Repair {
     pub const CHUNK_BYTES: usize = 105;
     /// Enough for the longest valid event.
     pub const MAX_CHUNKS: u8 = 32;
-
-    /// Returns an upper bound on the usual size of everything but the symbols.
-    pub(crate) fn estimate_header_bytes(voter_count: usize) -> usize {
-        8 + voter_count * 3 / 2
-    }
 }
 
 /// What a member measured, from which the voters derive the same rates.
@@ -54,6 +51,8 @@ pub struct Feedback {
     pub loss_percent: u8,
     /// The mean number of events in the burst that a lost event is part of.
     pub burst_length: u8,
+    /// How many more symbols its decoder needs.
+    pub deficit: u8,
 }
 
 impl Feedback {
@@ -110,6 +109,12 @@ pub enum Section {
     Fork(Box<[SignedHeader; 2]>),
     /// The frame's event is from before its sender restarted.
     Repeated,
+    /// The shortest period, in milliseconds, at which the sender can process the group's frames.
+    MinPeriod(u16),
+    /// See [`HopCounts`].
+    HopCounts(HopCounts),
+    /// A [`CompactEvent`] for the members out of its creator's range, exactly as that encoded it.
+    RelayedEvent(Vec<u8>),
 }
 
 /// The plaintext of one gossip datagram.

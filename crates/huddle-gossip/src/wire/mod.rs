@@ -4,6 +4,7 @@ mod bits;
 mod coverage;
 mod event;
 mod frame;
+mod hop_counts;
 mod omission;
 mod payload;
 mod pull;
@@ -14,6 +15,7 @@ pub(crate) use bits::{Reader, Writer, expand_sequence};
 pub use coverage::{Coverage, CoverageRun};
 pub use event::{CompactEvent, CompactTimestamp, Detail, ExplicitEvent, ParentHint};
 pub use frame::{Feedback, Frame, FrameFlags, Repair, Section};
+pub use hop_counts::HopCounts;
 pub use pull::{Pull, RequestedRange, Summary};
 
 /// Why bytes are not a frame or an event.

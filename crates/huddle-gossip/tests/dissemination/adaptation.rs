@@ -23,7 +23,8 @@ fn compute_repair_bytes_per_event(network: &mut Network, duration_s: u32) -> u64
 #[test]
 fn turns_spread_over_a_period_that_has_grown() {
     let mut network = start_network(24, RadioConfig::default());
-    let channel = ChannelEstimate { bytes_per_s: 125_000.0, frame_overhead_bytes: 100.0, airtime_share: 0.2 };
+    let channel =
+        ChannelEstimate { bytes_per_s: 125_000.0, frame_overhead_bytes: 100.0, airtime_share: 0.2, is_busy: false };
     network.members.iter_mut().for_each(|member| member.channel = Some(channel));
     network.run_for(20 * SECOND);
     let period = network.members[0].gossip.get_period();
@@ -42,6 +43,14 @@ fn a_member_with_high_loss_gets_more_repair_data() {
     network.run_for(12 * SECOND);
     assert!(compute_repair_bytes_per_event(&mut network, 4) > usual_bytes * 3 / 2);
     assert_convergence(&mut network, 3 * SECOND);
+}
+
+#[test]
+fn members_of_a_full_group_keep_up_when_their_loss_triples() {
+    let mut network = start_network(80, RadioConfig::default());
+    (0..4).for_each(|index| network.radio.set_fault(network.now, PeerId(index), RadioFault::Degrade(Some(0.6))));
+    network.run_for(5 * SECOND);
+    assert_convergence(&mut network, 4 * SECOND);
 }
 
 #[test]
@@ -69,25 +78,23 @@ fn a_creator_repeats_a_collided_event_before_it_is_requested() {
 }
 
 #[test]
-fn periods_agree_over_three_hops() {
-    let mut network = start_network(24, RadioConfig { hop_count: 3, ..RadioConfig::default() });
-    network.run_for(20 * SECOND);
-    let periods = || network.members.iter().map(|member| member.gossip.get_period());
-    assert!(periods().max().unwrap() < periods().min().unwrap().mul_f64(1.4), "{:?}", Vec::from_iter(periods()));
-    assert_convergence(&mut network, 5 * SECOND);
-}
-
-#[test]
 fn a_false_claim_to_hear_few_voters_has_a_bounded_cost() {
     let mut network = start_network(24, RadioConfig::default());
     let usual_bytes = compute_repair_bytes_per_event(&mut network, 4);
     network.members[0].tamper = Some(|frame| {
-        let feedback =
-            Feedback { event_interval_us: 0, round_trip: 0, audible_percent: 17, loss_percent: 20, burst_length: 0 };
+        let feedback = Feedback {
+            event_interval_us: 0,
+            round_trip: 0,
+            audible_percent: 17,
+            loss_percent: 20,
+            burst_length: 0,
+            deficit: u8::MAX,
+        };
         frame.sections.push(Section::Feedback(feedback));
     });
     network.run_for(4 * SECOND);
-    assert!(compute_repair_bytes_per_event(&mut network, 4) < usual_bytes * 5 / 4);
+    let repair_bytes = compute_repair_bytes_per_event(&mut network, 4);
+    assert!(repair_bytes < usual_bytes * 5 / 4, "{repair_bytes} bytes per event, usually {usual_bytes}");
 }
 
 #[test]

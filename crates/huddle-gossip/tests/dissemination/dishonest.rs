@@ -161,10 +161,83 @@ fn false_summaries_cause_few_requests() {
 
 #[test]
 fn a_citation_of_another_side_of_an_ordered_event_exposes_the_forker() {
+    assert_exposure_by_citation(false);
+}
+
+#[test]
+fn a_citation_of_another_side_of_a_pruned_event_exposes_the_forker() {
+    assert_exposure_by_citation(true);
+}
+
+#[test]
+fn a_member_that_skips_its_side_of_a_fork_by_a_checkpoint_exposes_the_forker() {
+    let mut network = start_network_with_withholder(7);
+    network.members[1].is_creating = false;
+    network.run_for(SECOND);
+    network.radio.set_fault(network.now, PeerId(1), RadioFault::Disconnect(true));
+    network.run_for(SECOND / 4);
+    send_next_frame(&mut network);
+    let ordered = network.members[0].last_event.clone().unwrap();
+    let body = EventBody { coin: !ordered.body().coin, ..ordered.body().clone() };
+    let other_side = Arc::new(Event::sign(&GROUP, body, &network.members[0].key));
+    network.members[1].gossip.insert_stored_event(network.now, other_side);
+    network.run_for(2 * SECOND);
+
+    let state = network.members[2].consensus.state().clone();
+    let anchors = network.members[2].gossip.export_anchors(&state.frontier);
+    network.radio.set_fault(network.now, PeerId(1), RadioFault::Disconnect(false));
+    network.members[1].gossip.restore(network.now, &network.roster, None, &state.frontier, &anchors);
+    network.run_for(10 * SECOND);
+    assert_eq!(network.members[1].fork_proofs.len(), 1);
+}
+
+#[test]
+fn a_fork_under_a_retired_id_whose_chain_has_a_gap_is_exposed() {
+    let mut network = start_network_with_withholder(7);
+    network.members.iter_mut().for_each(|member| member.is_creating = false);
+    network.run_for(SECOND);
+    let next_roster = Roster { epoch: 1, voters: network.roster.voters[1..].to_vec() };
+    for member in &mut network.members[1..] {
+        member.gossip.set_roster(network.now, &next_roster, Some(member.voter));
+    }
+    build_next_frame(&mut network);
+    let first_side = build_next_frame(&mut network);
+    let forker = &mut network.members[0];
+    let mut body = forker.last_event.as_ref().unwrap().body().clone();
+    body.coin = !body.coin;
+    let event = forker.gossip.encode_event(&Event::sign(&GROUP, body, &forker.key));
+    let second_side = Frame { event, ..Frame::default() }.encode(forker.gossip.get_epochs());
+    forker.tamper = None;
+    for member in &mut network.members[1..] {
+        [&first_side, &second_side].iter().for_each(|frame| member.gossip.handle_frame(network.now, PeerId(0), frame));
+    }
+    network.run_for(3 * SECOND);
+    assert!(network.members[1..].iter().any(|member| !member.fork_proofs.is_empty()));
+}
+
+/// Gives the next event of member 0 to all but member 1.
+fn send_next_frame(network: &mut Network) {
+    let frame = build_next_frame(network);
+    network.members[2..].iter_mut().for_each(|member| member.gossip.handle_frame(network.now, PeerId(0), &frame));
+}
+
+fn assert_exposure_by_citation(is_pruned: bool) {
     let mut network = start_network_with_withholder(7);
     network.members[1].is_creating = false;
     network.run_for(SECOND);
     let ordered = network.members[0].last_event.clone().unwrap();
+    let is_held = |member: &mut crate::network::Member| {
+        member.gossip.redeliver_event(ordered.id());
+        member.gossip.poll_event().is_some()
+    };
+    while is_pruned && network.members[2..].iter_mut().any(is_held) {
+        send_next_frame(&mut network);
+        network.run_for(SECOND / 20);
+    }
+    if is_pruned {
+        // The citer lags: it finishes no block, and so prunes nothing.
+        network.members[1].consensus = Consensus::new(GROUP, Roster::default(), VoterId(0), OrderingState::default());
+    }
     assert!(network.members[2].ordered.iter().any(|&(event, _)| event == ordered.to_ref()));
     let body = EventBody { coin: !ordered.body().coin, ..ordered.body().clone() };
     let other_side = Arc::new(Event::sign(&GROUP, body, &network.members[0].key));
@@ -242,10 +315,10 @@ fn a_long_chain_whose_parents_are_pruned_reaches_an_idle_group() {
     }
     network.members.iter_mut().for_each(|member| member.is_creating = false);
     network.run_for(SECOND);
-    for member in &mut network.members {
-        member.gossip.prune(&member.consensus.state().frontier);
-        member.tamper = None;
-    }
+    let first_event = EventId { voter: network.members[2].voter, sequence: 1 };
+    network.members[1].gossip.redeliver_event(first_event);
+    assert_eq!(network.members[1].gossip.poll_event(), None, "old events are pruned without a checkpoint");
+    network.members.iter_mut().for_each(|member| member.tamper = None);
     network.run_for(40 * SECOND);
     let last_event = network.members[0].last_event.clone().unwrap();
     network.members[1].gossip.request_event(network.now, last_event.to_ref());

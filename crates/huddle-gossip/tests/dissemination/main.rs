@@ -3,6 +3,7 @@
 mod adaptation;
 mod dishonest;
 mod network;
+mod relays;
 mod unicast;
 
 use std::time::Duration;
@@ -169,7 +170,8 @@ fn a_flood_of_requests_gets_bounded_service() {
     let mut network = start_network(7, RadioConfig::default());
     network.run_for(5 * SECOND);
     let before = network.radio.get_statistics(network.now);
-    for sequence in 1..100 {
+    let first_held = network.members[1].last_event.as_ref().unwrap().id().sequence - 16;
+    for sequence in first_held..first_held + 99 {
         let ranges = (1..7).map(|voter| EventId { voter: VoterId(voter), sequence });
         let ranges = ranges.map(|id| RequestedRange { first: id.into(), length: 16, detail: Detail::Hashes }).collect();
         let pull = Pull { server: (sequence % 2 == 0).then_some(VoterId(1)), ranges, summary: None };

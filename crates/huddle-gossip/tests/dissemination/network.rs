@@ -62,6 +62,7 @@ fn get_channel(config: &RadioConfig) -> ChannelEstimate {
         bytes_per_s: config.bitrate_bps as f64 / 8.0,
         frame_overhead_bytes: config.frame_overhead_bytes as f64,
         airtime_share: 0.67,
+        is_busy: false,
     }
 }
 
@@ -181,7 +182,7 @@ impl Network {
         member
             .gossip
             .set_channel(member.channel.unwrap_or(member.link.get_channel_estimate()), member.link.count_members());
-        member.link.set_collided_fraction(member.gossip.get_collided_fraction());
+        member.link.set_turn_loss(member.gossip.get_turn_loss());
         while let Some(event) = member.gossip.poll_event() {
             member.consensus.insert_event(event);
         }

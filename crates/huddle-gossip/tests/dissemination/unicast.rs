@@ -51,6 +51,18 @@ fn mesh_tolerates_members_that_serve_nothing_and_pull_everything() {
 }
 
 #[test]
+fn direct_links_carry_no_repetition_in_a_frame_of_its_own() {
+    let mut network = start_network(24, RadioConfig { loss: 0.4, ..create_config(Medium::Unicast, 0) });
+    for member in &mut network.members {
+        member.tamper = Some(|frame| {
+            let is_repetition = frame.is_turn && matches!(frame.sections[..], [Section::CompactEvent(_)]);
+            assert!(!is_repetition || frame.event.is_some(), "a repetition took a copy per voter");
+        });
+    }
+    assert_convergence(&mut network, 15 * SECOND);
+}
+
+#[test]
 fn member_returns_from_an_outage() {
     for max_links in [0, 4] {
         let mut network = start_network(12, create_config(Medium::Unicast, max_links));

@@ -97,7 +97,7 @@ fn a_vendors_takings_cannot_be_spent_and_outlast_the_founder() {
 
 #[test]
 fn without_a_vendor_only_hosts_of_a_version_3_stall_refund_from_the_takings() {
-    for version in [GroupVersion::V2, GroupVersion::V3] {
+    for version in [GroupVersion::V2, GroupVersion::V3, GroupVersion::V4] {
         let genesis = Genesis { issuer: derive_operator_key().get_public_key(), version, ..create_genesis(0) };
         let mut group = TestGroup::with_voters(genesis, 2);
         let position = serve_customer(&mut group, 1000);
@@ -107,7 +107,7 @@ fn without_a_vendor_only_hosts_of_a_version_3_stall_refund_from_the_takings() {
         group.submit_operation(FOUNDER, Operation::new_transfer(ALICE, 500)).unwrap();
         let expected = match version {
             GroupVersion::V2 => [Err(Rejection::InvalidRefund); 2],
-            GroupVersion::V3 => [Ok(()), Err(Rejection::InsufficientFunds)],
+            GroupVersion::V3 | GroupVersion::V4 => [Ok(()), Err(Rejection::InsufficientFunds)],
         };
         assert_eq!([(); 2].map(|()| group.submit_operation(ALICE, refund.clone())), expected);
     }

@@ -15,7 +15,7 @@ const HISTORY_LENGTH: usize = 1024;
 /// The margin for loss, in standard deviations, of an order's last blob. A shortfall in an earlier blob is reported
 /// while later ones are being sent, and costs no round trip.
 const LAST_MARGIN_SIGMAS: f64 = 2.0;
-/// Requesters whose recent service differs by less than this are served oldest first, so that few wait for all.
+/// Requesters whose recent service differs by less than this are served by shortest and by oldest order in turn.
 const QUANTUM_BYTES: f64 = 64.0 * 1024.0;
 /// Beyond this much recent service, a requester's orders have [`Priority::Spare`].
 const MAX_URGENT_SERVICE_BYTES: f64 = 8.0 * QUANTUM_BYTES;
@@ -194,13 +194,28 @@ impl BlobSender {
         self.orders.iter().any(|active| active.order.priority == priority)
     }
 
+    /// Returns whether this node sends the stream that answers unsigned requests to sync. A group has few such senders.
+    pub(crate) fn has_shared_stream(&self) -> bool {
+        self.orders.iter().any(|ActiveOrder { requester, order, .. }| {
+            matches!(requester, Requester::Address(_))
+                && (order.topic, order.destination) == (Topic::default(), Destination::Broadcast)
+        })
+    }
+
     /// Builds the next symbol of `priority`, for the requester that has had the least service.
     pub fn build_symbol(&mut self, now: Instant, priority: Priority) -> Option<(Destination, Vec<u8>)> {
         self.is_account_preferred ^= true;
+        // Short orders alone would starve a checkpoint.
+        let is_shortest_first = self.next_index % 4 < 2;
         let candidates = self.orders.iter().filter(|active| active.order.priority == priority);
         let ActiveOrder { order, .. } = candidates.min_by_key(|active| {
             let is_preferred = matches!(active.requester, Requester::Account(_)) == self.is_account_preferred;
-            (!is_preferred, (self.get_service_bytes(active.requester) / QUANTUM_BYTES) as u64)
+            let symbol_count: usize = active.order.blobs.iter().map(|&(_, count)| usize::from(count)).sum();
+            (
+                !is_preferred,
+                (self.get_service_bytes(active.requester) / QUANTUM_BYTES) as u64,
+                is_shortest_first.then_some(symbol_count),
+            )
         })?;
         let (blob, signing_key) = (order.blobs[0].0.clone(), order.signing_key.clone());
         let (topic, destination, id) = (order.topic, order.destination, (blob.tag, signing_key.is_some()));
@@ -240,5 +255,32 @@ impl BlobSender {
         }
         self.remove_finished();
         remaining_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_orders_of_many_requesters_do_not_starve_a_long_one() {
+        let (mut sender, now) = (BlobSender::new(800, 0), Instant::default());
+        let create_order = |blob| Order {
+            topic: Topic::default(),
+            destination: Destination::Broadcast,
+            priority: Priority::Urgent,
+            blobs: vec![(blob, 0)],
+            report_time: now,
+            signing_key: None,
+        };
+        let long_blob = Blob::new(vec![0; 20_000]);
+        sender.set_order(now, Requester::Address(PeerId(0)), 0, create_order(long_blob.clone()));
+        let mut long_symbol_count = 0;
+        for index in 1..=40_u8 {
+            sender.set_order(now, Requester::Address(PeerId(index.into())), 0, create_order(Blob::new(vec![index])));
+            let (_, bytes) = sender.build_symbol(now, Priority::Urgent).unwrap();
+            long_symbol_count += usize::from(Symbol::parse(&bytes).unwrap().get_tag() == long_blob.tag());
+        }
+        assert_eq!(long_symbol_count, 20);
     }
 }

@@ -8,11 +8,14 @@ use huddle_types::{Instant, Medium, PeerId};
 use super::traffic::{AirtimeModel, Traffic};
 use super::train::TrainSample;
 
+/// A new sample replaces one of this age. None expires otherwise, so a quiet group need not measure again.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(240);
 const MAX_SAMPLES_PER_PEER: usize = 4;
 const MAX_SAMPLE_COUNT: usize = 256;
 /// The relative error of a sample beyond its timing error, mostly from counting cross traffic under loss.
 const RELATIVE_ERROR: f64 = 0.06;
+/// On a fast channel jitter dominates every sample, and more trains would not help.
+const MIN_SAMPLE_WEIGHT: f64 = 0.3;
 const OUTLIER_SIGMAS: f64 = 3.0;
 const MIN_COMPRESSION_FACTOR: f64 = 2.0;
 /// The candidates for `overhead_bytes` are the squares up to this number's.
@@ -50,14 +53,12 @@ impl SampleWindow {
         let mut indices = (0..self.samples.len()).rev().filter(|&index| self.samples[index].1 == peer);
         if let Some(oldest) = indices.nth(MAX_SAMPLES_PER_PEER - 1) {
             self.samples.remove(oldest);
-        } else if self.samples.len() >= MAX_SAMPLE_COUNT {
+        } else if self.samples.len() >= MAX_SAMPLE_COUNT
+            || self.samples.front().is_some_and(|&(time, ..)| now - time >= SAMPLE_TIMEOUT)
+        {
             self.samples.pop_front();
         }
         self.samples.push_back((now, peer, sample));
-    }
-
-    pub fn remove_expired(&mut self, now: Instant) {
-        self.samples.retain(|(time, ..)| now - *time < SAMPLE_TIMEOUT);
     }
 
     pub fn retain_latest(&mut self, sample_count: usize) {
@@ -68,8 +69,11 @@ impl SampleWindow {
         self.samples.clear();
     }
 
-    pub fn len(&self) -> usize {
-        self.samples.len()
+    /// Returns the number of samples, of which each counts less if jitter dominates its error.
+    pub fn count_precise_samples(&self) -> usize {
+        let weights =
+            self.samples.iter().map(|(.., sample)| RELATIVE_ERROR * sample.interval_s / sample.interval_error_s);
+        weights.map(|weight| weight.clamp(MIN_SAMPLE_WEIGHT, 1.0)).sum::<f64>().ceil() as usize
     }
 
     /// Returns the most probable model. `get_unheard_traffic` returns what senders out of range add to a sample, and

@@ -5,7 +5,9 @@
 
 mod congestion;
 mod fit;
+mod flood;
 mod load;
+mod other_groups;
 mod report;
 mod topology;
 mod traffic;
@@ -18,6 +20,8 @@ use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use fit::SampleWindow;
+use flood::FloodDetector;
+pub use load::GUARANTEED_FRACTION;
 use load::{LoadMeter, Shares};
 pub(crate) use report::Report;
 use report::ReportHistory;
@@ -26,10 +30,10 @@ use traffic::{AirtimeModel, RateMeter, Traffic};
 pub(crate) use train::ProbeHeader;
 use train::{MAX_PROBE_COUNT, MIN_PROBE_COUNT, TrainReceiver, TrainSample};
 
-use crate::api::TrafficClass;
+use crate::api::{TrafficClass, TurnLoss};
 use crate::peer_table::PeerTable;
 use crate::scheduler::Scheduler;
-use crate::seal::SEAL_OVERHEAD_BYTES;
+use crate::seal::{SEAL_OVERHEAD_BYTES, get_group_hint};
 
 /// The mean number of gossip frames per train, indexed by the number of samples held.
 const FRAMES_PER_TRAIN: [u32; 7] = [50, 100, 250, 600, 1500, 4000, 10_000];
@@ -88,7 +92,9 @@ const MAX_CHARGED_OVERHEAD_BYTES: f64 = 120.0;
 /// its next beacon.
 const MIN_CHARGED_AIRTIME_S: f64 = 0.0015;
 /// The part of the total rate that each unit of collided turns takes off.
-const COLLISION_BACKOFF: f64 = 1.5;
+const COLLISION_BACKOFF: f64 = 10.0;
+/// The recent loss exceeds its long-term mean by this much without any contention.
+const LOSS_TOLERANCE: f64 = 0.04;
 const INITIAL_GOSSIP_BYTES: f64 = 128.0;
 const TYPICAL_FRAME: Traffic = Traffic { frame_count: 1.0, bytes: INITIAL_GOSSIP_BYTES };
 const GOSSIP_BYTES_GAIN: f64 = 1.0 / 16.0;
@@ -113,13 +119,14 @@ struct Neighbor {
 pub(crate) struct ChannelEstimator {
     medium: Medium,
     pub is_voter: bool,
-    pub collided_fraction: f64,
+    pub turn_loss: TurnLoss,
     voter_count: usize,
     max_voter_count: usize,
     rng: Xoshiro256PlusPlus,
     neighbors: PeerTable<Neighbor>,
     samples: SampleWindow,
     load: LoadMeter,
+    pub flood: FloodDetector,
     pub scheduler: Scheduler,
     /// Every datagram heard so far.
     heard: Traffic,
@@ -145,6 +152,8 @@ pub(crate) struct ChannelEstimator {
     /// The factor by which congestion lengthens the estimated airtime.
     slowdown: f64,
     pooled_sample_count: usize,
+    /// Own trains since the last saturation. Members without a vote measure them, but report nothing.
+    sent_train_count: usize,
     delivery_ratio: f64,
     shares: Shares,
 }
@@ -159,7 +168,7 @@ impl ChannelEstimator {
         Self {
             medium,
             is_voter: false,
-            collided_fraction: 0.0,
+            turn_loss: TurnLoss::default(),
             voter_count: 0,
             max_voter_count: 0,
             broadcast_count: rng.random(),
@@ -168,6 +177,7 @@ impl ChannelEstimator {
             samples: SampleWindow::default(),
             shares,
             load,
+            flood: FloodDetector::default(),
             scheduler: Scheduler::new(now, shares.service),
             heard: Traffic::default(),
             sent_meter: RateMeter::default(),
@@ -185,8 +195,13 @@ impl ChannelEstimator {
             min_airtime_s: model.compute_airtime_s(TYPICAL_FRAME),
             slowdown: 1.0,
             pooled_sample_count: 0,
+            sent_train_count: 0,
             delivery_ratio: INITIAL_DELIVERY_RATIO,
         }
+    }
+
+    pub fn set_relayed(&mut self, is_relayed: bool) {
+        self.load.is_relayed = is_relayed;
     }
 
     pub fn set_voter_count(&mut self, voter_count: usize) {
@@ -213,8 +228,10 @@ impl ChannelEstimator {
         }
         // A device's own link has a capacity in each direction.
         if self.medium != Medium::Unicast {
-            self.load.record_sender(now, peer, traffic);
-            self.load.record_traffic(self.get_metered_class(class), traffic * self.shares.service.senders_per_heard);
+            self.load.record_traffic(
+                self.get_metered_class(class),
+                traffic * self.shares.service.get_senders_per_heard(class),
+            );
         }
         if class != TrafficClass::Excess {
             self.received_meter.record_traffic(traffic);
@@ -229,6 +246,10 @@ impl ChannelEstimator {
             );
         }
         if self.medium == Medium::Broadcast {
+            let airtime_s = self.pooled_model.compute_airtime_s(traffic) / self.delivery_ratio;
+            self.flood.record_airtime(now, peer, class, airtime_s);
+            // A flooder's traffic must not use up what is guaranteed to the weighted classes.
+            let class = if self.flood.flooders().contains(&peer) { TrafficClass::Turn } else { class };
             self.scheduler.record_airtime(now, Some(peer), class, self.compute_airtime_s(traffic));
             if class == TrafficClass::Message {
                 let sender_count = self.load.message_senders.len();
@@ -242,16 +263,23 @@ impl ChannelEstimator {
 
     /// Accounts for a datagram that the group key does not open. On its own link, a device's other groups send about as
     /// much as they receive.
-    pub fn record_foreign(&mut self, now: Instant, peer: PeerId, datagram_bytes: usize) {
-        let traffic = Traffic::from_datagram(datagram_bytes);
+    pub fn record_foreign(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) {
+        let traffic = Traffic::from_datagram(datagram.len());
         self.heard += traffic;
-        let hidden_factor = self.get_topology().get_hidden_factor();
-        self.load.record_foreign_traffic(now, peer, traffic * self.delivery_ratio.recip(), hidden_factor);
+        let traffic = traffic * self.shares.service.turns_per_heard;
+        self.load.foreign.record_traffic(traffic);
+        let airtime_s = self.pooled_model.compute_airtime_s(traffic);
+        self.load.other_groups.record_airtime(now, peer, get_group_hint(datagram), airtime_s);
     }
 
-    /// On a shared unicast channel the period already covers pulls and their answers, so turns do not repay them again.
+    /// Returns the class whose meter counts `class`, which decides whether turns repay its airtime.
     fn get_metered_class(&self, class: TrafficClass) -> TrafficClass {
-        if (self.medium, class) == (Medium::SharedUnicast, TrafficClass::Repair) { TrafficClass::Turn } else { class }
+        match (self.medium, class) {
+            // The period already covers pulls and their answers.
+            (Medium::Unicast | Medium::SharedUnicast, TrafficClass::Repair) => TrafficClass::Turn,
+            (Medium::Broadcast, TrafficClass::Excess) => TrafficClass::Repair,
+            _ => class,
+        }
     }
 
     /// Returns the airtime that the scheduler charges for `traffic`.
@@ -331,7 +359,12 @@ impl ChannelEstimator {
             Destination::Broadcast => return None,
         };
         self.frames_since_report = 0;
-        Some(Report::new(now, self.broadcast_count.wrapping_add(unicast_count), self.local_model, self.samples.len()))
+        Some(Report::new(
+            now,
+            self.broadcast_count.wrapping_add(unicast_count),
+            self.local_model,
+            self.samples.count_precise_samples(),
+        ))
     }
 
     /// Returns the train to send after a datagram of `class`, if one is due. So an idle group sends no probes.
@@ -344,7 +377,8 @@ impl ChannelEstimator {
         let may_overlap = self.medium == Medium::SharedUnicast
             && (self.pooled_sample_count > 0 || class != TrafficClass::Turn)
             || self.neighbors.values().any(|peer| peer.train.is_some());
-        let frames_per_train = self.get_frames_per_train(may_overlap);
+        let frames_per_train = FRAMES_PER_TRAIN[self.pooled_sample_count]
+            .max(u32::from(may_overlap) * OVERLAP_BACKOFF * FRAMES_PER_TRAIN[0]);
         // Joiners pace their messages by the estimate before there is any gossip.
         let weight = match class {
             TrafficClass::Turn => 1,
@@ -354,6 +388,7 @@ impl ChannelEstimator {
         let is_copied = destination == Destination::Broadcast && self.medium != Medium::Broadcast;
         if is_copied
             || !self.is_voter
+            || !self.flood.flooders().is_empty()
             || self.neighbors.len() == 0
             || !self
                 .rng
@@ -362,18 +397,20 @@ impl ChannelEstimator {
             return None;
         }
         let mut datagram_bytes = self.mean_gossip_bytes as usize;
-        if self.rng.random_ratio(1, LARGE_TRAIN_PERIOD) {
+        // A large train delays its sender's next turn, so it is sent only while samples are missing.
+        if self.rng.random_ratio(1, LARGE_TRAIN_PERIOD) && self.pooled_sample_count + 1 < FRAMES_PER_TRAIN.len() {
             let AirtimeModel { byte_time_s, overhead_bytes } = self.pooled_model;
             datagram_bytes = datagram_bytes.max((LARGE_PROBE_AIRTIME_S / byte_time_s - overhead_bytes) as usize);
         }
         let datagram_bytes = datagram_bytes.min(max_datagram_bytes);
         let probe_count = self.compute_probe_count(Traffic::from_datagram(datagram_bytes));
+        self.sent_train_count += 1;
         Some(TrainPlan { train_id: self.rng.random(), probe_count, datagram_bytes })
     }
 
     /// Recomputes the estimate from the observations of the last `elapsed`, which must be positive.
     pub fn update_estimate(&mut self, now: Instant, elapsed: Duration) {
-        self.load.update_rates(now, elapsed.as_secs_f64(), self.pooled_model, self.shares);
+        self.load.update_rates(now, elapsed.as_secs_f64(), self.pooled_model, self.get_topology(), self.shares);
         for meter in [&mut self.sent_meter, &mut self.received_meter] {
             meter.update_rate(elapsed.as_secs_f64(), OWN_TRAFFIC_TIME_CONSTANT_S);
         }
@@ -386,7 +423,7 @@ impl ChannelEstimator {
             self.gossip_frames = self.gossip_frames * EXPANSION_DECAY;
             self.gossip_datagrams = self.gossip_datagrams * EXPANSION_DECAY;
         }
-        self.samples.remove_expired(now);
+        self.flood.update_flooders(now, elapsed.as_secs_f64(), self.voter_count);
         if self.medium == Medium::SharedUnicast {
             self.control_congestion(now, elapsed);
         } else {
@@ -407,10 +444,10 @@ impl ChannelEstimator {
 
     fn update_shares(&mut self, now: Instant) {
         self.shares = self.load.compute_shares(self.pooled_model, self.get_topology(), self.delivery_ratio);
-        self.shares.turns /= 1.0 + self.compute_relative_cost();
-        let service = &mut self.shares.service;
-        service.total =
-            (service.total * (1.0 - COLLISION_BACKOFF * self.collided_fraction)).max(2.0 * service.guaranteed);
+        self.shares.turns /= self.compute_expansion();
+        if self.medium == Medium::Broadcast {
+            self.reduce_contention();
+        }
         if self.is_draining {
             self.shares.turns *= DRAIN_FRACTION;
             self.shares.service.total =
@@ -421,7 +458,36 @@ impl ChannelEstimator {
             service.total *= self.compute_requester_fraction(now);
             service.guaranteed = service.guaranteed.min(service.total / 2.0);
         }
+        if !self.flood.flooders().is_empty() {
+            self.shares.turns = self.shares.turns.min(service.total - 2.0 * service.guaranteed).max(service.guaranteed);
+        }
+        if let Some(fair_share) = self.flood.compute_fair_share() {
+            // Twice their mean, so that the queue also drains after a long turn.
+            let own_turns = 2.0 * self.shares.turns / self.voter_count.max(1) as f64;
+            service.max_own = Some((fair_share - own_turns).max(fair_share * service.guaranteed / service.total));
+            if self.is_voter {
+                service.max_own_messages = service.max_own_messages.min(self.flood.message_limit / 2.0);
+            }
+            self.shares.service.max_own = service.max_own;
+            // That limit already protects the turns, and only the flooders would get what the server leaves.
+            if !self.flood.flooders().is_empty() && !self.is_saturated() {
+                service.guaranteed = service.total / 2.0;
+            }
+        }
         self.scheduler.set_rates(now, service);
+    }
+
+    /// Under contention more sending means more loss. So all rates fall while the loss is above its long-term mean, and collisions
+    /// reduce what bursts may borrow.
+    fn reduce_contention(&mut self) {
+        let TurnLoss { median_fraction, collided_fraction } = self.turn_loss;
+        let factor = ((1.0 - median_fraction + LOSS_TOLERANCE) / self.delivery_ratio).clamp(0.5, 1.0).powi(2);
+        let service = &mut self.shares.service;
+        let min_total = self.shares.turns + service.guaranteed / 2.0;
+        service.total =
+            factor * (service.total * (1.0 - COLLISION_BACKOFF * collided_fraction)).max(min_total.min(service.total));
+        self.shares.turns *= factor;
+        service.guaranteed = (factor * service.guaranteed).min(service.total - self.shares.turns);
     }
 
     /// Nobody overhears the other servers of a shared unicast channel. So each member lends its equal part to the nodes
@@ -435,11 +501,17 @@ impl ChannelEstimator {
         fraction.clamp(SERVER_FRACTIONS.0, SERVER_FRACTIONS.1)
     }
 
+    /// Returns whether the channel has room for little more than this node's turns.
+    pub fn is_saturated(&self) -> bool {
+        self.shares.service.max_own.is_some_and(|max_own| max_own * (self.voter_count as f64) < 1.0)
+    }
+
     pub fn get_estimate(&self) -> ChannelEstimate {
         ChannelEstimate {
             bytes_per_s: (self.slowdown * self.pooled_model.byte_time_s).recip(),
             frame_overhead_bytes: self.pooled_model.overhead_bytes + SEAL_OVERHEAD_BYTES as f64,
             airtime_share: self.shares.turns,
+            is_busy: self.scheduler.is_busy(),
         }
     }
 
@@ -452,21 +524,17 @@ impl ChannelEstimator {
         self.delivery_ratio
     }
 
-    fn get_frames_per_train(&self, may_overlap: bool) -> u32 {
-        FRAMES_PER_TRAIN[self.pooled_sample_count].max(u32::from(may_overlap) * OVERLAP_BACKOFF * FRAMES_PER_TRAIN[0])
-    }
-
     fn compute_probe_count(&self, probe: Traffic) -> u8 {
         ((TRAIN_AIRTIME_S / self.pooled_model.compute_airtime_s(probe)) as u8).clamp(MIN_PROBE_COUNT, MAX_PROBE_COUNT)
     }
 
-    /// Returns the expected airtime of probes, reports and fragmentation, as a fraction of gossip's.
-    fn compute_relative_cost(&self) -> f64 {
-        let probe_count = f64::from(self.compute_probe_count(self.get_mean_frame()));
+    /// Returns the factor by which reports and fragmentation lengthen the turns.
+    fn compute_expansion(&self) -> f64 {
         let expansion = self.pooled_model.compute_airtime_s(self.gossip_datagrams)
             / self.pooled_model.compute_airtime_s(self.gossip_frames);
-        let frames_per_train = self.get_frames_per_train(self.medium == Medium::SharedUnicast);
-        probe_count / f64::from(frames_per_train) + expansion - 1.0
+        // In a mesh most events travel in answers, whose fragments the period allows for.
+        let linked_fraction = ((self.neighbors.len() + 1) as f64 / self.voter_count as f64).min(1.0);
+        if self.medium == Medium::Unicast { 1.0 + linked_fraction * (expansion - 1.0) } else { expansion }
     }
 
     fn get_mean_frame(&self) -> Traffic {
@@ -558,6 +626,7 @@ impl ChannelEstimator {
         self.saturation = Some((now, model));
         self.local_model = Some(model);
         self.samples.clear();
+        self.sent_train_count = 0;
         for (_, neighbor) in self.neighbors.iter_mut() {
             neighbor.reports.clear_delay();
             neighbor.reports.model = None;
@@ -597,7 +666,12 @@ impl ChannelEstimator {
         } else {
             reports.count() / 2
         };
-        self.pooled_sample_count = self.samples.len().max(reported_count).min(FRAMES_PER_TRAIN.len() - 1);
+        self.pooled_sample_count = self
+            .samples
+            .count_precise_samples()
+            .max(reported_count)
+            .max(self.sent_train_count)
+            .min(FRAMES_PER_TRAIN.len() - 1);
     }
 }
 

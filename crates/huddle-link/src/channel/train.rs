@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::traffic::Traffic;
 
 pub(super) const MIN_PROBE_COUNT: u8 = 16;
-/// Fits a sender's queue and a receiver's socket buffer.
-pub(super) const MAX_PROBE_COUNT: u8 = 80;
+/// Fits an access point's buffer, beside the turns of one beacon interval.
+pub(super) const MAX_PROBE_COUNT: u8 = 40;
 const MIN_ARRIVAL_COUNT: usize = 4;
 /// The silence that ends a train.
 const TRAIN_TIMEOUT: Duration = Duration::from_millis(600);

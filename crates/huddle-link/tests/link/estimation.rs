@@ -93,9 +93,19 @@ fn measure_gossip_rates(network: &mut Network, duration_s: f64) -> Vec<f64> {
 #[test]
 fn groups_share_the_channel_by_their_size() {
     let mut network = start_network(RadioConfig::default(), &[30, 20, 20, 10]);
-    assert_airtime(&mut network, TARGET_RANGE);
+    assert_airtime(&mut network, 0.72..=0.78);
     let rates = measure_gossip_rates(&mut network, 10.0);
     assert!(rates.iter().all(|rate| (0.85..1.15).contains(&(rate / rates[0]))), "{rates:?}");
+}
+
+#[test]
+fn airtime_that_other_groups_release_is_used_within_a_second() {
+    let mut network = start_network(RadioConfig::default(), &[20, 20, 20]);
+    network.stop_gossip();
+    network.start_gossip(0);
+    network.run_for(1.0);
+    let ratio = network.measure_airtime_ratio(2.0);
+    assert!(ratio > 0.6, "airtime is {ratio}");
 }
 
 #[test]

@@ -18,7 +18,7 @@ fn seal_frame(link: &mut Link, frame: &[u8]) -> Vec<Vec<u8>> {
 }
 
 fn open_datagrams(link: &mut Link, datagrams: &[Vec<u8>]) -> Vec<LinkEvent> {
-    datagrams.iter().for_each(|datagram| link.handle_datagram(Instant(0), PeerId(0), datagram));
+    datagrams.iter().for_each(|datagram| _ = link.handle_datagram(Instant(0), PeerId(0), datagram));
     std::iter::from_fn(|| link.poll_event()).collect()
 }
 

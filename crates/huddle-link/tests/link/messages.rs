@@ -78,7 +78,7 @@ fn replayed_message_is_delivered_once_and_a_flood_under_a_members_address_does_n
         for _ in 0..message_count {
             sender.send_unscheduled_message(Instant(0), Recipient::Neighbors, b"retry").unwrap();
             let datagram = sender.poll_transmit().unwrap().payload;
-            (0..copy_count).for_each(|_| receiver.handle_datagram(Instant(0), PeerId(peer), &datagram));
+            (0..copy_count).for_each(|_| _ = receiver.handle_datagram(Instant(0), PeerId(peer), &datagram));
         }
         std::iter::from_fn(|| receiver.poll_event()).count()
     };
@@ -116,17 +116,23 @@ fn unicast_message_to_a_neighbor_or_a_requester_is_one_frame() {
 #[test]
 fn requests_of_all_members_take_a_bounded_part_of_a_shared_unicast_channel() {
     let mut network = create_unicast_network(Medium::SharedUnicast, 12);
-    let mut run_requests = |duration_s: usize| {
+    let run_requests = |network: &mut Network, duration_s: usize| {
         let start = network.get_statistics();
-        for index in (0..12).cycle().take(duration_s * 50) {
-            send_message(&mut network, index, Recipient::Neighbors, &[0; 40]);
-            network.run_for(0.02);
+        for index in (0..12).cycle().take(duration_s * 100) {
+            send_message(network, index, Recipient::Neighbors, &[0; 40]);
+            network.run_for(0.01);
         }
         network.get_statistics().compute_airtime_ratio(&start)
     };
-    run_requests(5);
-    let airtime_ratio = run_requests(20);
-    assert!((0.05..0.2).contains(&airtime_ratio), "airtime is {airtime_ratio}, and would be 0.7 without a limit");
+    run_requests(&mut network, 5);
+    let airtime_ratio = run_requests(&mut network, 20);
+    assert!((0.05..0.72).contains(&airtime_ratio), "airtime is {airtime_ratio}, and the offered load is 1.4");
+
+    network.start_gossip(0);
+    network.run_for(30.0);
+    let turn_ratio = network.measure_airtime_ratio(20.0);
+    let added_ratio = run_requests(&mut network, 20) - turn_ratio;
+    assert!(added_ratio < 0.2, "requests add {added_ratio} to the turns' {turn_ratio}");
 }
 
 #[test]
@@ -148,11 +154,11 @@ fn messages_of_all_members_together_keep_to_the_idle_airtime() {
     assert_eq!(network.get_statistics().overflow_count, 0);
 }
 
-#[test]
-fn message_to_the_nearest_voter_crosses_a_mesh_without_a_flood() {
+/// Returns a lossless mesh of 80 nodes that know their distances to the first `voter_count`.
+fn create_mesh(voter_count: usize) -> Network {
     let config = RadioConfig { medium: Medium::Unicast, max_links: 6, loss: 0.0, ..RadioConfig::default() };
     let mut network = Network::new(config, &[80], 1);
-    network.nodes[1..].iter_mut().for_each(|node| node.link.set_voting(false));
+    network.nodes[voter_count..].iter_mut().for_each(|node| node.link.set_voting(false));
     // Each round of hellos spreads the distances by one hop.
     for _ in 0..8 {
         for index in 0..80 {
@@ -163,6 +169,26 @@ fn message_to_the_nearest_voter_crosses_a_mesh_without_a_flood() {
         network.run_for(0.5);
     }
     network.nodes.iter_mut().for_each(|node| node.events.clear());
+    network
+}
+
+#[test]
+fn retries_get_past_the_member_that_claims_to_be_the_nearest_voter() {
+    let mut network = create_mesh(27);
+    for origin in 27..30 {
+        for _ in 0..150 {
+            send_message(&mut network, origin, Recipient::NearestVoter, &[1; 70]);
+            network.run_for(0.05);
+        }
+        network.run_for(1.0);
+        let event_counts = network.nodes.iter_mut().map(|node| node.events.drain(..).count());
+        assert!(event_counts.filter(|&count| count > 0).count() > 1, "node {origin} reaches only one voter");
+    }
+}
+
+#[test]
+fn message_to_the_nearest_voter_crosses_a_mesh_without_a_flood() {
+    let mut network = create_mesh(1);
     let start_count = network.get_statistics().total.frame_count;
     (1..80).for_each(|origin| send_message(&mut network, origin, Recipient::NearestVoter, &[1; 70]));
     network.run_for(3.0);

@@ -103,6 +103,10 @@ impl Node {
             let is_transfer = existing.request == request.clone().into_plain_form();
             return group.submit(id, if is_transfer { existing.request } else { request });
         }
+        for group in self.list_groups() {
+            // A group that is not running cannot be left, so it does not hold the purchase back.
+            group.read(|engine, _| Ok(engine.check_purchase_elsewhere(&code.genesis))).unwrap_or(Ok(()))?;
+        }
         self.join_group(code, name)?.update(|engine, now| {
             if matches!(engine.get_phase(), Phase::Suspending | Phase::Asleep) {
                 engine.wake(now)?;

@@ -23,8 +23,8 @@ use serde::{Deserialize, Serialize};
 
 use self::chunk::{CHUNK_LENGTH, Chunk};
 pub use self::history::HistoryPage;
-pub use self::page::{LogPage, LogPageQuery};
-pub use self::slice::{LogSlice, SliceQuery};
+pub use self::page::LogPageQuery;
+pub use self::slice::{LogSlice, RewrittenPrefix, SliceQuery};
 use self::tree::Node;
 use crate::database::Database;
 use crate::{Direction, Result, Store, StoreError, Table};
@@ -60,7 +60,7 @@ pub(crate) struct Log {
     state: State,
     /// The records from `state.stored_length` on.
     tail: Vec<LogRecord>,
-    rewritten_prefix: Option<page::RewrittenPrefix>,
+    rewritten_prefix: Option<RewrittenPrefix>,
 }
 
 impl Log {

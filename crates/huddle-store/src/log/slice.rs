@@ -1,10 +1,12 @@
 //! Parts of the log with Merkle proofs, by which one store fills another's gaps.
 //!
-//! The receiver knows the tree's peaks at both ends of the queried range. A slice covers that range with records and
-//! subtree roots, and is authentic exactly if appending them to the first peaks gives the second.
+//! A slice holds the tree's peaks at the start of the queried range, and covers that range with records and subtree roots.
+//! It is authentic exactly if they give the receiver's peaks at the end of the range. It is then also a consistency proof:
+//! if its first peaks are not the receiver's, the checkpoint after the gap rewrote the log before it.
 
 use std::ops::Range;
 
+use huddle_ledger::merkle::{self, Subtrees};
 use huddle_types::{AccountId, Hash, LogRecord, Position, codec};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +43,8 @@ impl SliceQuery {
 /// The selected records of a prefix of a [`SliceQuery::range`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogSlice {
+    /// The peaks of the tree at the start of the range.
+    pub peaks: Vec<Hash>,
     /// By increasing position.
     #[serde(with = "super::packing")]
     pub records: Vec<(Position, LogRecord)>,
@@ -50,28 +54,39 @@ pub struct LogSlice {
     pub hashes: Vec<Hash>,
 }
 
+/// Shows that an installed checkpoint does not extend the log that the store held before it.
+pub struct RewrittenPrefix {
+    /// The two logs differ within this many records.
+    pub length: u64,
+    /// The length of the other log that `subtrees` cover.
+    pub tree_length: u64,
+    /// They contradict the store's peaks at `length`.
+    pub subtrees: Subtrees,
+}
+
 impl LogSlice {
-    /// Appends the slice to the tree at `range.start`. Returns `None` if it is malformed.
-    pub(super) fn extend_tree(&self, range: &Range<Position>, builder: &mut TreeBuilder) -> Option<()> {
-        if self.end <= range.start || self.end > range.end {
+    /// Returns the tree at `range.end`, or `None` if the slice is malformed.
+    fn build_tree(&self, range: &Range<Position>) -> Option<TreeBuilder> {
+        if self.end <= range.start || self.end > range.end || self.peaks.len() != range.start.count_ones() as usize {
             return None;
         }
-        let mut hashes = self.hashes.iter().copied();
+        let (mut builder, mut hashes) = (TreeBuilder::default(), self.peaks.iter().chain(&self.hashes).copied());
         let mut skip_range = |builder: &mut TreeBuilder, skipped| {
             cover_range(skipped).try_for_each(|node| hashes.next().map(|hash| builder.append_subtree(node, hash)))
         };
+        skip_range(&mut builder, 0..range.start)?;
         let mut next_position = range.start;
         for (position, record) in &self.records {
             if !(next_position..self.end).contains(position) {
                 return None;
             }
-            skip_range(builder, next_position..*position)?;
+            skip_range(&mut builder, next_position..*position)?;
             builder.append_record(*position, record);
             next_position = position + 1;
         }
-        skip_range(builder, next_position..self.end)?;
-        skip_range(builder, self.end..range.end)?;
-        hashes.next().is_none().then_some(())
+        skip_range(&mut builder, next_position..self.end)?;
+        skip_range(&mut builder, self.end..range.end)?;
+        hashes.next().is_none().then_some(builder)
     }
 }
 
@@ -114,10 +129,12 @@ impl Store {
             return Ok(None);
         }
         nodes.extend(cover_range(next_position..end).chain(cover_range(end..range.end)));
-        Ok(TreeReader::new(self).find_hashes(nodes)?.map(|hashes| LogSlice { records, end, hashes }))
+        let proof = self.find_peaks(range.start)?.zip(TreeReader::new(self).find_hashes(nodes)?);
+        Ok(proof.map(|(peaks, hashes)| LogSlice { peaks, records, end, hashes }))
     }
 
-    /// Verifies a peer's answer to `query` and saves it. Returns false, and changes nothing, if it is not authentic.
+    /// Verifies a peer's answer to `query` and saves it. Returns false, and changes nothing, if it is not authentic or
+    /// contradicts the records before a gap: see [`Self::take_rewritten_prefix`].
     ///
     /// An authentic answer to a query with a filter may still omit records: see [`Self::get_history_length`].
     pub fn insert_slice(&mut self, query: &SliceQuery, slice: LogSlice) -> Result<bool> {
@@ -125,17 +142,39 @@ impl Store {
         if !self.get_log_gaps().iter().any(|gap| gap.contains(&range.start) && gap.end == range.end) {
             return Ok(false);
         }
-        let Some(mut builder) = self.resume_tree(range.start)? else { return Ok(false) };
-        let Some(records) = slice.extend_tree(range, &mut builder).map(|()| slice.records) else { return Ok(false) };
+        let Some(builder) = self.verify_slice(range, &slice)? else { return Ok(false) };
+        let records = slice.records;
         let is_contiguous = records.len() as u64 == end - range.start;
         let matches_query =
             (is_contiguous || query.filter.is_some()) && records.iter().all(|(_, record)| query.selects_record(record));
-        if !matches_query || self.find_peaks(range.end)?.as_ref() != Some(&builder.peaks) {
+        if !matches_query {
             return Ok(false);
         }
 
         self.save_nodes(builder.into_new_nodes());
         self.fill_gaps(records, if is_contiguous { range.start..end } else { 0..0 })?;
         Ok(true)
+    }
+
+    /// Returns the tree of `slice`, if it is authentic and agrees with the records before each gap.
+    pub(super) fn verify_slice(&mut self, range: &Range<Position>, slice: &LogSlice) -> Result<Option<TreeBuilder>> {
+        let expected_peaks = self.find_peaks(range.end)?;
+        let builder = slice.build_tree(range).filter(|builder| Some(&builder.peaks) == expected_peaks.as_ref());
+        let Some(builder) = builder else { return Ok(None) };
+        let Some((_, nodes)) = builder.appended.compute_nodes() else { return Ok(None) };
+        for length in self.log.state.gaps.iter().map(|gap| gap.start).take_while(|&start| start < range.end) {
+            let mut own_peaks = merkle::get_peak_coordinates(length).zip(self.find_peaks(length)?.unwrap_or_default());
+            if own_peaks.any(|(node, own_hash)| nodes.get(&node).is_some_and(|hash| *hash != own_hash)) {
+                self.log.rewritten_prefix =
+                    Some(RewrittenPrefix { length, tree_length: range.end, subtrees: builder.appended });
+                return Ok(None);
+            }
+        }
+        Ok(Some(builder))
+    }
+
+    /// Returns the contradiction that a slice or a page has shown since the last call.
+    pub fn take_rewritten_prefix(&mut self) -> Option<RewrittenPrefix> {
+        self.log.rewritten_prefix.take()
     }
 }

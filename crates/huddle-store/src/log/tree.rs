@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use huddle_ledger::merkle;
+use huddle_ledger::merkle::{self, Subtrees};
 use huddle_types::{Hash, InclusionProof, LogRecord, Position};
 
 use super::chunk::{CHUNK_LENGTH, CHUNK_LEVEL};
@@ -49,6 +49,8 @@ pub(super) fn create_missing_node_error() -> StoreError {
 #[derive(Default)]
 pub(super) struct TreeBuilder {
     pub peaks: Vec<Hash>,
+    /// Every appended leaf and subtree.
+    pub appended: Subtrees,
     new_nodes: Vec<(Node, Hash)>,
 }
 
@@ -63,6 +65,7 @@ impl TreeBuilder {
     }
 
     fn merge_peaks(&mut self, mut node: Node, mut hash: Hash) {
+        self.appended.0.push((node.level, hash));
         while node.index % 2 == 1 {
             hash = merkle::hash_parent(&self.peaks.pop().expect("a right child follows its sibling"), &hash);
             node = Node { level: node.level + 1, index: node.index / 2 };
@@ -166,6 +169,12 @@ impl Store {
         Ok(None)
     }
 
+    /// Returns the fewest subtrees that cover `range`, unless a Merkle node of it is missing.
+    pub fn read_subtrees(&self, range: Range<Position>) -> Result<Option<Subtrees>> {
+        let hashes = TreeReader::new(self).find_hashes(cover_range(range.clone()))?;
+        Ok(hashes.map(|hashes| Subtrees(cover_range(range).map(|node| node.level).zip(hashes).collect())))
+    }
+
     pub(super) fn find_peaks(&self, length: u64) -> Result<Option<Vec<Hash>>> {
         if length > self.get_log_length() {
             Ok(None)
@@ -176,7 +185,7 @@ impl Store {
 
     /// Returns a builder that continues the tree of the first `length` records.
     pub(super) fn resume_tree(&self, length: u64) -> Result<Option<TreeBuilder>> {
-        Ok(self.find_peaks(length)?.map(|peaks| TreeBuilder { peaks, new_nodes: Vec::new() }))
+        Ok(self.find_peaks(length)?.map(|peaks| TreeBuilder { peaks, ..TreeBuilder::default() }))
     }
 
     pub(super) fn save_nodes(&mut self, nodes: impl IntoIterator<Item = (Node, Hash)>) {

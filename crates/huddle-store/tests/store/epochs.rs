@@ -60,3 +60,25 @@ fn run_with_altered_changes_does_not_follow_its_roster() {
     run.changes[0].added[0].id = VoterId(999);
     assert!(!run.follows_roster(&first));
 }
+
+#[test]
+fn chain_from_genesis_needs_no_backfill_and_follows_later_checkpoints() {
+    let mut group = create_group(10);
+    let (mut server, mut client) = (Replica::new(&group, FOUNDER), Replica::new(&group, AccountId(3)));
+    server.follow_group(&group);
+    let outdated_chain = server.store.read_genesis_chain().unwrap().unwrap();
+    replace_voters(&mut group, 0..15);
+    let certified = certify_state(&mut group);
+    client.install_checkpoint(&group, &certified);
+    server.follow_group(&group);
+    assert_eq!(client.store.insert_genesis_chain(&outdated_chain), Ok(false));
+    assert!(client.store.lacks_genesis_chain());
+    assert_eq!(client.store.insert_genesis_chain(&server.store.read_genesis_chain().unwrap().unwrap()), Ok(true));
+
+    replace_voters(&mut group, 15..30);
+    client.follow_group(&group);
+    assert!(!client.store.lacks_genesis_chain() && !client.store.get_missing_epochs().is_empty());
+    let (chain, founder) =
+        (client.store.read_genesis_chain().unwrap().unwrap(), group.ledger.genesis().get_initial_roster());
+    assert_eq!(verify_chain(group.ledger.group(), &founder, &chain, &DirectVerifier).ok(), group.certificates.last());
+}

@@ -2,7 +2,7 @@ use huddle_ledger::merkle::{self, Accumulator};
 use huddle_ledger::testing::{FOUNDER, TestGroup};
 use huddle_store::Direction::{Ascending, Descending};
 use huddle_store::testing::{Replica, certify_state, create_group, pay_accounts};
-use huddle_store::{LogPage, LogPageQuery, LogSlice, MemoryDisk, SliceQuery, Store};
+use huddle_store::{LogPageQuery, LogSlice, MemoryDisk, SliceQuery, Store};
 use huddle_types::{AccountId, Hash, LogRecord, Position};
 use proptest::prelude::*;
 
@@ -146,7 +146,8 @@ proptest! {
 fn altered_slices_are_refused() {
     let (_, server, mut client) = create_gaps(&[(10, 3000)]);
     client.commit().unwrap();
-    let alterations: [fn(&mut LogSlice); 9] = [
+    let alterations: [fn(&mut LogSlice); 10] = [
+        |slice| slice.peaks[0] = Hash::ZERO,
         |slice| slice.records[1].1.elapsed_s += 1,
         |slice| slice.records[0].0 += 1,
         |slice| slice.records[1].0 = u64::MAX,
@@ -165,20 +166,20 @@ fn altered_slices_are_refused() {
             assert_eq!(client.insert_slice(&query, slice), Ok(false));
         }
     }
-    assert!(!client.has_uncommitted_writes());
+    assert!(!client.has_uncommitted_writes() && client.take_rewritten_prefix().is_none());
 }
 
 #[test]
 fn altered_pages_are_refused() {
     let (_, server, mut client) = create_gaps(&[(10, 3000)]);
     client.commit().unwrap();
-    let alterations: [fn(&mut LogPage); 6] = [
+    let alterations: [fn(&mut LogSlice); 6] = [
         |page| page.peaks[0] = Hash::ZERO,
         |page| page.peaks.push(Hash::ZERO),
         |page| page.peaks.clear(),
-        |page| page.slice.records[1].1.elapsed_s += 1,
-        |page| page.slice.hashes[0] = Hash::ZERO,
-        |page| page.slice.end = 0,
+        |page| page.records[1].1.elapsed_s += 1,
+        |page| page.hashes[0] = Hash::ZERO,
+        |page| page.end = 0,
     ];
     let query = LogPageQuery { range: 1001..1500, tree_length: client.get_log_length() };
     for alter_page in alterations {
@@ -188,7 +189,7 @@ fn altered_pages_are_refused() {
     }
     let sparse_query = SliceQuery { range: 1001..query.tree_length, filter: Some((OWN, 2)) };
     let slice = server.read_slice(&sparse_query).unwrap().unwrap();
-    assert_eq!(client.insert_page(&query, LogPage { slice, ..server.read_page(&query).unwrap().unwrap() }), Ok(false));
+    assert_eq!(client.insert_page(&query, slice), Ok(false));
     assert!(!client.has_uncommitted_writes());
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use huddle_link::Recipient;
 use huddle_store::Result as StoreResult;
 use huddle_types::{Certificate, CertificateConflict, Epoch, Genesis, Hash, Height, Instant, Roster};
+use rand::RngExt;
 
 use crate::engine::Engine;
 use crate::message::{BranchMessage, Message, RosterTag};
@@ -36,6 +37,12 @@ impl Engine {
             (self.store.get_certified_state()?.certificate.checkpoint.height, &self.ledger.roster().voters);
         let index = u64::from_le_bytes(Hash::compute("huddle/announcer", &height).truncate()) % voters.len() as u64;
         (voters[index as usize].key == self.key).then_some(height)
+    }
+
+    /// The announcer may be one of the dishonest voters, so about five random voters answer too.
+    fn should_answer_branch(&mut self) -> bool {
+        self.get_announcer_height().is_some()
+            || self.creator.voter.is_some() && self.rng.random_range(0..self.ledger.roster().voters.len()) < 5
     }
 
     pub(super) fn watch_for_branches(&mut self) {
@@ -77,7 +84,7 @@ impl Engine {
     }
 
     fn answer_rosters(&mut self, tags: &[RosterTag]) -> StoreResult<()> {
-        if self.now < self.evidence.branches.next_answer_at || self.get_announcer_height().is_none() {
+        if self.now < self.evidence.branches.next_answer_at || !self.should_answer_branch() {
             return Ok(());
         }
         let (mut has_diverged, mut common) = (false, None);
@@ -114,7 +121,7 @@ impl Engine {
         let Some(own) = own_chain.find(|own| own.checkpoint.conflicts_with(&other.checkpoint)) else { return Ok(()) };
         let group = *self.ledger.group();
         if other.check_signatures(&group, &*self.verifier).is_ok() {
-            if self.get_announcer_height().is_some() {
+            if self.should_answer_branch() {
                 self.send_branch_message(BranchMessage::Successor(epoch, own.clone().into()));
             }
             self.save_certificate_conflict(&CertificateConflict { group, certificates: [own, other] })?;

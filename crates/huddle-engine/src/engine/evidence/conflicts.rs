@@ -1,39 +1,23 @@
 //! Halts the group, with a proof, when a certified checkpoint does not extend this node's log.
 //!
 //! A checkpoint's state shows any lost payment before it is installed. A rewrite that keeps every account's totals
-//! shows only in the Merkle nodes that backfill fetches afterwards, so the node keeps its evidence until then.
+//! shows only in the first slice of the skipped records, so the node stores its own statement until then.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
 use huddle_ledger::merkle::Subtrees;
 use huddle_ledger::{Contradiction, HistoryConflict, Ledger, Proof, Statement};
-use huddle_store::{CertifiedState, JournalReader, Result as StoreResult, StoreError, Table};
+use huddle_store::{CertifiedState, Direction, Result as StoreResult, RewrittenPrefix, StoreError, Table};
 use huddle_types::{Certificate, CertificateConflict, Checkpoint, Position};
 
 use crate::Result;
 use crate::engine::Engine;
 use crate::tables::CERTIFICATE_CONFLICT;
 
-/// The text of the proof file, or `None` if a restart had discarded the evidence.
+/// The text of the proof file. It is `None` if a version-2 node installed the checkpoint, which stored no evidence.
 const CONFLICT_PROOF: Table<(), Option<String>> = Table::new("engine.conflict_proof");
-/// Bounds the memory of a node that installs checkpoints faster than it fills their gaps.
-const MAX_REPLACED_HISTORY_COUNT: usize = 4;
-
-/// The parts of this node's statement, which take milliseconds to encode.
-pub(super) struct OwnHistory {
-    certified: Statement,
-    journal: JournalReader,
-    ledger: Ledger,
-}
-
-impl OwnHistory {
-    fn into_statement(self) -> StoreResult<Statement> {
-        Ok(self.certified.with_tail(self.journal.collect::<StoreResult<_>>()?, &self.ledger, &[]))
-    }
-}
-
-/// The histories that installed checkpoints replaced, by the start of the gap that follows each.
-pub(super) type ReplacedHistories = BTreeMap<Position, OwnHistory>;
+/// The JSON of each statement that an installed checkpoint replaced, by the length of its log.
+const REPLACED_STATEMENTS: Table<Position, String> = Table::new("engine.replaced_statements");
 
 impl Engine {
     /// Returns the proof file behind the fault `conflicting_certificates`.
@@ -65,42 +49,78 @@ impl Engine {
         }
         let (own_certified, own_chain) = (self.store.get_certified_state(), self.read_own_chain()?);
         let certificates = [own_certified.map(|own| &own.certificate), Some(&certified.certificate)];
-        let own_history = OwnHistory {
-            certified: self.build_certified_statement(own_certified, own_chain.clone())?,
-            journal: self.store.read_journal()?,
-            ledger: self.ledger.clone(),
-        };
+        let own = self.build_certified_statement(own_certified, own_chain.clone())?;
+        let own = self.append_journal(own, &[])?;
         let Some(contradiction) = self.ledger.find_contradiction(ledger, certificates) else {
-            let replaced = &mut self.evidence.replaced_histories;
-            if replaced.len() < MAX_REPLACED_HISTORY_COUNT {
-                replaced.insert(self.ledger.log().length(), own_history);
-            }
-            return Ok(false);
+            return self.save_replaced_statement(&own).map(|()| false);
         };
         let next_rosters = own_chain.iter().map(|certificate| &certificate.checkpoint).map(Checkpoint::get_next_roster);
         let shared_count = (std::iter::once(ledger.genesis().get_initial_roster()).chain(next_rosters))
             .position(|roster| chain.first().is_some_and(|first| first.is_endorsed_by(&roster)));
         let chain = [&own_chain[..shared_count.unwrap_or(0)], chain].concat();
         let other = self.build_certified_statement(Some(certified), chain)?;
-        self.record_history_conflict(contradiction, Some(own_history), other, None)?;
+        self.record_history_conflict(
+            contradiction,
+            Some(HistoryConflict { statements: [own, other], subtrees: None }),
+        )?;
         Ok(true)
     }
 
-    /// Halts if backfill has shown that an installed checkpoint rewrote the log before it.
-    pub(in crate::engine) fn check_backfilled_log(&mut self) -> StoreResult<()> {
-        if let Some((length, subtrees)) = self.store.take_rewritten_prefix()? {
-            let other = self.build_certified_statement(self.store.get_certified_state(), self.read_own_chain()?)?;
-            let own_history = self.evidence.replaced_histories.remove(&length);
-            self.record_history_conflict(Contradiction::Log(length), own_history, other, Some(subtrees))?;
+    /// Stores `own`, and deletes the earlier statements whose logs it is proven to extend.
+    fn save_replaced_statement(&mut self, own: &Statement) -> StoreResult<()> {
+        let (own_length, mut start) = (self.ledger.log().length(), 0);
+        while let Some((length, _)) = self.find_replaced_statement(start)? {
+            let gap = self.store.get_log_gaps().iter().find(|gap| gap.start == length);
+            if self.store.read_subtrees(gap.cloned().unwrap_or_default())?.is_some() {
+                self.store.delete_row(&REPLACED_STATEMENTS, &length);
+            }
+            start = length + 1;
         }
-        let gaps = self.store.get_log_gaps();
-        self.evidence.replaced_histories.retain(|length, _| gaps.iter().any(|gap| gap.start == *length));
+        let json = serde_json::to_string(own).expect("every map key is a number");
+        self.store.put_row(&REPLACED_STATEMENTS, &own_length, &json);
         Ok(())
     }
 
-    /// Returns the chain from genesis, or only its last certificate while the earlier epochs await backfill.
+    /// Returns the first stored statement with a log of at least `min_length` records, and that log's length.
+    pub(in crate::engine) fn find_replaced_statement(&self, min_length: u64) -> StoreResult<Option<(u64, Statement)>> {
+        let row = self.store.read_rows(&REPLACED_STATEMENTS, min_length.., Direction::Ascending, 1)?.pop();
+        let parsed = row.map(|(length, json)| serde_json::from_str(&json).map(|statement| (length, statement)));
+        parsed.transpose().map_err(|error| StoreError::Corrupt(error.to_string()))
+    }
+
+    /// Halts if a slice of the log has shown that an installed checkpoint rewrote the records before it.
+    pub(in crate::engine) fn check_backfilled_log(&mut self) -> StoreResult<()> {
+        let Some(rewritten) = self.store.take_rewritten_prefix() else { return Ok(()) };
+        self.record_history_conflict(Contradiction::Log(rewritten.length), self.prove_rewrite(rewritten)?)
+    }
+
+    /// Pairs the first statement on each side of the rewrite, since further checkpoints may have been installed.
+    fn prove_rewrite(&self, rewritten: RewrittenPrefix) -> StoreResult<Option<HistoryConflict>> {
+        let RewrittenPrefix { length, tree_length, subtrees } = rewritten;
+        let extend_subtrees = |prefix: Option<Subtrees>, range: Range<Position>| {
+            let parts = prefix.zip(self.store.read_subtrees(range)?);
+            StoreResult::Ok(parts.map(|(prefix, suffix)| Subtrees([prefix.0, suffix.0].concat())))
+        };
+        let Some((own_length, own)) = self.find_replaced_statement(length)? else { return Ok(None) };
+        let (other_length, other) = match self.find_replaced_statement(tree_length)? {
+            Some(replaced) => replaced,
+            None => {
+                let latest =
+                    self.build_certified_statement(self.store.get_certified_state(), self.read_own_chain()?)?;
+                (self.get_certified_length(), latest)
+            }
+        };
+        let statements = [own, other];
+        let subtrees = extend_subtrees(self.store.read_subtrees(0..length)?, length..own_length)?
+            .zip(extend_subtrees(Some(subtrees), tree_length..other_length)?);
+        Ok(subtrees
+            .filter(|_| own_length < tree_length)
+            .map(|pair| HistoryConflict { statements, subtrees: Some(pair.into()) }))
+    }
+
+    /// Returns the chain from genesis, or only its last certificate while the node fetches it and so reports nothing.
     fn read_own_chain(&self) -> StoreResult<Vec<Certificate>> {
-        let chain = self.store.read_chain(&self.ledger.genesis().get_initial_roster())?;
+        let chain = self.store.read_genesis_chain()?;
         Ok(chain.unwrap_or_else(|| Vec::from_iter(self.store.get_certified_state().map(|own| own.certificate.clone()))))
     }
 
@@ -117,14 +137,10 @@ impl Engine {
     fn record_history_conflict(
         &mut self,
         contradiction: Contradiction,
-        own_history: Option<OwnHistory>,
-        other: Statement,
-        subtrees: Option<Subtrees>,
+        conflict: Option<HistoryConflict>,
     ) -> StoreResult<()> {
         tracing::error!(%contradiction, "a certified log conflicts with this node's");
-        let own = own_history.map(OwnHistory::into_statement).transpose()?;
-        let proof =
-            own.map(|own| Proof::HistoryConflict(Box::new(HistoryConflict { statements: [own, other], subtrees })));
+        let proof = conflict.map(Box::new).map(Proof::HistoryConflict);
         if self.store.get_row(&CONFLICT_PROOF, &())?.is_none() {
             self.store.put_row(&CONFLICT_PROOF, &(), &proof.as_ref().map(Proof::to_json));
         }

@@ -1,0 +1,146 @@
+"""One run of a stall: customers buy from tickets and staff refund under faults, and the operator then settles."""
+
+import csv
+import itertools
+import random
+import signal
+import threading
+
+from .cluster import Cluster
+from .driver import inject_faults, read_results
+from .faults import FAULT_NAMES, Faults
+from .history import Json
+from .node import Node
+from .workload import RETRY_INTERVAL_SECONDS, Workload
+
+STALL_FAULT_NAMES = [name for name in FAULT_NAMES if name.startswith(("kill", "term", "pause", "partition", "fill"))]
+
+
+class StallCluster(Cluster):
+    def open_stall(self, member_count: int, staff_count: int) -> None:
+        till, directory = self.start_node(), self.output_directory
+        self._staff_count, self._visit_numbers = staff_count, itertools.count()
+        key_path = f"{directory}/issuer.key"
+        self._issuer = till.run_command("issue", ["issuer", "create-key", key_path])["issuer"]
+        issued = {}
+        for kind, rows in [
+            ("vendor", "name\nTacos\n"),
+            ("ticket", "amount\n" + "5000\n" * (member_count - staff_count)),
+        ]:
+            source, output = directory / f"{kind}-orders.csv", directory / f"{kind}s.csv"
+            source.write_text(rows)
+            till.run_command("issue", ["issuer", kind, f"--csv={source}", f"--output={output}", f"--key={key_path}"])
+            issued[kind] = [row[kind] for row in csv.DictReader(output.read_text("utf-8-sig").splitlines())]
+        status = till.run_command("join", ["stall", "open", *issued["vendor"]])
+        self._register_member(till, status["group_id"])
+        for _ in range(staff_count - 1):
+            self.join_group(node := self.start_node())
+            self._register_member(node, till.group_id)
+        self._voters = {node.key for node in self.members[: staff_count if staff_count >= 4 else 1]}
+        self._code = till.run_command("invite", ["invite", "--stall"])["invite"]
+        for ticket in issued["ticket"]:
+            (node := self.start_node()).run_command("add_ticket", ["ticket", "add", ticket])
+            self.join_group(node)
+            self._register_member(node, till.group_id)
+        self.wait_until_voting()
+
+    def join_group(self, node: Node) -> Json:
+        """A staff device joins by invite, and a customer by a purchase."""
+        if node.index < self._staff_count:
+            return super().join_group(node)
+        request = create_purchase(f"visit{next(self._visit_numbers)}", self.nodes[0].key, 100)
+        return node.run_command(
+            "submit", ["buy", self._code, "1", f"--id={request['id']}", f"--memo={request['id']}"], request
+        )
+
+    def wait_until_voting(self) -> None:
+        self.wait_until(
+            "voting or following",
+            lambda status: status["phase"] == ("voting" if status["key"] in self._voters else "following"),
+        )
+
+    def settle_statements(self, operation: str, nodes: list[Node]) -> None:
+        """Saves the statements of `nodes` in a directory named `operation`, and settles from those alone."""
+        root = self.output_directory
+        (directory := root / operation).mkdir()
+        for node in nodes:
+            node.run_command("save", ["statement", f"--output={directory}/{node.index}.json"])
+        options = [f"--issuer={self._issuer}", f"--tickets={root}/tickets.csv", f"--vendors={root}/vendors.csv"]
+        self.nodes[0].run_command(operation, ["settle", str(directory), *options])
+
+    def _register_member(self, node: Node, group_id: str) -> None:
+        node.group_id = group_id
+        node.key = node.call_api("join", "")["key"]
+        self.members.append(node)
+
+
+class StallWorkload(Workload):
+    def start_payer(self, node: Node, is_staff: bool) -> None:
+        thread = threading.Thread(
+            target=self._send_refunds if is_staff else self._send_purchases, args=[node], daemon=True
+        )
+        self._payer_threads.append(thread)
+        thread.start()
+
+    def _send_purchases(self, node: Node) -> None:
+        """Buys again while a purchase is pending in a quarter of the cases, and always after 4 s."""
+        generator = random.Random(f"{self._seed}-{node.index}")
+        requests: list[Json] = []
+        while not self._stopped.wait(generator.expovariate(self._thread_rate)):
+            request = create_purchase(
+                f"n{node.index}-{len(requests)}", self._cluster.nodes[0].key, generator.randint(2, 300)
+            )
+            self.requests.append((node, request))
+            self._submit_request(node, "submit", request)
+            for previous in requests[-1:]:
+                node.call_api("overlap", f"/submissions/{previous['id']}", {"next_id": request["id"]})
+            requests.append(request)
+            if generator.random() < 0.75:
+                node.call_api("submit", f"/submissions/{request['id']}?wait_ms=4000", request)
+            if generator.random() < 0.3:
+                self._submit_request(node, "submit", generator.choice(requests[-generator.choice([3, 300]) :]))
+
+    def _send_refunds(self, node: Node) -> None:
+        """Refunds over half of the newest sale, so that two refunds of one sale must not both apply."""
+        for number in itertools.takewhile(lambda _: not self._stopped.wait(0.5), itertools.count()):
+            entries = node.call_api("sales", "/sales?order=descending&limit=20").get("entries", [])
+            for sale in [entry for entry in entries if entry["refunded_position"] is None][:1]:
+                refund_id = f"r{node.index}-{number}"
+                refund = {"position": sale["position"], "amount": sale["amount"] // 2 + 1, "reference": refund_id}
+                self._submit_request(node, "refund", {"id": refund_id, "body": {"refund": refund}})
+
+    def _submit_request(self, node: Node, operation: str, request: Json) -> None:
+        while node.call_api(operation, f"/submissions/{request['id']}", request).get("error", {}).get("retryable"):
+            if self._stopped.wait(RETRY_INTERVAL_SECONDS):
+                return
+
+
+def create_purchase(submission_id: str, payee: str, amount: int) -> Json:
+    purchase = {"payee": payee, "amount": amount, "reference": submission_id, "timeout_s": 5}
+    return {"id": submission_id, "body": {"purchase": purchase}}
+
+
+def run_stall_audit(
+    cluster: StallCluster, member_count: int, staff_count: int, rate: float, seed: int, fault_names: list[str]
+) -> None:
+    cluster.open_stall(member_count, staff_count)
+    staff, customers = cluster.members[:staff_count], cluster.members[staff_count:]
+    workload = StallWorkload(cluster, seed, rate / len(customers))
+    for node in cluster.members:
+        workload.start_payer(node, node in staff)
+        workload.start_observers(node)
+    try:
+        inject_faults(cluster, Faults(cluster, workload, seed), fault_names, random.Random(seed))
+        for node in staff:
+            node.stop_process(signal.SIGKILL)
+        cluster.settle_statements("settle_without_staff", customers)
+        for node in staff:
+            node.start_process()
+        cluster.wait_until_voting()
+        cluster.dissolve_group()
+    except TimeoutError as error:
+        cluster.recorder.append_record("timeout", None, 0, {}, {"message": str(error)})
+    read_results(cluster, workload)
+    for node in customers:
+        node.run_command("tickets", ["ticket", "list"])
+    cluster.settle_statements("settle", cluster.members)

@@ -1,0 +1,72 @@
+//! A stall's customer that sends control messages without pause. They bypass the radio, so the airtime is that of the answers.
+
+use std::time::Duration;
+
+use huddle_bench::backend::NodeId;
+use huddle_bench::report::Report;
+use huddle_bench::scenario::Scenario;
+use huddle_bench::sim::create_driver;
+use huddle_engine::message::{CarryRequest, ClockQuery, Message};
+use huddle_link::{Link, LinkConfig, MemberId, Recipient};
+use huddle_types::{AccountId, Entries, GroupId, Item, Medium, Operation, SecretKey, SignedEntries, VoterId, codec};
+
+const SCENARIO: &str =
+    "name = 'test'\nduration_s = 20\ndrain_s = 10\ngroup = { members = 10, staff_count = 4 }\nload.transfers_per_s = 1";
+const FLOODER: NodeId = NodeId(9);
+
+/// Gives every voter 100 messages per second for 20 s, and asserts that no payment is delayed by seconds.
+fn run_flood(build_message: impl Fn(u32, &GroupId, &SecretKey) -> Message) -> Report {
+    let mut driver = create_driver(&Scenario::parse(SCENARIO, &[]).unwrap()).unwrap();
+    driver.form_groups().unwrap();
+    let (till, key) = (driver.backend.get_engine(NodeId(0)).unwrap(), driver.backend.get_secret_key(FLOODER).clone());
+    let (group, group_key, member) = (till.get_group_id(), till.get_group_key(), MemberId::from(&key.get_public_key()));
+    let config = LinkConfig { group_key, member, medium: Medium::Broadcast, max_payload_bytes: 1400, seed: 0 };
+    let mut link = Link::new(config, driver.get_time()).unwrap();
+    for index in 0..2000 {
+        let payload = codec::encode(&build_message(index, &group, &key));
+        link.send_unscheduled_message(driver.get_time(), Recipient::Neighbors, &payload).unwrap();
+        while let Some(transmit) = link.poll_transmit() {
+            for voter in (0..4).map(NodeId) {
+                driver.backend.call_engine(voter, |engine, now| {
+                    engine.handle_datagram(now, FLOODER.to_peer_id(), &transmit.payload)
+                });
+            }
+        }
+        if index % 5 == 4 {
+            driver.run_for(Duration::from_millis(50)).unwrap();
+        }
+    }
+    assert!(driver.backend.get_engine(NodeId(0)).unwrap().get_metrics().counters["link_received_count"] > 2000);
+    let report = driver.finish_run().unwrap();
+    assert!(report.is_clean() && report.findings.transfers.applied >= 10, "{report}");
+    assert!(report.findings.latency_ms.max < 3000.0, "{report}");
+    report
+}
+
+#[test]
+fn answers_to_pings_take_at_most_half_of_the_channel() {
+    let report = run_flood(|index, _, _| Message::Ping(VoterId(index % 4)));
+    assert!(report.airtime_ratio < 0.5, "{report}");
+}
+
+#[test]
+fn answers_to_clock_queries_take_at_most_half_of_the_channel() {
+    let report = run_flood(|index, _, _| {
+        Message::ClockQuery(ClockQuery {
+            salt: index.to_le_bytes(),
+            is_relayed: false,
+            answered: Vec::new(),
+            credential: None,
+        })
+    });
+    assert!(report.airtime_ratio < 0.5, "{report}");
+}
+
+#[test]
+fn carry_requests_of_one_account_do_not_displace_those_of_another() {
+    run_flood(|index, group, key| {
+        let operations = vec![Operation::new_transfer(AccountId(0), 1); 60];
+        let signed = SignedEntries::sign(group, Entries::new(1000 + 60 * u64::from(index), 0, operations), key);
+        Message::Carry(CarryRequest { carrier_index: None, items: vec![Item::Carried(Box::new(signed))] })
+    });
+}

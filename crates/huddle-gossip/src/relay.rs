@@ -1,0 +1,134 @@
+//! Carries events over several broadcast hops.
+//!
+//! Members report their distance in hops to each voter. For each event and each member out of its creator's range, one of
+//! that member's nearer neighbors repeats the event in its next turn: the one with the highest rank. Ranks are drawn per
+//! event, so a relay that fails or lies costs a few events, which coded repair and pulls replace like any loss.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_link::PeerTable;
+use huddle_types::{EventId, Instant, PeerId, VoterId};
+use rustc_hash::FxBuildHasher;
+
+use crate::loss_meter::get_range_timeout;
+use crate::pool::Table;
+use crate::wire::HopCounts;
+
+/// A member that hears fewer of the voters gets the other events from relays. Otherwise they count as lost.
+pub(crate) const MIN_ONE_HOP_FRACTION: f64 = 0.8;
+/// A member that hears fewer of the voters gets no more symbols from each, and relies on pulls.
+pub(crate) const MIN_SENDER_FRACTION: f64 = 0.3;
+
+#[derive(Default)]
+struct Neighbor {
+    /// `None` if it takes no turns, and so relays nothing.
+    voter: Option<VoterId>,
+    hop_counts: BTreeMap<VoterId, u8>,
+    needs_relays: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Relay {
+    neighbors: PeerTable<Neighbor>,
+    /// Stands still while the group is idle, so that the reports outlast that.
+    active_time: Instant,
+    /// When this node last heard enough voters.
+    one_hop_time: Instant,
+    own: Neighbor,
+    sent_report: Option<HopCounts>,
+    queue: VecDeque<Arc<[u8]>>,
+}
+
+fn compute_rank(id: EventId, relay: VoterId) -> u64 {
+    FxBuildHasher.hash_one(FxBuildHasher.hash_one((id, relay)))
+}
+
+impl Relay {
+    /// Returns whether this node needs relays.
+    pub fn is_needed(&self) -> bool {
+        self.own.needs_relays
+    }
+
+    /// Returns whether this node or a neighbor needs relays.
+    pub fn is_active(&self) -> bool {
+        self.own.needs_relays || self.neighbors.values().any(|neighbor| neighbor.needs_relays)
+    }
+
+    /// Records the `report` of `peer`, which takes turns as `voter`.
+    pub fn record_report(&mut self, peer: PeerId, voter: Option<VoterId>, report: &HopCounts, table: &Table) {
+        let voters = table.epochs.iter().find(|&(epoch, _)| epoch == report.epoch).map_or(&[][..], |(_, ids)| ids);
+        let hop_counts = BTreeMap::from_iter(voters.iter().copied().zip(report.iter_counts()));
+        *self.neighbors.get_or_insert(self.active_time, peer) =
+            Neighbor { voter, hop_counts, needs_relays: report.needs_relays };
+    }
+
+    /// Drops old reports, now that the group has been active for another `elapsed`, and decides whether to ask for relays.
+    pub fn update_reports(&mut self, elapsed: Duration, period: Duration, audible_fraction: f64) {
+        self.active_time += elapsed;
+        self.neighbors.remove_unused_since(self.active_time.saturating_sub(3 * get_range_timeout(period)));
+        if audible_fraction >= MIN_ONE_HOP_FRACTION {
+            self.one_hop_time = self.active_time;
+        }
+        // Loss alone hides new voters for a few turns.
+        self.own.needs_relays = self.active_time - self.one_hop_time > get_range_timeout(period) / 2;
+    }
+
+    fn count_hops(&self, table: &Table, voter: VoterId) -> u8 {
+        if self.own.voter == Some(voter) || table.get_chain(voter).is_some_and(|chain| chain.is_audible()) {
+            return 1;
+        }
+        let relays = self.neighbors.values().filter(|neighbor| neighbor.voter.is_some());
+        let counts = relays.filter_map(|neighbor| neighbor.hop_counts.get(&voter));
+        counts.fold(HopCounts::MAX_COUNT, |least, count| least.min(count + 1))
+    }
+
+    pub fn set_voter(&mut self, voter: Option<VoterId>) {
+        self.own.voter = voter;
+    }
+
+    /// Returns this node's report, if relays are needed and it has changed or `is_repetition_due`.
+    pub fn take_report(&mut self, table: &Table, is_repetition_due: bool) -> Option<HopCounts> {
+        // A node with a backlog is no relay, and needs the neighbors at its own distance too: a nearer one may have lied.
+        let has_backlog = self.own.needs_relays && table.has_backlog();
+        let counts = table.get_voters().iter().map(|&voter| self.count_hops(table, voter));
+        let counts = counts.map(|count| count + u8::from(has_backlog && count > 1));
+        let report = self.is_active().then(|| HopCounts::new(table.epoch, self.own.needs_relays, counts));
+        let has_changed = std::mem::replace(&mut self.sent_report, report.clone()) != report;
+        report.filter(|_| has_changed || is_repetition_due)
+    }
+
+    /// Queues the verified event `id` for the next turn, if this voter is its relay for some neighbor.
+    pub fn record_event(&mut self, table: &Table, id: EventId, compact: &Arc<[u8]>) {
+        let Some(own_voter) = self.own.voter.filter(|_| self.is_active()) else { return };
+        let own_count = self.count_hops(table, id.voter);
+        // A report from before the creator's admission makes its sender both a relay and a receiver.
+        let get_count = |neighbor: &Neighbor, voter| neighbor.hop_counts.get(&voter).copied();
+        let nearer = self.neighbors.values().filter(|neighbor| get_count(neighbor, id.voter) <= Some(own_count));
+        let has_precedence = |&voter: &VoterId| compute_rank(id, voter) > compute_rank(id, own_voter);
+        let preferred = Vec::from_iter(nearer.filter_map(|neighbor| neighbor.voter).filter(has_precedence));
+        let is_receiver = |neighbor: &Neighbor| {
+            get_count(neighbor, id.voter).is_none_or(|count| count > own_count)
+                && get_count(neighbor, own_voter) <= Some(1)
+                && preferred.iter().all(|&voter| get_count(neighbor, voter) > Some(1))
+        };
+        if self.neighbors.values().any(is_receiver) {
+            self.queue.push_back(compact.clone());
+            // After a backlog, the receivers have pulled the older events elsewhere.
+            if self.queue.len() > table.get_voters().len() {
+                self.queue.pop_front();
+            }
+        }
+    }
+
+    /// Takes the next queued event, if it has at most `max_bytes`.
+    pub fn take_event(&mut self, max_bytes: usize) -> Option<Arc<[u8]>> {
+        self.queue.pop_front_if(|bytes| bytes.len() <= max_bytes)
+    }
+
+    pub fn has_events(&self) -> bool {
+        !self.queue.is_empty()
+    }
+}

@@ -1,0 +1,60 @@
+# What a quiet group costs
+
+## Problem
+
+Forty stalls share 87 kB/s, and one of them alone took 3.5 kB/s. A count of every frame, with its 100 bytes of overhead, put turns first. A purchase at
+four tills took about 45 events where 12 decide it: an election advances once per link delay of 65 ms, and the period was 27 ms. Without loss a
+purchase needed 3.7 kB of turns and a payment among 30 voters 16.5 kB, so most of the rest waits for repair.
+
+## Options
+
+Bytes of turns per payment, and p99. Each cell is one simulated run of 108 or 25 payments, except that the first two rows of purchases had churn.
+
+| Option | Four tills | 30 voters |
+| --- | --- | --- |
+| Before | 16 kB, 1.1 s | 46 to 56 kB, 0.7 to 0.9 s |
+| A period of `sqrt(n) / 4` round trips | 9 kB, 2.0 s | 48 kB, 1.7 s |
+| That, with 1.5 or 1.2 symbols per event | 9 kB, 1.3 s | 41 kB, 0.9 s |
+| Skip turns until a quorum is heard; one symbol in every turn | 5.4 kB, 1.8 s | 35 kB, 1.1 s |
+| The same until nearly all are heard | 4.9 kB, 1.7 s | 36 kB, 0.8 s |
+| Until a quorum; two symbols in every turn | 6.5 kB, 1.3 s | |
+| Until a quorum; each skipped turn adds half of its symbols to the next | 8.2 kB, 1.1 s | 36 kB, 0.8 s |
+| Until a quorum; at least one symbol after a skip (chosen) | 7.0 kB, 1.2 s | 44 kB, 1.0 s |
+
+The last two rows also fill spare airtime with symbols. The choice favors stalls, whose channel is the tighter one. The guess that a longer period alone
+would do was wrong: loss costs a number of turns, not a time.
+
+A busy group does not skip. With 10 voters at 20 transfers/s, skipping cut the airtime from 60% to 26%, but added 80 ms to the median payment and
+0.4 s to a suspension, and took the p99 of `queue` from 0.65 to 1.0 s.
+
+## Where it stands
+
+All frames, from the tests in `huddle-bench/tests/recovery/airtime.rs`:
+
+| Item | Measured | Target |
+| --- | --- | --- |
+| A purchase at four tills | 9.3 kB | |
+| A lone payment among 30 voters, with its part of a checkpoint | 46 kB | 30 kB |
+| A join with its payment among 30 voters | 207 to 240 kB | 90 kB |
+| An idle group of 30 | 690 bytes/s | |
+| An idle customer out of range | Nothing | |
+
+A join needs about four orderings in a row: the payment, the `Resume`, the checkpoint's signatures and the newcomer's first event. It reaches its target
+only with fewer. Checkpoints whose signatures wait for the next payment would save an estimated tenth of a stall's turns, and were not built.
+
+## Forty stalls
+
+Timers fed the congestion. A payer repeated its clock query every 150 ms, and from the fifth on each member relayed it, so carry requests waited up to
+2.8 s behind relays. Idle customers sent 39% of the sync requests. With a backoff and with silent customers, the p99 of 60 s of `market` went from 24 to 20 s,
+and with one server per sync to 12 s.
+
+The rest was the division of the channel. At 62% of airtime every stall still took its share to be a thirtieth, because the others' airtime counted 1.2 times.
+
+| Factor | p99 | Arrival, p99 | Airtime |
+| --- | --- | --- | --- |
+| 1.2 | 12.0 s | 24 s | 61% |
+| 1.0 | 8.6 s | 22 s | 65% |
+| 0.8 | 2.0 s | 3.0 s | 67% |
+
+A factor of 0.7 for all took `neighbours` to 92% of the airtime, and the formation of `market` to 148 s. So 0.8 applies only to groups without a backlog. On two
+other seeds `neighbours` then keeps 78 to 79%, and `market` has a p99 of 4.3 and 6.0 s, and arrivals of 6 and 16 s, at 70 and 76%.
