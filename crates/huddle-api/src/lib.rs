@@ -22,3 +22,6 @@ pub use money::*;
 pub use process::{NodeLaunch, NodeProcess};
 pub use stall::*;
 pub use stream::UpdateStream;
+
+/// The header of an export that is `false` if the group may have later entries, and otherwise `true`.
+pub const IS_CURRENT_HEADER: &str = "huddle-is-current";

@@ -17,7 +17,7 @@ use crate::context::Shared;
 use crate::journal::JournalIndex;
 use crate::server::Server;
 use crate::wire::Slot;
-use crate::{CatchUpStatistics, Context, Message, Output};
+use crate::{CatchUpStatistics, Context, Inventory, Message, Output};
 
 /// The parameters of a [`CatchUp`].
 pub struct CatchUpConfig {
@@ -99,6 +99,12 @@ impl CatchUp {
         } else if self.sync_client.is_probing() && context.is_behind {
             self.update_time = Some(context.now);
         }
+    }
+
+    /// Starts backfill again, after [`huddle_store::Store::resume_backfill`].
+    pub fn restart_backfill(&mut self, now: Instant) {
+        self.record_client.pause_backfill(now);
+        self.update_time = Some(now);
     }
 
     /// Stops syncing.
@@ -197,6 +203,12 @@ impl CatchUp {
                 self.record_client.handle_offer(context, &mut self.shared, sender, &offer);
             }
         }
+        self.update_time = Some(context.now);
+    }
+
+    /// Has backfill fetch the missing parts of `held` next, and from `sender`, which is about to leave with them.
+    pub fn handle_departure(&mut self, context: &mut Context, sender: Sender, held: &Inventory) {
+        self.record_client.handle_departure(context, &mut self.shared, sender.member, held);
         self.update_time = Some(context.now);
     }
 

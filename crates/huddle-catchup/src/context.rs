@@ -1,6 +1,7 @@
 //! What catch-up borrows from its caller, and what it returns.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,8 +9,8 @@ use huddle_ledger::Ledger;
 use huddle_link::{Link, MemberId, Recipient};
 use huddle_store::{CertifiedState, Store};
 use huddle_types::{
-    ArchivedAccount, Certificate, CertificateConflict, Checkpoint, Genesis, GroupId, Instant, Medium, PublicKey,
-    SecretKey, TimestampMs, Verifier,
+    ArchivedAccount, Certificate, CertificateConflict, Checkpoint, Epoch, Genesis, GroupId, Instant, Medium, Position,
+    PublicKey, SecretKey, TimestampMs, Verifier,
 };
 use rand::rngs::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,15 @@ pub struct Context<'a> {
     pub find_overheard_signatures: &'a dyn Fn(&Checkpoint) -> Signatures,
 }
 
+/// The parts of a group's history that a member holds.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// Ranges of the log, in increasing order.
+    pub ranges: Vec<Range<Position>>,
+    /// The certificates and roster changes lead from genesis to this epoch.
+    pub linked_epoch: Epoch,
+}
+
 /// An output of [`CatchUp::poll_output`](crate::CatchUp::poll_output).
 pub enum Output {
     /// Send this control message. Use [`Link::send_sync_message`] if it [`Message::is_part_of_transfer`].
@@ -55,8 +65,8 @@ pub enum Output {
         /// The length of the own log.
         log_length: u64,
     },
-    /// [`Store::get_history_length`] rose, so [`Store::read_history`] returns records that the node missed.
-    HistoryExtended,
+    /// An answer to a query arrived. Commit the store, which may hold new records, certificates or proofs.
+    Fetched,
     /// The result of [`CatchUp::request_revival_proof`](crate::CatchUp::request_revival_proof). The store holds it too.
     RevivalProof(Box<ArchivedAccount>),
     /// A trusted roster certified a checkpoint that conflicts with the stored one. The group must halt.

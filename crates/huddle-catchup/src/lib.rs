@@ -15,5 +15,5 @@ mod server;
 pub mod wire;
 
 pub use catch_up::{CatchUp, CatchUpConfig};
-pub use context::{CatchUpStatistics, Context, Output};
+pub use context::{CatchUpStatistics, Context, Inventory, Output};
 pub use wire::Message;

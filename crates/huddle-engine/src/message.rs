@@ -25,6 +25,10 @@ pub enum Message {
     ClockReply(ClockReply),
     /// Part of the search for a conflicting branch of the group.
     Branch(BranchMessage),
+    /// What a leaver holds, and no other member has confirmed yet.
+    HandoverQuery(huddle_catchup::Inventory),
+    /// The parts of a [`Message::HandoverQuery`] that the sender holds durably.
+    HandoverReply(huddle_catchup::Inventory),
 }
 
 /// An epoch, and a short hash of its roster.

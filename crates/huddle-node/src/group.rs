@@ -190,7 +190,7 @@ impl Group {
         self.remove_engine(&mut self.0.engine.lock(), reason);
     }
 
-    async fn wait_until<T>(&self, check: impl Fn(&Engine) -> huddle_engine::Result<Option<T>>) -> Result<T> {
+    pub(crate) async fn wait_until<T>(&self, check: impl Fn(&Engine) -> huddle_engine::Result<Option<T>>) -> Result<T> {
         let mut changes = self.watch_own_changes();
         loop {
             if let Some(value) = self.read(|engine, _| check(engine))? {

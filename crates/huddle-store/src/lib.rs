@@ -28,7 +28,7 @@ pub use epochs::EpochRun;
 pub use error::{Result, StoreError};
 pub use journal::JournalReader;
 pub use layout::FORMAT_VERSION;
-pub use log::{HistoryPage, LogPageQuery, LogSlice, RewrittenPrefix, SliceQuery};
+pub use log::{HistoryPage, LogPageQuery, LogSlice, RewrittenPrefix, SliceQuery, subtract_range};
 pub use memory_disk::MemoryDisk;
 pub use store::Store;
 pub use table::{Direction, Key, Table};

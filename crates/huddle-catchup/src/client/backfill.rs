@@ -7,15 +7,15 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::time::Duration;
 
-use huddle_link::Priority;
+use huddle_link::{MemberId, Priority};
 use huddle_store::{EpochRun, LogPageQuery, Result, SliceQuery, Store};
 use huddle_types::{Epoch, Instant, Position};
 use rand::RngExt;
 
 use super::query::QueryClient;
-use crate::Context;
 use crate::context::Shared;
 use crate::wire::{Answer, Query, Slot, Subject};
+use crate::{Context, Inventory};
 
 /// After a neighbor's request, a member sends no new query for this long.
 const TRANSFER_DURATION: Duration = Duration::from_secs(4);
@@ -28,7 +28,18 @@ const PAGE_LENGTH: u64 = 1024;
 /// The pause after a start or a restore. The certificate that adds the member to the roster then makes others
 /// unnecessary. It is also the pause after a query that no member could answer, which doubles with each further one.
 const PAUSE: Duration = Duration::from_secs(4);
+/// A leaver repeats its announcement several times within this time.
+const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(6);
 const MAX_PAUSE_PER_VOTER: Duration = Duration::from_secs(6);
+
+/// A neighbor that waits to leave until another member holds what it holds.
+#[derive(Clone, Copy)]
+struct Departure {
+    member: MemberId,
+    /// The first record to fetch from it, or `None` to fetch the missing epochs.
+    position: Option<Position>,
+    expires_at: Instant,
+}
 
 pub(super) struct BackfillClient {
     /// Its query stays the same while the log grows.
@@ -46,6 +57,10 @@ pub(super) struct BackfillClient {
     start_time: Option<Instant>,
     /// The first missing epoch, if its changes alone did not link it.
     unlinked_epoch: Option<Epoch>,
+    departure: Option<Departure>,
+    /// Whether the last query went to a leaver and has no answer. The next one then does not, so that false
+    /// announcements displace at most every second query.
+    is_departure_unanswered: bool,
 }
 
 impl BackfillClient {
@@ -59,6 +74,8 @@ impl BackfillClient {
             free_time: now + PAUSE,
             start_time: None,
             unlinked_epoch: None,
+            departure: None,
+            is_departure_unanswered: false,
         }
     }
 
@@ -70,6 +87,23 @@ impl BackfillClient {
         }
         if self.client.get_query() == Some(query) {
             self.client.exchange.skip_request();
+        }
+    }
+
+    pub fn handle_departure(&mut self, context: &Context, shared: &mut Shared, member: MemberId, held: &Inventory) {
+        let gaps = list_fetched_gaps(context);
+        let position = held.ranges.iter().find_map(|range| {
+            let gap = gaps.get(gaps.partition_point(|gap| gap.end <= range.start))?;
+            Some(gap.start.max(range.start)).filter(|position| range.contains(position))
+        });
+        let lacks_epochs = context.store.get_missing_epochs().next().is_some_and(|epoch| epoch < held.linked_epoch);
+        if position.is_none() && !lacks_epochs {
+            return;
+        }
+        let position = position.filter(|_| !lacks_epochs || shared.rng.random());
+        self.departure = Some(Departure { member, position, expires_at: context.now + DEPARTURE_TIMEOUT });
+        if self.free_time > context.now {
+            (self.free_time, self.start_time) = (context.now, None);
         }
     }
 
@@ -93,6 +127,7 @@ impl BackfillClient {
         tracing::debug!(query = ?self.client.get_query(), is_accepted, "received backfill");
         self.client.finish_answer(context, shared, source, is_accepted);
         if is_accepted {
+            self.is_departure_unanswered = false;
             // The member that asked goes on first, so that the others overhear its next query too.
             (self.failure_count, self.free_time) = (0, now + context.round_trip * 4 * self.is_overheard.into());
         }
@@ -106,7 +141,11 @@ impl BackfillClient {
         let is_urgent = Subject::Query(query.clone()).get_priority() == Priority::Urgent && self.failure_count == 0;
         if is_due {
             self.is_overheard = false;
-            self.client.set_query(context.now, shared, Some(query));
+            self.is_departure_unanswered =
+                !self.is_departure_unanswered && self.start_departure_query(context, shared)?;
+            if !self.is_departure_unanswered {
+                self.client.set_query(context.now, shared, Some(query));
+            }
         } else {
             let member_count = voter_count + shared.count_syncing_neighbors(context.now);
             let factor = count_doublings(context.store) + 4.0 * shared.rng.random::<f64>();
@@ -114,6 +153,21 @@ impl BackfillClient {
             self.start_time = Some(earliest + (DELAY_PER_VOTER * member_count as u32).mul_f64(factor));
         }
         Ok(())
+    }
+
+    /// Returns whether there is a leaver to query.
+    fn start_departure_query(&mut self, context: &Context, shared: &mut Shared) -> Result<bool> {
+        let Some(departure) = self.departure.take().filter(|departure| context.now < departure.expires_at) else {
+            return Ok(false);
+        };
+        let query = match departure.position {
+            Some(position) => select_page_query(context, position),
+            None => self.select_epoch_query(context.store)?,
+        };
+        let Some(query) = query else { return Ok(false) };
+        self.client.set_query(context.now, shared, Some(query));
+        self.client.exchange.select_server(departure.member);
+        Ok(true)
     }
 
     fn insert_answer(&mut self, store: &mut Store, shared: &Shared, answer: Answer) -> Result<bool> {
@@ -162,16 +216,13 @@ impl BackfillClient {
     fn select_query(&mut self, context: &Context) -> Result<Option<Query>> {
         let store = &*context.store;
         let gaps = list_fetched_gaps(context);
-        let page = (gaps.iter().find(|gap| gap.end > self.cursor).map(|gap| gap.start.max(self.cursor)..gap.end))
-            .or(gaps.first().cloned())
-            .zip(store.get_certified_state())
-            .map(|(range, certified)| LogPageQuery { range, tree_length: certified.certificate.checkpoint.log_length });
+        let page = select_page_query(context, self.cursor);
         // A page links a gap that it fills.
         let unlinked_gap =
             store.find_unlinked_gap()?.filter(|gap| gaps.is_empty() || gap.end - gap.start > PAGE_LENGTH);
         let link =
             unlinked_gap.zip(store.get_own_account()).map(|(range, id)| SliceQuery { range, filter: Some((id, 0)) });
-        let mut queries = [self.select_epoch_query(store)?, link.map(Query::Slice), page.map(Query::Page)];
+        let mut queries = [self.select_epoch_query(store)?, link.map(Query::Slice), page];
         // The sort is stable. Under load the pages may never all arrive, so they come last.
         queries.sort_by_key(|query| query.clone().map(|query| Reverse(Subject::Query(query).get_priority())));
         self.skipped_count %= queries.len();
@@ -182,6 +233,14 @@ impl BackfillClient {
         self.skipped_count = if self.skipped_count == 0 && self.failure_count == 0 { 0 } else { index };
         Ok(queries[index].clone())
     }
+}
+
+/// Returns the query for the first missing records from `cursor` on, or else from the start of the log.
+fn select_page_query(context: &Context, cursor: Position) -> Option<Query> {
+    let gaps = list_fetched_gaps(context);
+    let range = gaps.iter().find(|gap| gap.end > cursor).map(|gap| gap.start.max(cursor)..gap.end);
+    let tree_length = context.store.get_certified_state()?.certificate.checkpoint.log_length;
+    Some(Query::Page(LogPageQuery { range: range.or(gaps.first().cloned())?, tree_length }))
 }
 
 fn list_fetched_gaps<'a>(context: &'a Context) -> &'a [Range<Position>] {

@@ -278,6 +278,12 @@ impl Exchange {
         self.suspects.clear();
     }
 
+    /// Starts an attempt that asks only `member`, until it misses [`MAX_MISSED_COUNT`] requests.
+    pub(super) fn select_server(&mut self, member: MemberId) {
+        // With a seed of 0, a unicast client would draw another neighbor.
+        self.attempt = Attempt { drawn_server: Some(member), seed: 1, ..Attempt::default() };
+    }
+
     pub(super) fn require_strict_request(&mut self) {
         self.is_strict = true;
     }

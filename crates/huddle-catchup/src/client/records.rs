@@ -1,8 +1,8 @@
 //! Composes the clients that fetch what the store lacks below its checkpoint.
 
 use huddle_ledger::Ledger;
-use huddle_link::Sender;
 use huddle_link::blob::Symbol;
+use huddle_link::{MemberId, Sender};
 use huddle_store::Result;
 use huddle_types::{Instant, PeerId};
 
@@ -12,7 +12,7 @@ use super::proofs::{ProofClient, ProofSubject};
 use super::query::QueryClient;
 use crate::context::Shared;
 use crate::wire::{Offer, Request, Slot, Subject};
-use crate::{Context, Output};
+use crate::{Context, Inventory, Output};
 
 pub(crate) struct RecordClient {
     proofs: ProofClient,
@@ -39,6 +39,10 @@ impl RecordClient {
     /// Starts backfill again after a pause. The group has moved on, and its members may hold what others lacked.
     pub fn pause_backfill(&mut self, now: Instant) {
         self.backfill = BackfillClient::new(now);
+    }
+
+    pub fn handle_departure(&mut self, context: &Context, shared: &mut Shared, member: MemberId, held: &Inventory) {
+        self.backfill.handle_departure(context, shared, member, held);
     }
 
     pub fn handle_overheard_request(&mut self, context: &Context, shared: &mut Shared, request: &Request) {
@@ -71,13 +75,14 @@ impl RecordClient {
 
     pub fn advance(&mut self, context: &mut Context, shared: &mut Shared) -> Result<()> {
         let Some(ledger) = context.ledger else { return Ok(()) };
-        let history_length = context.store.get_history_length();
-        while self.proofs.advance(context, shared, ledger)? {}
-        while self.backfill.advance(context, shared, ledger.roster().voters.len())? {}
-        while self.history.advance(context, shared)? {}
-        if context.store.get_history_length() > history_length {
-            shared.outputs.push_back(Output::HistoryExtended);
+        let mut has_answer = false;
+        while self.proofs.advance(context, shared, ledger)?
+            || self.backfill.advance(context, shared, ledger.roster().voters.len())?
+            || self.history.advance(context, shared)?
+        {
+            has_answer = true;
         }
+        shared.outputs.extend(has_answer.then_some(Output::Fetched));
         Ok(())
     }
 }

@@ -2,12 +2,14 @@
 
 use anyhow::Result;
 use huddle_api::{EntryQuery, Order, Scope, StreamQuery, Update};
-use huddle_engine::{EntryView, PageQuery};
+use huddle_engine::{EntryPage, EntryView, PageQuery};
 use huddle_types::Currency;
 
 use super::context::{Context, GroupContext};
 use super::format::{format_code, format_label, format_money, format_table};
+use super::output::print_line;
 
+pub const NOT_CURRENT_NOTICE: &str = "NOT CURRENT: the group may have later entries that this node has not received.";
 const HEADER: [&str; 7] = ["POSITION", "KIND", "ACCOUNT", "TO", "AMOUNT", "RESULT", "MEMO"];
 
 /// List final entries, newest first
@@ -43,9 +45,25 @@ impl HistoryCommand {
         }
         let limit = usize::from(self.limit);
         let query = EntryQuery { scope, order: Order::Descending, cursor: self.before, limit: Some(limit) };
-        let page = group.client.read_entries(query).await?;
-        let mut lines =
-            vec![format_table(&HEADER, page.entries.iter().map(|entry| format_entry(&group.currency, entry)))];
+        let mut page = group.client.read_entries(query).await?;
+        let format_entries = |page: &EntryPage| {
+            format_table(&HEADER, page.entries.iter().map(|entry| format_entry(&group.currency, entry)))
+        };
+        // A page is also short if it stops at a gap, and then the next one fails.
+        while (1..limit).contains(&page.entries.len()) {
+            let (cursor, limit) = (Some(page.next_cursor), Some(limit - page.entries.len()));
+            match group.client.read_entries(EntryQuery { cursor, limit, ..query }).await {
+                Ok(next_page) if next_page.entries.is_empty() => break,
+                Ok(next_page) => {
+                    page.entries.extend(next_page.entries);
+                    page.next_cursor = next_page.next_cursor;
+                }
+                Err(error) if context.output.is_json => return Err(error.into()),
+                Err(error) => return print_line(format_entries(&page)).and(Err(error.into())),
+            }
+        }
+        let mut lines = vec![format_entries(&page)];
+        lines.extend((!page.is_current).then(|| NOT_CURRENT_NOTICE.to_owned()));
         if page.entries.len() == limit && page.next_cursor > 0 {
             lines.push(format!("For older entries, pass --before {}.", page.next_cursor));
         }

@@ -7,6 +7,7 @@ use huddle_engine::{EntryPage, EntryResult, EntryView, PageQuery, Status};
 use super::context::Context;
 use super::files::read_secret_argument;
 use super::format::{format_label, format_table};
+use super::history::NOT_CURRENT_NOTICE;
 use super::membership::render_qr_code;
 use crate::spreadsheet::format_time;
 
@@ -72,11 +73,12 @@ fn report_opening(context: &Context, status: &Status) -> Result<()> {
 
 async fn list_sales(context: &Context, limit: usize, cursor: Option<u64>) -> Result<()> {
     let group = context.connect_group().await?;
-    let mut page = EntryPage { entries: Vec::new(), next_cursor: cursor.unwrap_or(u64::MAX) };
+    let mut page = EntryPage { entries: Vec::new(), next_cursor: cursor.unwrap_or(u64::MAX), is_current: true };
     while page.entries.len() < limit {
         let (cursor, limit) = (Some(page.next_cursor), Some(limit - page.entries.len()));
         let next_page = group.client.read_sales(SalesQuery { order: Order::Descending, cursor, limit }).await?;
         page.entries.extend(next_page.entries);
+        page.is_current &= next_page.is_current;
         if std::mem::replace(&mut page.next_cursor, next_page.next_cursor) == next_page.next_cursor {
             break;
         }
@@ -102,6 +104,9 @@ async fn list_sales(context: &Context, limit: usize, cursor: Option<u64>) -> Res
     let mut text = format_table(&header, page.entries.iter().map(build_row));
     if page.entries.len() == limit {
         text += &format!("\nFor older entries, pass --before {}.", page.next_cursor);
+    }
+    if !page.is_current {
+        text += &format!("\n{NOT_CURRENT_NOTICE}");
     }
     context.output.print_value(&page, text)
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use huddle_api::{ExportFormat, ExportQuery, Scope};
+use huddle_api::{ExportFormat, ExportQuery, IS_CURRENT_HEADER, Scope};
 use huddle_engine::{Request, StatementView};
 use huddle_ledger::{Proof, Receipt, verify_proof_file};
 use huddle_types::DirectVerifier;
@@ -14,6 +14,7 @@ use serde_json::json;
 use super::context::{Context, GroupContext};
 use super::files::{OutputFile, write_file};
 use super::format::{format_label, format_table};
+use super::history::NOT_CURRENT_NOTICE;
 use super::kitty::{UNPAID_TITLE, format_requests};
 use super::output::build_error;
 use super::submission::{SubmitOptions, TimeoutOption};
@@ -145,12 +146,26 @@ impl ExportCommand {
             format: self.format.unwrap_or(default_format),
         };
         let mut response = context.connect_group().await?.client.export_entries(query).await?;
+        let is_current = response.headers().get(IS_CURRENT_HEADER).is_none_or(|value| value == "true");
+        let mut byte_count = 0;
         let mut file = self.output_file.as_deref().map(OutputFile::create).transpose()?;
         while let Some(chunk) = response.chunk().await? {
+            byte_count += chunk.len() as u64;
             match &mut file {
                 Some(file) => file.append_bytes(&chunk)?,
                 None => std::io::stdout().write_all(&chunk)?,
             }
+        }
+        if !is_current {
+            let is_longer = |path: &&PathBuf| path.metadata().is_ok_and(|metadata| metadata.len() > byte_count);
+            if let Some(path) = self.output_file.as_ref().filter(is_longer) {
+                let message = format!(
+                    "{} is longer than this export, and the node is not current; retry in range of the group, or choose another path",
+                    path.display()
+                );
+                return Err(build_error("file_exists", message));
+            }
+            eprintln!("{NOT_CURRENT_NOTICE}");
         }
         file.map_or(Ok(()), OutputFile::commit)
     }

@@ -4,7 +4,7 @@ use axum::body::Body;
 use axum::http::header;
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, stream};
-use huddle_api::{ExportFormat, ExportQuery, Scope};
+use huddle_api::{ExportFormat, ExportQuery, IS_CURRENT_HEADER, Scope};
 use huddle_engine::{AccountLabel, EntryKind, EntryResult, EntryView, Error as EngineError, PageQuery};
 use huddle_node::{Group, Node};
 use huddle_types::{Currency, PublicKey};
@@ -24,7 +24,8 @@ pub fn build_routes() -> OpenApiRouter<Node> {
 
 /// Export the final entries, oldest first
 ///
-/// Fails with `log_unavailable` rather than omit an entry that the node has not fetched.
+/// Fails with `log_unavailable` rather than omit an entry that the node lacks, and with `not_caught_up` on an
+/// empty store. The header `Huddle-Is-Current` is `false` if the group may have later entries.
 #[utoipa::path(get, path = "/v1/groups/{group_id}/export", tag = "log", params(GroupPath, ExportQuery),
     responses((status = OK, content((String = "text/csv"), (Vec<EntryView> = "application/json")))))]
 async fn export_entries(
@@ -35,12 +36,15 @@ async fn export_entries(
         ExportFormat::Csv => ("text/csv; charset=utf-8", [BYTE_ORDER_MARK, CSV_HEADER].concat(), Vec::new()),
         ExportFormat::Json => ("application/json", b"[".to_vec(), b"\n]\n".to_vec()),
     };
-    let pages = stream::try_unfold(Export::new(group, query)?, async |mut export| {
+    let export = Export::new(group, query)?;
+    let headers =
+        [(header::CONTENT_TYPE.as_str(), content_type.to_owned()), (IS_CURRENT_HEADER, export.is_current.to_string())];
+    let pages = stream::try_unfold(export, async |mut export| {
         tokio::task::yield_now().await;
         export.encode_next_page().map(|bytes| bytes.map(|bytes| (bytes, export)))
     });
     let chunks = stream::iter([Ok(prefix)]).chain(pages).chain(stream::iter([Ok(suffix)]));
-    Ok(([(header::CONTENT_TYPE, content_type)], Body::from_stream(chunks)))
+    Ok((headers, Body::from_stream(chunks)))
 }
 
 struct Export {
@@ -48,21 +52,27 @@ struct Export {
     query: ExportQuery,
     currency: Currency,
     own_key: PublicKey,
+    is_current: bool,
     /// The positions that are not exported yet.
     positions: std::ops::Range<u64>,
 }
 
 impl Export {
     fn new(group: Group, query: ExportQuery) -> ApiResult<Self> {
-        let status = group.read(|engine, now| {
+        let (status, is_current) = group.read(|engine, now| {
+            let status = engine.get_status(now);
             let position = match query.scope {
                 Scope::Own => engine.find_history_gap(),
                 Scope::All => engine.find_log_gap(),
             };
-            position.map_or(Ok(engine.get_status(now)), |position| Err(EngineError::LogUnavailable { position }))
+            match position {
+                Some(position) => Err(engine.create_gap_error(position)),
+                None if status.log_head.length == 0 && !status.is_current => Err(EngineError::NotCaughtUp),
+                None => Ok((status, engine.get_balance().is_current)),
+            }
         })?;
         let currency = status.settings.get_currency().map_err(ApiError::from_invalid_argument)?;
-        Ok(Self { group, query, currency, own_key: status.key, positions: 0..status.log_head.length })
+        Ok(Self { group, query, currency, own_key: status.key, is_current, positions: 0..status.log_head.length })
     }
 
     fn encode_next_page(&mut self) -> huddle_node::Result<Option<Vec<u8>>> {

@@ -38,8 +38,9 @@ export class EntryFeed {
         /** @type {Schemas["EntryPage"]} */
         const page = await fetchJson("GET", `${this.#path}?order=descending&limit=${PAGE_SIZE}&cursor=${cursor}`);
         entries.push(...page.entries);
-        const isLast = this.#isSparse ? page.next_cursor === cursor : page.entries.length < PAGE_SIZE;
-        cursor = isLast ? 0 : page.next_cursor;
+        // A page is also short if it stops at a gap, and then the next one fails.
+        if (!this.#isSparse && page.entries.length < PAGE_SIZE) pageIndex -= 1;
+        cursor = page.next_cursor === cursor ? 0 : page.next_cursor;
       }
     } catch (error) {
       isIncomplete = error instanceof ApiError && error.code === "log_unavailable";

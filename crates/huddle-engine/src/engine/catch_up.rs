@@ -187,7 +187,8 @@ impl Engine {
             match output {
                 Output::Message(recipient, message) => self.send_catch_up_message(recipient, message),
                 Output::CheckpointNeeded if self.creator.voter.is_some() => self.submit_item(Item::RequestCheckpoint),
-                Output::CheckpointNeeded | Output::HistoryExtended => {}
+                Output::CheckpointNeeded => {}
+                Output::Fetched => self.report.request_shared_sync(self.now),
                 Output::Restored(ledger, certified, chain) => {
                     if !self.check_certified_branch(&ledger, &certified, &chain)? {
                         self.install_checkpoint(*ledger, &certified)?;

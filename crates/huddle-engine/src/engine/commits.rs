@@ -124,6 +124,7 @@ impl Engine {
     fn start_sync(&mut self) -> StoreResult<Option<Commit>> {
         self.outbox.save_changes(&mut self.store);
         self.save_signer();
+        self.stage_gaps();
         let commit = self.store.start_commit()?;
         if commit.is_some() {
             self.increment_counter("syncs");
@@ -149,6 +150,7 @@ impl Engine {
         if self.commits.queued.remove_covered() | self.commits.failed.remove_covered() {
             self.notifications.push_back(Notification::SubmissionsSynced);
         }
+        self.publish_gaps();
         let was_current = self.is_current();
         if self.is_caught_up() {
             self.report.publish_state(&mut self.notifications);

@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
+use huddle_store::Table;
 use huddle_types::{Instant, Item, RemovalReason, RosterChange, get_quorum};
 
 use super::Engine;
-use crate::Phase;
+use super::log_handover::LogHandover;
+use crate::{Notification, Phase};
+
+/// Has a row from a request to leave until the end of its handover.
+const PENDING_HANDOVER: Table<(), bool> = Table::new("engine.pending_handover");
 
 /// How long a node that is no longer needed still answers requests, so that slower members can finish the last block.
 const HANDOVER_TIME: Duration = Duration::from_secs(2);
@@ -13,12 +18,16 @@ const HANDOVER_TIME: Duration = Duration::from_secs(2);
 const MAX_SMALL_VOTER_COUNT: usize = 9;
 /// Longer than the interval between a member's attempts at one query.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long a voter postpones its sleep after the group has closed. The others may lack the closing events.
+const CLOSING_TIME: Duration = Duration::from_secs(5);
 const MAX_EXTENSION: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Handover {
     extension_deadline: Option<Instant>,
     deadline: Option<Instant>,
+    closing_deadline: Option<Instant>,
+    pub log: Option<LogHandover>,
 }
 
 impl Handover {
@@ -28,16 +37,39 @@ impl Handover {
 }
 
 impl Engine {
+    /// Returns whether the group has just closed, so that the other voters may still need this node's last events.
+    pub fn is_closing(&self) -> bool {
+        self.lifecycle.phase == Phase::Dissolved && self.lifecycle.handover.closing_deadline.is_some()
+    }
+
     /// Returns whether this node, which has reached the terminal `phase`, has served the others for long enough.
     pub(super) fn check_handover(&mut self, phase: Phase) -> bool {
-        // A node that is not current has restarted, and so has handed over already.
-        let is_serving = self.recovery.is_ready;
-        if self.lifecycle.handover.deadline.is_none() && is_serving && phase == Phase::Left && self.check_extension() {
-            return false;
+        if self.lifecycle.handover.deadline.is_none() {
+            let is_pending = phase == Phase::Left && self.store.get_row(&PENDING_HANDOVER, &()) == Ok(Some(true));
+            let is_serving = self.recovery.is_ready || is_pending && self.has_ledger();
+            if is_serving && phase == Phase::Left {
+                let mut log = self.lifecycle.handover.log.take().unwrap_or_else(|| self.create_log_handover());
+                let is_finished = self.advance_log_handover(&mut log);
+                self.lifecycle.handover.log = Some(log);
+                if self.check_extension() || !is_finished {
+                    return false;
+                }
+                self.store.delete_row(&PENDING_HANDOVER, &());
+                self.report.schedule_sync(self.now);
+                self.set_deadline(self.report.sync_at);
+            }
+            let is_closing = phase == Phase::Dissolved
+                && matches!(self.lifecycle.phase, Phase::Voting | Phase::Suspending | Phase::Leaving)
+                && self.ledger.roster().voters.len() > 1;
+            let handover = &mut self.lifecycle.handover;
+            handover.deadline = Some(self.now + if is_serving { HANDOVER_TIME } else { Duration::ZERO });
+            handover.closing_deadline = is_closing.then_some(self.now + CLOSING_TIME);
         }
-        let handover_time = if is_serving { HANDOVER_TIME } else { Duration::ZERO };
-        let deadline = *self.lifecycle.handover.deadline.get_or_insert(self.now + handover_time);
-        self.check_timer(deadline)
+        if self.check_timer(self.lifecycle.handover.closing_deadline) {
+            self.lifecycle.handover.closing_deadline = None;
+            self.notifications.push_back(Notification::StatusChanged);
+        }
+        self.check_timer(self.lifecycle.handover.deadline)
     }
 
     /// Returns whether a small roster may lack the events that end this node's epoch, or records. It confirms that it

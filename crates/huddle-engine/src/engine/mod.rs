@@ -9,9 +9,11 @@ mod creation;
 mod customer;
 mod entry_view;
 mod evidence;
+mod gaps;
 mod handover;
 mod hook;
 mod kitty;
+mod log_handover;
 mod lost_submissions;
 mod membership;
 mod monitor;
@@ -92,6 +94,7 @@ pub struct Engine {
     contact: catch_up::Contact,
     creator: creation::Creator,
     evidence: evidence::Evidence,
+    gaps: gaps::GapTracker,
     lifecycle: membership::Lifecycle,
     monitor: monitor::Monitor,
     order: ordering::OrderState,
@@ -298,6 +301,8 @@ impl Engine {
             Ok(Message::ClockQuery(query)) => self.handle_clock_query(sender, &query),
             Ok(Message::ClockReply(reply)) => self.handle_clock_reply(sender.member, reply),
             Ok(Message::Branch(message)) => self.handle_branch_message(message)?,
+            Ok(Message::HandoverQuery(query)) => self.handle_handover_query(sender, query),
+            Ok(Message::HandoverReply(held)) => self.handle_handover_reply(&held),
             Ok(Message::Pong) => {}
             Err(_) => self.increment_counter("malformed_messages"),
         }

@@ -49,7 +49,7 @@ impl Engine {
             voters: roster.voters.iter().map(|voter| voter.key).collect(),
             height: self.report.height,
             log_head: self.report.head,
-            missing_entry_count: self.store.get_log_gaps().iter().map(|gap| gap.end - gap.start).sum(),
+            missing_entry_count: self.gaps.synced.log.iter().map(|gap| gap.end - gap.start).sum(),
             voter_count: roster.voters.len() as u32,
             quorum: roster.get_quorum() as u32,
             tolerated_fault_count: roster.voters.len().saturating_sub(1) as u32 / 3,
@@ -96,45 +96,44 @@ impl Engine {
         Ok(LogHead { length, root: root.ok_or(Error::LogUnavailable { position: length.saturating_sub(1) })? })
     }
 
-    /// Reads a page of the group's log. It stops before an entry that is not backfilled yet, and fails with
-    /// [`Error::LogUnavailable`] if it starts at one.
+    /// Reads a page of the group's log. It stops before an entry that this node lacks, and fails with
+    /// [`Error::LogUnavailable`] or [`Error::LogDiscarded`] if it starts at one.
     pub fn read_log(&self, query: PageQuery) -> Result<EntryPage> {
-        let (cursor, direction) = self.resolve_query(query)?;
-        let records = self.store.read_log(cursor, direction, query.limit)?;
-        let first_position = if query.is_descending { cursor.checked_sub(1) } else { Some(cursor) };
-        match first_position.filter(|&position| position < self.report.head.length && records.is_empty()) {
-            Some(position) => Err(Error::LogUnavailable { position }),
-            None => self.build_page(query, records),
+        let positions = self.select_positions(query, &self.gaps.synced.log)?;
+        let cursor = if query.is_descending { positions.end } else { positions.start };
+        let limit = (positions.end - positions.start).min(query.limit as u64) as usize;
+        let records = self.store.read_log(cursor, get_direction(query), limit)?;
+        if records.is_empty() && limit > 0 {
+            // A discard that failed has recorded no gap.
+            return Err(self.create_gap_error(cursor - u64::from(query.is_descending)));
         }
+        self.build_page(query, records)
     }
 
-    /// Reads a page of the final entries that involve this account. It never skips one.
+    /// Like [`Self::read_log`], for the final entries that involve this account. It never skips one.
     pub fn read_history(&self, query: PageQuery) -> Result<EntryPage> {
-        let (cursor, direction) = self.resolve_query(query)?;
-        self.build_page(query, self.store.read_history(cursor, direction, query.limit)?)
+        let positions = self.select_positions(query, self.gaps.synced.get_history_gaps())?;
+        self.build_page(query, self.store.read_own_records(positions, get_direction(query), query.limit)?)
     }
 
     /// Returns the first position at which an entry that involves this account may not be fetched yet.
     pub fn find_history_gap(&self) -> Option<Position> {
-        Some(self.store.get_history_length()).filter(|&length| length < self.report.head.length)
+        self.gaps
+            .synced
+            .get_history_gaps()
+            .first()
+            .map(|gap| gap.start)
+            .filter(|&start| start < self.report.head.length)
     }
 
-    /// Returns the first position that awaits backfill.
+    /// Returns the first position that awaits backfill or was discarded.
     pub fn find_log_gap(&self) -> Option<Position> {
-        self.store.get_log_gaps().first().map(|gap| gap.start)
+        self.gaps.synced.log.first().map(|gap| gap.start)
     }
 
-    fn resolve_query(&self, query: PageQuery) -> Result<(Position, Direction)> {
-        if !(1..=PageQuery::MAX_LIMIT).contains(&query.limit) {
-            let reason = format!("expected 1 to {}, got {}", PageQuery::MAX_LIMIT, query.limit);
-            return Err(Error::for_parameter("limit")(reason));
-        }
-        let direction = if query.is_descending { Direction::Descending } else { Direction::Ascending };
-        Ok((query.cursor.min(self.report.head.length), direction))
-    }
-
-    fn build_page(&self, query: PageQuery, records: Vec<(Position, LogRecord)>) -> Result<EntryPage> {
-        let mut page = EntryPage { entries: Vec::new(), next_cursor: query.cursor };
+    pub(super) fn build_page(&self, query: PageQuery, records: Vec<(Position, LogRecord)>) -> Result<EntryPage> {
+        let mut page =
+            EntryPage { entries: Vec::new(), next_cursor: query.cursor, is_current: self.get_balance().is_current };
         let mut labels = self.store.read_labels(&records.iter().map(|(position, _)| *position).collect::<Vec<_>>())?;
         for (position, record) in records.iter().filter(|(position, _)| *position < self.report.head.length) {
             let submission_id = labels.remove(position).and_then(|label| label.try_into().ok());
@@ -180,6 +179,10 @@ impl Engine {
         ];
         Metrics { counters, gauges: gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect() }
     }
+}
+
+pub(super) fn get_direction(query: PageQuery) -> Direction {
+    if query.is_descending { Direction::Descending } else { Direction::Ascending }
 }
 
 fn build_event_view(ledger: &Ledger, event: &Event, is_ordered: bool) -> EventView {

@@ -1,9 +1,10 @@
 //! A stall's sales, price codes and vendor identity.
 
-use huddle_types::{Amount, Instant, Item, KeySeed, Operation, Position, Price, VendorIdentity};
+use huddle_types::{Amount, Instant, Item, KeySeed, Operation, Position, Price, RecordBody, VendorIdentity};
 use rand::RngExt;
 
 use super::Engine;
+use super::queries::get_direction;
 use super::requests::check_amount;
 use crate::tables::VENDOR_SEED;
 use crate::{EntryPage, Error, PageQuery, Result};
@@ -50,13 +51,29 @@ impl Engine {
     pub fn read_sales(&self, query: PageQuery) -> Result<EntryPage> {
         let scan_count =
             query.limit.saturating_mul(SCANNED_ENTRIES_PER_SALE).min(PageQuery::MAX_LIMIT).max(query.limit);
-        let mut page = self.read_log(PageQuery { limit: scan_count, ..query })?;
+        let mut page = self.scan_sales(PageQuery { limit: scan_count, ..query })?;
         page.entries.retain(|entry| entry.order_number.is_some());
         if let Some(first_omitted) = page.entries.get(query.limit) {
             page.next_cursor = first_omitted.position + u64::from(query.is_descending);
             page.entries.truncate(query.limit);
         }
         Ok(page)
+    }
+
+    /// Reads a page that omits no sale or refund. A till keeps those when it discards other accounts' entries.
+    fn scan_sales(&self, query: PageQuery) -> Result<EntryPage> {
+        let takings = self.ledger.genesis().get_takings_account();
+        if !(self.store.are_foreign_records_discarded() && takings.is_some() && takings == self.order.own_account) {
+            return self.read_log(query);
+        }
+        let positions = self.select_positions(query, self.gaps.synced.get_history_gaps())?;
+        let records = self.store.read_held_records(positions, get_direction(query), query.limit)?;
+        // It follows a refund by other staff, which the till may not have fetched before the discard.
+        for (position, _) in records.iter().filter(|(_, record)| matches!(record.body, RecordBody::RefundFunded { .. }))
+        {
+            self.store.get_record(position - 1)?.ok_or_else(|| self.create_gap_error(position - 1))?;
+        }
+        self.build_page(query, records)
     }
 
     /// Durably stores `seed`, which must be that of this stall's vendor, for invites and [`Self::get_vendor_identity`].

@@ -13,6 +13,7 @@ use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 
 use super::Engine;
+use super::gaps::GapTracker;
 use super::report::Report;
 use crate::clock::WallClock;
 use crate::outbox::Outbox;
@@ -144,6 +145,7 @@ impl Engine {
             contact: Default::default(),
             creator: Default::default(),
             evidence: Default::default(),
+            gaps: GapTracker::new(&store),
             lifecycle: Default::default(),
             monitor: Default::default(),
             order: Default::default(),

@@ -133,6 +133,9 @@ pub struct EntryPage {
     pub entries: Vec<EntryView>,
     /// The `cursor` that continues the read. An empty page means that there is no more for now.
     pub next_cursor: u64,
+    /// False if the group may have later entries that this node does not know of.
+    #[serde(default)]
+    pub is_current: bool,
 }
 
 /// Selects a page of entries.

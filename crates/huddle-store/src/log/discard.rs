@@ -1,10 +1,12 @@
 //! Reclaims the space of other members' records.
 
-use huddle_types::{Hash, codec};
+use std::ops::Range;
+
+use huddle_types::{Hash, LogRecord, Position, codec};
 
 use super::chunk::{CHUNK_LENGTH, Chunk};
 use super::tree::{Node, TreeReader, cover_range};
-use super::{CHUNKS, OWN_COUNTS};
+use super::{CHUNKS, subtract_range};
 use crate::{Direction, Result, Store};
 
 /// The number of chunks per commit, which bounds the memory and the temporary disk space.
@@ -12,15 +14,26 @@ const BATCH_CHUNK_COUNT: usize = 1024;
 /// The size of a node's row.
 const NODE_ROW_BYTES: usize = size_of::<Hash>() + 16;
 
+fn is_refund(record: &LogRecord) -> bool {
+    record.as_entry().and_then(|entry| entry.operation.as_transfer()?.get_original()).is_some()
+}
+
 impl Store {
-    /// Returns whether [`Self::discard_foreign_records`] was called, after which backfill is pointless.
+    /// Returns whether [`Self::discard_foreign_records`] was called since the last [`Self::resume_backfill`].
     pub fn are_foreign_records_discarded(&self) -> bool {
         self.log.state.are_foreign_records_discarded
     }
 
+    /// Makes backfill fetch the discarded records again.
+    pub fn resume_backfill(&mut self) {
+        self.log.state.are_foreign_records_discarded = false;
+        self.save_log_state();
+    }
+
     /// Drops the stored records that do not involve the own account, commits, and shrinks the file. The own records,
     /// their inclusion proofs, the certificates and the archived accounts remain. So does a chunk whose foreign
-    /// records are smaller than the hashes that the proofs would need in their stead.
+    /// records are smaller than the hashes that the proofs would need in their stead. A till also keeps its staff's
+    /// refunds. The reduced chunks become gaps.
     pub fn discard_foreign_records(&mut self) -> Result<()> {
         self.log.state.are_foreign_records_discarded = true;
         self.save_log_state();
@@ -28,11 +41,44 @@ impl Store {
         let mut next_index = 0;
         loop {
             let rows = self.read_rows(&CHUNKS, next_index.., Direction::Ascending, BATCH_CHUNK_COUNT)?;
-            let Some((last_index, _)) = rows.last() else { return self.database.compact_file() };
+            let Some((last_index, _)) = rows.last() else {
+                self.add_discarded_gaps()?;
+                self.commit()?;
+                return self.database.compact_file();
+            };
             next_index = last_index + 1;
             rows.iter().try_for_each(|(index, chunk)| self.reduce_chunk(*index, chunk))?;
             self.commit()?;
         }
+    }
+
+    /// Adds the reduced chunks to the gaps. Opening a store repeats it, because a discard can be interrupted and
+    /// releases up to 0.2.0 recorded no gap.
+    pub(crate) fn add_discarded_gaps(&mut self) -> Result<()> {
+        if !self.are_foreign_records_discarded() {
+            return Ok(());
+        }
+        let (gaps, mut new_gaps) = (self.get_log_gaps(), Vec::<Range<Position>>::new());
+        for index in 0..self.log.state.stored_length / CHUNK_LENGTH {
+            let positions = index * CHUNK_LENGTH..(index + 1) * CHUNK_LENGTH;
+            let mut expected = vec![positions.clone()];
+            let later_gaps = gaps[gaps.partition_point(|gap| gap.end <= positions.start)..].iter();
+            later_gaps.take_while(|gap| gap.start < positions.end).for_each(|gap| subtract_range(&mut expected, gap));
+            for range in expected {
+                let held_count = self.read_chunk(index)?.iter().filter(|row| range.contains(&row.0)).count() as u64;
+                match new_gaps.last_mut() {
+                    _ if held_count == range.end - range.start => {}
+                    Some(last) if last.end == range.start => last.end = range.end,
+                    _ => new_gaps.push(range),
+                }
+            }
+        }
+        if !new_gaps.is_empty() {
+            self.log.state.gaps.extend(new_gaps);
+            self.log.state.gaps.sort_by_key(|gap| gap.start);
+            self.save_log_state();
+        }
+        Ok(())
     }
 
     fn reduce_chunk(&mut self, index: u64, chunk: &Chunk) -> Result<()> {
@@ -41,11 +87,13 @@ impl Store {
         if records.len() as u64 != CHUNK_LENGTH {
             return Ok(());
         }
-        if self.database.get_row(&OWN_COUNTS, &index)?.is_none() {
+        let takings = self.get_owner()?.genesis.get_takings_account();
+        let is_till = takings.is_some() && takings == self.get_own_account();
+        records.retain(|(_, record)| self.log.is_own_record(record) || is_till && is_refund(record));
+        if records.is_empty() {
             self.database.delete_row(&CHUNKS, &index);
             return Ok(());
         }
-        records.retain(|(_, record)| self.log.is_own_record(record));
         let positions = || records.iter().map(|(position, _)| *position);
         let starts = std::iter::once(index * CHUNK_LENGTH).chain(positions().map(|position| position + 1));
         let ends = positions().chain([(index + 1) * CHUNK_LENGTH]);

@@ -56,6 +56,13 @@ struct State {
     are_foreign_records_discarded: bool,
 }
 
+/// Removes the positions of `removed`, which must not be reversed, from `ranges`.
+pub fn subtract_range(ranges: &mut Vec<Range<Position>>, removed: &Range<Position>) {
+    let split_range =
+        |range: &Range<Position>| [range.start..range.end.min(removed.start), range.start.max(removed.end)..range.end];
+    *ranges = ranges.iter().flat_map(split_range).filter(|range| !range.is_empty()).collect();
+}
+
 pub(crate) struct Log {
     state: State,
     /// The records from `state.stored_length` on.
@@ -140,9 +147,7 @@ impl Store {
     fn fill_gaps(&mut self, records: Vec<(Position, LogRecord)>, filled: Range<Position>) -> Result<()> {
         records.iter().try_for_each(|(_, record)| self.index_record(record))?;
         self.save_records(records)?;
-        let split_gap =
-            |gap: &Range<Position>| [gap.start..gap.end.min(filled.start), gap.start.max(filled.end)..gap.end];
-        self.log.state.gaps = self.log.state.gaps.iter().flat_map(split_gap).filter(|gap| !gap.is_empty()).collect();
+        subtract_range(&mut self.log.state.gaps, &filled);
         self.save_log_state();
         Ok(())
     }

@@ -27,7 +27,7 @@ impl Store {
         self.log.state.stored_length + self.log.tail.len() as u64
     }
 
-    /// Returns the ranges of the log that await backfill, in increasing order.
+    /// Returns the ranges of the log that await backfill or were discarded, in increasing order.
     pub fn get_log_gaps(&self) -> &[Range<Position>] {
         &self.log.state.gaps
     }
@@ -68,7 +68,26 @@ impl Store {
         direction: Direction,
         limit: usize,
     ) -> Result<Vec<(Position, LogRecord)>> {
-        let positions = select_positions(cursor, direction, self.get_history_length());
+        self.read_own_records(select_positions(cursor, direction, self.get_history_length()), direction, limit)
+    }
+
+    /// Returns up to `limit` of the held records at `positions`, and skips those that are not held.
+    pub fn read_held_records(
+        &self,
+        positions: Range<Position>,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Vec<(Position, LogRecord)>> {
+        self.scan_chunks(get_chunk_indices(&positions), positions, direction).take(limit).collect()
+    }
+
+    /// Like [`Self::read_held_records`], for the records that involve the own account.
+    pub fn read_own_records(
+        &self,
+        positions: Range<Position>,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Vec<(Position, LogRecord)>> {
         let all_indices = get_chunk_indices(&positions);
         let tail_start = (self.log.state.stored_length / CHUNK_LENGTH).clamp(all_indices.start, all_indices.end);
         // Only the chunk of `cursor` can contribute no record.
