@@ -49,6 +49,14 @@ pub enum Error {
     PurchasePending(huddle_types::GroupId),
     #[error("a later purchase at this stall replaced this one, which was not paid")]
     Superseded,
+    #[error("it was still waiting in a backup that has been restored, and was not executed; submit it with a new id")]
+    StoreRestored,
+    #[error(
+        "this device's tickets are from release 0.1 and may be a backup's; run `huddle confirm-upgrade` if they are not, or have the issuer replace them"
+    )]
+    TicketUnconfirmed,
+    #[error("this device's tickets are unavailable: {0}")]
+    TicketsUnavailable(String),
     #[error("the group is dissolved; settle up from its statement, or create a new group")]
     Dissolved,
     #[error("the node has halted this group: {0}")]
@@ -116,6 +124,9 @@ impl Error {
             Self::PurchasePending(_) => ("purchase_pending", ErrorClass::Conflict),
             Self::AlreadyPaid => ("already_paid", ErrorClass::Conflict),
             Self::Superseded => ("superseded", ErrorClass::Conflict),
+            Self::StoreRestored => ("store_restored", ErrorClass::Conflict),
+            Self::TicketUnconfirmed => ("ticket_unconfirmed", ErrorClass::Conflict),
+            Self::TicketsUnavailable(_) => ("tickets_unavailable", ErrorClass::Internal),
             Self::Dissolved => ("dissolved", ErrorClass::Conflict),
             Self::Halted(_) => ("halted", ErrorClass::Internal),
             Self::Storage(_) => ("storage_failed", ErrorClass::Internal),

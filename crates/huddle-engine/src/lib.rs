@@ -25,7 +25,7 @@ pub use config::{Config, GroupSettings, NewGroup};
 pub use engine::{Engine, Hook, HookContext};
 pub use error::{Error, ErrorClass, Result};
 pub use request::{Participant, Request, SubmissionId};
-pub use ticket_store::{HeldTicket, TicketStore};
+pub use ticket_store::{HeldTicket, TicketStore, TicketUsage};
 pub use view::*;
 
 #[cfg(feature = "uniffi")]

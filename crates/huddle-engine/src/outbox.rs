@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use huddle_store::{Direction, Result as StoreResult, Store};
 use huddle_types::{
-    Account, Amount, Entries, EntryDigest, EntryRecord, EntryTag, Hash, Nonce, Operation, Payload, TimestampMs, codec,
+    Account, Amount, Entries, EntryDigest, EntryRecord, EntryTag, Hash, Nonce, Operation, Payload, PublicKey,
+    TimestampMs, codec,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::tables::{EXPIRIES, OUTBOX};
+use crate::tables::{CANCELLATIONS, EXPIRIES, OUTBOX, SENT_DRAW_ENDS};
 use crate::{Request, SubmissionId};
 
 /// Numbers submissions in the order of their arrival.
@@ -23,8 +24,14 @@ pub(crate) struct ClientRequest {
 }
 
 impl ClientRequest {
-    /// Returns the tag by which the request's entry is found in the log after the store is lost.
+    /// Returns the tag by which the request's entry is found in the log after the store is lost. A purchase has the tag of
+    /// its transfer, so a repetition with another ticket or timeout is recognized too.
     pub fn compute_tag(&self) -> EntryTag {
+        Self { id: self.id.clone(), request: self.request.clone().into_plain_form() }.compute_exact_tag()
+    }
+
+    /// Returns the tag of the request with all its terms, which is the one that release 0.2 gave to a purchase.
+    pub fn compute_exact_tag(&self) -> EntryTag {
         EntryTag(Hash::compute("huddle/submission", self).truncate())
     }
 }
@@ -85,11 +92,25 @@ impl Expiry {
     }
 }
 
+/// Why a request must not be signed. It fails once the node knows that no other store has executed it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Cancellation {
+    /// A purchase that was pending together with it has been applied.
+    AlreadyPaid,
+    /// It comes from a backup, and a later state of the store may have reported it as failed.
+    StoreRestored,
+}
+
 #[derive(Default)]
 pub(crate) struct Outbox {
     submissions: BTreeMap<SubmissionIndex, Submission>,
     /// Keeps the element of a removed submission until [`Self::save_changes`].
     expiries: BTreeMap<SubmissionIndex, Expiry>,
+    /// Like `expiries`, it keeps the element of a removed submission.
+    cancellations: BTreeMap<SubmissionIndex, Cancellation>,
+    /// The row of [`SENT_DRAW_ENDS`]. Any draw on a ticket that it lacks may have left the device.
+    sent_draw_ends: BTreeMap<PublicKey, Amount>,
+    saved_draw_ends: BTreeMap<PublicKey, Amount>,
     by_id: BTreeMap<SubmissionId, SubmissionIndex>,
     by_nonce: BTreeMap<Nonce, SubmissionIndex>,
     unassigned: BTreeSet<SubmissionIndex>,
@@ -105,6 +126,9 @@ impl Outbox {
             outbox.insert_submission(index, submission);
         }
         outbox.expiries.extend(store.read_rows(&EXPIRIES, .., Direction::Ascending, usize::MAX)?);
+        outbox.cancellations.extend(store.read_rows(&CANCELLATIONS, .., Direction::Ascending, usize::MAX)?);
+        outbox.sent_draw_ends = store.get_row(&SENT_DRAW_ENDS, &())?.unwrap_or_default();
+        outbox.saved_draw_ends = outbox.sent_draw_ends.clone();
         outbox.changed.clear();
         Ok(outbox)
     }
@@ -127,6 +151,7 @@ impl Outbox {
         self.next_index = self.next_index.max(index + 1);
     }
 
+    /// Removes a submission whose entry may have left the device.
     pub fn remove_submission(&mut self, index: SubmissionIndex) -> Option<Submission> {
         let submission = self.submissions.remove(&index)?;
         if let Some(client) = &submission.client {
@@ -134,6 +159,9 @@ impl Outbox {
         }
         if let Some(assignment) = &submission.assignment {
             self.by_nonce.remove(&assignment.previous.nonce);
+            for draw in assignment.operation.get_draws() {
+                self.sent_draw_ends.entry(draw.ticket.key).and_modify(|end| *end = draw.range.end.max(*end));
+            }
         }
         self.unassigned.remove(&index);
         self.changed.insert(index);
@@ -157,7 +185,8 @@ impl Outbox {
         }
     }
 
-    fn revoke_nonces_from(&mut self, first_nonce: Nonce) {
+    /// Revokes the nonces from `first_nonce` on, whose entries can never execute.
+    pub fn revoke_nonces_from(&mut self, first_nonce: Nonce) {
         self.by_nonce.split_off(&first_nonce).into_values().for_each(|index| self.revoke_nonce(index));
     }
 
@@ -165,10 +194,27 @@ impl Outbox {
     /// was pending.
     pub fn withdraw_request(&mut self, id: &SubmissionId) -> bool {
         let Some(&index) = self.by_id.get(id) else { return false };
+        let sent_draw_ends = self.sent_draw_ends.clone();
         if let Some(assignment) = self.remove_submission(index).and_then(|submission| submission.assignment) {
             self.revoke_nonces_from(assignment.previous.nonce);
         }
+        self.sent_draw_ends = sent_draw_ends;
         true
+    }
+
+    /// Records that a later state of this store may have existed. It may have sent any draw, and failed any request that
+    /// had no nonce or that lapses.
+    pub fn handle_rollback(&mut self) {
+        self.sent_draw_ends.clear();
+        for index in Vec::from_iter(self.unassigned.iter().chain(self.expiries.keys()).copied()) {
+            self.cancel_request(index, Cancellation::StoreRestored);
+        }
+    }
+
+    /// Returns the end of the draws on `ticket_key` that may have left the device and are not in the outbox. The first call
+    /// sets it to `signed_end`, the end of all draws so far, and must precede this store's own.
+    pub fn track_sent_draws(&mut self, ticket_key: PublicKey, signed_end: Amount) -> Amount {
+        *self.sent_draw_ends.entry(ticket_key).or_insert(signed_end)
     }
 
     /// Records that `entry` executed, and returns the client request that this completes. A request that had its nonce
@@ -216,10 +262,18 @@ impl Outbox {
         })
     }
 
-    /// Ends the timeout of submission `index`, so that it is never signed.
-    pub fn expire_submission(&mut self, index: SubmissionIndex) {
-        self.expiries.entry(index).and_modify(|expiry| expiry.timeout_s = 0);
+    /// Keeps submission `index` from getting a nonce, or another one.
+    pub fn cancel_request(&mut self, index: SubmissionIndex, cancellation: Cancellation) {
+        self.cancellations.entry(index).or_insert(cancellation);
         self.changed.insert(index);
+    }
+
+    pub fn get_cancellation(&self, index: SubmissionIndex) -> Option<Cancellation> {
+        self.cancellations.get(&index).copied()
+    }
+
+    pub fn get_expiry(&self, index: SubmissionIndex) -> Option<Expiry> {
+        self.expiries.get(&index).copied()
     }
 
     pub fn has_expiry(&self, index: SubmissionIndex) -> bool {
@@ -293,17 +347,23 @@ impl Outbox {
             if let Some(submission) = self.submissions.get(&index) {
                 store.put_row(&OUTBOX, &index, submission);
                 self.expiries.get(&index).inspect(|expiry| store.put_row(&EXPIRIES, &index, expiry));
+                self.cancellations.get(&index).inspect(|value| store.put_row(&CANCELLATIONS, &index, value));
             } else {
                 store.delete_row(&OUTBOX, &index);
                 self.expiries.remove(&index).inspect(|_| store.delete_row(&EXPIRIES, &index));
+                self.cancellations.remove(&index).inspect(|_| store.delete_row(&CANCELLATIONS, &index));
             }
+        }
+        if self.saved_draw_ends != self.sent_draw_ends {
+            self.saved_draw_ends = self.sent_draw_ends.clone();
+            store.put_row(&SENT_DRAW_ENDS, &(), &self.sent_draw_ends);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use huddle_types::{AccountId, Name, PublicKey};
+    use huddle_types::{AccountId, Name};
 
     use super::*;
 

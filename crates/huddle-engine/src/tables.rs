@@ -1,15 +1,16 @@
 //! What the engine keeps in the store.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use huddle_store::Table;
 use huddle_types::{
-    CertificateConflict, EventRef, ForkProof, GroupKey, Join, KeySeed, Position, PublicKey, RosterPin, VoterId,
+    Amount, CertificateConflict, EventRef, ForkProof, GroupKey, Join, KeySeed, Position, PublicKey, RosterPin, VoterId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Request;
-use crate::outbox::{Expiry, Submission, SubmissionIndex};
+use crate::outbox::{Cancellation, Expiry, Submission, SubmissionIndex};
 use crate::signer::Signer;
 
 pub(crate) const LOCAL_STATE: Table<(), LocalState> = Table::new("engine.local_state");
@@ -17,6 +18,10 @@ pub(crate) const SIGNER: Table<(), Signer> = Table::new("engine.signer");
 pub(crate) const OUTBOX: Table<SubmissionIndex, Submission> = Table::new("engine.outbox");
 /// When the payments in [`OUTBOX`] lapse.
 pub(crate) const EXPIRIES: Table<SubmissionIndex, Expiry> = Table::new("engine.expiries");
+/// Why requests in [`OUTBOX`] must not be signed.
+pub(crate) const CANCELLATIONS: Table<SubmissionIndex, Cancellation> = Table::new("engine.cancellations");
+/// By ticket key, the end of the draws for this group that may have left the device and are not in [`OUTBOX`].
+pub(crate) const SENT_DRAW_ENDS: Table<(), BTreeMap<PublicKey, Amount>> = Table::new("engine.sent_draw_ends");
 /// By submission id. A final submission's position has the id as its label in the store.
 pub(crate) const OUTCOMES: Table<String, Outcome> = Table::new("engine.outcomes");
 /// The positions of this account's entries whose submissions were lost with a store, by [`huddle_types::EntryTag`].

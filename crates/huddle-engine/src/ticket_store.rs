@@ -18,6 +18,19 @@ pub struct HeldTicket {
     /// Whether the ticket was restored from another device, which may have spent any part of it. Nothing is drawn on it.
     #[serde(skip)]
     pub is_unverified: bool,
+    /// Whether the ticket is from release 0.1, and its user has yet to confirm that it is no backup's. Nothing is drawn on it.
+    #[serde(skip)]
+    pub is_unconfirmed: bool,
+    /// Whether the device has seen the issuer's order to refuse the ticket. Nothing is drawn on it.
+    #[serde(skip)]
+    pub is_blocked: bool,
+    /// What this device has signed and got back.
+    pub usage: TicketUsage,
+}
+
+/// The offsets of a ticket that a device has signed over to groups, and the value that came back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TicketUsage {
     /// No offset from here on has been signed.
     signed_end: Amount,
     groups: BTreeMap<GroupId, GroupUse>,
@@ -34,56 +47,73 @@ struct GroupUse {
 impl HeldTicket {
     /// Returns the end of the offsets that are signed for `group`.
     pub(crate) fn get_signed_end_in(&self, group: &GroupId) -> Amount {
-        self.groups.get(group).and_then(|used| used.signed.last()).map_or(0, |range| range.end)
+        self.usage.groups.get(group).and_then(|used| used.signed.last()).map_or(0, |range| range.end)
     }
 
     /// Wraps a ticket of which no part has been signed.
     pub fn new(bearer: BearerTicket) -> Self {
-        Self { bearer, revocation: None, is_unverified: false, signed_end: 0, groups: BTreeMap::new() }
+        let usage = TicketUsage::default();
+        Self { bearer, revocation: None, is_unverified: false, is_unconfirmed: false, is_blocked: false, usage }
     }
 
     /// Returns the value that any group can still receive.
     pub fn get_remaining_value(&self) -> Amount {
-        self.get_spendable_end().saturating_sub(self.signed_end)
+        self.get_spendable_end().saturating_sub(self.usage.signed_end)
     }
 
-    /// Returns the offset from which nothing has been signed. It never decreases.
+    /// Returns the offset from which nothing has been signed. It decreases only by draws that never left the device.
     pub fn get_signed_end(&self) -> Amount {
-        self.signed_end
+        self.usage.signed_end
     }
 
     /// Counts the offsets below `end` as spent, in groups that are not known.
     pub fn advance_signed_end(&mut self, end: Amount) {
-        self.signed_end = self.signed_end.max(end);
+        self.usage.signed_end = self.usage.signed_end.max(end);
     }
 
     /// Records that `offsets`, none of which is signed for another group, are signed for `group`.
     pub fn record_range(&mut self, group: GroupId, offsets: Range<Amount>) {
         self.advance_signed_end(offsets.end);
-        let signed = &mut self.groups.entry(group).or_default().signed;
+        let signed = &mut self.usage.groups.entry(group).or_default().signed;
         match signed.last_mut().filter(|last| last.end >= offsets.start) {
             Some(last) => last.end = last.end.max(offsets.end),
             None => signed.push(offsets),
         }
     }
 
+    /// Frees the offsets from `start` on that are signed for `group`, whose signatures have never left the device. Those
+    /// below another group's stay signed.
+    pub(crate) fn release_offsets(&mut self, group: &GroupId, start: Amount) {
+        let TicketUsage { signed_end, groups } = &mut self.usage;
+        if let Some(GroupUse { signed, .. }) = groups.get_mut(group)
+            && let Some(last) = signed.last_mut().filter(|last| last.end == *signed_end)
+        {
+            last.end = start.clamp(last.start, last.end);
+            *signed_end = last.end;
+            signed.pop_if(|last| last.is_empty());
+        }
+    }
+
     /// Returns the end of the offsets that the holder can sign without spending more than the ticket's value.
     pub(crate) fn get_spendable_end(&self) -> Amount {
         let ticket = &self.bearer.ticket;
-        let end = self.groups.values().map(|used| used.returned).fold(ticket.value, Amount::saturating_add);
-        if self.is_unverified { 0 } else { end.min(ticket.get_offset_limit()) }
+        let end = self.usage.groups.values().map(|used| used.returned).fold(ticket.value, Amount::saturating_add);
+        if self.is_unverified || self.is_blocked { 0 } else { end.min(ticket.get_offset_limit()) }
     }
 
     /// Returns the lowest offset from which nothing is signed for a group other than `group`. Signing an offset again for
     /// the same group is no double draw, which recovers a draw that never left the device.
     pub(crate) fn get_cursor(&self, group: &GroupId) -> Amount {
-        let last_range = self.groups.get(group).and_then(|used| used.signed.last());
-        last_range.filter(|range| range.end == self.signed_end).map_or(self.signed_end, |range| range.start)
+        let last_range = self.usage.groups.get(group).and_then(|used| used.signed.last());
+        last_range.filter(|range| range.end == self.usage.signed_end).map_or(self.usage.signed_end, |range| range.start)
     }
 
     /// Returns the value that a final state of `group` gives back, and that [`Self::record_return`] has not recorded.
     pub(crate) fn compute_return(&self, group: &GroupId, state: FinalState) -> Amount {
-        let (Some(used), key) = (self.groups.get(group), &self.bearer.ticket.key) else { return 0 };
+        let (key, unlisted) = (&self.bearer.ticket.key, GroupUse::default());
+        // The counter of release 0.2 has no groups, so a file that it has advanced counts draws that it does not list.
+        let is_counted = state.account.is_some_and(|account| account.get_next_offset(key) <= self.usage.signed_end);
+        let Some(used) = self.usage.groups.get(group).or(is_counted.then_some(&unlisted)) else { return 0 };
         let final_end = match state.account {
             _ if state.is_dissolved => Amount::MAX,
             Some(account) if state.is_v3 => account.get_next_offset(key),
@@ -102,8 +132,8 @@ impl HeldTicket {
     /// Makes the value that `state` gives back spendable. The evidence of `state` must be durable.
     pub(crate) fn record_return(&mut self, group: &GroupId, state: FinalState) {
         let amount = self.compute_return(group, state);
-        if let Some(used) = self.groups.get_mut(group) {
-            used.returned += amount;
+        if amount > 0 {
+            self.usage.groups.entry(*group).or_default().returned += amount;
         }
     }
 }

@@ -97,7 +97,7 @@ impl Node {
         let secret_key = load_or_create_key(&config.data_directory.join(KEY_FILE_NAME))?;
         let state_directory = StateDirectory::open(config.state_directory, &secret_key.get_public_key())?;
         let (timer, counters) = Default::default();
-        let tickets = Arc::new(TicketFile::open(&config.data_directory, state_directory.get_ticket_counter_path())?);
+        let tickets = Arc::new(TicketFile::open(&config.data_directory, state_directory.get_ticket_counter_path()));
         let runtime = Arc::new(Runtime {
             secret_key,
             directory,
@@ -342,6 +342,7 @@ impl Workers {
             }
         }
         self.device.list_groups().iter().for_each(|group| group.stop(CLOSED_REASON));
+        runtime.tickets.close();
         if let Err(error) = runtime.directory.release_lock() {
             tracing::warn!(%error, "failed to unlock the data directory");
         }

@@ -1,29 +1,74 @@
 //! The file that holds the device's prepaid tickets and how far each is spent.
 //!
-//! A counter in the state directory repeats each ticket's signed offset, so that a restored file signs no offset twice.
+//! A counter in the state directory repeats each ticket's usage and prevails over the file, so that a restored file signs no
+//! offset twice and loses no returned value.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use huddle_engine::{HeldTicket, TicketStore};
-use huddle_types::{Amount, BearerTicket, GroupId, Hash, PublicKey, codec};
+use huddle_engine::{Error as EngineError, HeldTicket, TicketStore, TicketUsage};
+use huddle_types::{Amount, BearerTicket, DirectVerifier, GroupId, Hash, PublicKey, TicketRevocation, codec};
 use parking_lot::Mutex;
-use serde::Serialize;
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-use crate::directory::write_private_file;
+use crate::directory::{create_private_file, write_private_file};
 use crate::error::{PathContext, Result};
 
 const FILE_NAME: &str = "tickets";
 /// Holds one statement for each group that gave value back to a ticket.
 const EVIDENCE_DIRECTORY_NAME: &str = "ticket-evidence";
 const VERSION: u8 = 2;
+const COUNTER_VERSION: u8 = 3;
+const REPLACEMENT_ADVICE: &str = "have the issuer replace the tickets";
 
 pub(crate) struct TicketFile {
     path: PathBuf,
     counter_path: PathBuf,
-    tickets: Mutex<Vec<HeldTicket>>,
+    /// The error says why the tickets are unavailable.
+    state: Mutex<Result<State, String>>,
+}
+
+struct State {
+    tickets: Vec<HeldTicket>,
+    /// Also those of the tickets that a restore has removed from the file.
+    counters: BTreeMap<PublicKey, Counter>,
+    /// Keeps a second copy of the data directory from drawing on the tickets.
+    lock_file: File,
+}
+
+/// What a restore of the data directory must not take back from a ticket.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Counter {
+    /// The highest signed offset so far. A file with a higher one is newer than this counter.
+    max_signed_end: Amount,
+    /// `None` in a counter of version 2.
+    usage: Option<TicketUsage>,
+    is_unconfirmed: bool,
+    is_blocked: bool,
+}
+
+impl Counter {
+    fn apply_to_ticket(&self, held: &mut HeldTicket) {
+        match &self.usage {
+            Some(usage) if held.get_signed_end() <= self.max_signed_end => held.usage = usage.clone(),
+            _ => held.advance_signed_end(self.max_signed_end),
+        }
+        (held.is_unconfirmed, held.is_blocked) = (self.is_unconfirmed, self.is_blocked);
+    }
+
+    fn record_ticket(&mut self, held: &HeldTicket) {
+        *self = Self {
+            max_signed_end: self.max_signed_end.max(held.get_signed_end()),
+            usage: Some(held.usage.clone()),
+            is_unconfirmed: held.is_unconfirmed,
+            is_blocked: held.is_blocked,
+        };
+    }
 }
 
 /// A ticket in a file of version 1: the group and start of its last signed range, and the end of that range.
@@ -34,10 +79,10 @@ fn compute_checksum(tickets: &impl Serialize) -> Hash {
 }
 
 /// A corrupt file is refused, because a lowered cursor would make the device sign a double draw.
-fn decode_checked<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> io::Result<Vec<T>> {
+fn decode_checked<T: Serialize + DeserializeOwned>(bytes: &[u8], advice: &str) -> io::Result<Vec<T>> {
     match codec::decode::<(u8, Vec<T>, Hash)>(bytes) {
         Ok((_, tickets, checksum)) if checksum == compute_checksum(&tickets) => Ok(tickets),
-        _ => Err(io::Error::other("the file is corrupt; move it away, and do not add its tickets again")),
+        _ => Err(io::Error::other(format!("the file is corrupt; move it away, restart the node, and {advice}"))),
     }
 }
 
@@ -49,18 +94,47 @@ fn convert_ticket((bearer, last_range, signed_end): ReleasedTicket) -> HeldTicke
     held
 }
 
+fn build_version_error(version: u8, supported: u8) -> io::Error {
+    io::Error::other(format!("version {version} is not supported; this build reads version {supported}"))
+}
+
 fn decode_tickets(bytes: &[u8]) -> io::Result<Vec<HeldTicket>> {
+    let advice = "add the tickets again that only this device has used";
     match bytes.first() {
-        Some(1) => Ok(decode_checked(bytes)?.into_iter().map(convert_ticket).collect()),
-        Some(&VERSION) | None => decode_checked(bytes),
-        Some(version) => {
-            Err(io::Error::other(format!("version {version} is not supported; this build reads version {VERSION}")))
+        Some(1) => Ok(decode_checked(bytes, REPLACEMENT_ADVICE)?.into_iter().map(convert_ticket).collect()),
+        Some(&VERSION) | None => decode_checked(bytes, advice),
+        Some(&version) => Err(build_version_error(version, VERSION)),
+    }
+}
+
+fn decode_counters(bytes: &[u8]) -> io::Result<BTreeMap<PublicKey, Counter>> {
+    let convert_counter = |(key, max_signed_end)| (key, Counter { max_signed_end, ..Counter::default() });
+    match bytes.first() {
+        Some(2) => Ok(decode_checked(bytes, REPLACEMENT_ADVICE)?.into_iter().map(convert_counter).collect()),
+        Some(&COUNTER_VERSION) | None => Ok(decode_checked(bytes, REPLACEMENT_ADVICE)?.into_iter().collect()),
+        Some(&version) => Err(build_version_error(version, COUNTER_VERSION)),
+    }
+}
+
+fn encode_checked<T: Serialize>(version: u8, items: &[T]) -> Vec<u8> {
+    codec::encode(&(version, items, compute_checksum(&items)))
+}
+
+/// Blocks those of `tickets` that one of the issuers' `revocations` names.
+fn apply_revocations<'a>(tickets: &mut [HeldTicket], revocations: impl IntoIterator<Item = &'a TicketRevocation>) {
+    for revocation in revocations {
+        for held in tickets.iter_mut().filter(|held| !held.is_blocked) {
+            let ticket = &held.bearer.ticket;
+            held.is_blocked = (ticket.issuer, ticket.key) == (revocation.issuer, revocation.key)
+                && revocation.verify(&DirectVerifier);
         }
     }
 }
 
-fn encode_checked<T: Serialize>(items: &Vec<T>) -> Vec<u8> {
-    codec::encode(&(VERSION, items, compute_checksum(items)))
+/// Blocks those of `tickets` that another one replaces.
+fn block_replaced_tickets(tickets: &mut [HeldTicket]) {
+    let revocations = Vec::from_iter(tickets.iter().filter_map(|held| held.revocation.clone()));
+    apply_revocations(tickets, &revocations);
 }
 
 fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
@@ -71,48 +145,97 @@ fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
 }
 
 impl TicketFile {
-    pub fn open(data_directory: &Path, counter_path: PathBuf) -> Result<Self> {
-        let file = Self { path: data_directory.join(FILE_NAME), counter_path, tickets: Mutex::default() };
-        let Some(bytes) = read_if_present(&file.path)? else { return Ok(file) };
-        let (mut tickets, counters) = (decode_tickets(&bytes).with_path(&file.path)?, file.read_counters()?);
+    /// Tickets that cannot be loaded are unavailable, and their files stay as they are. The device's groups still run.
+    pub fn open(data_directory: &Path, counter_path: PathBuf) -> Self {
+        let file = Self { path: data_directory.join(FILE_NAME), counter_path, state: Mutex::new(Err(String::new())) };
+        let state = file.load_state().inspect_err(|error| tracing::warn!(%error, "the tickets are unavailable"));
+        *file.state.lock() = state.map_err(|error| error.to_string());
+        file
+    }
+
+    /// Refuses all later changes, and lets another node use the tickets.
+    pub fn close(&self) {
+        if let Ok(state) = std::mem::replace(&mut *self.state.lock(), Err("the node is closed".to_owned()))
+            && let Err(error) = flock(&state.lock_file, FlockOperation::Unlock)
+        {
+            tracing::warn!(%error, "failed to unlock the tickets");
+        }
+    }
+
+    /// Returns why the tickets are unavailable, if they are.
+    pub fn check_available(&self) -> huddle_engine::Result<()> {
+        self.state.lock().as_ref().map(drop).map_err(|reason| EngineError::TicketsUnavailable(reason.clone()))
+    }
+
+    /// Makes the tickets from release 0.1 spendable. The user must know that the file is not a backup that precedes a
+    /// payment, or else the device signs value over twice.
+    pub fn confirm_upgrade(&self) -> Result<()> {
+        Ok(self.update_tickets(&mut |tickets| tickets.iter_mut().for_each(|held| held.is_unconfirmed = false))?)
+    }
+
+    fn lock_counters(&self) -> Result<File> {
+        let path = self.counter_path.with_extension("lock");
+        let file = create_private_file(&path).with_path(&path)?;
+        let result = flock(&file, FlockOperation::NonBlockingLockExclusive).map_err(|errno| match errno {
+            Errno::WOULDBLOCK => {
+                io::Error::other("another node with this key is running; stop it, and restart this one")
+            }
+            errno => errno.into(),
+        });
+        result.map(|()| file).with_path(&path)
+    }
+
+    fn load_state(&self) -> Result<State> {
+        let mut state = State { lock_file: self.lock_counters()?, tickets: Vec::new(), counters: BTreeMap::new() };
+        if let Some(bytes) = read_if_present(&self.counter_path)? {
+            state.counters = decode_counters(&bytes).with_path(&self.counter_path)?;
+        }
+        let Some(bytes) = read_if_present(&self.path)? else { return Ok(state) };
+        state.tickets = decode_tickets(&bytes).with_path(&self.path)?;
         // Version 1 had no counters.
         let is_migration = bytes.first() == Some(&1);
-        for held in &mut tickets {
-            held.is_unverified = !is_migration && !counters.contains_key(&held.bearer.ticket.key);
+        for held in &mut state.tickets {
+            match state.counters.get(&held.bearer.ticket.key) {
+                Some(counter) => counter.apply_to_ticket(held),
+                None => (held.is_unconfirmed, held.is_unverified) = (is_migration, !is_migration),
+            }
         }
-        file.update_counters(&mut tickets)?;
-        if is_migration {
-            write_private_file(&file.path, &encode_checked(&tickets))?;
+        block_replaced_tickets(&mut state.tickets);
+        // Every change writes both files before it is used, so a full disk need not fail this.
+        let result = self.write_counters(&mut state.counters, &state.tickets);
+        if let Err(error) = result.and_then(|()| if is_migration { self.write_tickets(&state.tickets) } else { Ok(()) })
+        {
+            tracing::warn!(%error, "failed to convert the ticket files");
         }
-        *file.tickets.lock() = tickets;
-        Ok(file)
+        Ok(state)
     }
 
-    fn read_counters(&self) -> Result<BTreeMap<PublicKey, Amount>> {
-        let Some(bytes) = read_if_present(&self.counter_path)? else { return Ok(BTreeMap::new()) };
-        Ok(decode_checked(&bytes).with_path(&self.counter_path)?.into_iter().collect())
-    }
-
-    /// Raises each verified ticket's signed offset and its counter to the higher of the two.
-    fn update_counters(&self, tickets: &mut [HeldTicket]) -> Result<()> {
-        let stored = self.read_counters()?;
+    /// Records the verified `tickets` in the `stored` counters and their file.
+    fn write_counters(&self, stored: &mut BTreeMap<PublicKey, Counter>, tickets: &[HeldTicket]) -> Result<()> {
         let mut counters = stored.clone();
-        for held in tickets.iter_mut().filter(|held| !held.is_unverified) {
-            let counter = counters.entry(held.bearer.ticket.key).or_default();
-            held.advance_signed_end(*counter);
-            *counter = held.get_signed_end();
+        for held in tickets.iter().filter(|held| !held.is_unverified) {
+            counters.entry(held.bearer.ticket.key).or_default().record_ticket(held);
         }
-        if counters == stored {
-            return Ok(());
+        if counters != *stored {
+            write_private_file(&self.counter_path, &encode_checked(COUNTER_VERSION, &Vec::from_iter(&counters)))?;
+            *stored = counters;
         }
-        write_private_file(&self.counter_path, &encode_checked(&Vec::from_iter(counters)))
+        Ok(())
     }
 
-    /// A crash between the writes costs no value: a new ticket gets its counter first, and a draw reaches it last.
-    fn write_tickets(&self, tickets: &mut Vec<HeldTicket>, stored_count: usize) -> Result<()> {
-        self.update_counters(tickets.get_mut(stored_count..).unwrap_or_default())?;
-        write_private_file(&self.path, &encode_checked(tickets))?;
-        self.update_counters(tickets)
+    fn write_tickets(&self, tickets: &[HeldTicket]) -> Result<()> {
+        write_private_file(&self.path, &encode_checked(VERSION, tickets))
+    }
+
+    /// Replaces the tickets of `state`. The counters come first, so that no copy of the file is ahead of them.
+    fn commit_tickets(&self, state: &mut State, tickets: Vec<HeldTicket>) -> Result<()> {
+        self.write_counters(&mut state.counters, &tickets)?;
+        if let Err(error) = self.write_tickets(&tickets) {
+            // If this fails too, the engine takes an unsent draw back after the next start.
+            return self.write_counters(&mut state.counters, &state.tickets).and(Err(error));
+        }
+        state.tickets = tickets;
+        Ok(())
     }
 
     /// Returns the group and the text of each saved statement, by group id.
@@ -135,19 +258,24 @@ impl TicketFile {
 
 impl TicketStore for TicketFile {
     fn list_tickets(&self) -> Vec<HeldTicket> {
-        self.tickets.lock().clone()
+        self.state.lock().as_ref().map_or_else(|_| Vec::new(), |state| state.tickets.clone())
     }
 
     fn update_tickets(&self, update: &mut dyn FnMut(&mut Vec<HeldTicket>)) -> huddle_engine::Result<()> {
-        let mut tickets = self.tickets.lock();
-        let mut updated = tickets.clone();
+        let mut state = self.state.lock();
+        let state = state.as_mut().map_err(|reason| EngineError::TicketsUnavailable(reason.clone()))?;
+        let mut updated = state.tickets.clone();
         update(&mut updated);
-        if updated != *tickets {
-            self.write_tickets(&mut updated, tickets.len())
-                .map_err(|error| huddle_engine::Error::Storage(error.to_string()))?;
-            *tickets = updated;
+        if updated == state.tickets {
+            return Ok(());
         }
-        Ok(())
+        for added in updated.iter_mut().skip(state.tickets.len()) {
+            if let Some(counter) = state.counters.get(&added.bearer.ticket.key) {
+                counter.apply_to_ticket(added);
+            }
+        }
+        block_replaced_tickets(&mut updated);
+        self.commit_tickets(state, updated).map_err(|error| EngineError::Storage(error.to_string()))
     }
 
     /// The write to the ticket file that follows syncs the new directory's entry.
@@ -155,7 +283,7 @@ impl TicketStore for TicketFile {
         let directory = self.path.with_file_name(EVIDENCE_DIRECTORY_NAME);
         (std::fs::create_dir_all(&directory).with_path(&directory))
             .and_then(|()| write_private_file(&directory.join(format!("{group}.json")), statement.as_bytes()))
-            .map_err(|error| huddle_engine::Error::Storage(error.to_string()))
+            .map_err(|error| EngineError::Storage(error.to_string()))
     }
 }
 

@@ -41,7 +41,13 @@ impl Engine {
 
     /// Returns the entry that executed `client` under a lost store.
     pub(super) fn find_unclaimed_entry(&self, client: &ClientRequest) -> StoreResult<Option<(Position, EntryRecord)>> {
-        let Some(position) = self.store.get_row(&UNCLAIMED_ENTRIES, &client.compute_tag().0)? else { return Ok(None) };
+        let position = match self.store.get_row(&UNCLAIMED_ENTRIES, &client.compute_tag().0)? {
+            None if client.request.is_purchase() => {
+                self.store.get_row(&UNCLAIMED_ENTRIES, &client.compute_exact_tag().0)?
+            }
+            position => position,
+        };
+        let Some(position) = position else { return Ok(None) };
         let record = self.store.get_record(position)?;
         let Some(entry) = record.as_ref().and_then(LogRecord::as_entry) else { return Ok(None) };
         let is_collision = self

@@ -193,6 +193,7 @@ impl Engine {
                 self.local.join = None;
                 self.save_local_state();
             }
+            Err(Rejection::TicketBlocked | Rejection::TicketUsed) if self.replace_join_ticket() => self.queue_join(),
             Err(rejection) => {
                 self.fail_unexecuted_submissions(&Error::Refused(rejection.into()));
                 self.halt("join_rejected", format!("the group refuses the join: {rejection}"));
@@ -335,16 +336,16 @@ impl Engine {
         }
     }
 
+    /// Returns whether this device has left before it signed anything, so that the group knows nothing of it.
+    pub fn is_cancelled_join(&self) -> bool {
+        self.local.is_leaving && !self.has_ledger() && !self.signer.is_restored && self.outbox.list_indices().is_empty()
+    }
+
     fn find_terminal_phase(&self) -> Option<Phase> {
         if self.ledger.is_closed() {
             return Some(Phase::Dissolved);
         }
-        // Nothing is signed, so the group knows nothing of this join.
-        if self.local.is_leaving
-            && !self.has_ledger()
-            && !self.signer.is_restored
-            && self.outbox.list_indices().is_empty()
-        {
+        if self.is_cancelled_join() {
             return Some(Phase::Left);
         }
         let account = self.get_own_account()?;
@@ -355,7 +356,9 @@ impl Engine {
             AccountStatus::Expelled(_) if self.is_current() && self.outbox.get_request_count() == 0 => {
                 Some(Phase::Expelled)
             }
-            AccountStatus::Left if self.local.join.is_none() && !is_voter => Some(Phase::Left),
+            AccountStatus::Left if self.local.join.is_none() && !is_voter && self.outbox.get_request_count() == 0 => {
+                Some(Phase::Left)
+            }
             _ => None,
         }
     }

@@ -1,7 +1,7 @@
 //! Payments that lapse: each [`Request::Purchase`], and any other payment that draws on a ticket.
 //!
 //! Such a payment is signed only while the group is in range. Until then it lapses on this device, and afterwards only
-//! by the group's ordered result.
+//! by the group's ordered result. A request fails on the device only if the node knows that no store of its key executes it.
 
 use std::time::Duration;
 
@@ -9,17 +9,16 @@ use huddle_ledger::{CLOCK_TOLERANCE_S, PrepareError};
 use huddle_link::{MemberId, Recipient, Sender};
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    Amount, Genesis, Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, Ticket, TimestampMs, Voter,
-    VoterId,
+    Genesis, Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, Ticket, TimestampMs, Voter, VoterId,
 };
 use rand::RngExt;
 
 use super::Engine;
 use super::requests::Unprepared;
 use crate::message::Message;
-use crate::outbox::{Expiry, SubmissionIndex};
+use crate::outbox::{Cancellation, Expiry, SubmissionIndex};
 use crate::stall_clock::{ClockQuery, ClockReply, PRESENCE_TIMEOUT, StallClock};
-use crate::{Error, HeldTicket, Request, Result, SubmissionState};
+use crate::{Error, Request, Result, SubmissionState};
 
 /// For how long a voter's frame shows that it is present, in a busy group of several. A purchase that is carried
 /// after the quorum is lost applies when it returns, however late, so this is short, and an idle group is always asked.
@@ -29,8 +28,8 @@ const FRAME_TIMEOUT: Duration = Duration::from_millis(400);
 pub(super) struct Purchases {
     pub clock: StallClock,
     was_clock_known: bool,
-    /// The first submission that this run accepted.
-    first_index: Option<SubmissionIndex>,
+    /// The number of steps so far. The first runs in [`Engine::open`], before the caller can set the ticket store.
+    step_count: u64,
     /// This node's voter id when it last compared its clock with the group's.
     compared_voter: Option<VoterId>,
 }
@@ -61,7 +60,7 @@ impl Engine {
             self.purchases.clock.cancel_backoff();
         }
         self.get_or_insert_expiry(index, timeout_s);
-        self.purchases.first_index.get_or_insert(index);
+        self.track_sent_draws();
     }
 
     fn get_or_insert_expiry(&mut self, index: SubmissionIndex, timeout_s: Option<u32>) -> Expiry {
@@ -96,18 +95,11 @@ impl Engine {
         if is_second_attempt { Err(Error::PurchasePending(*self.ledger.group())) } else { Ok(()) }
     }
 
-    /// Fails the purchases that waited for one which has now been applied.
-    pub(super) fn fail_second_attempts(&mut self) {
-        let has_history = self.signer.is_verified() && self.is_current() && !self.has_unknown_entries();
+    /// Cancels the purchases that waited for one which has now been applied.
+    pub(super) fn cancel_second_attempts(&mut self) {
         let waiting = self.outbox.iter_unassigned().filter(|(_, client)| client.request.is_purchase());
-        let is_new = |client| has_history && matches!(self.find_unclaimed_entry(client), Ok(None));
-        for (index, is_new) in Vec::from_iter(waiting.map(|(index, client)| (index, is_new(client)))) {
-            if is_new {
-                self.fail_submission(index, &Error::AlreadyPaid);
-            } else {
-                // A lost store may have executed it. It gets that result, or else fails once this node is current.
-                self.outbox.expire_submission(index);
-            }
+        for index in Vec::from_iter(waiting.map(|(index, _)| index)) {
+            self.outbox.cancel_request(index, Cancellation::AlreadyPaid);
         }
     }
 
@@ -115,7 +107,7 @@ impl Engine {
     pub(super) fn check_ticket_funds(&self, request: &Request, operation: &Operation) -> Result<(), Unprepared> {
         if let Some(transfer) = operation.as_transfer().filter(|transfer| transfer.get_original().is_none())
             && !self.is_second_attempt(request)
-            && self.returns.retry_at.is_none()
+            && !self.is_return_pending()
         {
             self.draw_shortfall(transfer, request.get_chosen_ticket(), &mut self.list_accepted_tickets())?;
         }
@@ -139,10 +131,15 @@ impl Engine {
         };
         let remaining = self.get_or_insert_expiry(index, None).get_remaining_time(self.get_wall_time_ms());
         let request = &self.outbox.get_request(index).ok_or(Unprepared::Waiting)?.request;
-        let clock_s = self.read_group_clock_s().filter(|_| !remaining.is_zero() && !self.is_second_attempt(request));
+        let can_sign = !self.is_second_attempt(request) && !self.may_lack_signed_entries();
+        let clock_s = self.read_group_clock_s().filter(|_| can_sign);
         let deadline_s = clock_s.ok_or(Unprepared::Waiting)?.saturating_add(remaining.as_secs() as u32);
-        let mut draws = match self.sign_draws(&transfer, request.get_chosen_ticket()) {
-            Err(Error::Refused(PrepareError::TicketExhausted { .. })) if self.returns.retry_at.is_some() => {
+        let chosen_ticket = request.get_chosen_ticket();
+        if self.needs_unchecked_ticket(&transfer, chosen_ticket) {
+            return Err(Unprepared::Waiting);
+        }
+        let mut draws = match self.sign_draws(&transfer, chosen_ticket) {
+            Err(Error::Refused(PrepareError::TicketExhausted { .. })) if self.is_return_pending() => {
                 return Err(Unprepared::Waiting);
             }
             result => result?,
@@ -191,65 +188,77 @@ impl Engine {
             && self.ledger.roster().voters.iter().filter(is_audible).count() >= self.ledger.roster().get_quorum()
     }
 
-    /// Returns whether a ticket records a draw for this group that the store lacks, which a lost store has signed.
-    fn has_unknown_draw(&self) -> bool {
-        let is_archived = self.order.own_account.is_some() && self.get_own_account().is_none();
-        let is_unknown = |held: &HeldTicket| {
-            let ticket = &held.bearer.ticket;
-            let final_end = self.get_own_account().map_or(0, |account| account.get_next_offset(&ticket.key));
-            let draws = self.outbox.iter_operations(0).flat_map(Operation::get_draws);
-            let ends = draws.filter(|draw| draw.ticket == *ticket).map(|draw| draw.range.end);
-            held.get_signed_end_in(self.ledger.group()) > ends.fold(final_end, Amount::max)
-        };
-        !is_archived && self.list_accepted_tickets().iter().any(is_unknown)
+    /// Returns whether the device's counters show that another store has signed entries, which may have executed or
+    /// still may. None can once an entry of this store is ordered, because each names the digest of those before it.
+    fn may_lack_signed_entries(&self) -> bool {
+        !self.recovery.is_fresh && (self.signer.is_restored && !self.signer.is_verified() || self.has_unknown_draw())
     }
 
-    /// Fails the payments that are not signed and have lapsed or were repeated. Lets the others proceed once the
+    /// Returns whether every entry that a store of this key has executed, or can execute, is known to this store.
+    pub(super) fn has_complete_history(&self) -> bool {
+        let is_first_visit = || {
+            self.local.unknown_entries_end == 0
+                && self.list_accepted_tickets().iter().all(|held| !held.is_unverified && !held.is_unconfirmed)
+        };
+        self.purchases.step_count > 1
+            && !self.has_unknown_entries()
+            && !self.may_lack_signed_entries()
+            && (self.recovery.is_fresh || self.signer.is_verified() || is_first_visit())
+    }
+
+    /// Returns why submission `index`, which has no nonce, must not get one.
+    pub(super) fn find_local_failure(&self, index: SubmissionIndex) -> Option<Error> {
+        match self.outbox.get_cancellation(index) {
+            Some(Cancellation::AlreadyPaid) => return Some(Error::AlreadyPaid),
+            Some(Cancellation::StoreRestored) => return Some(Error::StoreRestored),
+            None => {}
+        }
+        let remaining = self.outbox.get_expiry(index)?.get_remaining_time(self.get_wall_time_ms());
+        let is_superseded = self.outbox.get_request(index)?.request.is_purchase()
+            && self.outbox.iter_expiring().any(|(other, request, ..)| other > index && request.is_purchase());
+        if is_superseded {
+            return Some(Error::Superseded);
+        }
+        remaining.is_zero().then(|| Error::Refused(Rejection::Lapsed.into()))
+    }
+
+    /// Gives each request that must not be signed its result in the log, or else its failure. The history must be
+    /// [complete](Self::has_complete_history).
+    pub(super) fn fail_cancelled_requests(&mut self) -> StoreResult<()> {
+        let failures =
+            self.outbox.iter_unassigned().filter_map(|(index, _)| Some((index, self.find_local_failure(index)?)));
+        for (index, error) in Vec::from_iter(failures) {
+            if !self.claim_entry(index)? {
+                self.fail_submission(index, &error);
+            }
+            self.lifecycle.is_outbox_stale = true;
+        }
+        Ok(())
+    }
+
+    /// Fails the requests that are not signed and have lapsed or were cancelled. Lets the other payments proceed once the
     /// group is heard.
     pub(super) fn expire_purchases(&mut self) -> StoreResult<()> {
-        if self.outbox.iter_expiring().next().is_none() {
-            return Ok(());
-        }
-        let is_clock_known = self.read_group_clock_s().is_some();
+        let is_waiting = self.outbox.iter_unassigned().next().is_some();
+        self.purchases.step_count += 1;
+        self.has_input |= is_waiting && self.purchases.step_count == 1;
+        let is_clock_known = is_waiting && self.read_group_clock_s().is_some();
         self.lifecycle.is_outbox_stale |=
             !std::mem::replace(&mut self.purchases.was_clock_known, is_clock_known) && is_clock_known;
-        // A later state of a restored store may have signed them. A first visit has no such state.
-        let first_index = if self.signer.is_verified() {
-            Some(0)
-        } else {
-            self.purchases.first_index.filter(|_| !self.has_ledger() && !self.signer.is_restored)
-        };
-        let lacks_history = self.has_unknown_entries() || !self.is_current() && self.has_unknown_draw();
-        let Some(first_index) = first_index.filter(|_| !lacks_history) else { return Ok(()) };
-        let last_purchase =
-            self.outbox.iter_expiring().rfind(|(_, request, ..)| request.is_purchase()).map(|last| last.0);
-        let unsigned: Vec<_> = (self
-            .outbox
-            .iter_expiring()
-            .filter(|&(index, .., is_signed)| !is_signed && index >= first_index))
-        .map(|(index, request, expiry, _)| (index, request.is_purchase() && Some(index) != last_purchase, expiry))
-        .collect();
-        for (index, is_superseded, expiry) in unsigned {
-            let remaining = expiry.get_remaining_time(self.get_wall_time_ms());
-            if !is_superseded && !remaining.is_zero() {
-                self.set_deadline(Some(self.now + remaining));
-            } else if !self.claim_entry(index)? && (expiry.timeout_s > 0 || self.is_current()) {
-                let error = match expiry.timeout_s {
-                    0 => Error::AlreadyPaid,
-                    _ if is_superseded => Error::Superseded,
-                    _ => Error::Refused(Rejection::Lapsed.into()),
-                };
-                self.fail_submission(index, &error);
-                self.lifecycle.is_outbox_stale = true;
-            }
+        if is_waiting && self.has_complete_history() {
+            self.fail_cancelled_requests()?;
+            let expiries = self.outbox.iter_unassigned().filter_map(|(index, _)| self.outbox.get_expiry(index));
+            let remaining = expiries.map(|expiry| expiry.get_remaining_time(self.get_wall_time_ms())).min();
+            self.set_deadline(remaining.map(|remaining| self.now + remaining));
         }
         Ok(())
     }
 
     /// Asks the voters for the group's clock, if a payment waits for it.
     pub(super) fn query_group_clock(&mut self) {
-        let is_waiting = (self.outbox.iter_expiring())
-            .any(|(_, request, _, is_signed)| !is_signed && !self.is_second_attempt(request));
+        let is_waiting = (self.outbox.iter_expiring()).any(|(index, request, _, is_signed)| {
+            !is_signed && !self.is_second_attempt(request) && self.find_local_failure(index).is_none()
+        });
         if !is_waiting
             || self.read_group_clock_s().is_some()
             || !self.check_timer(self.purchases.clock.get_query_time())

@@ -52,6 +52,7 @@ impl Engine {
             Opening::RolledBack => {
                 tracing::warn!("the store does not match its rollback counter; it needs a new voter id");
                 self.increment_counter("abandoned_voter_ids");
+                self.outbox.handle_rollback();
                 self.apply_roster();
             }
         }

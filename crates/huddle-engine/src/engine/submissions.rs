@@ -80,7 +80,9 @@ impl Engine {
     }
 
     fn find_repeated_submission(&self, id: &SubmissionId, request: &Request) -> Result<Option<SubmissionView>> {
-        match self.find_submission(id)? {
+        // `Storage` would tell the client that the submission never executes.
+        let to_unknown_outcome = |error| if matches!(error, Error::Storage(_)) { Error::NotSynced } else { error };
+        match self.find_submission(id).map_err(to_unknown_outcome)? {
             Some(existing) if existing.request != *request => Err(Error::SubmissionIdConflict(id.clone())),
             existing => Ok(existing),
         }
@@ -147,15 +149,25 @@ impl Engine {
             return Ok(Some(client.to_pending_view()));
         }
         let to_client = |request| ClientRequest { id: id.clone(), request };
+        let to_final_view = |client: ClientRequest, position, entry: &EntryRecord| {
+            if position < self.report.head.length {
+                client.into_final_view(position, entry)
+            } else {
+                client.to_pending_view()
+            }
+        };
+        // A key that moved to an empty device looks new there until the log shows its entries, so the log prevails.
+        let build_failed_view = |client: ClientRequest, reason: String, failed_at_ms| {
+            Ok(Some(match self.find_unclaimed_entry(&client)? {
+                Some((position, entry)) => to_final_view(client, position, &entry),
+                None if self.commits.failed.contains(id) => client.to_pending_view(),
+                None => client.into_failed_view(&reason, failed_at_ms),
+            }))
+        };
         let request = match self.store.get_row(&OUTCOMES, &id.to_string())? {
-            Some(Outcome::FailedAt { request, .. }) if self.commits.failed.contains(id) => {
-                return Ok(Some(to_client(request).to_pending_view()));
-            }
-            Some(Outcome::Failed { request, reason }) => {
-                return Ok(Some(to_client(request).into_failed_view(&reason, None)));
-            }
+            Some(Outcome::Failed { request, reason }) => return build_failed_view(to_client(request), reason, None),
             Some(Outcome::FailedAt { request, reason, unix_time_ms }) => {
-                return Ok(Some(to_client(request).into_failed_view(&reason, Some(unix_time_ms))));
+                return build_failed_view(to_client(request), reason, Some(unix_time_ms));
             }
             Some(Outcome::Final { request }) => Some(request),
             None => None,
@@ -165,11 +177,7 @@ impl Engine {
         let entry = record.as_ref().and_then(LogRecord::as_entry).ok_or(Error::LogUnavailable { position })?;
         let request = request.or(self.restate_request(&entry.operation)?);
         let client = to_client(request.ok_or(Error::LogUnavailable { position })?);
-        Ok(Some(if position < self.report.head.length {
-            client.into_final_view(position, entry)
-        } else {
-            client.to_pending_view()
-        }))
+        Ok(Some(to_final_view(client, position, entry)))
     }
 
     pub(super) fn check_not_halted(&self) -> Result<()> {
@@ -236,6 +244,7 @@ impl Engine {
                 self.fail_unexecuted_submissions(&Error::NotMember);
             }
             self.queue_resume();
+            self.void_unknown_draws();
             self.assign_nonces()?;
             self.queue_departure();
         }
@@ -254,6 +263,13 @@ impl Engine {
             let Some((index, client)) = self.outbox.iter_unassigned().next() else { return Ok(()) };
             if self.find_unclaimed_entry(client)?.is_some() {
                 self.claim_entry(index)?;
+                continue;
+            }
+            if self.find_local_failure(index).is_some() {
+                if !self.has_complete_history() {
+                    return Ok(());
+                }
+                self.fail_cancelled_requests()?;
                 continue;
             }
             match self.prepare_operation(&client.request).and_then(|operation| self.attach_terms(index, operation)) {
@@ -327,6 +343,8 @@ impl Engine {
         let (reason, unix_time_ms) = (error.get_code(), self.get_wall_time_ms());
         let outcome = Outcome::FailedAt { request: client.request.clone(), reason: reason.to_owned(), unix_time_ms };
         self.store.put_row(&OUTCOMES, &client.id.to_string(), &outcome);
+        // An earlier copy of the store could execute the request, so it must not pass for intact.
+        self.signer.record_purchase();
         self.commits.failed.insert(client.id.clone());
         self.report.add_submission(self.now, client.into_failed_view(reason, Some(unix_time_ms)));
     }
@@ -342,8 +360,10 @@ impl Engine {
             self.store.put_row(&OUTCOMES, &client.id.to_string(), &Outcome::Final { request: client.request.clone() });
         }
         self.store.put_label(position, client.id.as_str())?;
-        if client.request.is_purchase() && entry.rejection.is_none() {
-            self.fail_second_attempts();
+        // A repetition that gets its result at once was never pending.
+        let was_pending = !self.commits.queued.contains(&client.id) || position >= self.report.head.length;
+        if client.request.is_purchase() && entry.rejection.is_none() && was_pending {
+            self.cancel_second_attempts();
         }
         Ok(client.into_final_view(position, entry))
     }

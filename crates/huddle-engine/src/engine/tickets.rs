@@ -2,12 +2,14 @@
 //! with the device's other groups.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_ledger::{DrawIndex, PrepareError, Proof};
 use huddle_types::{
-    Amount, DoubleDrawProof, Draw, Instant, Item, PublicKey, PurchaseTerms, TicketRevocation, Transfer,
+    AccountId, Admission, Amount, DoubleDrawProof, Draw, Instant, Item, Operation, PublicKey, Purchase, PurchaseTerms,
+    Rejection, TicketRevocation, Transfer, TransferDetails,
 };
 
 use super::Engine;
@@ -16,19 +18,23 @@ use crate::{Error, HeldTicket, Phase, Result, TicketStore};
 
 /// The evidence for a return may await certificates from catch-up, whose arrival changes no block.
 const RETURN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const VOID_REFERENCE: &str = "releases ticket value";
 
 #[derive(Default)]
 pub(super) struct Returns {
     /// The account's record count, and whether the group was dissolved, when the tickets last agreed with the ledger.
     revision: Option<(u64, bool)>,
     /// Present while value is due back and its evidence is not saved.
-    pub retry_at: Option<Instant>,
+    retry_at: Option<Instant>,
+    /// The ticket keys and offsets that this run has asked the group to void. An account records only so many tickets.
+    voided: BTreeSet<(PublicKey, Amount)>,
 }
 
 impl Engine {
     /// From now on, a payment that exceeds the balance draws the difference from the tickets in `ticket_store`.
     pub fn set_ticket_store(&mut self, ticket_store: Arc<dyn TicketStore>) {
         self.ticket_store = Some(ticket_store);
+        self.return_ticket_value();
     }
 
     /// Returns the device's tickets that this group accepts.
@@ -47,12 +53,37 @@ impl Engine {
     }
 
     /// Signs the draws that `transfer` needs, and durably records them in the ticket store.
-    pub(super) fn sign_draws(&self, transfer: &Transfer, chosen: Option<PublicKey>) -> Result<Vec<Draw>> {
+    pub(super) fn sign_draws(&mut self, transfer: &Transfer, chosen: Option<PublicKey>) -> Result<Vec<Draw>> {
         let mut result = Ok(Vec::new());
-        if let Some(ticket_store) = &self.ticket_store {
+        self.track_sent_draws();
+        if let Some(ticket_store) =
+            self.ticket_store.as_ref().filter(|_| self.predict_own_balance() < transfer.amount.into())
+        {
             ticket_store.update_tickets(&mut |tickets| result = self.draw_shortfall(transfer, chosen, tickets))?;
         }
-        Ok(result?)
+        result
+    }
+
+    /// Returns whether `transfer` would draw on a ticket that the group may have blocked. Before this node has the ledger,
+    /// the group has accepted only the ticket with which it joins.
+    pub(super) fn needs_unchecked_ticket(&self, transfer: &Transfer, chosen: Option<PublicKey>) -> bool {
+        self.local.join.as_ref().filter(|_| !self.recovery.is_ready).is_some_and(|join| {
+            let draws = self.draw_shortfall(transfer, chosen, &mut self.list_accepted_tickets()).unwrap_or_default();
+            draws.iter().any(|draw| draw.ticket.key != *join.admission.credential.get_key())
+        })
+    }
+
+    /// Continues a join, whose ticket the group refuses for good, with another ticket. Returns false if it refuses all.
+    pub(super) fn replace_join_ticket(&mut self) -> bool {
+        let admission = (self.list_accepted_tickets().iter().filter(|held| !held.is_blocked))
+            .map(|held| Admission::from_ticket(self.ledger.group(), &self.key, &held.bearer))
+            .find(|admission| self.ledger.check_join(&self.key, admission).is_ok());
+        let Some((join, admission)) = self.local.join.as_mut().zip(admission) else { return false };
+        join.admission = admission;
+        self.save_local_state();
+        self.outbox.revoke_nonces_from(0);
+        self.carry_schedule = Default::default();
+        true
     }
 
     /// Draws what the balance lacks for `transfer` from the `chosen` one of `tickets`, or else from the oldest.
@@ -61,7 +92,7 @@ impl Engine {
         transfer: &Transfer,
         chosen: Option<PublicKey>,
         tickets: &mut [HeldTicket],
-    ) -> Result<Vec<Draw>, PrepareError> {
+    ) -> Result<Vec<Draw>> {
         let (genesis, balance) = (self.ledger.genesis(), self.predict_own_balance());
         let mut usable: Vec<_> = (tickets.iter_mut())
             .filter(|held| genesis.accepts_ticket(&held.bearer.ticket))
@@ -79,11 +110,15 @@ impl Engine {
         });
         let draws = match result {
             Err(_) if balance + i128::from(genesis.credit_limit) >= transfer.amount.into() => Vec::new(),
+            Err(_) if usable.iter().any(|held| held.is_unconfirmed && held.get_remaining_value() > 0) => {
+                return Err(Error::TicketUnconfirmed);
+            }
             result => result?,
         };
         for held in usable {
             if let Some(Draw { range, .. }) = draws.iter().find(|draw| draw.ticket == held.bearer.ticket) {
-                held.record_range(*self.ledger.group(), range.start..range.end);
+                let first_new = held.get_signed_end().max(self.get_known_draw_end(held)).clamp(range.start, range.end);
+                held.record_range(*self.ledger.group(), first_new..range.end);
             }
         }
         Ok(draws)
@@ -93,8 +128,9 @@ impl Engine {
     fn select_draws(&self, tickets: &[&mut HeldTicket], amount: Amount) -> Result<Vec<Draw>, PrepareError> {
         let (genesis, group) = (self.ledger.genesis(), self.ledger.group());
         let max_count = if genesis.is_v3() { PurchaseTerms::MAX_DRAWS } else { 1 };
-        let (mut draws, mut total, mut rejection) = (Vec::new(), 0, None);
-        for held in tickets {
+        let (mut draws, mut total) = (Vec::new(), 0);
+        let mut rejection = tickets.iter().all(|held| held.is_blocked).then_some(Rejection::TicketBlocked);
+        for held in tickets.iter().filter(|held| !held.is_unconfirmed) {
             let pending = self.outbox.iter_operations(self.get_final_nonce());
             let range =
                 self.ledger.find_extensible_range(&held.bearer.ticket, &self.key, held.get_cursor(group), pending);
@@ -120,17 +156,102 @@ impl Engine {
         Err(rejection.filter(|_| total == 0).map_or_else(exhausted, PrepareError::from))
     }
 
-    /// Gives the tickets back what the group has refused or refunded, or did not order before it dissolved.
+    /// Returns the end of the draws on `held` that the account or the outbox holds.
+    fn get_known_draw_end(&self, held: &HeldTicket) -> Amount {
+        let ticket = &held.bearer.ticket;
+        let final_end = self.get_own_account().map_or(0, |account| account.get_next_offset(&ticket.key));
+        let draws = self.outbox.iter_operations(0).flat_map(Operation::get_draws);
+        draws.filter(|draw| draw.ticket == *ticket).map(|draw| draw.range.end).fold(final_end, Amount::max)
+    }
+
+    /// Returns the tickets that record a draw for this group which the store lacks.
+    fn list_tickets_ahead(&self) -> Vec<HeldTicket> {
+        let is_archived = self.order.own_account.is_some() && self.get_own_account().is_none();
+        let mut tickets = self.list_accepted_tickets();
+        tickets
+            .retain(|held| !is_archived && held.get_signed_end_in(self.ledger.group()) > self.get_known_draw_end(held));
+        tickets
+    }
+
+    /// Returns whether a ticket records a draw for this group that the store lacks, which a lost store may have sent.
+    pub(super) fn has_unknown_draw(&self) -> bool {
+        !self.list_tickets_ahead().is_empty()
+    }
+
+    /// Has the group refuse the offsets of draws that may have left the device, in entries that can no longer execute.
+    /// Their value then returns with the same evidence as that of a rejected purchase.
+    pub(super) fn void_unknown_draws(&mut self) {
+        let is_open = self.get_own_account().is_some_and(|account| account.is_open());
+        if !(is_open && self.recovery.is_fresh && self.ledger.genesis().is_v3()) {
+            return;
+        }
+        for held in self.list_tickets_ahead() {
+            let end = held.get_signed_end_in(self.ledger.group());
+            if !held.is_unverified && self.returns.voided.insert((held.bearer.ticket.key, end)) {
+                // A purchase of zero is always rejected, and an empty range signs no value over.
+                let draws = vec![held.bearer.sign_draw(self.ledger.group(), &self.key, end..end)];
+                let memo = VOID_REFERENCE.parse().expect("it is a valid reference");
+                let transfer = Transfer::new(AccountId(0), 0, TransferDetails { memo, ..Default::default() });
+                let terms = PurchaseTerms { draws, deadline_s: 0 };
+                self.queue_operation(Operation::Purchase(Box::new(Purchase { transfer, terms })));
+            }
+        }
+    }
+
+    /// Returns whether value is about to return to the tickets.
+    pub(super) fn is_return_pending(&self) -> bool {
+        let is_void = |operation: &Operation| !operation.get_draws().is_empty() && operation.get_debit() == 0;
+        self.returns.retry_at.is_some() || self.outbox.iter_operations(self.get_final_nonce()).any(is_void)
+    }
+
+    /// Has the outbox track which of each ticket's later draws leave the device. Returns the keys of the tickets with a draw
+    /// that has not, each with the end of those that may have.
+    pub(super) fn track_sent_draws(&mut self) -> BTreeMap<PublicKey, Amount> {
+        let mut ends = BTreeMap::new();
+        for held in self.list_accepted_tickets() {
+            let (key, signed_end) = (held.bearer.ticket.key, held.get_signed_end_in(self.ledger.group()));
+            let sent_end = self.outbox.track_sent_draws(key, signed_end).max(self.get_known_draw_end(&held));
+            if sent_end < signed_end {
+                ends.insert(key, sent_end);
+            }
+        }
+        ends
+    }
+
+    /// Takes back the draws that a crash or a full disk kept out of the store, and so from leaving the device.
+    fn release_unsent_draws(&mut self, ticket_store: &dyn TicketStore) -> Result<()> {
+        let sent_ends = self.track_sent_draws();
+        if sent_ends.is_empty() {
+            return Ok(());
+        }
+        ticket_store.update_tickets(&mut |tickets| {
+            for held in tickets {
+                if let Some(&end) = sent_ends.get(&held.bearer.ticket.key) {
+                    held.release_offsets(self.ledger.group(), end);
+                }
+            }
+        })
+    }
+
+    /// Gives the tickets back what never left the device, and what the group has refused or refunded, or did not order
+    /// before it dissolved.
     pub(super) fn return_ticket_value(&mut self) {
         let Some(ticket_store) = self.ticket_store.clone() else { return };
+        if self.fault.is_some() {
+            // A full disk may withdraw a purchase.
+            self.returns.revision = None;
+            return;
+        }
         let revision =
             Some((self.get_own_account().map_or(0, |account| account.record_count), self.ledger.is_dissolved()));
         let retry_at = self.returns.retry_at;
-        if retry_at.map_or(revision == self.returns.revision, |time| !self.check_timer(time)) || self.fault.is_some() {
+        if retry_at.map_or(revision == self.returns.revision, |time| !self.check_timer(time)) {
             return;
         }
-        let result = self.save_returns(&*ticket_store).inspect_err(|error| tracing::debug!(%error, "a return waits"));
-        self.returns = Returns { revision, retry_at: result.is_err().then(|| self.now + RETURN_RETRY_INTERVAL) };
+        let result = (self.release_unsent_draws(&*ticket_store).and_then(|()| self.save_returns(&*ticket_store)))
+            .inspect_err(|error| tracing::debug!(%error, "a return waits"));
+        self.returns.revision = revision;
+        self.returns.retry_at = result.is_err().then(|| self.now + RETURN_RETRY_INTERVAL);
         self.set_deadline(self.returns.retry_at);
         self.lifecycle.is_outbox_stale |= retry_at.is_some();
     }

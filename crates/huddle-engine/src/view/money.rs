@@ -28,6 +28,13 @@ pub struct TicketView {
     /// is 0, and the issuer has to replace the ticket.
     #[serde(default)]
     pub is_unverified: bool,
+    /// Whether the ticket is from release 0.1, whose files cannot be told from their backups. `remaining` is what the file
+    /// says, and cannot be spent until the user confirms the upgrade.
+    #[serde(default)]
+    pub is_unconfirmed: bool,
+    /// Whether this device has seen the issuer's order to block the ticket, as with its replacement. `remaining` is 0.
+    #[serde(default)]
+    pub is_blocked: bool,
 }
 
 impl From<HeldTicket> for TicketView {
@@ -42,6 +49,8 @@ impl From<HeldTicket> for TicketView {
             value: ticket.value,
             remaining,
             is_unverified: held.is_unverified,
+            is_unconfirmed: held.is_unconfirmed,
+            is_blocked: held.is_blocked,
         }
     }
 }

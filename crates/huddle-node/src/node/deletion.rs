@@ -4,7 +4,7 @@ use huddle_engine::Phase;
 use huddle_types::GroupId;
 
 use super::Node;
-use crate::error::{Error, Result};
+use crate::error::{Error, PathContext, Result};
 
 impl Node {
     /// Deletes the files of a group that this node has left or asked to leave, or that has ended, halted or failed to
@@ -21,12 +21,17 @@ impl Node {
         if status.as_ref().is_some_and(|status| !is_deletable(status.phase)) {
             return Err(Error::GroupActive);
         }
-        if !should_discard_records && status.is_none_or(|status| status.log_head.length > 0 || status.pending_count > 0)
-        {
+        let empty_status = status.filter(|status| status.log_head.length == 0 && status.pending_count == 0);
+        if !should_discard_records && empty_status.is_none() {
             return Err(Error::GroupHasRecords);
         }
+        let is_cancelled_join = group.read(|engine, _| Ok(engine.is_cancelled_join())).unwrap_or(false);
         group.stop("it was deleted");
-        // The rollback counter stays, so that a backup of the store is still recognized as old.
+        // Otherwise the rollback counter stays, and tells the next store that an earlier one may have signed entries.
+        if is_cancelled_join {
+            let counter_path = self.device.runtime.state_directory.get_counter_path(group_id);
+            std::fs::remove_file(&counter_path).with_path(&counter_path)?;
+        }
         self.device.runtime.directory.remove_group_files(group_id)?;
         self.device.groups.write().remove(&group_id);
         Ok(())

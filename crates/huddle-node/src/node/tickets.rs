@@ -33,8 +33,8 @@ impl Node {
         self.store_ticket(bearer, None)
     }
 
-    /// Like [`Self::add_ticket`], for the text of a ticket or of a replacement. The device then passes the issuer's order
-    /// to block the replaced ticket to the stalls that it visits.
+    /// Like [`Self::add_ticket`], for the text of a ticket or of a replacement. The device then spends no more of the
+    /// replaced ticket, and passes the issuer's order to block it to the stalls that it visits.
     pub fn add_ticket_text(&self, text: &str) -> Result<HeldTicket> {
         let (bearer, revocation) = parse_ticket_text(text).map_err(build_ticket_error)?;
         self.store_ticket(bearer, revocation)
@@ -53,15 +53,27 @@ impl Node {
         let mut held = HeldTicket::new(bearer);
         held.revocation = revocation.filter(|revocation| revocation.verify(&DirectVerifier));
         let is_same = |stored: &HeldTicket| stored.bearer.ticket.key == held.bearer.ticket.key;
-        self.device.runtime.tickets.update_tickets(&mut |tickets| {
-            if !tickets.iter().any(is_same) {
-                tickets.push(held.clone());
-            }
+        self.device.runtime.tickets.update_tickets(&mut |tickets| match tickets
+            .iter_mut()
+            .find(|stored| is_same(stored))
+        {
+            Some(stored) => stored.revocation = stored.revocation.take().or(held.revocation.clone()),
+            None => tickets.push(held.clone()),
         })?;
         Ok(self.list_tickets().into_iter().find(is_same).unwrap_or(held))
     }
 
-    /// Returns this device's tickets, oldest first.
+    /// Confirms that the data directory from release 0.1 is not a backup, which makes its tickets spendable.
+    pub fn confirm_upgrade(&self) -> Result<()> {
+        self.device.runtime.tickets.confirm_upgrade()
+    }
+
+    /// Fails with `tickets_unavailable` if a ticket file is damaged, or another node with this key uses the tickets.
+    pub fn check_tickets(&self) -> Result<()> {
+        Ok(self.device.runtime.tickets.check_available()?)
+    }
+
+    /// Returns this device's tickets, oldest first, or none while [`Self::check_tickets`] fails.
     pub fn list_tickets(&self) -> Vec<HeldTicket> {
         self.device.runtime.tickets.list_tickets()
     }
@@ -115,20 +127,24 @@ impl Node {
         })
     }
 
-    /// Returns the admission from the secret of `invite`, or from the held ticket with the most value left.
+    /// Returns the admission from the secret of `invite`, or from the oldest ticket with value left. If the group refuses
+    /// that ticket, the engine tries the others.
     pub(super) fn create_admission(&self, invite: &Invite) -> huddle_engine::Result<Admission> {
         let (group_id, key) = (invite.genesis.compute_group_id(), self.get_public_key());
         if let Some(secret) = &invite.secret {
             return Ok(Admission::from_invite(&group_id, &key, secret));
         }
+        self.device.runtime.tickets.check_available()?;
         let tickets = self.list_tickets();
         let accepted = tickets.iter().filter(|held| invite.genesis.accepts_ticket(&held.bearer.ticket));
-        let held = accepted.max_by_key(|held| held.get_remaining_value()).ok_or_else(|| {
-            let (issuer, currency) = (invite.genesis.issuer, invite.genesis.currency.code());
-            EngineError::InvalidInvite(format!(
-                "this device has no ticket for this stall; add one in {currency} from issuer {issuer}"
-            ))
-        })?;
+        let held = accepted
+            .min_by_key(|held| (held.is_blocked, held.get_remaining_value() == 0, held.is_unconfirmed))
+            .ok_or_else(|| {
+                let (issuer, currency) = (invite.genesis.issuer, invite.genesis.currency.code());
+                EngineError::InvalidInvite(format!(
+                    "this device has no ticket for this stall; add one in {currency} from issuer {issuer}"
+                ))
+            })?;
         Ok(Admission::from_ticket(&group_id, &key, &held.bearer))
     }
 }
