@@ -113,14 +113,30 @@ impl Ledger {
         })
     }
 
+    /// Returns whether a quorum has signed a checkpoint that differs from this ledger's state. Further events would get
+    /// other results here than in the group, so the caller must execute none.
+    pub fn is_diverged(&self) -> bool {
+        self.mismatched_signers.len() >= self.roster.get_quorum()
+    }
+
     pub(crate) fn add_signature(&mut self, signer: &Voter, height: Height, signature: &Signature) {
+        let oldest = self.completed.as_ref().or(self.pending.as_ref());
+        if oldest.is_some_and(|oldest| height < oldest.checkpoint.height) {
+            return;
+        }
         let is_late = self.get_pending_checkpoint().is_none_or(|checkpoint| checkpoint.height != height);
         let target = if is_late { &mut self.completed } else { &mut self.pending };
-        if let Some(Certificate { checkpoint, signatures }) = target
-            && checkpoint.height == height
-            && let Some(index) = checkpoint.roster.find_index(signer.id)
+        let Some(Certificate { checkpoint, signatures }) =
+            target.as_mut().filter(|Certificate { checkpoint, .. }| {
+                checkpoint.height == height
+                    && self.verifier.verify(&signer.key, &checkpoint.compute_hash(&self.group), signature)
+            })
+        else {
+            self.mismatched_signers.insert(signer.id);
+            return;
+        };
+        if let Some(index) = checkpoint.roster.find_index(signer.id)
             && !signatures.contains_key(&(index as u8))
-            && self.verifier.verify(&signer.key, &checkpoint.compute_hash(&self.group), signature)
         {
             signatures.insert(index as u8, *signature);
             self.has_late_signatures |= is_late;
@@ -189,7 +205,8 @@ impl Ledger {
         for voter in &change.added {
             self.state.planner.cancel_addition(voter.account);
         }
-        self.schedule = CheckpointSchedule::default();
+        // No snapshot holds these, so this ledger must continue without them, like one that is restored from it.
+        (self.schedule, self.block_times, self.silence_reports, self.elapsed_s) = Default::default();
         self.record_log_root();
         let snapshot = Snapshot::new(&self.state, self.roster.clone(), change);
         self.pending = Some(Certificate::new_unsigned(snapshot.checkpoint.clone()));

@@ -31,6 +31,8 @@ pub struct Ledger {
     /// The last certificate that this instance completed, which collects late signatures. It affects no state.
     pub(crate) completed: Option<Certificate>,
     pub(crate) has_late_signatures: bool,
+    /// The voters that have signed a checkpoint other than this ledger's since its last certificate.
+    pub(crate) mismatched_signers: BTreeSet<VoterId>,
     /// The silence reports of the current block, as pairs of the reported voter and the reporter.
     pub(crate) silence_reports: BTreeSet<(VoterId, VoterId)>,
     pub(crate) block_times: BlockTimes,
@@ -70,6 +72,7 @@ impl Ledger {
             pending: None,
             completed: None,
             has_late_signatures: false,
+            mismatched_signers: BTreeSet::new(),
             silence_reports: BTreeSet::new(),
             block_times: BlockTimes::default(),
             new_records: Vec::new(),

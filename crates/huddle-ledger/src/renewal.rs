@@ -10,16 +10,18 @@ use std::sync::Arc;
 
 use huddle_consensus::{Consensus, Output, PASSING_VOTER_COUNT};
 use huddle_types::{
-    Certificate, Checkpoint, EntryTag, Event, EventBody, EventId, EventRef, GroupId, Hash, Height, LogRecord,
-    Operation, Payload, PublicKey, RemovalReason, Roster, RosterChange, Signature, Voter, VoterId,
+    AccountStatus, Certificate, Checkpoint, EntryTag, Event, EventBody, EventId, EventRef, GroupId, Hash, Height,
+    LogRecord, Operation, Payload, PublicKey, RemovalReason, Roster, RosterChange, Signature, Voter, VoterId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::execution::ensure;
+use crate::merkle::{Accumulator, hash_record};
 use crate::{BlockOutcome, Ledger};
 
 /// Far more virtual events per voter than a cut needs: each block takes a few, and orders some of every voter.
 const MAX_VIRTUAL_ROUND_COUNT: usize = 4096;
+const VIRTUAL_SIGNATURE: Signature = Signature([0; 64]);
 
 /// The events on which a renewal builds, and the voters that it treats as having lost theirs.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +102,9 @@ pub struct Renewal {
     /// The ledger after each block, and the outcome with all the records since the previous one.
     blocks: Vec<(Ledger, BlockOutcome)>,
     first_unsigned_index: usize,
+    /// The log at the checkpoint from which it was planned, and the hash of each later record.
+    initial_log: Accumulator,
+    leaves: Vec<Hash>,
 }
 
 /// Orders and executes events, and keeps each block's result.
@@ -109,6 +114,7 @@ struct Replay {
     records: Vec<LogRecord>,
     blocks: Vec<(Ledger, BlockOutcome)>,
     first_kept_height: Height,
+    leaves: Vec<Hash>,
 }
 
 impl Replay {
@@ -117,7 +123,9 @@ impl Replay {
         while let Some(output) = self.consensus.poll_output() {
             match output {
                 Output::Ordered(events) => {
-                    self.records.extend(events.iter().flat_map(|event| self.ledger.execute_event(event)));
+                    // A virtual event has no payload, and its timestamp is no reading of its voter's clock.
+                    let signed = events.iter().filter(|event| event.signed_header().signature != VIRTUAL_SIGNATURE);
+                    self.records.extend(signed.flat_map(|event| self.ledger.execute_event(event)));
                 }
                 Output::BlockEnd(ordering) => {
                     let outcome = self.ledger.finish_block(ordering);
@@ -130,6 +138,7 @@ impl Replay {
 
     fn push_block(&mut self, mut outcome: BlockOutcome) {
         outcome.records.splice(..0, std::mem::take(&mut self.records));
+        self.leaves.extend(outcome.records.iter().map(hash_record));
         if self.ledger.height() >= self.first_kept_height {
             self.blocks.push((self.ledger.clone(), outcome));
         }
@@ -155,7 +164,7 @@ impl Replay {
                 parents: tips.values().copied().collect(),
                 payload: Payload::default(),
             };
-            let event = Event::from_trusted_parts(&self.ledger.group, body, Signature([0; 64]));
+            let event = Event::from_trusted_parts(&self.ledger.group, body, VIRTUAL_SIGNATURE);
             tips.insert(voter, event.to_ref());
             self.insert_event(Arc::new(event));
         }
@@ -171,7 +180,8 @@ impl Renewal {
         cut: &Cut,
     ) -> Result<Self, RenewalError> {
         let (consensus, first_kept_height) = (ledger.create_consensus(), cut.height.saturating_add(1));
-        let mut replay = Replay { ledger, consensus, records: Vec::new(), blocks: Vec::new(), first_kept_height };
+        let (initial_log, (records, blocks, leaves)) = (ledger.log().clone(), Default::default());
+        let mut replay = Replay { ledger, consensus, records, blocks, first_kept_height, leaves };
         journal
             .into_iter()
             .filter(|event| !cut.excludes_event(event.id()))
@@ -195,7 +205,7 @@ impl Renewal {
         if let Some(certificate) = replay.ledger.pending.clone() {
             replay.push_block(BlockOutcome { certificate: Some(certificate), ..BlockOutcome::default() });
         }
-        Ok(Self { keys, blocks: replay.blocks, first_unsigned_index })
+        Ok(Self { keys, blocks: replay.blocks, first_unsigned_index, initial_log, leaves: replay.leaves })
     }
 
     /// Lists the checkpoints that need signatures, oldest first.
@@ -209,13 +219,22 @@ impl Renewal {
         &self.blocks.last().expect("a renewal has a block").0
     }
 
+    /// Returns whether this renewal's log has the Merkle `root` at `length` records, or `length` precedes the checkpoint
+    /// from which it was planned.
+    pub fn has_log_prefix(&self, length: u64, root: &Hash) -> bool {
+        let Some(leaf_count) = length.checked_sub(self.initial_log.length()) else { return true };
+        let mut log = self.initial_log.clone();
+        self.leaves.iter().take(leaf_count as usize).for_each(|&leaf| log.append_leaf(leaf));
+        log.length() == length && log.compute_root() == *root
+    }
+
     /// Returns whether this renewal's log and blocks include all of `ledger`'s.
     pub fn extends_ledger(&self, ledger: &Ledger) -> bool {
         let next = self.blocks.iter().find(|(later, _)| later.height() > ledger.height());
         next.is_some_and(|(later, outcome)| {
             let Some(records) = get_new_records(ledger, later, &outcome.records) else { return false };
             let mut log = ledger.log().clone();
-            records.iter().for_each(|record| log.append_leaf(crate::merkle::hash_record(record)));
+            records.iter().for_each(|record| log.append_leaf(hash_record(record)));
             log == *later.log()
         })
     }
@@ -260,6 +279,7 @@ impl Ledger {
     fn finish_renewal_block(&mut self, cut: Option<&Cut>) -> BlockOutcome {
         let mut outcome = BlockOutcome::default();
         self.state.height += 1;
+        self.set_record_time(self.state.ordering.block_time_ms);
         if let Some(pending) = self.pending.take() {
             let certificate = Certificate::new_unsigned(pending.checkpoint);
             self.apply_certificate(&certificate);
@@ -278,19 +298,24 @@ impl Ledger {
     }
 
     fn replace_voter_ids(&mut self, cut: &Cut) -> RosterChange {
-        let voters = self.roster.voters.clone();
-        for voter in &voters {
-            if let Some(resume @ Operation::Resume { .. }) = cut.resumes.get(&voter.key)
-                && self.get_account(voter.account).is_some_and(|account| account.is_open())
-            {
-                self.append_entry(voter.account, EntryTag::NONE, resume.clone(), None);
+        let mut change = RosterChange::default();
+        for voter in self.roster.voters.clone() {
+            let status = self.get_account(voter.account).map(|account| &account.status);
+            // A closed account logs no `Resume`, so its store could not use a new id either.
+            let reason = match (cut.resumes.get(&voter.key), status) {
+                (Some(_), Some(AccountStatus::Left)) => RemovalReason::Left,
+                (Some(_), Some(AccountStatus::Expelled(_))) => RemovalReason::Expelled,
+                (Some(resume @ Operation::Resume { .. }), Some(AccountStatus::Open)) => {
+                    self.append_entry(voter.account, EntryTag::NONE, resume.clone(), None);
+                    RemovalReason::Replaced
+                }
+                _ => RemovalReason::Replaced,
+            };
+            change.removed.insert(voter.id, reason);
+            if reason == RemovalReason::Replaced {
+                change.added.push(Voter { id: VoterId(self.next_voter_id().0 + change.added.len() as u32), ..voter });
             }
         }
-        RosterChange {
-            removed: voters.iter().map(|voter| (voter.id, RemovalReason::Replaced)).collect(),
-            added: (voters.iter().zip(self.next_voter_id().0..))
-                .map(|(voter, id)| Voter { id: VoterId(id), ..*voter })
-                .collect(),
-        }
+        change
     }
 }

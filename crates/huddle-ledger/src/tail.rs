@@ -71,7 +71,12 @@ impl Tail {
             while let Some(output) = consensus.poll_output() {
                 match output {
                     Output::Ordered(events) => {
-                        records.extend(events.iter().flat_map(|each| ledger.execute_event(each)))
+                        for event in events {
+                            records.extend(ledger.execute_event(&event));
+                            if ledger.is_diverged() {
+                                return Ok(records);
+                            }
+                        }
                     }
                     Output::BlockEnd(ordering) => {
                         records.extend(ledger.finish_block(ordering).records);

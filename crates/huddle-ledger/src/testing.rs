@@ -296,3 +296,33 @@ impl TestGroup {
         Receipt::from_checkpoint(self.export_checkpoint(), proven_record).unwrap()
     }
 }
+
+impl Ledger {
+    /// Formats every field that execution reads, so that two ledgers with equal results continue equally.
+    pub fn format_state(&self) -> String {
+        // Without `..`, so that a new field must be listed.
+        let Self {
+            genesis,
+            group,
+            verifier: _,
+            roster,
+            state,
+            schedule,
+            pending,
+            completed: _,
+            has_late_signatures: _,
+            mismatched_signers,
+            silence_reports,
+            block_times,
+            new_records,
+            elapsed_s,
+        } = self;
+        let block = (silence_reports, block_times, new_records, elapsed_s);
+        format!("{:#?}", (genesis, group, roster, state, schedule, pending, mismatched_signers, block))
+    }
+
+    /// Replays `tail` as the verification of a statement does.
+    pub fn replay_tail(&mut self, tail: &crate::Tail) {
+        tail.replay(self, &DirectVerifier, crate::tail::REPLAY_TIMEOUT).unwrap();
+    }
+}

@@ -290,3 +290,24 @@ fn a_joiner_that_skips_its_resume_with_a_checkpoint_votes_without_a_renewal() {
         assert!((0..4).all(|node| group.get_counter(node, "engine_renewals") == 0), "seed {seed}");
     }
 }
+
+#[test]
+fn a_node_whose_state_differs_from_the_checkpoint_of_a_quorum_confirms_nothing_more() {
+    let mut group = TestGroup::form(4, 0.0, 1);
+    for node in 0..3 {
+        let item = Item::CheckpointSignature { height: 1000, signature: huddle_types::Signature([1; 64]) };
+        let hook = Box::new(ItemInjector(Some(item)));
+        group.0.backend.call_engine(NodeId(node), |engine, now| engine.set_hook(now, hook));
+    }
+    group.submit_transfer(0, "before", 1, 1).unwrap();
+    group.wait_for_phase(3, Phase::Halted);
+    let expected_head = group.get_status(3).log_head;
+    group.run_for(1.0);
+    group.start_fault(FaultKind::Kill, 1.0, [3]);
+    group.run_for(2.0);
+    assert_eq!(group.get_status(3).fault.unwrap().code, "state_mismatch");
+    assert_eq!(group.get_engine(3).get_log_head_at(expected_head.length).unwrap(), expected_head);
+    assert!(group.submit_transfer(3, "after", 1, 1).is_err());
+    let statement = group.0.backend.call_engine(NodeId(3), |engine, now| engine.export_statement(now));
+    verify_proof_file(statement.unwrap().unwrap().file.as_bytes(), None, &DirectVerifier).unwrap();
+}

@@ -152,7 +152,9 @@ impl Engine {
     /// Executes whatever the events inserted so far decide.
     pub(super) fn execute_ordered_events(&mut self) -> StoreResult<()> {
         self.creator.is_rule_stale = true;
-        while let Some(output) = self.consensus.poll_output() {
+        while !self.ledger.is_diverged()
+            && let Some(output) = self.consensus.poll_output()
+        {
             self.progress.record_ordered(self.now);
             match output {
                 Output::Ordered(events) => events.into_iter().try_for_each(|event| self.execute_event(event))?,
@@ -163,7 +165,15 @@ impl Engine {
     }
 
     fn execute_event(&mut self, event: Arc<Event>) -> StoreResult<()> {
+        if self.ledger.is_diverged() {
+            return Ok(());
+        }
         let records = self.ledger.execute_event(&event);
+        if self.ledger.is_diverged() {
+            let message = "a quorum of the voters signed a state that differs from this node's, so it confirms \
+                           nothing more; save its statement, delete the group and join it again";
+            self.halt("state_mismatch", message.to_owned());
+        }
         self.store.append_records(&self.ledger, &records)?;
         if self.order.recently_ordered.len() == RECENT_EVENT_COUNT {
             self.order.recently_ordered.pop_front();

@@ -242,6 +242,8 @@ impl Engine {
             self.store.save_block(&self.ledger, &outcome, Vec::new)?;
             self.process_new_records(outcome.records)?;
         }
+        // Every node continues from the stored bytes, however it got them.
+        self.ledger = load_ledger(&self.store, self.ledger.genesis().clone(), self.verifier.clone())?;
         self.renewal.announcement.iter_mut().for_each(|announcement| announcement.is_complete = true);
         self.signer.release_pledge(|_| true);
         self.save_local_state();

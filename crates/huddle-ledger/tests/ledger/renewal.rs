@@ -5,8 +5,11 @@ use std::sync::Arc;
 
 use huddle_consensus::{Consensus, Output};
 use huddle_ledger::testing::derive_key;
-use huddle_ledger::{Cut, Ledger, Renewal, RenewalError, get_max_lost_count};
-use huddle_types::{Entries, Event, EventBody, EventId, EventRef, Item, LogRecord, Operation, Payload, Voter};
+use huddle_ledger::{Cut, Ledger, Renewal, RenewalError, Snapshot, get_max_lost_count};
+use huddle_types::{
+    AccountId, DirectVerifier, Entries, Event, EventBody, EventId, EventRef, Item, LogRecord, Operation, Payload,
+    Signature, Voter,
+};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -19,11 +22,13 @@ struct View {
     consensus: Consensus,
     events: Vec<Arc<Event>>,
     log: Vec<LogRecord>,
+    snapshots: Vec<Snapshot>,
 }
 
 impl View {
     fn new(ledger: &Ledger) -> Self {
-        Self { ledger: ledger.clone(), consensus: ledger.create_consensus(), events: Vec::new(), log: Vec::new() }
+        let (events, log, snapshots) = Default::default();
+        Self { ledger: ledger.clone(), consensus: ledger.create_consensus(), events, log, snapshots }
     }
 
     fn receive_events(&mut self, events: &[Arc<Event>]) {
@@ -37,7 +42,9 @@ impl View {
                         self.log.extend(events.iter().flat_map(|event| self.ledger.execute_event(event)));
                     }
                     Output::BlockEnd(ordering) => {
-                        self.log.extend(self.ledger.finish_block(ordering).records);
+                        let outcome = self.ledger.finish_block(ordering);
+                        self.log.extend(outcome.records);
+                        self.snapshots.extend(outcome.snapshot);
                         self.consensus.start_block(self.ledger.roster().clone(), self.ledger.next_voter_id());
                     }
                 }
@@ -52,6 +59,8 @@ struct Member {
     view: View,
     last_event: EventRef,
     next_nonce: u64,
+    /// The reading of its wall clock, unless the block time is later.
+    clock_ms: u64,
 }
 
 impl Member {
@@ -64,7 +73,7 @@ impl Member {
         let self_parent = Some(self.last_event).filter(|last| last.id.sequence > 0);
         let body = EventBody {
             id: EventId { sequence: self.last_event.id.sequence + 1, ..self.last_event.id },
-            timestamp_ms: ledger.ordering().block_time_ms,
+            timestamp_ms: ledger.ordering().block_time_ms.max(self.clock_ms),
             coin: rng.random(),
             parents: self.view.consensus.select_parents(self.voter.id, self_parent),
             payload: Payload { items: ledger.sign_checkpoint(&key).into_iter().chain([Item::Own(payment)]).collect() },
@@ -97,6 +106,7 @@ fn create_members(ledger: &Ledger) -> Vec<Member> {
         view: View::new(ledger),
         last_event,
         next_nonce: ledger.get_account(voter.account).unwrap().next_nonce,
+        clock_ms: 0,
     };
     ledger.roster().voters.iter().zip(tips).map(create_member).collect()
 }
@@ -170,4 +180,103 @@ fn renewal_is_refused_with_too_many_lost_stores_or_a_fork() {
     forker.create_event(rng);
     members[3].view.receive_events(&forker.view.events);
     assert_eq!(plan_renewal(&ledger, &members, 2).err(), Some(RenewalError::Fork));
+}
+
+fn restore_ledger(ledger: &Ledger, Snapshot { checkpoint, bytes }: &Snapshot) -> Ledger {
+    Ledger::from_snapshot(ledger.genesis().clone(), checkpoint, bytes, Arc::new(DirectVerifier)).unwrap()
+}
+
+/// Lets the voters of `ledger` create `event_count` events at the time `clock_ms`, and returns them.
+fn run_voters(ledger: &Ledger, event_count: usize, clock_ms: u64, rng: &mut StdRng) -> Vec<Member> {
+    let mut members = create_members(ledger);
+    members.iter_mut().for_each(|member| member.clock_ms = clock_ms);
+    run_gossip(&mut members, &Vec::from_iter(0..ledger.roster().voters.len()), event_count, rng);
+    members
+}
+
+/// Returns the ledger that a signer computes in a renewal of two lost stores, its snapshot, and the new records.
+fn renew_ledger(ledger: &Ledger, members: &[Member]) -> (Ledger, Snapshot, Vec<LogRecord>) {
+    let (held, renewal) = plan_renewal(ledger, members, 2).unwrap();
+    let renewed = renewal.get_last_ledger().clone();
+    let (_, outcomes): (Vec<_>, Vec<_>) = renewal.into_blocks(&held.ledger, &Default::default()).into_iter().unzip();
+    let snapshot = outcomes.iter().rev().find_map(|outcome| outcome.snapshot.clone()).unwrap();
+    (renewed, snapshot, outcomes.into_iter().flat_map(|outcome| outcome.records).collect())
+}
+
+#[test]
+fn live_execution_restart_catch_up_renewal_and_statement_replay_give_equal_state() {
+    let ledger = create_funded_group(5).ledger;
+    let mut catch_up_count = 0;
+    for seed in 0..40 {
+        let (rng, clock_ms) = (&mut StdRng::seed_from_u64(seed), ledger.ordering().block_time_ms + 12_000);
+        let members = run_voters(&ledger, rng.random_range(0..30), clock_ms, rng);
+        let (renewed, snapshot, _) = renew_ledger(&ledger, &members);
+        assert!(renewed.format_state() == restore_ledger(&ledger, &snapshot).format_state(), "seed {seed}");
+
+        let mut members = create_members(&renewed);
+        for step in 0..40 {
+            members.iter_mut().for_each(|member| member.clock_ms = clock_ms + 1000 * step);
+            run_gossip(&mut members, &[0, 1, 2, 3], 8, rng);
+        }
+        let live = &members[0].view;
+        catch_up_count += live.snapshots.len();
+        // A restart starts at the renewal's snapshot, and a catch-up at a later one.
+        for snapshot in [&snapshot].into_iter().chain(&live.snapshots) {
+            let mut replayed = restore_ledger(&ledger, snapshot);
+            let mut restored = View::new(&replayed);
+            restored.receive_events(&live.events);
+            replayed.replay_tail(&live.events.iter().cloned().collect());
+            for other in [restored.ledger, replayed] {
+                assert!(other.format_state() == live.ledger.format_state(), "seed {seed}");
+            }
+        }
+    }
+    assert!(catch_up_count >= 40, "only {catch_up_count} later checkpoints started");
+}
+
+#[test]
+fn renewal_after_an_idle_period_keeps_the_clock_of_each_voter() {
+    let mut group = create_funded_group(5);
+    group.run_block();
+    let ledger = group.ledger;
+    for seed in 0..60 {
+        let (rng, clock_ms) = (&mut StdRng::seed_from_u64(seed), ledger.ordering().block_time_ms + 40_000);
+        let (renewed, ..) = renew_ledger(&ledger, &run_voters(&ledger, rng.random_range(1..12), clock_ms, rng));
+        for account in (0..5).map(AccountId) {
+            let expected = ledger.get_voter_clock_s(account, clock_ms);
+            assert_eq!(renewed.get_voter_clock_s(account, clock_ms), expected, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn renewal_with_no_event_since_its_checkpoint_dates_its_records_at_the_last_block() {
+    let mut group = create_funded_group(5);
+    group.block_interval_ms = 60_000;
+    let snapshot = group.certify_checkpoint();
+    let ledger = restore_ledger(&group.ledger, &snapshot);
+    let (.., records) = renew_ledger(&ledger, &create_members(&ledger));
+    let expected = LogRecord::encode_time(ledger.genesis(), ledger.ordering().block_time_ms);
+    assert!(expected > 0);
+    assert_eq!(BTreeSet::from_iter(records.iter().map(|record| record.elapsed_s)), [expected].into());
+}
+
+#[test]
+fn renewal_removes_a_lost_voter_whose_account_is_closed() {
+    let mut group = create_funded_group(5);
+    let account = group.ledger.roster().voters[1].account;
+    group.submit_operation(account, Operation::Leave).unwrap();
+    let (renewed, ..) = renew_ledger(&group.ledger, &create_members(&group.ledger));
+    assert_eq!((renewed.roster().voters.len(), renewed.get_membership(account).voter), (4, None));
+}
+
+#[test]
+fn ledger_is_diverged_once_a_quorum_has_signed_another_checkpoint() {
+    let mut group = create_funded_group(4);
+    for account in (0..3).map(AccountId) {
+        assert!(!group.ledger.is_diverged());
+        let item = Item::CheckpointSignature { height: group.ledger.height(), signature: Signature([1; 64]) };
+        group.execute_event(group.sign_event(account, vec![item.clone(), item]));
+    }
+    assert!(group.ledger.is_diverged());
 }
