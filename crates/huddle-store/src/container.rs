@@ -1,20 +1,26 @@
-//! Keeps redb readable on a full disk.
+//! Holds back redb's writes while the store opens, and on a full disk.
 //!
-//! redb refuses even reads after a failed write, and cannot be opened without writing. So the container accepts the
-//! writes that a full disk refuses, holds them in memory, and reports the failure from [`Container::retry_deferred`].
+//! redb cannot be opened without writing, and refuses even reads after a failed write. So the container accepts those
+//! writes and holds them in memory, until [`Container::retry_deferred`] performs them or the container is dropped.
 
 use std::collections::VecDeque;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use redb::{BackendError, StorageBackend};
 
 use crate::StoreError;
 use crate::error::is_disk_full;
-use crate::layout::read_padded;
+use crate::layout::{check_read_bounds, read_padded, rewrite_range};
 
-/// A failed sync may have dropped the written pages, so it never counts as a full disk.
+/// A failed sync may have written or dropped any page, so it never counts as a full disk.
+fn sync_backend(disk: &dyn StorageBackend) -> io::Result<()> {
+    disk.sync_data().map_err(|error| io::Error::other(error.to_string()))
+}
+
 pub(crate) fn sync_disk(disk: &dyn StorageBackend) -> Result<(), StoreError> {
-    disk.sync_data().map_err(|error| StoreError::Io(error.to_string()))
+    Ok(sync_backend(disk)?)
 }
 
 #[derive(Debug)]
@@ -28,13 +34,42 @@ enum Operation {
 #[derive(Debug, Clone)]
 pub(crate) struct Container {
     disk: Arc<dyn StorageBackend>,
-    /// The operation that found the disk full, and all later ones.
+    /// While it is not empty, all later operations join it.
     deferred: Arc<Mutex<VecDeque<Operation>>>,
+    /// Whether `deferred` holds a transaction that was reported as failed, and so must never be performed.
+    is_abandoned: Arc<AtomicBool>,
 }
 
 impl Container {
+    /// Returns a container that defers every operation until the first [`Self::retry_deferred`].
     pub fn new(disk: Arc<dyn StorageBackend>) -> Self {
-        Self { disk, deferred: Arc::default() }
+        let deferred = Arc::new(Mutex::new([Operation::Write(0, Vec::new())].into()));
+        Self { disk, deferred, is_abandoned: Arc::default() }
+    }
+
+    /// Fails, and abandons the container, if a full disk kept redb's last transaction from becoming durable.
+    pub fn finish_transaction(&self) -> Result<(), StoreError> {
+        if self.lock_deferred().iter().any(|operation| matches!(operation, Operation::Sync)) {
+            self.is_abandoned.store(true, Ordering::SeqCst);
+            return Err(StoreError::DiskFull);
+        }
+        Ok(())
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.is_abandoned.load(Ordering::SeqCst)
+    }
+
+    /// Allocates the space that the deferred operations need, without changing any byte.
+    pub fn reserve_space(&self) -> Result<(), StoreError> {
+        for operation in self.lock_deferred().iter() {
+            match operation {
+                Operation::Write(offset, data) => rewrite_range(&*self.disk, *offset..offset + data.len() as u64)?,
+                Operation::SetLength(length) if *length > self.disk.len()? => self.disk.set_len(*length)?,
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Performs the deferred operations in order. Nothing that redb wrote is durable until this succeeds.
@@ -82,9 +117,13 @@ impl StorageBackend for Container {
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        check_read_bounds(self.len()?, offset, out.len())?;
         let deferred = self.lock_deferred();
         read_padded(&*self.disk, self.disk.len()?, offset, out)?;
         for operation in deferred.iter() {
+            if let Operation::SetLength(length) = operation {
+                out.iter_mut().skip(length.saturating_sub(offset) as usize).for_each(|byte| *byte = 0);
+            }
             let Operation::Write(write_offset, data) = operation else { continue };
             let target = out.iter_mut().skip(write_offset.saturating_sub(offset) as usize);
             let source = data.iter().skip(offset.saturating_sub(*write_offset) as usize);
@@ -102,7 +141,7 @@ impl StorageBackend for Container {
         if deferred.is_empty() {
             // Reads on other threads continue during the sync.
             drop(deferred);
-            return self.disk.sync_data();
+            return Ok(sync_backend(&*self.disk)?);
         }
         deferred.push_back(Operation::Sync);
         Ok(())

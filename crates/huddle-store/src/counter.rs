@@ -48,15 +48,13 @@ fn decode_slot(mut slot: &[u8]) -> Option<(u64, Vec<u8>)> {
 
 impl Counter {
     pub fn open(disk: Arc<dyn StorageBackend>, is_blocking: bool) -> Result<Self> {
-        let (mut slots, length) = (vec![0; 2 * SLOT_BYTES], disk.len()?);
-        read_padded(&*disk, length, 0, &mut slots)?;
-        if length < slots.len() as u64 {
-            // Later writes then allocate no space, and their syncs write no metadata.
-            disk.write(length, &slots[length as usize..])?;
-        }
-        let (write_count, initial_value) = slots.chunks(SLOT_BYTES).filter_map(decode_slot).max().unzip();
-        // A killed process may have left that value in the page cache only.
+        let mut slots = vec![0; 2 * SLOT_BYTES];
+        read_padded(&*disk, disk.len()?, 0, &mut slots)?;
+        // A kill or a failed sync may have left the value in the page cache only. In a new file this allocates the space,
+        // so that later syncs write no metadata.
+        disk.write(0, &slots)?;
         sync_disk(&*disk)?;
+        let (write_count, initial_value) = slots.chunks(SLOT_BYTES).filter_map(decode_slot).max().unzip();
         let write_count = write_count.unwrap_or(0);
         Ok(Self { disk, is_blocking, write_count, initial_value, unwritten: None, running: None })
     }

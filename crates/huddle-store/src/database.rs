@@ -3,7 +3,7 @@
 //! A commit appends the new writes to the write-ahead log. Once that is full, a commit *flushes* the buffer to redb.
 
 use std::collections::BTreeMap;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 
 use huddle_types::codec;
@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::container::{Container, sync_disk};
-use crate::layout::MappedDisk;
+use crate::layout::{EXTENTS_OFFSET, MappedDisk, rewrite_range};
 use crate::wal::{Cursor, MAX_PAYLOAD_BYTES};
 use crate::{Commit, Direction, Key, Result, StoreError, Table};
 
@@ -21,6 +21,8 @@ use crate::{Commit, Direction, Key, Result, StoreError, Table};
 const CACHE_BYTES: usize = 512 * 1024;
 /// The first record of the write-ahead log that redb does not hold.
 const WAL_SEQUENCE: Table<(), u64> = Table::new("store.wal_sequence");
+/// Present during a compaction, whose transactions are not two-phase.
+const COMPACTING: Table<(), ()> = Table::new("store.compacting");
 
 type Bytes = &'static [u8];
 /// New values by key. `None` deletes the row.
@@ -32,6 +34,7 @@ type LoggedWrite<'a> = (&'a str, &'a serde_bytes::Bytes, Option<&'a serde_bytes:
 
 pub(crate) struct Database {
     file: Arc<dyn StorageBackend>,
+    mapped: Arc<MappedDisk>,
     container: Container,
     handle: Arc<redb::Database>,
     /// The writes that redb does not hold.
@@ -39,6 +42,8 @@ pub(crate) struct Database {
     /// The encoded writes since the last commit started, or `None` if the next commit must flush.
     new_writes: Option<Vec<u8>>,
     wal: Cursor,
+    /// The range of the file whose records were replayed at opening, but may have been in the page cache only.
+    unsealed_range: Range<u64>,
     /// Whether damage to the last commit would pass for a torn write.
     is_last_commit_unsealed: bool,
     /// The unfinished commit, and the writes that it flushes.
@@ -47,8 +52,21 @@ pub(crate) struct Database {
     commit_result: Result<()>,
 }
 
+/// Opens and verifies redb without writing to `mapped`.
+fn open_handle(mapped: &Arc<MappedDisk>) -> Result<(Container, Arc<redb::Database>)> {
+    let container = Container::new(mapped.clone());
+    let handle = redb::Builder::new()
+        .set_cache_size(CACHE_BYTES)
+        .set_check_integrity_on_open(true)
+        .create_with_backend(container.clone())
+        .map_err(redb::Error::from)?;
+    Ok((container, Arc::new(handle)))
+}
+
 fn write_tables(handle: &redb::Database, tables: &Buffer) -> std::result::Result<(), redb::Error> {
-    let transaction = handle.begin_write()?;
+    let mut transaction = handle.begin_write()?;
+    // The header must not name pages before they are durable: after a failed sync they verify from the page cache.
+    transaction.set_two_phase_commit(true);
     for (name, writes) in tables {
         let mut table = transaction.open_table(TableDefinition::<Bytes, Bytes>::new(name))?;
         for (key, value) in writes {
@@ -71,23 +89,19 @@ fn decode_row<K: Key, V: DeserializeOwned>(key: &[u8], value: &[u8]) -> Result<(
 }
 
 impl Database {
+    /// Verifies the file without changing it. Call [`Self::finish_opening`] before the first commit.
     pub fn open(disk: Arc<dyn StorageBackend>) -> Result<Self> {
         let mapped = Arc::new(MappedDisk::open(disk.clone())?);
-        let container = Container::new(mapped.clone());
-        let handle = redb::Builder::new()
-            .set_cache_size(CACHE_BYTES)
-            .set_check_integrity_on_open(true)
-            .create_with_backend(container.clone())
-            .map_err(redb::Error::from)?;
-        container.retry_deferred()?;
-        mapped.finish_creation()?;
+        let (container, handle) = open_handle(&mapped)?;
         let mut database = Self {
             file: disk,
+            mapped,
             container,
-            handle: Arc::new(handle),
+            handle,
             buffer: Buffer::new(),
             new_writes: None,
             wal: Cursor::new(0),
+            unsealed_range: 0..0,
             is_last_commit_unsealed: false,
             running: None,
             commit_result: Ok(()),
@@ -96,10 +110,28 @@ impl Database {
         Ok(database)
     }
 
-    /// redb syncs the file as it opens, so the records are durable even if their writer was killed before its sync.
+    /// Makes everything that [`Self::open`] has read durable, even if its writer was killed or its sync failed.
+    pub fn finish_opening(&mut self) -> Result<()> {
+        rewrite_range(&*self.file, self.unsealed_range.clone())?;
+        if self.get_row(&COMPACTING, &())?.is_some() {
+            rewrite_range(&*self.file, EXTENTS_OFFSET..self.file.len()?)?;
+            self.delete_row(&COMPACTING, &());
+        }
+        self.mapped.sync_header()?;
+        self.container.retry_deferred()?;
+        self.wal.seal_commits(&*self.file)?;
+        self.mapped.finish_creation()
+    }
+
+    pub fn get_original_version(&self) -> u32 {
+        self.mapped.original_version
+    }
+
     fn replay_wal(&mut self) -> Result<()> {
         self.wal = Cursor::new(self.get_row(&WAL_SEQUENCE, &())?.unwrap_or(0));
-        for payload in self.wal.read_payloads(&*self.file)? {
+        let (payloads, unsealed_range) = self.wal.read_payloads(&*self.file)?;
+        self.unsealed_range = unsealed_range;
+        for payload in payloads {
             let mut input = &payload[..];
             while !input.is_empty() {
                 let (name, key, value): LoggedWrite = codec::decode_prefix(&mut input)?;
@@ -202,6 +234,10 @@ impl Database {
         if !self.has_uncommitted_writes() {
             return Ok(None);
         }
+        if self.container.is_abandoned() {
+            self.commit_result = self.discard_failed_flush();
+            self.commit_result.clone()?;
+        }
         let record = self.new_writes.take().and_then(|new_writes| self.wal.append_record(&new_writes));
         let file = self.file.clone();
         let (commit, flushed) = match record {
@@ -215,6 +251,14 @@ impl Database {
         Ok(Some(commit))
     }
 
+    /// Returns redb to its durable state. The buffer still holds the writes of the failed flush, or what replaced them.
+    fn discard_failed_flush(&mut self) -> Result<()> {
+        // Opening reads the whole file, so it waits until there is space.
+        self.container.reserve_space()?;
+        (self.container, self.handle) = open_handle(&self.mapped)?;
+        Ok(())
+    }
+
     fn prepare_flush(&mut self) -> (Commit, Arc<Buffer>) {
         // The flush takes a number too, so that a later record shows whether it is missing.
         self.wal = Cursor::new(self.wal.sequence + 1);
@@ -224,7 +268,7 @@ impl Database {
         let commit = Commit::new(move || {
             container.retry_deferred()?;
             write_tables(&handle, &buffer)?;
-            container.retry_deferred()
+            container.finish_transaction()
         });
         (commit, flushed)
     }
@@ -252,23 +296,23 @@ impl Database {
     /// Commits, then moves the pages to the start of the file and truncates it.
     pub fn compact_file(&mut self) -> Result<()> {
         self.new_writes = None;
+        self.put_row(&COMPACTING, &(), &());
         self.commit()?;
         let handle = Arc::get_mut(&mut self.handle).expect("only a running commit shares the handle");
-        handle.compact(redb::CompactionMode::Maximum).map_err(redb::Error::from)?;
+        let result = handle.compact(redb::CompactionMode::Maximum);
+        self.commit_result = result.map(drop).map_err(|error| redb::Error::from(error).into());
         self.new_writes = None;
+        self.delete_row(&COMPACTING, &());
         self.commit()
     }
 }
 
 impl Drop for Database {
-    /// Waits for the running commit, which holds the file open, and follows the last commit with an empty record.
+    /// Waits for the running commit, which holds the file open, and seals it.
     fn drop(&mut self) {
-        if self.finish_commit().is_ok()
-            && self.is_last_commit_unsealed
-            && let Some(record) = self.wal.append_record(&[])
-        {
-            // The record holds no data, and redb syncs the file as it closes.
-            let _ = record.write_pages(&*self.file);
+        if self.finish_commit().is_ok() && self.is_last_commit_unsealed {
+            // The seal holds no data, and redb syncs the file as it closes.
+            let _ = self.wal.seal_commits(&*self.file);
         }
     }
 }

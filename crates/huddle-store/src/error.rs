@@ -12,7 +12,8 @@ pub type Result<T> = std::result::Result<T, StoreError>;
 /// Why a store operation failed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
-    /// The disk has no space. The uncommitted writes are retained, and a later commit may succeed.
+    /// The disk has no space. The file holds nothing of the failed commit. Its writes are retained in memory, and become
+    /// durable only together with all later ones.
     #[error("the disk is full")]
     DiskFull,
     /// The stored bytes fail their checksums or do not decode.

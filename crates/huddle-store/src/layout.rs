@@ -10,25 +10,31 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use redb::{BackendError, StorageBackend};
 
 use crate::StoreError;
+use crate::container::sync_disk;
 
 /// The version of the file layout, the tables and the encoding of their values.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 /// The oldest version that opens. Its rows are valid in [`FORMAT_VERSION`] too.
 pub const MIN_FORMAT_VERSION: u32 = 2;
 
 const MAGIC: &[u8; 12] = b"huddle-store";
 const VERSION_OFFSET: u64 = 12;
-/// The bytes here are zero until redb has initialized its pages, so that an interrupted creation starts again.
+/// Holds [`CREATING_MARKER`] until redb has initialized its pages. Only that value makes a creation start again.
 const MARKER_OFFSET: u64 = 16;
+const CREATING_MARKER: &[u8; 8] = b"CREATING";
 const CREATED_MARKER: &[u8; 8] = b"created\0";
 /// Holds the length of redb's address space.
 const LENGTH_OFFSET: u64 = 24;
+/// Holds the version from which the file was migrated, or zero.
+const ORIGINAL_VERSION_OFFSET: u64 = 32;
+/// Holds a sequence number of the write-ahead log below which every commit is durable. It has a sector to itself.
+pub(crate) const DURABLE_SEQUENCE_OFFSET: u64 = 512;
 /// For each extent of the file, 1 plus its index in the address space as a `u16`. A zero ends the map.
 const MAP_OFFSET: u64 = 4096;
 const MAX_EXTENT_COUNT: u64 = 16 * 1024;
 pub(crate) const WAL_OFFSET: u64 = MAP_OFFSET + 2 * MAX_EXTENT_COUNT;
 pub(crate) const WAL_BYTES: u64 = 256 * 1024;
-const EXTENTS_OFFSET: u64 = WAL_OFFSET + WAL_BYTES;
+pub(crate) const EXTENTS_OFFSET: u64 = WAL_OFFSET + WAL_BYTES;
 const EXTENT_BYTES: u64 = 512 * 1024;
 const MAX_LENGTH: u64 = 2 * MAX_EXTENT_COUNT * EXTENT_BYTES;
 
@@ -44,7 +50,27 @@ pub(crate) fn read_padded(
     if existing.is_empty() { Ok(()) } else { disk.read(offset, existing) }
 }
 
-fn read_field<const LENGTH: usize>(disk: &dyn StorageBackend, offset: u64) -> Result<[u8; LENGTH], BackendError> {
+/// Writes `range` of `disk` again, so that the next sync covers it. After a failed sync, Linux keeps the pages in its
+/// cache and never writes them.
+pub(crate) fn rewrite_range(disk: &dyn StorageBackend, range: Range<u64>) -> Result<(), BackendError> {
+    for offset in range.clone().step_by(EXTENT_BYTES as usize) {
+        let mut bytes = vec![0; (range.end - offset).min(EXTENT_BYTES) as usize];
+        read_padded(disk, disk.len()?, offset, &mut bytes)?;
+        disk.write(offset, &bytes)?;
+    }
+    Ok(())
+}
+
+/// Fails unless `byte_count` bytes at `offset` lie within `disk_length`, as redb requires of a read.
+pub(crate) fn check_read_bounds(disk_length: u64, offset: u64, byte_count: usize) -> io::Result<()> {
+    let is_within_bounds = offset.saturating_add(byte_count as u64) <= disk_length;
+    if is_within_bounds { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+}
+
+pub(crate) fn read_field<const LENGTH: usize>(
+    disk: &dyn StorageBackend,
+    offset: u64,
+) -> Result<[u8; LENGTH], BackendError> {
     let mut bytes = [0; LENGTH];
     disk.read(offset, &mut bytes).map(|()| bytes)
 }
@@ -81,13 +107,17 @@ impl Map {
 pub(crate) struct MappedDisk {
     file: Arc<dyn StorageBackend>,
     map: Mutex<Map>,
+    /// The version that the file had before it was migrated, or else [`FORMAT_VERSION`].
+    pub original_version: u32,
 }
 
 impl MappedDisk {
+    /// Changes no file that may hold a commit.
     pub fn open(file: Arc<dyn StorageBackend>) -> Result<Self, StoreError> {
         if file.len()? == 0 {
-            file.write(0, &[&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &[0; 16]].concat())?;
-            file.sync_data()?;
+            file.write(0, &[&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), CREATING_MARKER, &[0; 12]].concat())?;
+            // A header that a failed sync dropped would later read as a foreign file.
+            sync_disk(&*file).inspect_err(|_| _ = file.set_len(0).and_then(|()| file.sync_data()))?;
         }
         if read_field(&*file, 0)? != *MAGIC {
             return Err(StoreError::Corrupt("the file does not start with a store header".into()));
@@ -96,8 +126,13 @@ impl MappedDisk {
         if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
             return Err(StoreError::UnknownVersion(version));
         }
+        let stored_version = u32::from_le_bytes(read_field(&*file, ORIGINAL_VERSION_OFFSET)?);
+        let original_version = if stored_version == 0 { version } else { stored_version };
+        if !(MIN_FORMAT_VERSION..=version).contains(&original_version) {
+            return Err(StoreError::Corrupt(format!("the original format version {original_version} is invalid")));
+        }
         let mut map = Map { length: 0, file_length: file.len()?, extents: Vec::new() };
-        if read_field(&*file, MARKER_OFFSET)? == [0; CREATED_MARKER.len()] {
+        if read_field(&*file, MARKER_OFFSET)? == *CREATING_MARKER {
             file.set_len(MAP_OFFSET)?;
             map.file_length = MAP_OFFSET;
         } else {
@@ -109,19 +144,41 @@ impl MappedDisk {
                 return Err(StoreError::Corrupt("the extent map is invalid".into()));
             }
         }
-        if version < FORMAT_VERSION {
+        Ok(Self { file, map: Mutex::new(map), original_version })
+    }
+
+    /// Makes the header and the extent map durable as they were read, and migrates an older version.
+    pub fn sync_header(&self) -> Result<(), StoreError> {
+        let file = &*self.file;
+        rewrite_range(file, 0..ORIGINAL_VERSION_OFFSET + 4)?;
+        rewrite_range(file, MAP_OFFSET..MAP_OFFSET + 2 * (self.lock_map().extents.len() as u64 + 1))?;
+        if u32::from_le_bytes(read_field(file, VERSION_OFFSET)?) < FORMAT_VERSION {
+            file.write(ORIGINAL_VERSION_OFFSET, &self.original_version.to_le_bytes())?;
+            sync_disk(file)?;
             // The older build must refuse the file before it holds a row that only this one can read.
             file.write(VERSION_OFFSET, &FORMAT_VERSION.to_le_bytes())?;
-            file.sync_data()?;
         }
-        Ok(Self { file, map: Mutex::new(map) })
+        sync_disk(file)
     }
 
     /// Records that redb has initialized its pages.
     pub fn finish_creation(&self) -> Result<(), StoreError> {
-        if read_field(&*self.file, MARKER_OFFSET)? == [0; CREATED_MARKER.len()] {
+        if read_field(&*self.file, MARKER_OFFSET)? == *CREATING_MARKER {
             self.file.write(MARKER_OFFSET, CREATED_MARKER)?;
-            self.file.sync_data()?;
+            sync_disk(&*self.file)?;
+        }
+        Ok(())
+    }
+
+    /// Zeroes the parts of `range` of the address space that the file still holds from before it shrank.
+    fn zero_range(&self, map: &Map, range: Range<u64>) -> Result<(), BackendError> {
+        let byte_count = range.end.saturating_sub(range.start) as usize;
+        for (extent, extent_offset, part) in split_into_blocks(range.start, byte_count, EXTENT_BYTES) {
+            let file_offset = map.find_file_offset(extent).unwrap_or(map.file_length) + extent_offset;
+            if file_offset < map.file_length {
+                self.file
+                    .write(file_offset, &vec![0; (map.file_length - file_offset).min(part.len() as u64) as usize])?;
+            }
         }
         Ok(())
     }
@@ -153,6 +210,7 @@ impl StorageBackend for MappedDisk {
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
         let map = self.lock_map();
+        check_read_bounds(map.length, offset, out.len())?;
         for (extent, extent_offset, range) in split_into_blocks(offset, out.len(), EXTENT_BYTES) {
             let file_offset = map.find_file_offset(extent).unwrap_or(map.file_length) + extent_offset;
             read_padded(&*self.file, map.file_length, file_offset, &mut out[range])?;
@@ -165,6 +223,7 @@ impl StorageBackend for MappedDisk {
             return Err(io::Error::from(io::ErrorKind::FileTooLarge).into());
         }
         let mut map = self.lock_map();
+        self.zero_range(&map, map.length..length)?;
         self.file.write(LENGTH_OFFSET, &length.to_le_bytes())?;
         map.length = length;
         while map.extents.last().is_some_and(|extent| extent * EXTENT_BYTES >= length) {
@@ -192,5 +251,29 @@ impl StorageBackend for MappedDisk {
             map.file_length = map.file_length.max(file_offset + part.len() as u64);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+    use crate::container::Container;
+
+    #[test]
+    fn backends_zero_new_positions_and_refuse_reads_beyond_their_length() {
+        let open_mapped = || Arc::new(MappedDisk::open(MemoryDisk::new().open_connection()).unwrap());
+        for backend in [open_mapped() as Arc<dyn StorageBackend>, Arc::new(Container::new(open_mapped()))] {
+            backend.set_len(3 * EXTENT_BYTES).unwrap();
+            for extent in [0, 2, 1] {
+                backend.write(extent * EXTENT_BYTES, &vec![1; EXTENT_BYTES as usize]).unwrap();
+            }
+            backend.set_len(EXTENT_BYTES + 10).unwrap();
+            assert!(backend.read(EXTENT_BYTES, &mut [0; 11]).is_err());
+            backend.set_len(3 * EXTENT_BYTES).unwrap();
+            let mut bytes = vec![2; 3 * EXTENT_BYTES as usize];
+            backend.read(0, &mut bytes).unwrap();
+            assert!((0..).zip(bytes).all(|(offset, byte)| byte == u8::from(offset < EXTENT_BYTES + 10)));
+        }
     }
 }

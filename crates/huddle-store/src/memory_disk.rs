@@ -1,5 +1,6 @@
-//! A simulated disk that can lose power, fill up, be copied and be corrupted.
+//! A simulated disk that can lose power, fail, fill up, be copied and be corrupted.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -24,10 +25,14 @@ struct State {
     synced_length: usize,
     /// The index and earlier content of each page written since the last sync, oldest first.
     undo_log: Vec<(usize, Page)>,
+    /// The durable content of each page that a failed sync dropped. As on Linux, reads still see the written content,
+    /// and a later sync skips the page unless it is written again.
+    dropped_pages: BTreeMap<usize, Page>,
     /// Only the connection that was opened in this generation works.
     generation: u64,
     is_full: bool,
     operations_until_power_loss: Option<u64>,
+    operations_until_failure: Option<u64>,
     written_bytes: u64,
 }
 
@@ -73,6 +78,16 @@ impl MemoryDisk {
     /// Calls [`Self::cut_power`] once `operation_count` further writes and syncs have succeeded.
     pub fn schedule_power_loss(&self, operation_count: u64) {
         self.lock_state().operations_until_power_loss = Some(operation_count);
+    }
+
+    /// Makes one write or sync fail for lack of space, once `operation_count` further ones have succeeded.
+    pub fn schedule_failure(&self, operation_count: u64) {
+        self.lock_state().operations_until_failure = Some(operation_count);
+    }
+
+    /// Cancels [`Self::schedule_failure`], and returns whether that failure was still ahead.
+    pub fn cancel_failure(&self) -> bool {
+        self.lock_state().operations_until_failure.take().is_some()
     }
 
     /// While `is_full`, every write fails, as on a full copy-on-write file system.
@@ -149,13 +164,19 @@ impl State {
         }
     }
 
+    fn check_scheduled_failure(&mut self) -> io::Result<()> {
+        let Some(operation_count) = self.operations_until_failure else { return Ok(()) };
+        self.operations_until_failure = operation_count.checked_sub(1);
+        if operation_count == 0 { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
     fn cut_power(&mut self) {
-        while let Some((index, page)) = self.undo_log.pop() {
+        while let Some((index, page)) = self.undo_log.pop().or_else(|| self.dropped_pages.pop_last()) {
             self.pages[index] = page;
         }
         self.length = self.synced_length;
         self.generation += 1;
-        self.operations_until_power_loss = None;
+        (self.operations_until_power_loss, self.operations_until_failure) = (None, None);
     }
 }
 
@@ -199,6 +220,7 @@ impl StorageBackend for Connection {
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
         let mut state = self.lock_for_writing()?;
+        state.check_scheduled_failure()?;
         let zeros = vec![0; state.length.saturating_sub(length as usize)];
         state.write_bytes(length as usize, &zeros);
         state.length = length as usize;
@@ -207,13 +229,21 @@ impl StorageBackend for Connection {
 
     fn sync_data(&self) -> Result<(), BackendError> {
         let mut state = self.lock_for_writing()?;
-        state.undo_log.clear();
+        let result = state.check_scheduled_failure();
+        for (index, page) in std::mem::take(&mut state.undo_log) {
+            if result.is_ok() {
+                state.dropped_pages.remove(&index);
+            } else {
+                state.dropped_pages.entry(index).or_insert(page);
+            }
+        }
         state.synced_length = state.length;
-        Ok(())
+        Ok(result?)
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         let mut state = self.lock_for_writing()?;
+        state.check_scheduled_failure()?;
         if state.is_full {
             return Err(io::Error::from(io::ErrorKind::StorageFull).into());
         }

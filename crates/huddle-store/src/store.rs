@@ -69,7 +69,7 @@ fn open_locked_file(path: &Path) -> Result<Arc<dyn StorageBackend>> {
 
 impl Store {
     /// Opens and locks the store at `path`, or creates an empty one that only its owner can read. It verifies the
-    /// checksum of every page.
+    /// checksum of every page, and leaves a corrupt file unchanged.
     pub fn open_file(path: &Path) -> Result<Self> {
         Self::open_disk(open_locked_file(path)?)
     }
@@ -91,7 +91,15 @@ impl Store {
             database,
         };
         store.check_genesis_chain()?;
+        store.add_discarded_gaps()?;
+        store.database.finish_opening()?;
         Ok(store)
+    }
+
+    /// Returns the format version from which the file was migrated to [`FORMAT_VERSION`](crate::FORMAT_VERSION), or that
+    /// version if it was created with it.
+    pub fn get_original_format_version(&self) -> u32 {
+        self.database.get_original_version()
     }
 
     /// Adds the rollback counter at `path`, which is locked, and created if necessary. Keep it out of the store's

@@ -3,11 +3,13 @@
 //! A redb commit copies a path of pages in each table that it touches, which is about 30 kB however little changed. A
 //! record here takes one page, and redb receives the writes of many records at once.
 
+use std::ops::Range;
+
 use huddle_types::{Hash, codec};
 use redb::StorageBackend;
 use serde_bytes::Bytes;
 
-use crate::layout::{WAL_BYTES, WAL_OFFSET, read_padded};
+use crate::layout::{DURABLE_SEQUENCE_OFFSET, WAL_BYTES, WAL_OFFSET, read_field, read_padded};
 use crate::{Result, StoreError};
 
 /// Each record starts on a new page, so that a torn write cannot damage an earlier one.
@@ -28,7 +30,7 @@ pub(crate) struct Cursor {
 
 /// The pages of one record.
 pub(crate) struct Record {
-    offset: usize,
+    start: Cursor,
     pages: Vec<u8>,
 }
 
@@ -53,29 +55,40 @@ impl Cursor {
         Self { sequence, offset: 0 }
     }
 
-    /// Returns the payloads of the records in `file` from this cursor on, and moves past them.
-    pub fn read_payloads(&mut self, file: &dyn StorageBackend) -> Result<Vec<Vec<u8>>> {
+    /// Returns the payloads of the records in `file` from this cursor on, and moves past them. Also returns the range
+    /// of `file` whose records may not be durable.
+    pub fn read_payloads(&mut self, file: &dyn StorageBackend) -> Result<(Vec<Vec<u8>>, Range<u64>)> {
         let mut pages = vec![0; WAL_BYTES as usize];
         read_padded(file, file.len()?, WAL_OFFSET, &mut pages)?;
-        let mut payloads = Vec::new();
+        let (mut payloads, mut durable_offset) = (Vec::new(), 0);
+        let mut durable_sequence = u64::from_le_bytes(read_field(file, DURABLE_SEQUENCE_OFFSET)?);
         for offset in (0..pages.len()).step_by(PAGE_BYTES) {
             match decode_record(&pages[offset..]) {
                 Some((sequence, payload, length)) if (sequence, offset) == (self.sequence, self.offset) => {
                     payloads.push(payload);
                     *self = Self { sequence: sequence + 1, offset: offset + length };
+                    if sequence < durable_sequence {
+                        durable_offset = self.offset;
+                    }
                 }
                 // A record is written only once everything before it is durable.
-                Some((sequence, ..)) if sequence > self.sequence => {
-                    return Err(StoreError::Corrupt(format!("commit {} is damaged", self.sequence)));
-                }
-                _ => {}
+                Some((sequence, ..)) => durable_sequence = durable_sequence.max(sequence),
+                None => {}
             }
         }
-        Ok(payloads)
+        if durable_sequence > self.sequence {
+            return Err(StoreError::Corrupt(format!("commit {} is damaged", self.sequence)));
+        }
+        Ok((payloads, WAL_OFFSET + durable_offset as u64..WAL_OFFSET + self.offset as u64))
     }
 
-    /// Encodes `payload` as the next record and moves past it, unless it does not fit. The last page is reserved for an
-    /// empty payload.
+    /// Records, without syncing, that the commits before this cursor are durable. Damage to them then cannot pass for a
+    /// torn write.
+    pub fn seal_commits(&self, file: &dyn StorageBackend) -> Result<()> {
+        Ok(file.write(DURABLE_SEQUENCE_OFFSET, &self.sequence.to_le_bytes())?)
+    }
+
+    /// Encodes `payload` as the next record and moves past it, unless it does not fit.
     pub fn append_record(&mut self, payload: &[u8]) -> Option<Record> {
         let bytes = codec::encode(&(compute_checksum(self.sequence, payload), self.sequence, Bytes::new(payload)));
         let mut pages = Vec::new();
@@ -84,18 +97,28 @@ impl Cursor {
             pages.extend(content);
         }
         pages.resize(pages.len().next_multiple_of(PAGE_BYTES), 0);
-        let (offset, end) = (self.offset, self.offset + pages.len());
-        let reserved_bytes = if payload.is_empty() { 0 } else { PAGE_BYTES };
-        (end + reserved_bytes <= WAL_BYTES as usize).then(|| {
+        let (start, end) = (*self, self.offset + pages.len());
+        (end <= WAL_BYTES as usize).then(|| {
             *self = Self { sequence: self.sequence + 1, offset: end };
-            Record { offset, pages }
+            Record { start, pages }
         })
     }
 }
 
 impl Record {
-    /// Writes the record to `file`, without syncing.
+    /// Writes the record to `file`, without syncing. After [`StoreError::DiskFull`] the file does not hold it.
     pub fn write_pages(&self, file: &dyn StorageBackend) -> Result<()> {
-        Ok(file.write(WAL_OFFSET + self.offset as u64, &self.pages)?)
+        self.start.seal_commits(file)?;
+        let offset = WAL_OFFSET + self.start.offset as u64;
+        let result = file.write(offset, &self.pages).map_err(StoreError::from);
+        if result == Err(StoreError::DiskFull) {
+            // A short write may have omitted only padding.
+            let mut pages = vec![0; self.pages.len()];
+            read_padded(file, file.len()?, offset, &mut pages)?;
+            if decode_record(&pages) == decode_record(&self.pages) {
+                return Ok(());
+            }
+        }
+        result
     }
 }

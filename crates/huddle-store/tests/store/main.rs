@@ -3,6 +3,7 @@
 mod counter;
 mod durability;
 mod epochs;
+mod faults;
 mod journal;
 mod log;
 mod tables;
