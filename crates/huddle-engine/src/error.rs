@@ -33,6 +33,10 @@ pub enum Error {
     NotCaughtUp,
     #[error("log position {position} has not been fetched from the group yet; retry later")]
     LogUnavailable { position: u64 },
+    #[error(
+        "this device discarded other accounts' entries at log position {position} to save space; ask another member"
+    )]
+    LogDiscarded { position: u64 },
     #[error("the group has not certified a checkpoint that covers this yet; retry later")]
     NotCertified,
     #[error("the group's earlier certificates have not been fetched yet; retry later, or ask another member")]
@@ -117,6 +121,7 @@ impl Error {
             Self::NotSynced => ("not_synced", ErrorClass::Retryable),
             Self::NotCaughtUp => ("not_caught_up", ErrorClass::Retryable),
             Self::LogUnavailable { .. } => ("log_unavailable", ErrorClass::Retryable),
+            Self::LogDiscarded { .. } => ("log_unavailable", ErrorClass::Conflict),
             Self::NotCertified => ("not_certified", ErrorClass::Retryable),
             Self::ChainUnavailable => ("chain_unavailable", ErrorClass::Retryable),
             Self::Refused(error) => (error.get_code(), ErrorClass::Conflict),

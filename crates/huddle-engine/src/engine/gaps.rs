@@ -94,6 +94,10 @@ impl Engine {
 
     /// Returns why the entry at `position`, which lies in a gap, cannot be read.
     pub fn create_gap_error(&self, position: Position) -> Error {
-        Error::LogUnavailable { position }
+        if self.store.are_foreign_records_discarded() && self.find_history_gap().is_none_or(|start| position < start) {
+            Error::LogDiscarded { position }
+        } else {
+            Error::LogUnavailable { position }
+        }
     }
 }
