@@ -92,7 +92,6 @@ impl Store {
         };
         store.check_genesis_chain()?;
         store.add_discarded_gaps()?;
-        store.add_discarded_gaps()?;
         store.database.finish_opening()?;
         Ok(store)
     }
