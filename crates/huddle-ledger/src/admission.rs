@@ -11,6 +11,8 @@ use crate::execution::ensure;
 pub(crate) const MAX_ACTIVE_ACCOUNTS: usize = 1024;
 const MAX_ACCOUNTS: u32 = 65_536;
 pub(crate) const MAX_HOSTS: usize = MAX_VOTERS;
+/// An account with this many credentials can rejoin only with an invite that it has used before.
+const MAX_CREDENTIALS_FOR_INVITE: usize = 128;
 
 impl Ledger {
     /// Returns the result of a `Join` by `key`. A refused newcomer has no account and therefore gets no log record, so
@@ -18,12 +20,7 @@ impl Ledger {
     pub fn check_join(&self, key: &PublicKey, admission: &Admission) -> Result<(), Rejection> {
         ensure(!self.state.is_dissolved, Rejection::Dissolved)?;
         if let Some(id) = self.find_account_id(key) {
-            // The key was admitted once, so returning consumes no second credential.
-            return match self.state.get_account(id)?.status {
-                AccountStatus::Left => Ok(()),
-                AccountStatus::Open => Err(Rejection::AlreadyMember),
-                AccountStatus::Expelled(_) => Err(Rejection::SenderClosed),
-            };
+            return self.check_rejoin(self.state.get_account(id)?, admission);
         }
         let (credential_result, rejection) = match &admission.credential {
             Credential::Invite(grant) => (self.check_unused_invite(grant), Rejection::InvalidInvite),
@@ -32,6 +29,47 @@ impl Ledger {
         credential_result?;
         ensure(admission.verify_binding(&self.group, key, &*self.verifier), rejection)?;
         ensure(self.has_account_capacity(), Rejection::GroupFull)
+    }
+
+    /// Returns whether `credential` gives the existing `account` a vote or the host role, which it lacks.
+    fn is_promotion(&self, account: &Account, credential: &Credential) -> bool {
+        self.genesis.is_v4()
+            && matches!(credential, Credential::Invite(_))
+            && (self.is_customer(account.id) || !account.is_open() && self.grants_host_role(account.id, credential))
+    }
+
+    /// A former host regains its role with any invite.
+    fn grants_host_role(&self, id: AccountId, credential: &Credential) -> bool {
+        self.is_staff_credential(credential)
+            || matches!(credential, Credential::Invite(_)) && self.find_host_key(id).is_some()
+    }
+
+    /// The key of `account` was admitted once, so only a promotion needs a valid `admission`.
+    fn check_rejoin(&self, account: &Account, admission: &Admission) -> Result<(), Rejection> {
+        ensure(!account.is_expelled(), Rejection::SenderClosed)?;
+        match &admission.credential {
+            Credential::Invite(grant) if self.is_promotion(account, &admission.credential) => {
+                let is_own_invite = account.credentials.contains(&self.compute_fingerprint(&grant.key));
+                if is_own_invite { self.check_invite(grant) } else { self.check_unused_invite(grant) }?;
+                ensure(
+                    is_own_invite || account.credentials.len() < MAX_CREDENTIALS_FOR_INVITE,
+                    Rejection::LimitReached,
+                )?;
+                ensure(admission.verify_binding(&self.group, &account.key, &*self.verifier), Rejection::InvalidInvite)
+            }
+            _ => ensure(!account.is_open(), Rejection::AlreadyMember),
+        }
+    }
+
+    /// Returns whether a `Join` by `key` would give a ticket holder the vote or the host role that its account once had.
+    /// Before version 4 the ledger executes such an entry, so honest voters do not carry it.
+    pub fn would_restore_former_role(&self, key: &PublicKey, credential: &Credential) -> bool {
+        let has_former_role = |account: &Account| {
+            self.is_host(account.id) || self.genesis.admits_as_customer(credential) && !account.extension.is_customer
+        };
+        !self.genesis.is_v4()
+            && matches!(credential, Credential::Ticket(_))
+            && self.find_account(key).is_some_and(|account| !account.is_open() && has_former_role(account))
     }
 
     fn has_account_capacity(&self) -> bool {
@@ -45,7 +83,11 @@ impl Ledger {
 
     fn check_unused_invite(&self, grant: &InviteGrant) -> Result<(), Rejection> {
         ensure(!self.is_credential_used(&grant.key), Rejection::InviteUsed)?;
-        let host_key = self.state.hosts.get(&grant.host);
+        self.check_invite(grant)
+    }
+
+    fn check_invite(&self, grant: &InviteGrant) -> Result<(), Rejection> {
+        let host_key = self.find_host_key(grant.host);
         ensure(host_key.is_some_and(|key| grant.verify(&self.group, key, &*self.verifier)), Rejection::InvalidInvite)
     }
 
@@ -58,23 +100,41 @@ impl Ledger {
     /// Opens the account of a `join` that passed `check_join`, and logs it as the account's entry 0.
     pub(crate) fn open_account(&mut self, key: PublicKey, join: &Join) -> AccountId {
         let id = AccountId(self.state.account_count);
-        let mut account = Account::new(id, key, join.name.clone());
-        account.credentials.push(self.compute_fingerprint(join.admission.credential.get_key()));
-        account.extension.is_customer = self.genesis.admits_as_customer(&join.admission.credential);
         self.state.account_count += 1;
-        self.state.accounts.insert(id, account);
-        if self.is_staff_credential(&join.admission.credential) && self.state.hosts.len() < MAX_HOSTS {
-            self.appoint_host(id);
-        }
+        self.state.accounts.insert(id, Account::new(id, key, join.name.clone()));
+        self.consume_credential(id, join.admission.credential.get_key());
+        self.assign_role(id, &join.admission.credential);
         self.append_entry(id, EntryTag::NONE, Operation::Join(Box::new(join.clone())), None);
         id
     }
 
     pub(crate) fn reopen_account(&mut self, id: AccountId, join: &Join) {
+        let credential = &join.admission.credential;
+        if self.is_promotion(&self.state.accounts[&id], credential) {
+            self.consume_credential(id, credential.get_key());
+        }
         let account = self.state.get_account_mut(id);
         account.status = AccountStatus::Open;
         if !join.name.as_str().is_empty() {
             account.name = join.name.clone();
+        }
+        if self.genesis.is_v4() {
+            self.assign_role(id, credential);
+        }
+    }
+
+    fn consume_credential(&mut self, id: AccountId, key: &PublicKey) {
+        let fingerprint = self.compute_fingerprint(key);
+        let credentials = &mut self.state.get_account_mut(id).credentials;
+        if !credentials.contains(&fingerprint) {
+            credentials.push(fingerprint);
+        }
+    }
+
+    fn assign_role(&mut self, id: AccountId, credential: &Credential) {
+        self.state.get_account_mut(id).extension.is_customer = self.genesis.admits_as_customer(credential);
+        if self.grants_host_role(id, credential) && self.state.hosts.len() < MAX_HOSTS {
+            self.appoint_host(id);
         }
     }
 
@@ -85,6 +145,7 @@ impl Ledger {
     }
 
     pub(crate) fn appoint_host(&mut self, host: AccountId) {
+        self.remove_former_host(host);
         self.state.hosts.insert(host, self.state.accounts[&host].key);
     }
 }

@@ -59,6 +59,7 @@ impl Ledger {
         self.set_closed_status(account, AccountStatus::Left);
         self.append_record(RecordBody::Left { account, balance: self.state.accounts[&account].balance });
         if self.is_host(account) {
+            self.retire_host(account);
             self.replace_last_host();
         }
     }
@@ -73,6 +74,7 @@ impl Ledger {
         let Some(account) = self.find_account_id(&proof.key) else { return };
         let proof = Box::new(proof.clone());
         self.set_closed_status(account, AccountStatus::Expelled(proof.clone()));
+        self.remove_former_host(account);
         let was_host = self.state.hosts.remove(&account).is_some();
         self.append_record(RecordBody::Expelled { account, proof });
         if was_host {

@@ -98,6 +98,11 @@ fn get_max_roster_size(live_count: usize, base_size: usize) -> usize {
     (0..=MAX_VOTERS).rev().find(|&size| is_allowed(size)).unwrap_or(0)
 }
 
+/// An empty roster needs no voter.
+fn is_quorum(heard_count: usize, roster_size: usize) -> bool {
+    heard_count >= get_quorum(roster_size).min(roster_size)
+}
+
 impl Ledger {
     /// Accounts for a block that lasted `step_ms` and moved the frontier from `self.state.ordering` to `frontier`.
     pub(crate) fn update_silences(&mut self, frontier: &Frontier, step_ms: u64) {
@@ -124,7 +129,14 @@ impl Ledger {
         if self.is_founding() && !self.is_voter(account) && !self.state.planner.waiting.contains(&account) {
             self.state.extension.arrival_silence = Some(Silence::default());
         }
+        if self.genesis.is_v4() && !self.is_voter(account) && !self.has_waiting_additions() {
+            self.state.v4_extension.addition_height = self.state.height + 1;
+        }
         self.state.planner.request_addition(account);
+    }
+
+    fn has_waiting_additions(&self) -> bool {
+        self.state.planner.waiting.iter().any(|&account| !self.is_voter(account))
     }
 
     fn is_founding(&self) -> bool {
@@ -166,7 +178,37 @@ impl Ledger {
         (self.can_suspend() && self.roster.voters.iter().any(is_suspect))
             || self.state.extension.arrival_silence.is_some()
             || !self.list_deferred_removals().is_empty()
+            || self.genesis.is_v4() && self.awaits_voters()
             || !self.plan_roster_change().is_empty()
+    }
+
+    /// Returns whether an addition or a leave waits until some voter is heard or becomes silent.
+    fn awaits_voters(&self) -> bool {
+        self.has_waiting_additions() && self.has_unheard_voter(self.state.v4_extension.addition_height)
+            || !self.list_leaving_voters().is_empty() && self.has_unheard_voter(self.state.extension.notice_height)
+    }
+
+    /// Returns whether a voter is neither silent nor heard since the block at `height`.
+    pub fn has_unheard_voter(&self, height: Height) -> bool {
+        self.roster.voters.iter().any(|voter| !self.is_silent(voter) && !self.is_heard_since(voter, height))
+    }
+
+    /// Returns whether `voter` is live, and has created an event since the block at `height`.
+    fn is_heard_since(&self, voter: &Voter, height: Height) -> bool {
+        let missed_block_count = self.state.planner.get_silence(voter.id).block_count;
+        self.is_live(voter) && self.state.height.saturating_sub(missed_block_count.into()) >= height + STALE_BLOCK_COUNT
+    }
+
+    /// Returns whether the voters heard since the block at `height` are a quorum of the roster that `min_voters` retains
+    /// if `account` leaves. Before version 4 the ledger does not check that, so a node does before it signs its `Leave`.
+    pub fn has_quorum_without(&self, account: AccountId, height: Height) -> bool {
+        let (mut open_count, mut heard_count) = (0, 0);
+        for voter in self.roster.voters.iter().filter(|voter| voter.account != account) {
+            let reason = self.find_removal_reason(voter);
+            open_count += usize::from(!matches!(reason, Some(RemovalReason::Left | RemovalReason::Expelled)));
+            heard_count += usize::from(reason.is_none() && self.is_heard_since(voter, height));
+        }
+        is_quorum(heard_count, open_count.min(self.genesis.min_voters.into()))
     }
 
     fn is_newcomer(&self, voter: &Voter) -> bool {
@@ -183,6 +225,8 @@ impl Ledger {
         match self.get_account(voter.account)?.status {
             AccountStatus::Left => Some(RemovalReason::Left),
             AccountStatus::Expelled(_) => Some(RemovalReason::Expelled),
+            // It has left, and has returned with a ticket before its removal.
+            AccountStatus::Open if self.is_customer(voter.account) => Some(RemovalReason::Left),
             AccountStatus::Open if planner.waiting.contains(&voter.account) => Some(RemovalReason::Replaced),
             AccountStatus::Open if planner.suspending.contains(&voter.account) => Some(RemovalReason::Suspended),
             AccountStatus::Open => self.is_silent(voter).then_some(RemovalReason::Silent),
@@ -198,10 +242,7 @@ impl Ledger {
     fn list_deferred_removals(&self) -> Vec<VoterId> {
         let (mut leaving, mut base_size, mut heard_count) = (Vec::new(), 0, 0);
         for voter in self.roster.voters.iter().filter(|_| self.genesis.is_v3()) {
-            let missed_block_count = self.state.planner.get_silence(voter.id).block_count;
-            let heard_height = self.state.height.saturating_sub(missed_block_count.into());
-            let is_heard =
-                self.is_live(voter) && heard_height >= self.state.extension.notice_height + STALE_BLOCK_COUNT;
+            let is_heard = self.is_heard_since(voter, self.state.extension.notice_height);
             match self.find_removal_reason(voter) {
                 Some(RemovalReason::Left | RemovalReason::Suspended) if !self.is_silent(voter) => {
                     leaving.push(voter.id)
@@ -213,17 +254,55 @@ impl Ledger {
                 Some(_) => {}
             }
         }
-        if heard_count < get_quorum(base_size).min(base_size) { leaving } else { Vec::new() }
+        if is_quorum(heard_count, base_size) { Vec::new() } else { leaving }
+    }
+
+    /// Lists the voters that have left and are not silent, the most recently heard first.
+    fn list_leaving_voters(&self) -> Vec<VoterId> {
+        let is_leaving =
+            |voter: &&Voter| self.find_removal_reason(voter) == Some(RemovalReason::Left) && !self.is_silent(voter);
+        let mut leaving = Vec::from_iter(self.roster.voters.iter().filter(is_leaving).map(|voter| voter.id));
+        leaving.sort_by_key(|&id| self.state.planner.get_silence(id).block_count);
+        leaving
+    }
+
+    /// Returns whether the roster after `change` has a quorum of voters that were heard since the last notice and do not
+    /// sleep. A replaced voter counts, because its `Resume` shows that it is present.
+    fn has_quorum_after(&self, change: &RosterChange) -> bool {
+        let is_present = |voter: &&Voter| match self.find_removal_reason(voter) {
+            Some(RemovalReason::Replaced) => true,
+            None | Some(RemovalReason::Left) if !change.removed.contains_key(&voter.id) => {
+                self.is_heard_since(voter, self.state.extension.notice_height)
+            }
+            _ => false,
+        };
+        let roster_size = self.roster.voters.len() - change.removed.len() + change.added.len();
+        is_quorum(self.roster.voters.iter().filter(is_present).count(), roster_size)
     }
 
     /// Returns the change for a checkpoint that starts now. It empties the roster only if every voter's account is
     /// closed and no account is waiting.
     pub(crate) fn plan_roster_change(&self) -> RosterChange {
+        let mut retained = self.list_deferred_removals();
+        let mut change = self.plan_change_retaining(&retained);
+        // `min_voters` and additions put absent voters into the result, so it may need some of those that have left.
+        for id in self.list_leaving_voters() {
+            if !self.genesis.is_v4() || retained.contains(&id) || self.has_quorum_after(&change) {
+                break;
+            }
+            retained.push(id);
+            change = self.plan_change_retaining(&retained);
+        }
+        change
+    }
+
+    /// Returns the change that removes none of the `retained` voters.
+    fn plan_change_retaining(&self, retained: &[VoterId]) -> RosterChange {
         let voters = &self.roster.voters;
         let mut removed: BTreeMap<_, _> =
             voters.iter().filter_map(|voter| Some((voter.id, self.find_removal_reason(voter)?))).collect();
-        for id in self.list_deferred_removals() {
-            removed.remove(&id);
+        for id in retained {
+            removed.remove(id);
         }
         let mut suspended: Vec<VoterId> = (removed.iter())
             .filter(|(_, reason)| matches!(reason, RemovalReason::Suspended | RemovalReason::Silent))
@@ -240,7 +319,11 @@ impl Ledger {
             .partition(|&&account| voters.iter().any(|voter| voter.account == account));
         let base_size = continuing.len() + replacements.len();
         let min_size = usize::from(self.genesis.min_voters).min(base_size + suspended.len());
-        let live_count = continuing.iter().filter(|voter| self.is_live(voter)).count();
+        let is_counted = |voter: &&&Voter| match self.genesis.is_v4() {
+            true => self.is_heard_since(voter, self.state.v4_extension.addition_height),
+            false => self.is_live(voter),
+        };
+        let live_count = continuing.iter().filter(is_counted).count();
         let has_newcomers = (continuing.iter()).any(|voter| {
             self.is_newcomer(voter) && !self.state.planner.get_silence(voter.id).has_reached(UNRESPONSIVE)
         });

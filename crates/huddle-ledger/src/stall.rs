@@ -25,7 +25,8 @@ impl Ledger {
     /// Iterates over the accounts whose received payments `sender` may refund.
     pub(crate) fn iter_refundable_payees(&self, sender: AccountId) -> impl Iterator<Item = AccountId> {
         let takings = self.genesis.get_takings_account().filter(|_| self.genesis.is_v3() && self.is_host(sender));
-        std::iter::once(sender).chain(takings)
+        let is_former_till = self.genesis.is_v4() && self.is_vendor_account(sender) && !self.is_host(sender);
+        (!is_former_till).then_some(sender).into_iter().chain(takings)
     }
 
     /// Returns what the account `refunder` credits to `sender` for a transfer of `amount`.

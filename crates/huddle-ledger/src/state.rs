@@ -37,6 +37,8 @@ pub(crate) struct State {
     pub is_dissolved: bool,
     #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
     pub extension: StateExtension,
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub v4_extension: StateExtensionV4,
 }
 
 /// The version-3 state of a group. The default takes no bytes, and is the only value in a version-2 group.
@@ -50,10 +52,22 @@ pub(crate) struct StateExtension {
     pub clock: GroupClock,
 }
 
+/// The version-4 state of a group. The default takes no bytes, and is the only value in an older group.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StateExtensionV4 {
+    /// The latest hosts that left, oldest first, with the keys that verify their invites.
+    pub former_hosts: VecDeque<(AccountId, PublicKey)>,
+    /// The height of the block in which an account outside the roster asked for a vote while no other was waiting.
+    pub addition_height: Height,
+}
+
 impl State {
-    /// Returns the bytes of a snapshot: the version-2 fields, and then `extension` unless it is the default.
+    /// Returns the bytes of a snapshot: the version-2 fields, and then the extensions up to the last that is not the
+    /// default.
     pub fn encode(&self) -> Vec<u8> {
-        if self.extension == StateExtension::default() {
+        if self.v4_extension != StateExtensionV4::default() {
+            codec::encode(&(self, &self.extension, &self.v4_extension))
+        } else if self.extension == StateExtension::default() {
             codec::encode(self)
         } else {
             codec::encode(&(self, &self.extension))
@@ -66,6 +80,9 @@ impl State {
         let mut state: Self = codec::decode_prefix(&mut remainder)?;
         if !remainder.is_empty() {
             state.extension = codec::decode_prefix(&mut remainder)?;
+        }
+        if !remainder.is_empty() {
+            state.v4_extension = codec::decode_prefix(&mut remainder)?;
         }
         if state.encode() == bytes { Ok(state) } else { Err(DecodeError::NotCanonical) }
     }

@@ -147,7 +147,7 @@ impl Node {
             Engine::join_with_admission(config, store, invite, name, self.create_admission(invite)?, now)
         };
         let group = self.add_group(invite.genesis.compute_group_id(), config, start_engine)?;
-        if group.read(|engine, _| Ok(engine.get_phase()))? == Phase::Left {
+        if invite.secret.is_some() || group.read(|engine, _| Ok(engine.get_phase()))? == Phase::Left {
             let admission = self.create_admission(invite)?;
             group.update(|engine, now| engine.rejoin(now, name, admission))?;
         }

@@ -139,9 +139,15 @@ fn a_voter_catches_up_into_an_epoch_that_has_no_quorum_without_it() {
     group.run_for(2.0);
     group.start_fault(FaultKind::Disconnect, 25.0, 0..1);
     group.run_for(7.0);
-    group.start_fault(FaultKind::Leave, 0.0, 3..4);
-    group.run_for(10.0);
-    assert_eq!((group.get_status(1).voter_count, group.get_status(1).needed_voter_count), (3, 1));
+    // The sleeper's new voter id starts the epoch, and its absence then takes the quorum away.
+    group.start_fault(FaultKind::Sleep, 1.0, 3..4);
+    group.wait_until(10.0, |group| group.get_status(1).epoch > group.get_status(0).epoch);
+    group.start_fault(FaultKind::Disconnect, 40.0, 3..4);
+    group.run_for(6.0);
+    let stalled = group.get_status(1);
+    assert_eq!((stalled.voter_count, stalled.needed_voter_count), (4, 1));
     group.run_for(15.0);
+    assert!(group.get_status(0).log_head.length > stalled.log_head.length);
+    group.run_for(20.0);
     group.assert_convergence();
 }

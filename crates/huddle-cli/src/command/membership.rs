@@ -118,10 +118,18 @@ impl JoinCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.connect_node()?;
         let invite = read_secret_argument(self.invite)?;
+        let has_secret = huddle_engine::parse_payment_code(&invite).is_ok_and(|code| code.invite.secret.is_some());
         let status = client.join_group(&JoinRequest { invite, name: self.name }).await?;
         let text = format!("Joined \"{}\".", status.settings.name);
         let group = GroupContext::new(context, &client, status)?;
-        self.wait.report_status(&group, is_participating, &text).await
+        match self.wait.run_with_timeout(group.client.wait_for_status(is_participating)).await? {
+            Some(status) if has_secret && status.is_customer => Err(build_error(
+                "invalid_invite",
+                "the group has not accepted the invite, so this device stays a customer; ask a host to appoint it",
+            )),
+            Some(status) => group.output.print_value(&status, text),
+            None => self.wait.report_pending_status(&group).await,
+        }
     }
 }
 

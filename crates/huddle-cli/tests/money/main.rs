@@ -6,6 +6,7 @@ mod dissolution;
 mod festival;
 mod issuing;
 mod requests;
+mod roles;
 mod support;
 mod tickets;
 mod two_histories;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_types::Operation;
+use huddle_types::{Account, Operation};
 use rand::RngExt;
 
 use super::Engine;
@@ -30,8 +30,14 @@ impl Engine {
                 let archived = self.store.get_archived_account(account).ok().flatten();
                 archived.is_some_and(|archived| archived.account.extension.is_customer) && !self.ledger.is_host(account)
             }
-            (Some(account), _) => self.ledger.is_customer(account),
-            (None, Some(join)) => self.ledger.genesis().admits_as_customer(&join.admission.credential),
+            (Some(account), None) => self.ledger.is_customer(account),
+            // No join changes the role of an open account that is not a customer's.
+            (Some(account), _)
+                if !self.ledger.is_customer(account) && self.get_own_account().is_some_and(Account::is_open) =>
+            {
+                false
+            }
+            (_, Some(join)) => self.ledger.genesis().admits_as_customer(&join.admission.credential),
             (None, None) => false,
         }
     }

@@ -109,7 +109,9 @@ impl Engine {
     fn find_sale_position(&self, position: Position, record: &LogRecord) -> Option<Position> {
         let takings = self.ledger.genesis().get_takings_account()?;
         match (get_purpose(record), record.as_entry()?.account) {
-            (Purpose::Refund(sale), sender) => (sender == takings || self.ledger.is_host(sender)).then_some(sale),
+            (Purpose::Refund(sale), sender) => {
+                (sender == takings || self.ledger.find_host_key(sender).is_some()).then_some(sale)
+            }
             _ => record.is_sale(self.ledger.genesis()).then_some(position),
         }
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use huddle_types::{
-    AccountId, AccountStatus, Admission, ArchivedAccount, Credential, EventId, Instant, Invite, InviteSecret, Join,
-    KeySeed, MAX_VOTERS, Name, Operation, Rejection, RosterPin,
+    AccountId, AccountStatus, Admission, ArchivedAccount, Credential, EventId, Height, Instant, Invite, InviteSecret,
+    Item, Join, KeySeed, MAX_VOTERS, Name, Operation, Rejection, RosterPin,
 };
 use rand::RngExt;
 
@@ -19,6 +19,9 @@ const SLEEP_TIMEOUT: Duration = Duration::from_secs(5);
 const HOST_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a node that has left looks for the group after a wake.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
+const OLD_CUSTOMER_MESSAGE: &str = "this device is a customer of a group that an earlier release founded; a host must appoint it before it joins again";
+const OLD_MEMBER_MESSAGE: &str =
+    "this device was a member of a group that an earlier release founded, and can return to it only with an invite";
 
 pub(super) struct Lifecycle {
     pub phase: Phase,
@@ -32,6 +35,8 @@ pub(super) struct Lifecycle {
     pub barrier: Option<(SubmissionIndex, EventId)>,
     host_deadline: Option<Instant>,
     sleep_deadline: Option<Instant>,
+    /// The height of the first block after the `Leave` became due.
+    leave_height: Option<Height>,
     /// Present while a node that has left fetches later entries, such as refunds.
     pub refresh_deadline: Option<Instant>,
     /// Whether this node was allowed to submit entries when it fell asleep.
@@ -51,6 +56,7 @@ impl Default for Lifecycle {
             barrier: None,
             host_deadline: None,
             sleep_deadline: None,
+            leave_height: None,
             refresh_deadline: None,
             was_ready: false,
             handover: Handover::default(),
@@ -143,12 +149,18 @@ impl Engine {
         Ok(())
     }
 
-    /// Reopens the account, with its closing balance, if the phase is [`Phase::Left`].
+    /// Reopens the account, with its closing balance and the role of `admission`, if the phase is [`Phase::Left`]. An
+    /// invite also makes a customer a member.
     pub fn rejoin(&mut self, now: Instant, name: &str, admission: Admission) -> Result<()> {
         self.begin_call(now);
-        if self.lifecycle.phase != Phase::Left {
+        let is_promotion = matches!(admission.credential, Credential::Invite(_)) && self.is_customer();
+        if self.lifecycle.phase != Phase::Left && (!is_promotion || self.has_ended()) {
             return Ok(());
         }
+        if is_promotion && !self.ledger.genesis().is_v4() {
+            return Err(Error::InvalidInvite(OLD_CUSTOMER_MESSAGE.to_owned()));
+        }
+        self.check_former_role(&admission)?;
         let join = Join { name: Name::parse_typed(name).map_err(Error::for_parameter("name"))?, admission };
         let previous = self.local.clone();
         (self.local.join, self.local.is_leaving) = (Some(join), false);
@@ -161,6 +173,13 @@ impl Engine {
         self.start_recovery();
         self.update_phase();
         Ok(())
+    }
+
+    fn check_former_role(&self, admission: &Admission) -> Result<()> {
+        match self.ledger.would_restore_former_role(&self.key, &admission.credential) {
+            true => Err(Error::InvalidInvite(OLD_MEMBER_MESSAGE.to_owned())),
+            false => Ok(()),
+        }
     }
 
     /// Drops other accounts' entries of a group that this account is no longer in.
@@ -182,6 +201,9 @@ impl Engine {
     /// Queues the `Join` if the account is not open yet. Halts if the ledger would refuse it.
     pub(super) fn queue_join(&mut self) {
         let Some(join) = self.local.join.clone() else { return };
+        if let Err(error) = self.check_former_role(&join.admission) {
+            return self.cancel_rejoin(&error);
+        }
         let result = self.ledger.check_join(&self.key, &join.admission);
         let is_premature = result == Err(Rejection::InvalidInvite) && self.may_lack_host(&join.admission);
         match if is_premature { Ok(()) } else { result } {
@@ -194,11 +216,19 @@ impl Engine {
                 self.save_local_state();
             }
             Err(Rejection::TicketBlocked | Rejection::TicketUsed) if self.replace_join_ticket() => self.queue_join(),
+            Err(rejection) if self.get_own_account().is_some() => self.cancel_rejoin(&Error::Refused(rejection.into())),
             Err(rejection) => {
                 self.fail_unexecuted_submissions(&Error::Refused(rejection.into()));
                 self.halt("join_rejected", format!("the group refuses the join: {rejection}"));
             }
         }
+    }
+
+    /// The account stays as it is: closed, or a customer's.
+    fn cancel_rejoin(&mut self, error: &Error) {
+        tracing::warn!(%error, "the group refuses the join");
+        self.local.join = None;
+        self.save_local_state();
     }
 
     /// Returns whether the inviter's appointment may be newer than this node's ledger.
@@ -263,13 +293,25 @@ impl Engine {
         // A request whose nonce an unknown entry consumed gets another once the history shows that.
         let has_unassigned_requests = self.outbox.iter_unassigned().next().is_some() || self.has_unknown_entries();
         match (self.local.is_leaving, self.find_pending_membership_operation()) {
-            (true, pending) if pending != Some(&Operation::Leave) && !has_unassigned_requests => {
-                self.queue_operation(Operation::Leave);
-            }
+            (true, pending) if pending != Some(&Operation::Leave) && !has_unassigned_requests => self.queue_leave(),
             (false, Some(Operation::Resume { .. })) => self.queue_operation(Operation::Suspend),
             (false, None) if self.needs_notice() => self.queue_operation(Operation::Suspend),
             _ => {}
         }
+    }
+
+    /// Before version 4, the ledger would remove a voter that the quorum needs, so that voter postpones its `Leave`.
+    fn queue_leave(&mut self) {
+        let height = *self.lifecycle.leave_height.get_or_insert(self.ledger.height() + 1);
+        let voter_account = self.order.own_account.filter(|_| self.creator.voter.is_some());
+        if self.ledger.genesis().is_v4() || voter_account.is_none_or(|id| self.ledger.has_quorum_without(id, height)) {
+            return self.queue_operation(Operation::Leave);
+        }
+        if self.ledger.has_unheard_voter(height) && !self.order.needs_blocks {
+            self.submit_item(Item::RequestCheckpoint);
+        }
+        self.lifecycle.outbox_retry_at = Some(self.now + self.gossip.get_period());
+        self.set_deadline(self.lifecycle.outbox_retry_at);
     }
 
     /// Returns whether the ledger expects this node to vote.

@@ -87,7 +87,7 @@ impl Engine {
 
     /// Returns the identity with which this stall was opened, if this device is one of its staff.
     pub fn get_vendor_identity(&self) -> Result<Option<VendorIdentity>> {
-        let seed = self.store.get_row(&VENDOR_SEED, &())?;
+        let seed = self.store.get_row(&VENDOR_SEED, &())?.filter(|_| !self.is_customer());
         Ok(seed.and_then(|seed| VendorIdentity::from_genesis(self.ledger.genesis(), seed)))
     }
 }

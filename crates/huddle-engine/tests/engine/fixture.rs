@@ -25,7 +25,7 @@ fn get_fixture_path(version: u32, device_index: usize, extension: &str) -> PathB
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/v{version}-member{device_index}.{extension}.gz"))
 }
 
-fn read_fixture(version: u32, device_index: usize) -> Disk {
+pub fn read_fixture(version: u32, device_index: usize) -> Disk {
     let read_disk = |extension| {
         let (file, mut bytes) = (File::open(get_fixture_path(version, device_index, extension)).unwrap(), Vec::new());
         GzDecoder::new(file).read_to_end(&mut bytes).unwrap();

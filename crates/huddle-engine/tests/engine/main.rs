@@ -3,6 +3,7 @@
 mod conflicts;
 mod fixture;
 mod network;
+mod older_groups;
 mod payment_requests;
 mod purchases;
 mod settlement;

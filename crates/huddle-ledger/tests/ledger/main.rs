@@ -11,6 +11,8 @@ mod properties;
 mod refunds;
 mod renewal;
 mod requests;
+mod roles;
+mod roster_changes;
 mod stalls;
 mod support;
 mod tickets;

@@ -1,7 +1,7 @@
 //! Joining, roster changes, suspension, expulsion and dissolution.
 
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, issue_ticket};
-use huddle_types::{AccountId, Item, Join, Operation, RecordBody, Rejection, RemovalReason};
+use huddle_types::{AccountId, Genesis, GroupVersion, Item, Join, Operation, RecordBody, Rejection, RemovalReason};
 
 use crate::support::{ALICE, BOB, CAROL, create_fork_proof, create_funded_group, list_balances};
 
@@ -36,11 +36,14 @@ fn eighty_voters_form_in_four_epochs_and_grow_from_three_in_ten() {
     assert_eq!(list_sizes(&group), [32, 47, 70, 80]);
     assert!(group.ledger.height() <= 13);
 
-    let mut group = TestGroup::with_voters(create_genesis(0), 3);
-    add_waiting_accounts(&mut group, 77);
-    assert!(group.run_until_idle() <= 21);
-    assert_eq!(list_sizes(&group), [3, 4, 5, 7, 10, 14, 20, 29, 43, 64, 80]);
-    assert_eq!(group.log.iter().filter(|record| matches!(record.body, RecordBody::VoterAdded { .. })).count(), 79);
+    // From version 4 on, an addition first waits two blocks for the voters to be heard.
+    for (version, max_block_count) in [(GroupVersion::V3, 21), (GroupVersion::V4, 23)] {
+        let mut group = TestGroup::with_voters(Genesis { version, ..create_genesis(0) }, 3);
+        add_waiting_accounts(&mut group, 77);
+        assert!(group.run_until_idle() <= max_block_count);
+        assert_eq!(list_sizes(&group), [3, 4, 5, 7, 10, 14, 20, 29, 43, 64, 80]);
+        assert_eq!(group.log.iter().filter(|record| matches!(record.body, RecordBody::VoterAdded { .. })).count(), 79);
+    }
 }
 
 #[test]
@@ -213,6 +216,7 @@ fn leave_during_a_pending_addition_takes_effect_and_join_reopens() {
     let mut group = create_funded_group(3);
     add_waiting_accounts(&mut group, 1);
     group.deposit_amount(CAROL, 70).unwrap();
+    run_blocks(&mut group, 2);
     assert!(group.run_block().snapshot.is_some());
     group.submit_operation(CAROL, Operation::Leave).unwrap();
     assert_eq!(group.log.last().unwrap().body, RecordBody::Left { account: CAROL, balance: 70 });
@@ -248,6 +252,7 @@ fn only_a_valid_fork_proof_of_this_group_expels() {
 fn dissolve_ends_the_order_at_its_entry_even_during_a_roster_change() {
     let mut group = create_funded_group(4);
     add_waiting_accounts(&mut group, 1);
+    run_blocks(&mut group, 2);
     assert!(group.run_block().snapshot.is_some());
     let transfer = Operation::new_transfer(ALICE, 1);
     let records =

@@ -1,0 +1,46 @@
+//! What a node does for a version-3 group, whose ledger rules cannot change.
+
+use std::time::Duration;
+
+use huddle_engine::{Engine, Phase, SubmissionState};
+use huddle_types::{Admission, BearerTicket, Currency, KeySeed};
+
+use crate::fixture::read_fixture;
+use crate::network::{Network, derive_key};
+
+fn open_version_3_group() -> Network {
+    let mut network = Network::default();
+    // A device's seed depends on the time, and must differ from that of the fixture's writer.
+    network.run_for(Duration::from_secs(1));
+    (0..2).for_each(|index| network.add_device(read_fixture(3, index), Engine::open));
+    (0..2).for_each(|index| network.wait_for_phase(index, Phase::Voting));
+    network.add_member();
+    network.add_member();
+    network.run_for(Duration::from_secs(20));
+    network
+}
+
+#[test]
+fn a_voter_postpones_its_leave_while_the_quorum_needs_it() {
+    let mut network = open_version_3_group();
+    let is_delivered = |source, destination| source != 3 && destination != 3;
+    network.devices[2].engine.leave(network.now).unwrap();
+    network.run_with_filter(Duration::from_secs(30), is_delivered);
+    let id = network.submit_transfer(0, "after-leave", 1, 1);
+    network.run_with_filter(Duration::from_secs(10), is_delivered);
+    assert_eq!(network.devices[0].engine.get_submission(&id).unwrap().state, SubmissionState::Applied);
+    network.complete_transfer(3, "returned", 0, 1);
+    network.wait_for_phase(2, Phase::Left);
+}
+
+#[test]
+fn a_former_member_cannot_return_with_a_ticket() {
+    let mut network = open_version_3_group();
+    network.devices[2].engine.leave(network.now).unwrap();
+    network.wait_for_phase(2, Phase::Left);
+    let status = network.devices[2].engine.get_status(network.now);
+    let ticket = BearerTicket::issue(Currency::default(), 100, KeySeed([1; 32]), &derive_key(0));
+    let admission = Admission::from_ticket(&status.group_id, &status.key, &ticket);
+    let error = network.devices[2].engine.rejoin(network.now, "", admission).unwrap_err();
+    assert_eq!((error.get_code(), network.devices[2].engine.get_phase()), ("invalid_invite", Phase::Left));
+}

@@ -1,0 +1,19 @@
+# Bug 403: a leave removed a voter that the quorum needed
+
+Found by the membership tester and the history tester, both models. With one of four voters absent, a leave gave a roster of three that included the absent one, and payments stayed pending.
+
+## Cause
+
+The deferral of a notice judged a roster without silent and sleeping voters, which `min_voters` then put back.
+
+## Fix
+
+In version 4 the planner judges the roster that results, and retains as few leavers as its quorum needs. In an older group the leaver's node wakes the group, and signs its `Leave` only
+once the others that it hears are such a quorum; two simultaneous leaves can still pass that check.
+
+The cost is that `leave` stays pending until the absent voter returns or is replaced. Dropping the absent voter instead would let silence take the roster below `min_voters`. The same wait
+for a sleep was rejected: a sleeper goes after 5 s in any case, and a larger roster then needs more of them back.
+
+## Tests
+
+`roster_changes.rs` in huddle-ledger, which covers every mix of absences, leaves and joins for 3 to 7 voters, and `a_voter_postpones_its_leave_while_the_quorum_needs_it`.

@@ -1,0 +1,15 @@
+# Bug 425: after 128 hosts had left, nobody was appointed
+
+Found by the membership tester, a model. When the last host left, no remaining member could invite.
+
+## Cause
+
+Hosts that had left counted toward the limit of 128.
+
+## Fix
+
+In version 4 they move to `former_hosts`. That list keeps the latest 128, so an unused invite expires once 128 further hosts have left. Older groups keep their rule.
+
+## Tests
+
+`a_successor_is_appointed_after_any_number_of_hosts_have_left`.
