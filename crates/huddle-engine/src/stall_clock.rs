@@ -6,15 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_ledger::CLOCK_TOLERANCE_S;
 use huddle_link::MemberId;
 use huddle_types::{Instant, MAX_VOTERS, PublicKey};
 use serde::{Deserialize, Serialize};
 
 /// For how long a quorum's answers show that the group is in range.
 pub(crate) const PRESENCE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A reading that nothing has confirmed for this long is dropped, because the group's clock may have jumped.
-const READING_LIFETIME: Duration = Duration::from_secs(25);
+/// A reading that nothing has confirmed for this long is dropped, because the group may have stopped. Replayed frames
+/// cannot extend it.
+const READING_LIFETIME: Duration = Duration::from_secs(4);
 /// The answers to one salt count together for this long. It is also the longest interval between queries.
 const ROUND_DURATION: Duration = Duration::from_secs(4);
 /// The interval between queries starts at about a round trip, and grows by half from the second on, because on a
@@ -89,13 +89,19 @@ impl StallClock {
         self.quorum_heard_at.filter(|&time| now - time < PRESENCE_TIMEOUT).and(self.get_clock_s(now))
     }
 
-    /// Records a block that has just been executed. It counts only if the last reading shows that it is not an old one.
+    /// Returns whether an answer or a block shows that the group was running within [`PRESENCE_TIMEOUT`].
+    pub fn has_recent_confirmation(&self, now: Instant) -> bool {
+        self.reading.is_some_and(|(_, confirmed_at)| now - confirmed_at < PRESENCE_TIMEOUT)
+    }
+
+    /// Records a block that has just been executed. It confirms the reading as of the time at which the block was made.
     pub fn handle_block(&mut self, now: Instant, clock_s: u32) {
-        if let Some((reading, _)) = self.reading
-            && clock_s.saturating_add(CLOCK_TOLERANCE_S) >= reading.extrapolate(now)
-        {
-            let reading = if clock_s > reading.extrapolate(now) { Reading { at: now, clock_s } } else { reading };
-            self.reading = Some((reading, now));
+        if let Some((reading, confirmed_at)) = &mut self.reading {
+            let age = Duration::from_secs(reading.extrapolate(now).saturating_sub(clock_s).into());
+            *confirmed_at = now.saturating_sub(age).max(*confirmed_at);
+            if clock_s > reading.extrapolate(now) {
+                *reading = Reading { at: now, clock_s };
+            }
         }
     }
 
@@ -120,11 +126,8 @@ impl StallClock {
         ClockQuery { salt: round.salt, is_relayed: self.query_count > NEIGHBOR_QUERY_COUNT, answered, credential }
     }
 
-    /// Records the `reply` of `voter`. One that answers another payer gives a reading too, so payers share queries.
+    /// Records the `reply` of `voter`. One without the salt of the open round may be a replay, and is ignored.
     pub fn handle_reply(&mut self, now: Instant, voter: MemberId, reply: ClockReply) {
-        if self.get_clock_s(now).is_none() {
-            self.reading = Some((Reading { at: now, clock_s: reply.clock_s }, now));
-        }
         let is_open = |round: &&mut Round| {
             round.salt == reply.salt && now - round.started_at < ROUND_DURATION && round.replies.len() < MAX_VOTERS
         };

@@ -106,14 +106,23 @@ impl Ledger {
         }
     }
 
-    /// Moves up to `amount`, which account `id` has just been refunded, back to the tickets of the refunded `draws`.
-    pub(crate) fn return_to_tickets(&mut self, id: AccountId, draws: &[Draw], amount: Amount) {
+    /// Moves up to `amount`, which account `id` has just been refunded, back to the tickets of the refunded `draws`, from
+    /// the last to the first. From version 4 on, it and the `earlier_total` of refunds give no ticket more than its range.
+    pub(crate) fn return_to_tickets(
+        &mut self,
+        id: AccountId,
+        draws: &[Draw],
+        mut earlier_total: Amount,
+        amount: Amount,
+    ) {
         if !self.genesis.is_v3() {
             return;
         }
         let (account, mut total) = (self.state.get_account_mut(id), 0);
-        for Draw { ticket, .. } in draws.iter().rev() {
-            let part = account.get_net_drawn(&ticket.key).clamp(0, (amount - total).into()) as Amount;
+        for Draw { ticket, range } in draws.iter().rev() {
+            let max_part = if self.genesis.is_v4() { range.get_amount().saturating_sub(earlier_total) } else { amount };
+            earlier_total = earlier_total.saturating_sub(range.get_amount());
+            let part = account.get_net_drawn(&ticket.key).clamp(0, max_part.min(amount - total).into()) as Amount;
             if part > 0 {
                 account.extension.ticket_returns.entry(ticket.key).or_default().refunded += part;
                 total += part;

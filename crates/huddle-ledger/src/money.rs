@@ -7,7 +7,7 @@ use huddle_types::{
 
 use crate::Ledger;
 use crate::execution::ensure;
-use crate::refund::record_refund;
+use crate::refund::{get_refunded_total, record_refund};
 
 const MAX_DEPOSIT_SERIES: usize = 64;
 
@@ -74,11 +74,13 @@ impl Ledger {
         evidence: &DebitEvidence,
     ) {
         operation.get_draws().iter().for_each(|draw| self.apply_draw(payer, draw));
+        let mut earlier_total = 0;
         match transfer.get_purpose() {
             Purpose::Payment => {}
             Purpose::Request(position) => self.state.requests.remove_party(position, payer),
             Purpose::Refund(position) => {
                 self.fund_refund(payer, transfer, operation.get_refunded_terms());
+                earlier_total = get_refunded_total(&self.state.accounts[&transfer.payee], position).unwrap_or(0);
                 record_refund(self.state.get_account_mut(transfer.payee), position, transfer.amount)
             }
         }
@@ -87,7 +89,7 @@ impl Ledger {
         payer.spent_total += transfer.amount;
         payer.debit_evidence = Some(*evidence);
         self.state.get_account_mut(transfer.payee).balance += transfer.amount as Balance;
-        self.return_to_tickets(transfer.payee, operation.get_refunded_draws(), transfer.amount);
+        self.return_to_tickets(transfer.payee, operation.get_refunded_draws(), earlier_total, transfer.amount);
     }
 
     pub(crate) fn check_deposit(&self, sender: &Account, deposit: &Deposit) -> Result<(), Rejection> {

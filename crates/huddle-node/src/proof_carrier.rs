@@ -44,10 +44,14 @@ impl ProofCarrier {
         if now < self.next_scan_time {
             return Some(self.next_scan_time);
         }
-        self.add_revocations(tickets.list_tickets().into_iter().filter_map(|held| held.revocation));
-        if groups.len() > 1 || !self.revocations.is_empty() {
+        let held_tickets = tickets.list_tickets();
+        self.add_revocations(held_tickets.iter().filter_map(|held| held.revocation.clone()));
+        if groups.len() > 1 || !held_tickets.is_empty() || !self.revocations.is_empty() {
             self.next_scan_time = now + SCAN_INTERVAL;
             self.collect_proofs(groups);
+            if let Err(error) = tickets.block_tickets(self.revocations.values()) {
+                tracing::debug!(%error, "failed to block the device's revoked tickets");
+            }
             groups.iter().for_each(|group| self.submit_proofs(group));
         }
         None

@@ -173,6 +173,11 @@ impl TicketFile {
         Ok(self.update_tickets(&mut |tickets| tickets.iter_mut().for_each(|held| held.is_unconfirmed = false))?)
     }
 
+    /// Blocks the tickets that one of `revocations` names.
+    pub fn block_tickets<'a>(&self, revocations: impl Iterator<Item = &'a TicketRevocation> + Clone) -> Result<()> {
+        Ok(self.update_tickets(&mut |tickets| apply_revocations(tickets, revocations.clone()))?)
+    }
+
     fn lock_counters(&self) -> Result<File> {
         let path = self.counter_path.with_extension("lock");
         let file = create_private_file(&path).with_path(&path)?;
@@ -288,20 +293,4 @@ impl TicketStore for TicketFile {
 }
 
 #[cfg(test)]
-mod tests {
-    use huddle_types::{Currency, KeySeed, SecretKey};
-
-    use super::*;
-
-    #[test]
-    fn file_of_version_1_keeps_its_signed_offsets() {
-        let bearer = BearerTicket::issue(Currency::default(), 5000, KeySeed([1; 32]), &SecretKey::from_seed([2; 32]));
-        let released: Vec<ReleasedTicket> =
-            vec![(bearer.clone(), Some((GroupId([3; 32]), 700)), 1250), (bearer, None, 0)];
-        let mut bytes = codec::encode(&(1u8, &released, compute_checksum(&released)));
-        let remaining: Vec<_> = decode_tickets(&bytes).unwrap().iter().map(HeldTicket::get_remaining_value).collect();
-        assert_eq!(remaining, [3750, 5000]);
-        bytes[9] ^= 1;
-        assert!(decode_tickets(&bytes).is_err());
-    }
-}
+mod tests;

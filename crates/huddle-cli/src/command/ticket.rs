@@ -79,9 +79,11 @@ impl TicketCommand {
 fn format_tickets(views: &[TicketView]) -> Result<String> {
     let build_row = |view: &TicketView| {
         let currency = Currency::new(&view.currency, view.decimal_places)?;
-        let remaining = match view.is_unverified {
-            true => "unknown: restored from another device; have the issuer replace it".to_owned(),
-            false => currency.format_money(view.remaining),
+        let remaining = match currency.format_money(view.remaining) {
+            _ if view.is_blocked => "none: blocked or replaced by the issuer".to_owned(),
+            _ if view.is_unverified => "unknown: restored from another device; have the issuer replace it".to_owned(),
+            amount if view.is_unconfirmed => format!("{amount} after `huddle confirm-upgrade`"),
+            amount => amount,
         };
         Ok([remaining, currency.format_money(view.value), view.key.to_string()])
     };

@@ -28,8 +28,9 @@ pub fn build_routes() -> OpenApiRouter<Node> {
 
 /// List the device's prepaid tickets
 #[utoipa::path(get, path = "/v1/tickets", tag = "tickets", responses((status = OK, body = Vec<TicketView>)))]
-async fn list_tickets(State(node): State<Node>) -> Json<Vec<TicketView>> {
-    Json(node.list_tickets().into_iter().map(TicketView::from).collect())
+async fn list_tickets(State(node): State<Node>) -> ApiResult<Json<Vec<TicketView>>> {
+    node.check_tickets()?;
+    Ok(Json(node.list_tickets().into_iter().map(TicketView::from).collect()))
 }
 
 /// Store a prepaid ticket on the device

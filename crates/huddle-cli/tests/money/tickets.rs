@@ -90,7 +90,7 @@ async fn tickets_combine_and_a_refund_is_spent_at_another_stall() {
     ada.expect_error(&["buy", &tacos.code, "1", "--lapse-after", "601"], "invalid_argument").await;
 
     tacos.vendor.run_line(format!("refund {position} 35")).await;
-    wait_until(async || get_remaining_value(&ada).await == 500).await;
+    wait_until(async || get_remaining_value(&ada).await == 2500).await;
     let history = tacos.vendor.run_line("export").await;
     let payment = history.as_array().unwrap().iter().find(|entry| entry["position"] == position).unwrap();
     assert_eq!(payment["refunded_amount"], 3500);

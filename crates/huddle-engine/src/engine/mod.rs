@@ -4,6 +4,7 @@ mod admission;
 mod barrier;
 mod carrying;
 mod catch_up;
+mod clock_correction;
 mod commits;
 mod creation;
 mod customer;
@@ -173,11 +174,6 @@ impl Engine {
         self.notifications.pop_front()
     }
 
-    /// Records that the wall clock reads `unix_time_ms` at `now`. Needed only after it jumps.
-    pub fn set_wall_clock(&mut self, now: Instant, unix_time_ms: u64) {
-        self.wall_clock = WallClock { read_at: now, unix_time_ms };
-    }
-
     /// Records that the device was suspended since the last call, so that the group may have ordered without this node.
     pub fn handle_suspend(&mut self, now: Instant) {
         self.begin_call(now);
@@ -204,7 +200,9 @@ impl Engine {
         self.retry_failed_sync();
         let result = match self.is_radio_on() {
             true => self.run_steps(),
-            false if self.commits.error.is_none() => self.sync_if_due(),
+            false if self.commits.error.is_none() && !self.commits.is_running() => {
+                self.expire_purchases().and_then(|()| self.sync_if_due())
+            }
             false => Ok(()),
         };
         if let Err(error) = result {

@@ -9,11 +9,12 @@ use huddle_ledger::{CLOCK_TOLERANCE_S, PrepareError};
 use huddle_link::{MemberId, Recipient, Sender};
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    Genesis, Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, Ticket, TimestampMs, Voter, VoterId,
+    Genesis, Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, Ticket, TimestampMs, Voter,
 };
 use rand::RngExt;
 
 use super::Engine;
+use super::clock_correction::ClockCorrection;
 use super::requests::Unprepared;
 use crate::message::Message;
 use crate::outbox::{Cancellation, Expiry, SubmissionIndex};
@@ -30,8 +31,7 @@ pub(super) struct Purchases {
     was_clock_known: bool,
     /// The number of steps so far. The first runs in [`Engine::open`], before the caller can set the ticket store.
     step_count: u64,
-    /// This node's voter id when it last compared its clock with the group's.
-    compared_voter: Option<VoterId>,
+    pub correction: ClockCorrection,
 }
 
 impl Request {
@@ -174,14 +174,16 @@ impl Engine {
     }
 
     /// A busy group has no airtime for queries, and needs none: its frames keep arriving even while this node lags.
+    /// Messages do not count, because a voter that has stopped still sends them.
     fn is_quorum_audible(&self) -> bool {
+        let is_lagging = self.gossip.is_lagging(self.now);
         let timeout = match self.ledger.roster().voters.len() {
-            1 => PRESENCE_TIMEOUT,
-            _ if self.consensus.has_unordered_payload() || self.gossip.is_lagging(self.now) => FRAME_TIMEOUT,
+            1 if is_lagging || self.purchases.clock.has_recent_confirmation(self.now) => PRESENCE_TIMEOUT,
+            _ if self.consensus.has_unordered_payload() || is_lagging => FRAME_TIMEOUT,
             _ => return false,
         };
         let is_audible = |voter: &&Voter| {
-            voter.key == self.key || self.get_last_heard(voter).is_some_and(|time| self.now - time < timeout)
+            voter.key == self.key || self.gossip.get_last_heard(voter.id).is_some_and(|time| self.now - time < timeout)
         };
         // A joiner needs the answers to its own query, which show that its credential is accepted.
         self.order.own_account.is_some()
@@ -305,7 +307,7 @@ impl Engine {
     }
 
     /// Returns how far this voter's reading of the group's clock is ahead of the last block, if it can order a purchase.
-    fn get_clock_lead_s(&self) -> Option<i64> {
+    pub(super) fn get_clock_lead_s(&self) -> Option<i64> {
         let is_ordering = self.get_signing_voter().is_some() && !self.ledger.is_dissolved();
         let account = self.order.own_account.filter(|_| is_ordering)?;
         if !self.ledger.genesis().is_v3() {
@@ -315,16 +317,5 @@ impl Engine {
             self.ledger.get_voter_clock_s(account, self.get_wall_time_ms())
                 - i64::from(self.ledger.get_block_clock_s()),
         )
-    }
-
-    /// Has a stall order an event of a new voter whose clock differs, so that it knows the offset before the next sale.
-    pub(super) fn announce_own_clock(&mut self) {
-        let voter = self.get_signing_voter();
-        if std::mem::replace(&mut self.purchases.compared_voter, voter) != voter
-            && self.ledger.genesis().get_takings_account().is_some()
-            && self.get_clock_lead_s().is_some_and(|lead_s| lead_s.unsigned_abs() > CLOCK_TOLERANCE_S.into())
-        {
-            self.submit_item(Item::RequestCheckpoint);
-        }
     }
 }

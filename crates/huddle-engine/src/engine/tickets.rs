@@ -138,8 +138,10 @@ impl Engine {
             if part == 0 || draws.len() == max_count {
                 continue;
             }
-            // The group rejects a draw that extends a rejected one.
-            let start = if self.is_last_draw_expiring(&held.bearer.ticket) { range.end } else { range.start };
+            // The group rejects a draw that extends a rejected one. A refund is divided among tickets by their ranges.
+            let is_divided = genesis.is_v4() && part < amount;
+            let start =
+                if is_divided || self.is_last_draw_expiring(&held.bearer.ticket) { range.end } else { range.start };
             let draw = held.bearer.sign_draw(group, &self.key, start..range.end + part);
             match self.ledger.check_next_draw(&self.key, &draw) {
                 Ok(()) => {

@@ -1,5 +1,8 @@
 //! Purchases from tickets while the stall is out of range, idle, or on another clock.
 
+mod deadlines;
+mod faults;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -22,6 +25,9 @@ const TWO_HOURS_MS: i64 = 7_200_000;
 struct Wallet {
     tickets: Mutex<Vec<HeldTicket>>,
     evidence: Mutex<BTreeMap<GroupId, String>>,
+    /// The next draw takes this disk, and leaves a copy in `disk_at_draw`.
+    watched_disk: Mutex<Option<Disk>>,
+    disk_at_draw: Mutex<Option<Disk>>,
 }
 
 impl TicketStore for Wallet {
@@ -30,7 +36,11 @@ impl TicketStore for Wallet {
     }
 
     fn update_tickets(&self, update: &mut dyn FnMut(&mut Vec<HeldTicket>)) -> huddle_engine::Result<()> {
+        let earlier_remaining = self.list_remaining();
         update(&mut self.tickets.lock().unwrap());
+        if let Some(disk) = self.watched_disk.lock().unwrap().take_if(|_| self.list_remaining() < earlier_remaining) {
+            *self.disk_at_draw.lock().unwrap() = Some(disk.create_copy());
+        }
         Ok(())
     }
 
@@ -418,6 +428,25 @@ fn refund_returns_to_the_tickets_and_makes_no_double_draw() {
     beer.complete_purchase("beer", 900);
     beer.network.devices[0].engine.index_active_draws(&mut index);
     assert_eq!((index.get_ticket_count(), index.iter_proofs().count()), (2, 0));
+}
+
+#[test]
+fn each_ticket_gets_back_what_it_paid_of_a_refunded_purchase() {
+    for amounts in [&[1100][..], &[50, 100, 950]] {
+        let wallet = Wallet::create(&[1000, 5000]);
+        let mut stall = Stall::open("Bar", &[0, 0], &wallet);
+        stall.submit_purchase("earlier", 700, Some(wallet.list_tickets()[1].bearer.ticket.key));
+        assert_eq!(stall.wait_for_result("earlier"), "applied");
+        stall.complete_purchase("refunded", 1100);
+        stall.complete_purchase("later", 2000);
+        let position = stall.get_submission("refunded").position.unwrap();
+        for &amount in amounts {
+            let refund = Request::Refund { position, amount: Some(amount), reference: String::new() };
+            stall.submit_request(0, &format!("refund-{amount}"), refund);
+            stall.network.run_for(Duration::from_secs(10));
+        }
+        assert_eq!(wallet.list_remaining(), [1000, 2300], "{amounts:?}");
+    }
 }
 
 #[test]

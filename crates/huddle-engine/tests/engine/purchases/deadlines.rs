@@ -1,0 +1,115 @@
+//! Deadlines under clock corrections, replayed datagrams and stopped tills.
+
+use huddle_types::PeerId;
+
+use super::*;
+
+impl Stall {
+    fn restart_till(&mut self, disk: Disk, skew_ms: i64) {
+        let others = self.network.devices.split_off(1);
+        self.network.devices.clear();
+        self.network.add_device(disk, |config, store, now| Engine::open(skew_clock(config, skew_ms), store, now));
+        self.network.devices.extend(others);
+    }
+
+    /// Returns what the till sends while another customer buys and this one is out of range.
+    fn record_till_datagrams(&mut self) -> Vec<Vec<u8>> {
+        let wallet = Arc::new(Wallet::default());
+        wallet.tickets.lock().unwrap().push(HeldTicket::new(issue_ticket(9, 5000)));
+        let mut other = Self { network: std::mem::take(&mut self.network), customer: 2, wallet };
+        other.add_customer(Disk::default(), 0);
+        other.submit_purchase("other", 100, None);
+        let (Network { mut now, mut devices }, mut datagrams) = (other.network, Vec::new());
+        for _ in 0..100 {
+            now += Duration::from_millis(10);
+            for (source, destination) in [(0, 2), (2, 0)] {
+                devices[source].engine.handle_timeout(now);
+                while let Some(sent) = devices[source].engine.poll_transmit(now) {
+                    devices[destination].engine.handle_datagram(now, PeerId(source as u64), &sent.payload);
+                    datagrams.extend((source == 0).then(|| sent.payload.to_vec()));
+                }
+            }
+        }
+        assert_eq!(devices.pop().unwrap().engine.list_pending_submissions(), []);
+        self.network = Network { now, devices };
+        datagrams
+    }
+
+    fn replay_datagrams(&mut self, datagrams: &[Vec<u8>], is_till_running: bool) {
+        for datagram in datagrams {
+            self.network.devices[1].engine.handle_datagram(self.network.now, PeerId(0), datagram);
+            self.network.run_with_filter(Duration::from_millis(10), |_, _| is_till_running);
+        }
+    }
+}
+
+#[test]
+fn purchase_lapses_although_the_clocks_of_the_staff_are_set_back() {
+    for (staff_count, setback_ms, is_restarted) in
+        [(1, 300_000, false), (1, 100_000, false), (4, 300_000, false), (1, 300_000, true)]
+    {
+        let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
+        stall.complete_purchase("first", 100);
+        stall.network.run_for(Duration::from_secs(120));
+        stall.lose_purchase("abandoned", 2000);
+        stall.run_without(&[stall.customer], 30);
+        let now = stall.network.now;
+        if is_restarted {
+            stall.restart_till(stall.network.devices[0].disk.create_copy(), -setback_ms);
+        } else {
+            for device in &mut stall.network.devices[..staff_count] {
+                device.engine.set_wall_clock(now, 1_800_000_000_000 + now.0 / 1000 - setback_ms as u64);
+            }
+        }
+        stall.run_without(&[stall.customer], 32);
+        assert_eq!(stall.wait_for_result("abandoned"), "Rejected: lapsed", "{staff_count} {setback_ms} {is_restarted}");
+        stall.network.run_for(Duration::from_secs(5));
+        stall.complete_purchase("next", 4900);
+    }
+}
+
+#[test]
+fn replayed_datagrams_neither_lock_ticket_value_nor_falsify_the_clock() {
+    for (is_till_running, delay_s, expected) in [(false, 5, "Failed: lapsed"), (true, 75, "applied")] {
+        let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[5000]));
+        stall.complete_purchase("first", 500);
+        let datagrams = stall.record_till_datagrams();
+        stall.run_without(&[1], delay_s);
+        stall.replay_datagrams(&datagrams, false);
+        stall.submit_purchase("second", 4500, None);
+        stall.replay_datagrams(&datagrams, is_till_running);
+        stall.run_without(if is_till_running { &[] } else { &[0] }, 62);
+        assert_eq!(stall.wait_for_result("second"), expected);
+    }
+}
+
+#[test]
+fn no_draw_is_signed_for_a_till_that_has_stopped_after_a_restore() {
+    for delay_s in [2, 15] {
+        let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[5000]));
+        let store = stall.network.devices[0].disk.store.create_copy();
+        stall.complete_purchase("first", 500);
+        stall.restart_till(Disk { store, counter: stall.network.devices[0].disk.counter.create_copy() }, 0);
+        stall.network.run_for(Duration::from_secs(delay_s));
+        stall.submit_purchase("second", 3000, None);
+        stall.network.run_for(Duration::from_secs(62));
+        assert_eq!(
+            (stall.get_submission("second").reason, stall.wallet.list_remaining()),
+            (Some("lapsed".into()), vec![4500])
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 229")]
+fn purchase_that_no_quorum_saw_before_its_deadline_lapses() {
+    let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create(&[5000]));
+    stall.complete_purchase("first", 500);
+    stall.network.run_for(Duration::from_secs(30));
+    stall.submit_purchase("lunch", 2000, None);
+    let wallet = stall.wallet.clone();
+    stall.network.run_with_filter(Duration::from_secs(120), |source, destination| {
+        wallet.list_remaining() == [4500] || [source, destination].iter().all(|index| ![2, 3].contains(index))
+    });
+    assert_ne!(stall.wait_for_result("lunch"), "applied", "bug 229");
+}

@@ -1,0 +1,311 @@
+//! A customer's verdicts and tickets after crashes, full disks and restores.
+
+use std::collections::BTreeSet;
+
+use huddle_engine::PageQuery;
+use rand::rngs::ChaCha20Rng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+impl Stall {
+    fn get_customer(&mut self) -> &mut Engine {
+        &mut self.network.devices[self.customer].engine
+    }
+
+    fn copy_store(&self) -> MemoryDisk {
+        self.network.devices[self.customer].disk.store.create_copy()
+    }
+
+    /// Starts the customer on a copy of `store`, with its present counter and tickets.
+    fn restore_customer(&mut self, store: &MemoryDisk) {
+        let counter = self.network.devices.pop().unwrap().disk.counter.create_copy();
+        self.network.add_device(Disk { store: store.create_copy(), counter }, Engine::open);
+        self.network.devices[self.customer].engine.set_ticket_store(self.wallet.clone());
+    }
+
+    fn restart_customer(&mut self) {
+        self.restore_customer(&self.copy_store());
+    }
+
+    fn wipe_customer(&mut self) {
+        let counter = self.network.devices.pop().unwrap().disk.counter.create_copy();
+        self.add_customer(Disk { counter, ..Disk::default() }, 0);
+    }
+
+    /// Submits a purchase whose reference is its id.
+    fn try_purchase(&mut self, id: &str, amount: u64) -> huddle_engine::Result<SubmissionView> {
+        let (payee, now) = (crate::network::derive_key(0).get_public_key(), self.network.now);
+        let request = Request::Purchase { payee, amount, reference: id.into(), ticket: None, timeout_s: Some(20) };
+        self.get_customer().submit(now, id.parse().unwrap(), request)
+    }
+
+    /// Submits a purchase. If it is signed within 2 s, restarts the customer with the disk that it had at that moment.
+    fn crash_after_draw(&mut self, id: &str, amount: u64) -> bool {
+        let (wallet, customer) = (self.wallet.clone(), self.customer);
+        *wallet.watched_disk.lock().unwrap() = Some(self.network.devices[customer].disk.clone());
+        _ = self.try_purchase(id, amount);
+        self.network.run_with_filter(Duration::from_secs(2), |source, destination| {
+            wallet.disk_at_draw.lock().unwrap().is_none() || ![source, destination].contains(&customer)
+        });
+        *wallet.watched_disk.lock().unwrap() = None;
+        let Some(disk) = wallet.disk_at_draw.lock().unwrap().take() else { return false };
+        self.network.devices[customer].disk = disk;
+        self.restart_customer();
+        true
+    }
+
+    fn list_sold_references(&self) -> Vec<String> {
+        let query = PageQuery { cursor: 0, limit: PageQuery::MAX_LIMIT, is_descending: false };
+        let sales = self.network.devices[0].engine.read_sales(query).unwrap().entries;
+        sales.into_iter().map(|sale| sale.reference).collect()
+    }
+}
+
+fn open_stall() -> Stall {
+    Stall::open("Tacos", &[0; 2], &Wallet::create(&[5000]))
+}
+
+#[test]
+fn log_overrides_a_failure_on_a_device_that_had_no_trace_of_the_purchase() {
+    let mut stall = open_stall();
+    stall.complete_purchase("lunch", 2000);
+    stall.network.devices.pop();
+    stall.wallet = Wallet::create(&[5000]);
+    stall.add_customer(Disk::default(), 0);
+    stall.submit_purchase("lunch", 2000, None);
+    stall.run_without(&[1], 70);
+    stall.network.wait_for_phase(1, Phase::Following);
+    assert_eq!((stall.wait_for_result("lunch"), stall.get_takings()), ("applied".to_owned(), 2000));
+    assert_eq!(stall.get_customer().list_failed_submissions().unwrap(), []);
+}
+
+#[test]
+fn repeated_purchase_waits_on_a_device_with_the_tickets_of_another() {
+    let mut stall = open_stall();
+    stall.complete_purchase("lunch", 2000);
+    stall.network.devices.pop();
+    stall.wallet = Wallet::create(&[5000]);
+    stall.wallet.tickets.lock().unwrap()[0].is_unverified = true;
+    stall.add_customer(Disk::default(), 0);
+    stall.submit_purchase("lunch", 2000, None);
+    stall.run_without(&[1], 70);
+    stall.restart_customer();
+    stall.run_without(&[1], 5);
+    assert_eq!(stall.wait_for_result("lunch"), "applied");
+}
+
+#[test]
+fn first_purchase_lapses_after_a_restart_during_sleep_and_without_a_quorum() {
+    for fault in ["restart", "sleep", "no quorum"] {
+        let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create(&[5000]));
+        stall.submit_purchase("lunch", 2000, None);
+        let (absent, now) = (if fault == "no quorum" { &[2, 3][..] } else { &[4] }, stall.network.now);
+        match fault {
+            "restart" => stall.restart_customer(),
+            "sleep" => stall.get_customer().sleep(now).unwrap(),
+            _ => {}
+        }
+        stall.run_without(absent, 62);
+        assert_eq!(stall.get_submission("lunch").reason.as_deref(), Some("lapsed"), "{fault}");
+    }
+}
+
+#[test]
+fn purchase_gets_a_result_on_a_backup_from_before_a_leave() {
+    let mut stall = open_stall();
+    stall.complete_purchase("first", 100);
+    let (backup, now) = (stall.copy_store(), stall.network.now);
+    stall.get_customer().leave(now).unwrap();
+    stall.network.wait_for_phase(1, Phase::Left);
+    stall.restore_customer(&backup);
+    stall.submit_purchase("second", 200, None);
+    assert_eq!(
+        (stall.wait_for_result("second"), stall.wallet.list_remaining()),
+        ("Failed: not_member".into(), vec![4900])
+    );
+}
+
+#[test]
+fn failed_purchase_does_not_execute_from_a_backup() {
+    for has_second_attempt in [true, false] {
+        let mut stall = open_stall();
+        stall.submit_purchase("first", if has_second_attempt { 2000 } else { 6000 }, None);
+        let backup = stall.copy_store();
+        if has_second_attempt {
+            stall.complete_purchase("second", 2000);
+        }
+        assert!(stall.wait_for_result("first").starts_with("Failed"));
+        stall.wallet.tickets.lock().unwrap().push(HeldTicket::new(issue_ticket(1, 5000)));
+        stall.restore_customer(&backup);
+        stall.restart_customer();
+        assert_eq!(stall.wait_for_result("first"), "Failed: store_restored");
+        assert_eq!(stall.get_takings(), if has_second_attempt { 2000 } else { 0 });
+    }
+}
+
+#[test]
+fn purchase_that_was_submitted_as_a_transfer_or_with_other_terms_is_recognized_after_a_wipe() {
+    let (payee, reference) = (crate::network::derive_key(0).get_public_key(), String::new());
+    let purchase = Request::Purchase { payee, amount: 2000, reference, ticket: None, timeout_s: Some(30) };
+    for first_request in [purchase.clone().into_plain_form(), purchase] {
+        let mut stall = open_stall();
+        stall.submit_request(1, "lunch", first_request);
+        assert_eq!(stall.wait_for_result("lunch"), "applied");
+        stall.wipe_customer();
+        stall.complete_purchase("lunch", 2000);
+        assert_eq!((stall.get_takings(), stall.wallet.list_remaining()), (2000, vec![3000]));
+    }
+}
+
+#[test]
+fn draw_that_a_crash_kept_out_of_the_store_returns_without_contact() {
+    for paid in [0, 100] {
+        let mut stall = open_stall();
+        if paid > 0 {
+            stall.complete_purchase("first", paid);
+        }
+        assert!(stall.crash_after_draw("lunch", 3000));
+        assert_eq!(stall.wallet.list_remaining(), [5000 - paid]);
+    }
+}
+
+#[test]
+fn draw_that_a_full_disk_kept_out_of_the_store_returns_without_contact() {
+    let mut stall = open_stall();
+    stall.complete_purchase("first", 100);
+    stall.network.devices[1].disk.store.set_full(true);
+    assert_eq!(stall.try_purchase("lunch", 3000).unwrap_err().get_code(), "storage_failed");
+    assert_eq!(stall.wallet.list_remaining(), [1900]);
+    stall.network.devices[1].disk.store.set_full(false);
+    stall.run_without(&[1], 5);
+    assert_eq!(stall.wallet.list_remaining(), [4900]);
+}
+
+#[test]
+fn draw_that_a_lost_store_may_have_sent_returns_only_with_evidence() {
+    let mut stall = open_stall();
+    stall.complete_purchase("first", 100);
+    stall.network.run_for(Duration::from_secs(30));
+    let backup = stall.copy_store();
+    stall.lose_purchase("lost", 3000);
+    stall.restore_customer(&backup);
+    stall.run_without(&[1], 70);
+    assert_eq!(stall.wallet.list_remaining(), [1900]);
+    stall.network.run_for(Duration::from_secs(60));
+    assert_eq!((stall.wallet.list_remaining(), stall.read_evidence(), stall.get_takings()), (vec![4900], 100, 100));
+}
+
+#[test]
+fn repeated_purchase_signs_no_draw_after_a_wipe() {
+    let mut stall = open_stall();
+    stall.complete_purchase("lunch", 2000);
+    // The stall answers the clock query of a joiner with an unused ticket.
+    stall.wallet.tickets.lock().unwrap().insert(0, HeldTicket::new(issue_ticket(1, 4000)));
+    let tickets = stall.wallet.list_tickets();
+    stall.wipe_customer();
+    stall.complete_purchase("lunch", 2000);
+    assert_eq!(stall.wallet.list_tickets(), tickets);
+}
+
+#[test]
+fn blocked_ticket_does_not_keep_another_from_joining_and_paying() {
+    for blocked_index in [0, 1] {
+        let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[300, 300, 2000]));
+        let key = stall.wallet.list_tickets()[blocked_index].bearer.ticket.key;
+        let revocation = huddle_types::TicketRevocation::sign(key, &derive_key(FOUNDER));
+        stall.network.devices[0].engine.submit_revocation(stall.network.now, &revocation).unwrap();
+        stall.run_without(&[1], 1);
+        stall.complete_purchase("lunch", 500);
+        assert_eq!(stall.wallet.list_remaining()[blocked_index], 300);
+    }
+}
+
+#[test]
+fn neither_a_replaced_nor_an_unconfirmed_ticket_is_drawn_on() {
+    for (is_blocked, expected) in [(true, "Failed: ticket_exhausted"), (false, "Failed: ticket_unconfirmed")] {
+        let wallet = Wallet::create(&[2500, 4000]);
+        wallet
+            .update_tickets(&mut |tickets| {
+                (tickets[1].is_blocked, tickets[1].is_unconfirmed) = (is_blocked, !is_blocked)
+            })
+            .unwrap();
+        let mut stall = Stall::open("Tacos", &[0; 2], &wallet);
+        stall.submit_purchase("both", 2501, None);
+        assert_eq!(stall.wait_for_result("both"), expected);
+        stall.complete_purchase("valid", 2500);
+    }
+}
+
+#[test]
+fn verdicts_and_tickets_agree_with_the_log_under_random_faults() {
+    const VALUE: u64 = 100_000;
+    const PRICE: u64 = 100;
+    let other_group = GroupId([7; 32]);
+    let (mut sale_count, mut failure_count) = (0, 0);
+    for seed in 0..60 {
+        let mut rng = ChaCha20Rng::seed_from_u64(seed);
+        let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[VALUE]));
+        let (mut backups, mut ids, mut failed_ids) = (vec![stall.copy_store()], Vec::new(), BTreeSet::new());
+        let mut other_ranges = Vec::new();
+        for step in 0..40 {
+            let id = format!("order-{step}");
+            match rng.random_range(0..12) {
+                0..=2 => _ = stall.try_purchase(&id, PRICE),
+                3 | 4 if step > 0 => {
+                    let id: &String = ids.choose(&mut rng).unwrap();
+                    // A restore may have removed its failure, and it is then a new request.
+                    if stall.get_customer().get_submission(&id.parse().unwrap()).is_err() {
+                        failed_ids.remove(id);
+                    }
+                    _ = stall.try_purchase(id, PRICE);
+                }
+                5 => _ = stall.crash_after_draw(&id, PRICE),
+                6 => {
+                    stall.network.devices[1].disk.store.set_full(true);
+                    if stall.try_purchase(&id, PRICE).is_err_and(|error| error.get_code() == "storage_failed") {
+                        failed_ids.insert(id.clone());
+                    }
+                    stall.network.devices[1].disk.store.set_full(false);
+                }
+                7 => stall.restart_customer(),
+                8 => stall.restore_customer(backups.choose(&mut rng).unwrap()),
+                9 => stall.wipe_customer(),
+                _ => {
+                    let held = &mut stall.wallet.tickets.lock().unwrap()[0];
+                    let range = held.get_signed_end()..held.get_signed_end() + PRICE;
+                    held.record_range(other_group, range.clone());
+                    other_ranges.push(range);
+                }
+            }
+            ids.push(id);
+            backups.push(stall.copy_store());
+            let (duration_ms, is_in_range) =
+                (*[0, 20, 50, 300, 3000, 25_000].choose(&mut rng).unwrap(), rng.random_bool(0.6));
+            stall.network.run_with_filter(Duration::from_millis(duration_ms), |_, _| is_in_range);
+            let engine = &stall.network.devices[1].engine;
+            failed_ids.extend(engine.list_failed_submissions().unwrap().iter().map(|view| view.id.to_string()));
+            let sold = stall.list_sold_references();
+            assert_eq!(sold.iter().find(|id| failed_ids.contains(*id)), None, "seed={seed} step={step}");
+        }
+        stall.network.run_for(Duration::from_secs(90));
+        let sold = stall.list_sold_references();
+        assert_eq!(BTreeSet::from_iter(&sold).len(), sold.len(), "seed={seed}");
+        assert_eq!(sold.iter().find(|id| failed_ids.contains(*id)), None, "seed={seed}");
+        assert_eq!(stall.get_customer().list_pending_submissions(), [], "seed={seed}");
+        let spent = (sold.len() + other_ranges.len()) as u64 * PRICE;
+        assert_eq!(stall.wallet.list_remaining(), [VALUE - spent], "seed={seed}");
+        let file = stall.network.devices[0].engine.export_statement(stall.network.now).unwrap().file;
+        for account in verify_file(&file).unwrap().list_accounts() {
+            for drawn in account.draws.iter().flat_map(|drawn| &drawn.ranges) {
+                assert!(
+                    other_ranges.iter().all(|other| drawn.count_offsets_in(other) == 0),
+                    "seed={seed}: double draw"
+                );
+            }
+        }
+        (sale_count, failure_count) = (sale_count + sold.len(), failure_count + failed_ids.len());
+    }
+    assert!(sale_count > 100 && failure_count > 100, "sale_count={sale_count} failure_count={failure_count}");
+}
