@@ -1,0 +1,11 @@
+# Bug 227: the refund of a purchase from two tickets went to one
+
+- **Found by** the stalls tester, a model.
+- **Symptom.** Tickets that had paid 10.00 and 1.00 got 0.00 and 11.00 back.
+- **Cause.** Each part was bounded by all that the account had drawn from the ticket. A draw that extends a range does not show its own
+  amount.
+- **Fix.** In version 4 such a purchase starts new ranges, and each range bounds its part over all partial refunds. Version 3 keeps its
+  rule, because its logs must replay unchanged; the sum is right there.
+- **Cost.** One more range in the state per ticket of such a purchase. `tickets_combine_and_a_refund_is_spent_at_another_stall` had
+  expected a ticket that paid 10.00 to get 30.00, and was corrected.
+- **Test.** `each_ticket_gets_back_what_it_paid_of_a_refunded_purchase`.
