@@ -174,7 +174,11 @@ impl Node {
         let groups = self.update_groups(Engine::sleep);
         for group in groups {
             // A group that stops running is silent too.
-            let _ = group.wait_for_phase(|phase| phase != Phase::Suspending).await;
+            let _ = group
+                .wait_until(
+                    |engine| Ok((engine.get_phase() != Phase::Suspending && !engine.is_closing()).then_some(())),
+                )
+                .await;
         }
     }
 

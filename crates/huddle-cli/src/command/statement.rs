@@ -71,7 +71,10 @@ fn describe_statement(group: &GroupContext, view: &StatementView) -> String {
         lines.push(format!("\n{UNPAID_TITLE}\n{}", format_requests(group, &view.unpaid_requests)));
     }
     if view.missing_account_count > 0 {
-        lines.push(format!("INCOMPLETE: this node has not fetched {} archived accounts.", view.missing_account_count));
+        lines.push(format!(
+            "INCOMPLETE: this node has not fetched {} archived accounts, so it cannot list who pays whom.",
+            view.missing_account_count
+        ));
     }
     lines.join("\n")
 }

@@ -84,9 +84,9 @@ function createSection(title, rows) {
  * @param {Schemas["StatementView"]} statement
  * @returns {Element[]} This account's own payments come first.
  */
-function createPaymentRows(group, { payments }) {
-  if (payments.length === 0)
-    return group.status.stall ? [] : [createElement("li", { class: "note" }, "Nobody owes anything.")];
+function createPaymentRows(group, { payments, missing_account_count: missingCount }) {
+  const emptyText = missingCount > 0 ? "Not known until this device has every account." : "Nobody owes anything.";
+  if (payments.length === 0) return group.status.stall ? [] : [createElement("li", { class: "note" }, emptyText)];
   /** @type {(account: Schemas["AccountLabel"]) => boolean} */
   const isOwn = (account) => account.key === group.status.key;
   /** @type {(payment: Schemas["PaymentView"]) => number} */

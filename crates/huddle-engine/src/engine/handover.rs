@@ -42,6 +42,11 @@ impl Engine {
         self.lifecycle.phase == Phase::Dissolved && self.lifecycle.handover.closing_deadline.is_some()
     }
 
+    /// Makes a restart continue the handover of the leave that the next commit stores.
+    pub(super) fn save_pending_handover(&mut self) {
+        self.store.put_row(&PENDING_HANDOVER, &(), &true);
+    }
+
     /// Returns whether this node, which has reached the terminal `phase`, has served the others for long enough.
     pub(super) fn check_handover(&mut self, phase: Phase) -> bool {
         if self.lifecycle.handover.deadline.is_none() {

@@ -139,6 +139,7 @@ impl Engine {
         if !self.local.is_leaving {
             self.check_can_submit()?;
             self.local.is_leaving = true;
+            self.save_pending_handover();
             self.save_local_state();
             self.sync_for_client(|engine| {
                 engine.local.is_leaving = false;
@@ -187,7 +188,8 @@ impl Engine {
         if !matches!(self.lifecycle.phase, Phase::Left | Phase::Expelled | Phase::Dissolved) {
             return Err(Error::for_parameter("group")("the account is still a member"));
         }
-        Ok(self.store.discard_foreign_records()?)
+        self.store.discard_foreign_records()?;
+        Ok(self.sync_store()?)
     }
 
     pub(super) fn get_host_account(&self) -> Result<AccountId> {
@@ -361,6 +363,11 @@ impl Engine {
             let is_finished = self.check_handover(phase) && self.local.missed_ranges.is_empty();
             return if is_finished || phase != Phase::Left { phase } else { Phase::Leaving };
         }
+        // The voters that the closing certificate needs may be gone for good.
+        let is_stalled = self.progress.is_stalled(self.now) && self.report.head.length == self.ledger.log().length();
+        if self.ledger.is_dissolved() && (is_stalled || self.lifecycle.phase == Phase::Dissolved) {
+            return Phase::Dissolved;
+        }
         if let Some(deadline) = self.lifecycle.sleep_deadline {
             return if self.is_suspension_complete() || self.check_timer(deadline) {
                 Phase::Asleep
@@ -387,7 +394,8 @@ impl Engine {
         if self.ledger.is_closed() {
             return Some(Phase::Dissolved);
         }
-        if self.is_cancelled_join() {
+        // The account may be archived during a long handover.
+        if self.is_cancelled_join() || self.lifecycle.handover.log.is_some() {
             return Some(Phase::Left);
         }
         let account = self.get_own_account()?;

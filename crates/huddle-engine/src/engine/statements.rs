@@ -23,6 +23,13 @@ impl Engine {
         let statement = self.build_statement(&self.store.list_archived_accounts()?)?;
         let (accounts, missing_account_count) = statement.list_accounts(&self.ledger);
         let clearing = Clearing::new(&accounts, Some(self.ledger.genesis().issuer));
+        // Backfill brings them too, but it is slow under load, and stops at a discard.
+        if missing_account_count > 0 && !self.is_customer() {
+            let ids = (0..(accounts.len() + missing_account_count) as u32).map(AccountId);
+            for id in ids.filter(|id| accounts.binary_search_by_key(id, |account| account.id).is_err()) {
+                self.catch_up.request_revival_proof(self.now, id);
+            }
+        }
         let build_label = |id: AccountId| {
             let account = accounts[accounts.partition_point(|account| account.id < id)];
             AccountLabel { id: id.0, key: Some(account.key), name: account.name.to_string() }
@@ -46,7 +53,8 @@ impl Engine {
             uncertified_entry_count: log_length - self.get_certified_length(),
             missing_account_count: missing_account_count as u64,
             balances: balances.collect(),
-            payments: payments.collect(),
+            // A part of the balances would pair other payers and payees than the other members see.
+            payments: if missing_account_count == 0 { payments.collect() } else { Vec::new() },
             unpaid_requests: (self.ledger.iter_open_requests())
                 .map(|(position, open)| self.describe_open_request(position, open))
                 .collect::<Result<_>>()?,
@@ -64,7 +72,10 @@ impl Engine {
         let own_party = self.order.own_account.filter(|own| parties.contains(own));
         let (mut archived_accounts, mut has_parties) = (Vec::new(), true);
         for id in parties {
-            has_parties &= !self.ledger.is_archived(id) || self.store.find_revival_proof(&self.ledger, id)?.is_some();
+            if self.ledger.is_archived(id) && self.store.find_revival_proof(&self.ledger, id)?.is_none() {
+                self.catch_up.request_revival_proof(self.now, id);
+                has_parties = false;
+            }
             archived_accounts.extend(self.store.get_archived_account(id)?);
         }
         let (certified_length, mut receipt) = (self.get_certified_length(), None);
@@ -76,15 +87,13 @@ impl Engine {
         }
         if let (None, Some(account)) = (&receipt, own_party) {
             self.catch_up.request_inclusion_proof(self.now, position);
-            if has_parties {
-                let statement = (self.ledger.log().length(), self.build_statement(&archived_accounts)?);
-                receipt = self.build_history_receipt(statement, (position, record.clone()), account)?;
-            }
+            let statement = (self.ledger.log().length(), self.build_statement(&archived_accounts)?);
+            receipt = self.build_history_receipt(statement, (position, record.clone()), account)?;
             // A later checkpoint may have skipped own records, or the archiving of a party.
-            if receipt.is_none()
+            if (receipt.is_none() || !has_parties)
                 && let Some(statement) = self.find_replaced_statement(position + 1)?
             {
-                receipt = self.build_history_receipt(statement, (position, record), account)?;
+                receipt = self.build_history_receipt(statement, (position, record), account)?.or(receipt);
             }
         }
         Ok(Proof::Receipt(Box::new(receipt.ok_or(Error::LogUnavailable { position })?)).to_json())

@@ -121,7 +121,8 @@ pub struct StatementView {
     pub missing_account_count: u64,
     /// By account id.
     pub balances: Vec<AccountBalance>,
-    /// The payments outside the ledger that clear every `net`, as `huddle settle` lists them.
+    /// The payments outside the ledger that clear every `net`, as `huddle settle` lists them. Empty while
+    /// `missing_account_count` is above 0.
     pub payments: Vec<PaymentView>,
     /// The requests with unpaid shares, oldest first. `balances` and `payments` do not include them.
     pub unpaid_requests: Vec<PaymentRequestView>,
