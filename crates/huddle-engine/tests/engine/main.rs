@@ -2,6 +2,8 @@
 
 mod conflicts;
 mod fixture;
+mod gaps;
+mod handover;
 mod network;
 mod older_groups;
 mod payment_requests;
