@@ -12,6 +12,8 @@ use crate::{Error, Result};
 
 const URL_FILE_NAME: &str = "api-url";
 const TOKEN_FILE_NAME: &str = "api-token";
+/// A stopped node's files get this extension, and reserve the disk space of its next start.
+const RESERVED_EXTENSION: &str = "reserved";
 
 /// The address and bearer token of one run of a node.
 #[derive(Clone)]
@@ -43,6 +45,10 @@ impl Endpoint {
 
     /// Writes this endpoint to `data_directory`, readable by the owner only.
     pub fn publish(&self, data_directory: &Path) -> io::Result<PublishedEndpoint> {
+        for path in [TOKEN_FILE_NAME, URL_FILE_NAME].map(|file_name| data_directory.join(file_name)) {
+            // This frees the space of the new files on a full disk. Either file may be absent.
+            let _ = (fs::remove_file(path.with_extension(RESERVED_EXTENSION)), fs::remove_file(path));
+        }
         // The URL is written first and read last, so that no reader sends this token to an earlier run's port.
         create_private_file(data_directory, &self.url)?.persist(data_directory.join(URL_FILE_NAME))?;
         let token_file = create_private_file(data_directory, &self.token)?;
@@ -75,7 +81,8 @@ impl Drop for PublishedEndpoint {
     fn drop(&mut self) {
         for file_name in [TOKEN_FILE_NAME, URL_FILE_NAME] {
             // Readers ignore files that remain, because the lock is released.
-            let _ = fs::remove_file(self.data_directory.join(file_name));
+            let path = self.data_directory.join(file_name);
+            let _ = fs::rename(&path, path.with_extension(RESERVED_EXTENSION));
         }
     }
 }

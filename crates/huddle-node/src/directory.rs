@@ -22,7 +22,7 @@ pub(crate) enum GroupFile {
     Store,
     /// A store that is being initialized. It is renamed once complete, so a crash never leaves a partial group.
     NewStore,
-    /// A store that failed, kept after the group was joined again.
+    /// A store that failed, kept after the group was joined again. Later ones get a number.
     FailedStore,
     /// The UDP addresses of the group's members.
     Peers,
@@ -49,7 +49,7 @@ impl DataDirectory {
     /// Creates `path` if necessary, and locks it.
     pub fn open(path: &Path) -> Result<Self> {
         let groups_path = path.join(GROUPS_DIRECTORY_NAME);
-        DirBuilder::new().recursive(true).mode(0o700).create(&groups_path).with_path(&groups_path)?;
+        create_directory_durably(&groups_path)?;
         let lock_path = path.join(LOCK_FILE_NAME);
         let lock_file = create_private_file(&lock_path).with_path(&lock_path)?;
         // `File::try_lock` always fails on Android.
@@ -68,22 +68,64 @@ impl DataDirectory {
         self.groups_path.join(format!("{group_id}.{}", file.get_extension()))
     }
 
-    /// Lists the groups that have a store.
-    pub fn list_group_ids(&self) -> Result<Vec<GroupId>> {
-        let mut group_ids = Vec::new();
+    /// Lists the files whose name is a group's id and extensions.
+    fn list_files(&self) -> Result<Vec<(GroupId, PathBuf)>> {
+        let mut files = Vec::new();
         for entry in fs::read_dir(&self.groups_path).with_path(&self.groups_path)? {
             let path = entry.with_path(&self.groups_path)?.path();
-            let group_id = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
-            group_ids.extend(group_id.filter(|&group_id| path == self.get_path(group_id, GroupFile::Store)));
+            let group_id = path.file_prefix().and_then(|prefix| prefix.to_str()?.parse().ok());
+            files.extend(group_id.map(|group_id| (group_id, path)));
         }
-        Ok(group_ids)
+        Ok(files)
+    }
+
+    /// Lists the groups that have `file`.
+    pub fn list_group_ids(&self, file: GroupFile) -> Result<Vec<GroupId>> {
+        let files = self.list_files()?.into_iter().filter(|(group_id, path)| *path == self.get_path(*group_id, file));
+        Ok(files.map(|(group_id, _)| group_id).collect())
+    }
+
+    /// Makes the group's [`GroupFile::NewStore`] its store, and keeps any earlier store under an unused name.
+    pub fn install_new_store(&self, group_id: GroupId) -> Result<()> {
+        let [new_path, store_path, first_failed_path] =
+            [GroupFile::NewStore, GroupFile::Store, GroupFile::FailedStore].map(|file| self.get_path(group_id, file));
+        if check_existence(&store_path)? {
+            let (mut failed_path, mut number) = (first_failed_path.clone(), 1);
+            while check_existence(&failed_path)? {
+                number += 1;
+                failed_path = first_failed_path.with_added_extension(number.to_string());
+            }
+            rename_durably(&store_path, &failed_path)?;
+        }
+        rename_durably(&new_path, &store_path)
+    }
+
+    /// Completes each [`Self::install_new_store`] that a crash interrupted, and removes the new stores that never ran.
+    pub fn recover_new_stores(&self) -> Result<()> {
+        for group_id in self.list_group_ids(GroupFile::NewStore)? {
+            let has_file = |file| check_existence(&self.get_path(group_id, file));
+            if has_file(GroupFile::FailedStore)? && !has_file(GroupFile::Store)? {
+                self.install_new_store(group_id)?;
+            } else {
+                let new_path = self.get_path(group_id, GroupFile::NewStore);
+                fs::remove_file(&new_path).with_path(&new_path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the group's earlier stores.
+    pub fn list_failed_stores(&self, group_id: GroupId) -> Result<Vec<PathBuf>> {
+        let first_path = self.get_path(group_id, GroupFile::FailedStore);
+        let paths = self.list_files()?.into_iter().map(|(_, path)| path);
+        Ok(paths.filter(|path| *path == first_path || path.with_extension("") == first_path).collect())
     }
 
     /// Durably removes every file of a group. The store goes last, so that an interrupted call can be repeated.
     pub fn remove_group_files(&self, group_id: GroupId) -> Result<()> {
-        for file in [GroupFile::NewStore, GroupFile::FailedStore, GroupFile::Peers, GroupFile::Store] {
-            let path = self.get_path(group_id, file);
-            if path.try_exists().with_path(&path)? {
+        let paths = [GroupFile::NewStore, GroupFile::Peers, GroupFile::Store].map(|file| self.get_path(group_id, file));
+        for path in self.list_failed_stores(group_id)?.into_iter().chain(paths) {
+            if check_existence(&path)? {
                 fs::remove_file(&path).with_path(&path)?;
             }
         }
@@ -109,12 +151,8 @@ impl StateDirectory {
     pub fn open(root: Option<PathBuf>, key: &PublicKey) -> Result<Self> {
         let default_root = || Some(dirs::state_dir().filter(|_| cfg!(target_os = "linux"))?.join("huddle"));
         let path = root.or_else(default_root).ok_or(Error::NoStateDirectory)?.join(key.to_string());
-        let new_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        DirBuilder::new().recursive(true).mode(0o700).create(&path).with_path(&path)?;
         // A counter that a power loss removed would make an intact store look restored.
-        for directory in path.ancestors().take(new_count) {
-            File::open(directory.join("..")).and_then(|parent| parent.sync_all()).with_path(directory)?;
-        }
+        create_directory_durably(&path)?;
         Ok(Self(path))
     }
 
@@ -125,6 +163,21 @@ impl StateDirectory {
     pub fn get_counter_path(&self, group_id: GroupId) -> PathBuf {
         self.0.join(format!("{group_id}.counter"))
     }
+}
+
+fn check_existence(path: &Path) -> Result<bool> {
+    path.try_exists().with_path(path)
+}
+
+/// Creates `path` and its missing ancestors for their owner only, and syncs the parent of each.
+fn create_directory_durably(path: &Path) -> Result<()> {
+    let is_missing = |ancestor: &&Path| !ancestor.as_os_str().is_empty() && !ancestor.exists();
+    let new_count = path.ancestors().take_while(is_missing).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(path).with_path(path)?;
+    for directory in path.ancestors().take(new_count) {
+        File::open(directory.join("..")).and_then(|parent| parent.sync_all()).with_path(directory)?;
+    }
+    Ok(())
 }
 
 /// Reads the secret key at `path`, or generates one and stores it there if the file does not exist.

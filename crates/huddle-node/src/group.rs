@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use huddle_engine::{
@@ -40,23 +41,38 @@ struct Shared {
     /// Like `changes`, but leaves out other members' entries, which arrive many times per second.
     own_changes: watch::Sender<()>,
     commit_worker: CommitWorker,
+    /// The number of running calls of [`Group::reclaim_space`].
+    reclamation_count: AtomicUsize,
 }
 
 impl Group {
+    /// Returns a group that is not running yet.
+    pub(crate) fn new(id: GroupId, runtime: Arc<Runtime>) -> Self {
+        let (known_suspend, changes, own_changes, commit_worker, reclamation_count) = Default::default();
+        let engine = Mutex::new(Err("it is starting".to_owned()));
+        Self(Arc::new(Shared {
+            id,
+            runtime,
+            engine,
+            known_suspend,
+            changes,
+            own_changes,
+            commit_worker,
+            reclamation_count,
+        }))
+    }
+
     /// Starts driving `engine`.
-    pub(crate) fn start(id: GroupId, runtime: Arc<Runtime>, mut engine: Result<Engine, String>) -> Self {
-        if let Ok(engine) = &mut engine {
-            engine.set_ticket_store(runtime.tickets.clone());
-            engine.delegate_commits();
-        }
-        let (changes, own_changes, commit_worker) = Default::default();
-        let known_suspend = Mutex::new(runtime.clock.measure_suspend(runtime.clock.read_monotonic()));
-        let engine = Mutex::new(engine);
-        let group = Self(Arc::new(Shared { id, runtime, engine, known_suspend, changes, own_changes, commit_worker }));
-        if let Err(error) = group.add_addresses(&[]) {
+    pub(crate) fn start(&self, mut engine: Engine) {
+        let runtime = &self.0.runtime;
+        engine.set_ticket_store(runtime.tickets.clone());
+        engine.delegate_commits();
+        *self.0.known_suspend.lock() = runtime.clock.measure_suspend(runtime.clock.read_monotonic());
+        *self.0.engine.lock() = Ok(engine);
+        if let Err(error) = self.add_addresses(&[]) {
             tracing::error!(%error, "failed to start a group");
         }
-        group
+        self.notify_watchers();
     }
 
     /// Returns the group's id.
@@ -91,7 +107,8 @@ impl Group {
 
     /// Stores `request` durably and queues it for ordering. Repeating a call with the same `id` never pays twice.
     pub fn submit(&self, id: SubmissionId, request: Request) -> Result<SubmissionView> {
-        pollster::block_on(self.submit_async(id, request))
+        // Inside a Tokio task whose cooperative budget is spent, the wake-up would wait for that task to yield.
+        pollster::block_on(tokio::task::unconstrained(self.submit_async(id, request)))
     }
 
     /// Like [`Self::submit`], without blocking the thread during the sync. Concurrent submissions share one sync.
@@ -183,6 +200,24 @@ impl Group {
     /// Gives the transport more `addresses` at which to find the group.
     pub(crate) fn add_addresses(&self, addresses: &[SocketAddr]) -> Result<()> {
         self.drive_engine(|engine, _| self.update_discovery(engine, addresses))
+    }
+
+    /// Discards other members' entries if this node is no longer in the group.
+    pub(crate) fn reclaim_space(&self) -> Result<()> {
+        let phase = self.read(|engine, _| Ok(engine.get_phase()));
+        if !matches!(phase, Ok(Phase::Left | Phase::Expelled | Phase::Dissolved)) {
+            return Ok(());
+        }
+        self.0.reclamation_count.fetch_add(1, Ordering::SeqCst);
+        let result = self.update(|engine, _| engine.discard_foreign_entries());
+        self.0.reclamation_count.fetch_sub(1, Ordering::SeqCst);
+        self.handle_timeout();
+        result
+    }
+
+    /// Returns whether [`Self::reclaim_space`] holds the engine, which the threads of all groups must not wait for.
+    pub(crate) fn is_reclaiming_space(&self) -> bool {
+        self.0.reclamation_count.load(Ordering::SeqCst) > 0
     }
 
     /// Drops the engine, which closes its store. Later calls fail with `reason`.

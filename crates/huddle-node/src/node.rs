@@ -2,26 +2,28 @@
 
 mod deletion;
 mod stall;
+mod stores;
 #[cfg(test)]
 mod tests;
 mod tickets;
 
 pub use tickets::PurchaseOptions;
 
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use huddle_engine::{Config, Engine, GroupSettings, Metrics, NewGroup, Phase};
-use huddle_store::{Store, StoreError};
+use huddle_store::Store;
 use huddle_types::{GroupId, Instant, Invite, PublicKey};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
+use self::stores::{OpenError, add_counter};
 use crate::clock::Clock;
 use crate::directory::{
-    DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, create_private_file, load_or_create_key, rename_durably,
+    DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, create_private_file, load_or_create_key,
 };
 use crate::error::{Error, PathContext, Result};
 use crate::group::{Group, MIN_PAUSE};
@@ -32,8 +34,6 @@ use crate::ticket_file::TicketFile;
 use crate::timer::allow_timer_slack;
 use crate::transport::{NextRead, Transport};
 
-/// Minimum time between periodic quota checks. They run after an engine's timer, so they cause no wake-up.
-const QUOTA_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// While frames arrive densely, the receive thread polls for them at this interval and at each timer, and runs the
 /// timers itself. That delays a final entry by at most this much (`journal/phone-cost.md`).
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -79,7 +79,12 @@ struct Device {
     quota_bytes: u64,
     groups: RwLock<BTreeMap<GroupId, Group>>,
     proof_carrier: Mutex<ProofCarrier>,
-    next_quota_check: Mutex<Instant>,
+    /// Locked during a change to the set of running groups.
+    is_open: Mutex<bool>,
+    /// The groups whose stores did not open because the disk was full.
+    groups_awaiting_space: Mutex<BTreeSet<GroupId>>,
+    /// `None` while the maintenance runs.
+    next_maintenance: Mutex<Option<Instant>>,
 }
 
 struct Workers {
@@ -108,11 +113,22 @@ impl Node {
             timer,
             counters,
         });
-        let groups = runtime.directory.list_group_ids()?.into_iter().map(|id| (id, restart_group(&runtime, id)));
-        let groups = RwLock::new(groups.collect());
-        let (proof_carrier, next_quota_check) = Default::default();
-        let device =
-            Arc::new(Device { runtime, quota_bytes: config.quota_bytes, groups, proof_carrier, next_quota_check });
+        runtime.directory.recover_new_stores()?;
+        let group_ids = runtime.directory.list_group_ids(GroupFile::Store)?;
+        let device = Arc::new(Device {
+            groups: RwLock::new(group_ids.into_iter().map(|id| (id, Group::new(id, runtime.clone()))).collect()),
+            runtime,
+            quota_bytes: config.quota_bytes,
+            proof_carrier: Mutex::default(),
+            is_open: Mutex::new(true),
+            groups_awaiting_space: Mutex::default(),
+            next_maintenance: Mutex::new(Some(Instant::default())),
+        });
+        for group in device.list_groups() {
+            if let Err(error) = device.restart_group(&group) {
+                tracing::error!(%error, group_id = %group.get_id(), "failed to open a store");
+            }
+        }
         let workers = Arc::new(Workers { device: device.clone(), threads: Mutex::default() });
         workers.spawn_thread("huddle-receive", Device::receive_datagrams)?;
         workers.spawn_thread("huddle-timer", Device::run_timers)?;
@@ -139,8 +155,9 @@ impl Node {
     /// Starts joining the group of `invite` under the display name `name`, and returns without waiting for the group.
     /// A stall's code needs a ticket from [`Self::add_ticket`]. An account that has left is reopened.
     ///
-    /// If the node is already in that group, this returns it. If the group's store is unusable or an earlier join was
-    /// rejected, the store is renamed to `GROUP_ID.failed` and the node catches up from the other members.
+    /// If the node is already in that group, this returns it. A store that did not open is tried again. Only if it is
+    /// damaged, or an earlier join was rejected, is it renamed to `GROUP_ID.failed`, and the node catches up from the
+    /// other members.
     pub fn join_group(&self, invite: &Invite, name: &str) -> Result<Group> {
         let config = self.device.runtime.create_engine_config();
         let start_engine = |config, store, now| {
@@ -209,10 +226,19 @@ impl Node {
     }
 
     /// Serializes a change to the set of groups, which concerns `group_id`, with other changes and with closing.
-    fn lock_open_node(&self, group_id: GroupId) -> Result<MutexGuard<'_, Vec<JoinHandle<()>>>> {
-        Some(self.workers.threads.lock())
-            .filter(|threads| !threads.is_empty())
+    fn lock_open_node(&self, group_id: GroupId) -> Result<MutexGuard<'_, bool>> {
+        Some(self.device.is_open.lock())
+            .filter(|is_open| **is_open)
             .ok_or_else(|| Error::GroupUnavailable { group_id, reason: CLOSED_REASON.to_owned() })
+    }
+
+    /// Returns whether only a new store can make `group` usable, after trying to start it if it is not running. A halt
+    /// that keeps evidence does not count.
+    fn needs_new_store(&self, group: &Group) -> Result<bool> {
+        if group.get_status().is_err() && matches!(self.device.restart_group(group), Err(OpenError::Damaged(_))) {
+            return Ok(true);
+        }
+        Ok(group.get_status()?.fault.is_some_and(|fault| fault.code == "join_rejected"))
     }
 
     fn add_group(
@@ -221,30 +247,32 @@ impl Node {
         config: Config,
         start_engine: impl FnOnce(Config, Store, Instant) -> huddle_engine::Result<Engine>,
     ) -> Result<Group> {
-        let _threads = self.lock_open_node(group_id)?;
+        let _is_open = self.lock_open_node(group_id)?;
         let failed_group = match self.get_group(group_id) {
-            Ok(group) if !has_failed(&group) => return Ok(group),
+            Ok(group) if !self.needs_new_store(&group)? => return Ok(group),
             result => result.ok(),
         };
         self.device.enforce_quota()?;
 
         let runtime = &self.device.runtime;
-        let [new_path, store_path, failed_path] = [GroupFile::NewStore, GroupFile::Store, GroupFile::FailedStore]
-            .map(|file| runtime.directory.get_path(group_id, file));
+        let new_path = runtime.directory.get_path(group_id, GroupFile::NewStore);
         create_private_file(&new_path).with_path(&new_path)?;
         // It holds the lock of the counter.
         failed_group.iter().for_each(|group| group.stop("the group was joined again"));
-        let engine = open_store(runtime, group_id, &new_path)
+        let engine = Store::open_file(&new_path)
+            .map_err(Into::into)
+            .and_then(|store| add_counter(runtime, group_id, store))
             .and_then(|store| start_engine(config, store, runtime.clock.read_monotonic()))
-            .inspect_err(|_| _ = std::fs::remove_file(&new_path))?;
-        if failed_group.is_some() {
-            rename_durably(&store_path, &failed_path)?;
-        }
-        rename_durably(&new_path, &store_path)?;
+            .inspect_err(|_| {
+                _ = std::fs::remove_file(&new_path);
+                failed_group.iter().for_each(|group| _ = self.device.restart_group(group));
+            })?;
+        runtime.directory.install_new_store(group_id)?;
 
         // Under the write lock, so that the timer thread finds the group when its first deadline fires.
         let mut groups = self.device.groups.write();
-        let group = Group::start(group_id, runtime.clone(), Ok(engine));
+        let group = Group::new(group_id, runtime.clone());
+        group.start(engine);
         groups.insert(group_id, group.clone());
         Ok(group)
     }
@@ -261,11 +289,16 @@ impl Device {
         self.groups.read().values().cloned().collect()
     }
 
+    /// Lists the groups whose engines the node's threads can drive without waiting for a compaction.
+    fn list_responsive_groups(&self) -> Vec<Group> {
+        self.groups.read().values().filter(|group| !group.is_reclaiming_space()).cloned().collect()
+    }
+
     fn enforce_quota(&self) -> Result<()> {
         enforce_quota(&self.runtime.directory, self.list_groups(), self.quota_bytes)
     }
 
-    fn receive_datagrams(&self) {
+    fn receive_datagrams(self: &Arc<Self>) {
         let Runtime { transport, counters, timer, clock, .. } = &*self.runtime;
         let (mut poll_until, mut next_read) = (Instant::default(), NextRead::Blocking);
         let mut is_offline = transport.is_offline();
@@ -278,7 +311,7 @@ impl Device {
                 }
                 frames.iter().for_each(|frame| counters.record_reception(frame.payload));
                 // An engine measures the airtime that other groups use from their frames.
-                self.groups.read().values().for_each(|group| group.handle_frames(frames));
+                self.list_responsive_groups().iter().for_each(|group| group.handle_frames(frames));
             } else if is_offline != transport.is_offline() {
                 is_offline = !is_offline;
                 self.groups.read().values().for_each(Group::notify_watchers);
@@ -299,32 +332,26 @@ impl Device {
         });
     }
 
-    fn run_timers(&self) {
+    fn run_timers(self: &Arc<Self>) {
         while self.runtime.timer.wait_for_deadline(&self.runtime.clock) {
             self.handle_timeout();
         }
     }
 
     /// Runs the timers that are due, and schedules the next deadline of each.
-    fn handle_timeout(&self) {
+    fn handle_timeout(self: &Arc<Self>) {
         let Runtime { timer, clock, tickets, .. } = &*self.runtime;
-        let groups = self.list_groups();
+        let groups = self.list_responsive_groups();
         groups.iter().for_each(Group::handle_timeout);
         if let Some(deadline) = self.proof_carrier.lock().carry_proofs(clock.read_monotonic(), &groups, tickets) {
             timer.schedule_deadline(deadline);
         }
-        let mut next_quota_check = self.next_quota_check.lock();
-        if clock.read_monotonic() >= *next_quota_check {
-            *next_quota_check = clock.read_monotonic() + QUOTA_CHECK_INTERVAL;
-            if let Err(error) = self.enforce_quota() {
-                tracing::warn!(%error, "failed to enforce the disk quota");
-            }
-        }
+        self.start_maintenance();
     }
 }
 
 impl Workers {
-    fn spawn_thread(&self, name: &str, run: fn(&Device)) -> Result<()> {
+    fn spawn_thread(&self, name: &str, run: fn(&Arc<Device>)) -> Result<()> {
         let device = self.device.clone();
         let run_with_slack = move || {
             allow_timer_slack();
@@ -337,6 +364,7 @@ impl Workers {
 
     fn close(&self) {
         let mut threads = self.threads.lock();
+        *self.device.is_open.lock() = false;
         let runtime = &self.device.runtime;
         runtime.transport.close();
         runtime.timer.close();
@@ -357,27 +385,4 @@ impl Drop for Workers {
     fn drop(&mut self) {
         self.close();
     }
-}
-
-fn open_store(runtime: &Runtime, group_id: GroupId, path: &Path) -> huddle_engine::Result<Store> {
-    let counter_path = runtime.state_directory.get_counter_path(group_id);
-    Store::open_file(path)?.with_counter_file(&counter_path).map_err(|error| {
-        huddle_engine::Error::Storage(match error {
-            StoreError::Locked => "another node with this key is running the group; stop one of them".to_owned(),
-            error => format!("cannot open {}: {error}", counter_path.display()),
-        })
-    })
-}
-
-fn restart_group(runtime: &Arc<Runtime>, group_id: GroupId) -> Group {
-    let engine = open_store(runtime, group_id, &runtime.directory.get_path(group_id, GroupFile::Store))
-        .and_then(|store| Engine::open(runtime.create_engine_config(), store, runtime.clock.read_monotonic()));
-    let engine = engine.map_err(|error| format!("{error}; join the group again to recover from its other members"));
-    Group::start(group_id, runtime.clone(), engine)
-}
-
-/// Returns whether only a new store can make `group` usable. A halt that keeps evidence does not count.
-fn has_failed(group: &Group) -> bool {
-    let Ok(status) = group.get_status() else { return true };
-    status.fault.is_some_and(|fault| fault.code == "join_rejected")
 }

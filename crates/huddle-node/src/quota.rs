@@ -2,8 +2,6 @@
 
 use std::fs;
 
-use huddle_engine::Phase;
-
 use crate::directory::{DataDirectory, GroupFile};
 use crate::error::{Error, Result};
 use crate::group::Group;
@@ -22,11 +20,7 @@ pub(crate) fn enforce_quota(directory: &DataDirectory, mut groups: Vec<Group>, q
     while used_bytes > threshold_bytes
         && let Some(group) = groups.pop()
     {
-        let result = group.update(|engine, _| match engine.get_phase() {
-            Phase::Left | Phase::Expelled | Phase::Dissolved => engine.discard_foreign_entries(),
-            _ => Ok(()),
-        });
-        if let Err(error) = result {
+        if let Err(error) = group.reclaim_space() {
             tracing::warn!(%error, "failed to reclaim disk space");
         }
         used_bytes = directory.measure_used_bytes()?;

@@ -207,11 +207,28 @@ pub struct DeleteCommand {
 }
 
 impl DeleteCommand {
+    /// Refuses to discard the records of one of several groups by default. The node refuses a running one itself.
+    async fn select_group(&self, context: &Context) -> Result<huddle_types::GroupId> {
+        let status = context.connect_group().await?.status;
+        let has_stopped =
+            matches!(status.phase, Phase::Leaving | Phase::Left | Phase::Expelled | Phase::Dissolved | Phase::Halted);
+        if context.group.is_none() && self.discard_records && has_stopped {
+            let list = context.connect_node()?.list_groups().await?;
+            if list.groups.len() + list.unavailable.len() > 1 {
+                return Err(build_error(
+                    "ambiguous_group",
+                    "pass --group with the group to delete; see `huddle groups`",
+                ));
+            }
+        }
+        Ok(status.group_id)
+    }
+
     pub async fn run(self, context: &Context) -> Result<()> {
         // A whole id also selects a group whose store does not open.
         let group_id = match context.parse_group_id() {
             Ok(Some(group_id)) => group_id,
-            _ => context.connect_group().await?.status.group_id,
+            _ => self.select_group(context).await?,
         };
         let query = DeletionQuery { discard_records: self.discard_records };
         match context.connect_node()?.select_group(group_id).delete_group(query).await {

@@ -4,6 +4,7 @@
 mod common;
 mod dissolution;
 mod festival;
+mod full_disk;
 mod issuing;
 mod requests;
 mod roles;

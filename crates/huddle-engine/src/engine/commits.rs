@@ -12,8 +12,9 @@ use huddle_types::{Event, EventRef, Instant, Transmit};
 
 use super::Engine;
 use super::report::SYNC_DELAY;
-use crate::{Notification, Result, SubmissionId};
+use crate::{Error, Notification, Result, SubmissionId};
 
+const STORAGE_FAULT_CODE: &str = "storage_failed";
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// After this long in one commit the engine drops datagrams, which bounds its memory.
 const STALLED_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -101,6 +102,12 @@ impl Engine {
         }
     }
 
+    /// Returns whether only a storage fault keeps this account from taking part in its group.
+    pub fn is_member_awaiting_storage(&self) -> bool {
+        self.fault.as_ref().is_some_and(|fault| fault.code == STORAGE_FAULT_CODE)
+            && !(self.ledger.is_closed() || self.local.is_leaving || self.is_account_closed())
+    }
+
     pub(super) fn sync_if_due(&mut self) -> StoreResult<()> {
         if self.commits.is_running() || !self.check_timer(self.report.sync_at) || self.should_wait_for_event() {
             return Ok(());
@@ -177,10 +184,12 @@ impl Engine {
 
     /// Syncs before a client's call is acknowledged. On failure, `revert` takes back the call's effects.
     pub(super) fn sync_for_client(&mut self, revert: impl FnOnce(&mut Self)) -> Result<()> {
+        let was_writable = self.commits.error.is_none();
         self.sync_store().map_err(|error| {
             revert(self);
             self.handle_store_error(&error);
-            error.into()
+            // After a failed sync the file may hold the call's effects.
+            if was_writable && error != StoreError::DiskFull { Error::NotSynced } else { error.into() }
         })
     }
 
@@ -193,7 +202,7 @@ impl Engine {
         self.commits.error = Some(error.clone());
         self.notifications.push_back(Notification::SubmissionsSynced);
         self.recovery.is_ready = false;
-        self.halt("storage_failed", error.to_string());
+        self.halt(STORAGE_FAULT_CODE, error.to_string());
         self.update_phase();
     }
 

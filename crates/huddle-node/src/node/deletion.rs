@@ -7,26 +7,33 @@ use super::Node;
 use crate::error::{Error, PathContext, Result};
 
 impl Node {
-    /// Deletes the files of a group that this node has left or asked to leave, or that has ended, halted or failed to
-    /// open. The other members are not told.
+    /// Deletes the files of a group that this node has left or asked to leave, or that has ended, halted for good or failed
+    /// to open. The other members are not told.
     ///
     /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
     /// but a cancelled join needs `should_discard_records`.
     pub fn delete_group(&self, group_id: GroupId, should_discard_records: bool) -> Result<()> {
-        let _threads = self.lock_open_node(group_id)?;
+        let _is_open = self.lock_open_node(group_id)?;
         let group = self.get_group(group_id)?;
         let status = group.get_status().ok();
-        let is_deletable =
-            |phase| matches!(phase, Phase::Leaving | Phase::Left | Phase::Expelled | Phase::Dissolved | Phase::Halted);
-        if status.as_ref().is_some_and(|status| !is_deletable(status.phase)) {
+        // A storage fault hides the phase, and ends with free space or a restart.
+        let is_deletable = group.read(|engine, _| {
+            Ok(match engine.get_phase() {
+                Phase::Halted => !engine.is_member_awaiting_storage(),
+                phase => matches!(phase, Phase::Leaving | Phase::Left | Phase::Expelled | Phase::Dissolved),
+            })
+        });
+        if matches!(is_deletable, Ok(false)) {
             return Err(Error::GroupActive);
         }
         let empty_status = status.filter(|status| status.log_head.length == 0 && status.pending_count == 0);
-        if !should_discard_records && empty_status.is_none() {
+        let has_failed_store = !self.device.runtime.directory.list_failed_stores(group_id)?.is_empty();
+        if !should_discard_records && (empty_status.is_none() || has_failed_store) {
             return Err(Error::GroupHasRecords);
         }
         let is_cancelled_join = group.read(|engine, _| Ok(engine.is_cancelled_join())).unwrap_or(false);
         group.stop("it was deleted");
+        self.device.groups_awaiting_space.lock().remove(&group_id);
         // Otherwise the rollback counter stays, and tells the next store that an earlier one may have signed entries.
         if is_cancelled_join {
             let counter_path = self.device.runtime.state_directory.get_counter_path(group_id);

@@ -1,4 +1,3 @@
-
 use huddle_types::{Currency, KeySeed, SecretKey};
 
 use super::*;

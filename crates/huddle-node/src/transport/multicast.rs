@@ -106,6 +106,9 @@ fn open_receiver(group: SocketAddrV4, senders: &[Sender]) -> io::Result<Arc<Sock
 impl Sockets {
     /// Makes the sockets match the host's present interfaces. Senders that still work keep their ports.
     fn refresh(&mut self) -> io::Result<()> {
+        if !self.receiver.is_open() {
+            return Ok(());
+        }
         let mut interfaces = self.selection.select_interfaces(list_interfaces()?);
         let is_obsolete = |sender: &mut Sender| sender.has_failed || !interfaces.contains(&sender.interface);
         self.is_receiver_stale |= self.senders.extract_if(.., is_obsolete).count() > 0;
@@ -119,7 +122,7 @@ impl Sockets {
                 Err(error) => tracing::debug!(interface = interface.name, %error, "failed to use an interface"),
             }
         }
-        if self.is_receiver_stale && self.receiver.is_open() {
+        if self.is_receiver_stale {
             for (index, sender) in self.senders.iter().enumerate() {
                 // The other nodes of this host get one copy.
                 sender.socket.set_multicast_loop_v4(index == 0)?;
@@ -189,7 +192,9 @@ impl Transport for MulticastTransport {
     }
 
     fn close(&self) {
-        self.0.lock().receiver.close();
+        let mut sockets = self.0.lock();
+        sockets.receiver.close();
+        sockets.senders.clear();
     }
 
     fn is_offline(&self) -> bool {

@@ -5,14 +5,13 @@ use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use huddle_types::PeerId;
 use mio::{Events, Interest, Poll, Token, Waker};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
 use nix::sys::time::{TimeVal, TimeValLike};
-use parking_lot::Mutex;
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use socket2::{Domain, Type};
 
 use super::{NextRead, ReceivedFrame};
@@ -36,10 +35,10 @@ impl Datagram {
 }
 
 pub(super) struct Socket {
-    socket: mio::net::UdpSocket,
+    /// `None` once closed, which frees the port even while handles of the node exist.
+    socket: RwLock<Option<mio::net::UdpSocket>>,
     reader: Mutex<Reader>,
     waker: Waker,
-    is_closed: AtomicBool,
 }
 
 struct Reader {
@@ -83,7 +82,7 @@ impl Socket {
         let poll = Poll::new()?;
         poll.registry().register(&mut socket, Token(0), Interest::READABLE)?;
         Ok(Self {
-            socket,
+            socket: RwLock::new(Some(socket)),
             waker: Waker::new(poll.registry(), Token(1))?,
             reader: Mutex::new(Reader {
                 poll,
@@ -91,20 +90,23 @@ impl Socket {
                 buffer: vec![0; MAX_DATAGRAM_BYTES],
                 is_drained: false,
             }),
-            is_closed: AtomicBool::new(false),
         })
     }
 
+    fn get_open_socket(&self) -> io::Result<MappedRwLockReadGuard<'_, mio::net::UdpSocket>> {
+        RwLockReadGuard::try_map(self.socket.read(), Option::as_ref).map_err(|_| io::ErrorKind::NotConnected.into())
+    }
+
     pub fn set_broadcast(&self, is_allowed: bool) -> io::Result<()> {
-        self.socket.set_broadcast(is_allowed)
+        self.get_open_socket()?.set_broadcast(is_allowed)
     }
 
     pub fn get_local_address(&self) -> io::Result<SocketAddr> {
-        self.socket.local_addr()
+        self.get_open_socket()?.local_addr()
     }
 
     pub fn send_datagram(&self, address: SocketAddr, datagram: &[u8]) -> io::Result<()> {
-        self.socket.send_to(datagram, address).map(drop)
+        self.get_open_socket()?.send_to(datagram, address).map(drop)
     }
 
     /// Returns the datagrams that have arrived, after waiting for one if `next_read` is [`NextRead::Blocking`]. Returns
@@ -152,8 +154,9 @@ impl Socket {
     /// Takes the arrival time from the kernel, because the datagram may have waited during a disk sync.
     fn read_datagram(&self, buffer: &mut [u8]) -> io::Result<Datagram> {
         let (mut slices, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeVal));
+        let socket = self.get_open_socket()?;
         let message =
-            recvmsg::<SockaddrStorage>(self.socket.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
+            recvmsg::<SockaddrStorage>(socket.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
         let source = message.address.and_then(convert_address);
         let age = message.cmsgs()?.find_map(|control| match control {
             ControlMessageOwned::ScmTimestamp(time) => {
@@ -170,11 +173,11 @@ impl Socket {
     }
 
     pub fn is_open(&self) -> bool {
-        !self.is_closed.load(Ordering::SeqCst)
+        self.socket.read().is_some()
     }
 
     pub fn close(&self) {
-        self.is_closed.store(true, Ordering::SeqCst);
+        *self.socket.write() = None;
         if let Err(error) = self.waker.wake() {
             tracing::error!(%error, "failed to wake the receive thread");
         }

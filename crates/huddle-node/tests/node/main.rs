@@ -1,7 +1,9 @@
 //! The embedding API, with real files, threads and loopback sockets.
 
+mod closing;
 mod directory;
 mod groups;
 mod polling;
+mod store_files;
 mod support;
 mod transports;

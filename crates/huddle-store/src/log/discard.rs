@@ -7,8 +7,10 @@ use huddle_types::{Hash, LogRecord, Position, codec};
 use super::chunk::{CHUNK_LENGTH, Chunk};
 use super::tree::{Node, TreeReader, cover_range};
 use super::{CHUNKS, subtract_range};
-use crate::{Direction, Result, Store};
+use crate::{Direction, Result, Store, Table};
 
+/// The stored length of the log when the last discard finished.
+const DISCARDED_LENGTH: Table<(), Position> = Table::new("store.discarded_length");
 /// The number of chunks per commit, which bounds the memory and the temporary disk space.
 const BATCH_CHUNK_COUNT: usize = 1024;
 /// The size of a node's row.
@@ -33,8 +35,13 @@ impl Store {
     /// Drops the stored records that do not involve the own account, commits, and shrinks the file. The own records,
     /// their inclusion proofs, the certificates and the archived accounts remain. So does a chunk whose foreign
     /// records are smaller than the hashes that the proofs would need in their stead. A till also keeps its staff's
-    /// refunds. The reduced chunks become gaps.
+    /// refunds. The reduced chunks become gaps. Repeating the call does no I/O until the log has grown.
     pub fn discard_foreign_records(&mut self) -> Result<()> {
+        let length = self.log.state.stored_length;
+        if self.are_foreign_records_discarded() && self.get_row(&DISCARDED_LENGTH, &())? == Some(length) {
+            return Ok(());
+        }
+        self.delete_row(&DISCARDED_LENGTH, &());
         self.log.state.are_foreign_records_discarded = true;
         self.save_log_state();
         self.compact_journal()?;
@@ -44,7 +51,9 @@ impl Store {
             let Some((last_index, _)) = rows.last() else {
                 self.add_discarded_gaps()?;
                 self.commit()?;
-                return self.database.compact_file();
+                self.database.compact_file()?;
+                self.put_row(&DISCARDED_LENGTH, &(), &length);
+                return self.commit();
             };
             next_index = last_index + 1;
             rows.iter().try_for_each(|(index, chunk)| self.reduce_chunk(*index, chunk))?;

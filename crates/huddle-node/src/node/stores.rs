@@ -1,0 +1,124 @@
+//! Opens the groups' stores, and maintains them off the threads that drive the engines.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_engine::{Engine, Error as EngineError};
+use huddle_store::{Store, StoreError};
+use huddle_types::GroupId;
+
+use super::Device;
+use crate::directory::GroupFile;
+use crate::group::Group;
+use crate::runtime::Runtime;
+
+/// Minimum time between periodic quota checks. They run after an engine's timer, so they cause no wake-up.
+const QUOTA_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+/// Time between attempts to open a store on a full disk.
+const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Why a stored group did not start.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum OpenError {
+    #[error("{0}; join the group again to recover from its other members")]
+    Damaged(StoreError),
+    #[error("the disk is full; the group starts once there is space")]
+    DiskFull,
+    /// The store may be intact.
+    #[error("{0}; the store is kept, so remove the cause and restart the node")]
+    Other(String),
+}
+
+impl From<StoreError> for OpenError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Corrupt(_) | StoreError::Uninitialized => Self::Damaged(error),
+            _ => EngineError::from(error).into(),
+        }
+    }
+}
+
+impl From<EngineError> for OpenError {
+    fn from(error: EngineError) -> Self {
+        match error {
+            EngineError::Storage(message) if message == StoreError::DiskFull.to_string() => Self::DiskFull,
+            EngineError::Storage(message) => Self::Other(message),
+            error => Self::Other(error.to_string()),
+        }
+    }
+}
+
+/// Adds the rollback counter of `group_id` to `store`.
+pub(super) fn add_counter(runtime: &Runtime, group_id: GroupId, store: Store) -> huddle_engine::Result<Store> {
+    let counter_path = runtime.state_directory.get_counter_path(group_id);
+    store.with_counter_file(&counter_path).map_err(|error| {
+        EngineError::Storage(match error {
+            StoreError::Locked => "another node with this key is running the group; stop one of them".to_owned(),
+            StoreError::DiskFull => error.to_string(),
+            error => format!("cannot open {}: {error}", counter_path.display()),
+        })
+    })
+}
+
+fn open_engine(runtime: &Runtime, group_id: GroupId) -> Result<Engine, OpenError> {
+    let store = Store::open_file(&runtime.directory.get_path(group_id, GroupFile::Store))?;
+    store.get_identity().ok_or(StoreError::Uninitialized)?;
+    let store = add_counter(runtime, group_id, store)?;
+    Ok(Engine::open(runtime.create_engine_config(), store, runtime.clock.read_monotonic())?)
+}
+
+impl Device {
+    /// Starts `group`, which is not running, from its store.
+    pub(super) fn restart_group(&self, group: &Group) -> Result<(), OpenError> {
+        let result = catch_unwind(AssertUnwindSafe(|| open_engine(&self.runtime, group.get_id())))
+            .unwrap_or_else(|_| Err(OpenError::Other("its engine panicked".to_owned())));
+        if matches!(result, Err(OpenError::DiskFull)) {
+            self.groups_awaiting_space.lock().insert(group.get_id());
+        } else {
+            self.groups_awaiting_space.lock().remove(&group.get_id());
+        }
+        self.schedule_reopening();
+        result.map(|engine| group.start(engine)).inspect_err(|error| group.stop(&error.to_string()))
+    }
+
+    /// Starts the maintenance if it is due and not running.
+    pub(super) fn start_maintenance(self: &Arc<Self>) {
+        let now = self.runtime.clock.read_monotonic();
+        if self.next_maintenance.lock().take_if(|deadline| *deadline <= now).is_none() {
+            return self.schedule_reopening();
+        }
+        let device = self.clone();
+        let thread = std::thread::Builder::new().name("huddle-maintain".into()).spawn(move || device.maintain_stores());
+        if let Err(error) = thread {
+            tracing::warn!(%error, "failed to start the maintenance thread, so the maintenance blocks this one");
+            self.maintain_stores();
+        }
+    }
+
+    fn maintain_stores(&self) {
+        for group in self.list_groups() {
+            let is_open = self.is_open.lock();
+            let awaits_space = self.groups_awaiting_space.lock().contains(&group.get_id());
+            if *is_open && awaits_space {
+                // The group's calls report a failure.
+                let _ = self.restart_group(&group);
+            }
+        }
+        if let Err(error) = self.enforce_quota() {
+            tracing::warn!(%error, "failed to enforce the disk quota");
+        }
+        *self.next_maintenance.lock() = Some(self.runtime.clock.read_monotonic() + QUOTA_CHECK_INTERVAL);
+        self.schedule_reopening();
+    }
+
+    /// Makes the next maintenance due within [`REOPEN_INTERVAL`] if a group awaits disk space.
+    fn schedule_reopening(&self) {
+        if !self.groups_awaiting_space.lock().is_empty()
+            && let Some(deadline) = &mut *self.next_maintenance.lock()
+        {
+            *deadline = (*deadline).min(self.runtime.clock.read_monotonic() + REOPEN_INTERVAL);
+            self.runtime.timer.schedule_deadline(*deadline);
+        }
+    }
+}
