@@ -35,6 +35,27 @@ async fn leave_cancels_a_join_that_the_group_has_not_answered() {
 }
 
 #[tokio::test]
+async fn export_of_an_empty_or_outdated_store_replaces_no_longer_file() {
+    let network = Network::start().await;
+    let [mut ann, mut ben] = network.form_group(["Ann", "Ben"]).await;
+    let (invite, path) = (ann.run_text(&["invite"]).await, network.directory.path().join("history.csv"));
+    let arguments = ["export", "--format", "csv", "--output", path.to_str().unwrap()];
+    ann.run_text(&[&arguments[..], &["--all"]].concat()).await;
+    let expected = std::fs::read(&path).unwrap();
+    common::wait_until(async || ben.run_json(&["status"]).await["missing_entry_count"] == 0).await;
+    ann.process.kill().await.unwrap();
+    ben.process.kill().await.unwrap();
+
+    let (ben, cy) = (network.start_phone("Ben").await, network.start_phone("Cy").await);
+    cy.run_text(&["join", &invite, "--no-wait"]).await;
+    cy.expect_error(&arguments, "not_caught_up").await;
+    ben.expect_error(&arguments, "file_exists").await;
+    assert_eq!(std::fs::read(&path).unwrap(), expected);
+    assert!(ben.run_command(&["export"]).await.stderr.contains("NOT CURRENT"));
+    assert!(cy.run_text(&["history"]).await.contains("NOT CURRENT"));
+}
+
+#[tokio::test]
 async fn only_a_finished_group_is_deleted_and_only_with_consent() {
     let network = Network::start().await;
     let [mut ann] = network.form_group(["Ann"]).await;

@@ -53,6 +53,16 @@ async fn background_node_is_silent_and_pays_again_in_the_foreground() {
 }
 
 #[tokio::test]
+async fn host_that_stops_right_after_a_dissolution_still_closes_the_group() {
+    let devices = open_devices::<2>();
+    let groups = form_group(&devices).await;
+    groups[0].submit("end".parse().unwrap(), huddle_node::engine::Request::Dissolve {}).unwrap();
+    await_with_timeout(devices[0].node.enter_background()).await;
+    assert!(!groups[0].read(|engine, _| Ok(engine.is_closing())).unwrap(), "the host still serves the group");
+    wait_for_phase(&groups[1], Phase::Dissolved).await;
+}
+
+#[tokio::test]
 async fn corrupt_store_affects_one_group_and_joining_again_recovers_it() {
     let mut devices = open_devices::<4>();
     let groups = form_group(&devices).await;
