@@ -94,16 +94,18 @@ impl Ledger {
     /// Makes account `id` refuse the offsets of its rejected `draws` for good. This needs no check of their signatures,
     /// because it restricts only the account that signed the entry.
     pub(crate) fn void_draws(&mut self, id: AccountId, draws: &[Draw]) {
-        if !self.genesis.is_v3() {
-            return;
-        }
-        let returns = &mut self.state.get_account_mut(id).extension.ticket_returns;
         for Draw { ticket, range } in draws {
-            if returns.len() < MAX_TICKETS_PER_ACCOUNT || returns.contains_key(&ticket.key) {
-                let returned = returns.entry(ticket.key).or_default();
+            if self.can_void_draws(&self.state.accounts[&id], &ticket.key) {
+                let returned = self.state.get_account_mut(id).extension.ticket_returns.entry(ticket.key).or_default();
                 returned.rejected_end = returned.rejected_end.max(range.end);
             }
         }
+    }
+
+    /// Returns whether `account` would refuse the offsets of a rejected draw on the ticket with this `key` for good.
+    pub fn can_void_draws(&self, account: &Account, key: &PublicKey) -> bool {
+        let returns = &account.extension.ticket_returns;
+        self.genesis.is_v3() && (returns.len() < MAX_TICKETS_PER_ACCOUNT || returns.contains_key(key))
     }
 
     /// Moves up to `amount`, which account `id` has just been refunded, back to the tickets of the refunded `draws`, from

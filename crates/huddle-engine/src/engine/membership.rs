@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use huddle_types::{
     AccountId, AccountStatus, Admission, ArchivedAccount, Credential, EventId, Height, Instant, Invite, InviteSecret,
-    Item, Join, KeySeed, MAX_VOTERS, Name, Operation, Rejection, RosterPin,
+    Item, Join, KeySeed, MAX_VOTERS, Name, Operation, Rejection, RosterPin, Voter,
 };
 use rand::RngExt;
 
@@ -401,12 +401,20 @@ impl Engine {
         let account = self.get_own_account()?;
         // A checkpoint that started before the `Leave` still adds the account, and the next quorum may need it.
         let is_voter = self.creator.voter.is_some() || self.ledger.get_membership(account.id).is_resuming;
+        let is_open = |voter: &Voter| self.ledger.get_account(voter.account).is_some_and(|account| account.is_open());
         match account.status {
+            // The group is ending, and no other voter may be left to sign and serve its closing checkpoint.
+            AccountStatus::Expelled(_) if is_voter && !self.ledger.roster().voters.iter().any(is_open) => None,
             // That phase turns the radio off, and the missed entries hold the results of pending submissions.
             AccountStatus::Expelled(_) if self.is_current() && self.outbox.get_request_count() == 0 => {
                 Some(Phase::Expelled)
             }
-            AccountStatus::Left if self.local.join.is_none() && !is_voter && self.outbox.get_request_count() == 0 => {
+            AccountStatus::Left
+                if self.local.join.is_none()
+                    && !is_voter
+                    && self.outbox.get_request_count() == 0
+                    && !self.is_void_pending() =>
+            {
                 Some(Phase::Left)
             }
             _ => None,

@@ -2,7 +2,7 @@
 //! with the device's other groups.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,8 +26,6 @@ pub(super) struct Returns {
     revision: Option<(u64, bool)>,
     /// Present while value is due back and its evidence is not saved.
     retry_at: Option<Instant>,
-    /// The ticket keys and offsets that this run has asked the group to void. An account records only so many tickets.
-    voided: BTreeSet<(PublicKey, Amount)>,
 }
 
 impl Engine {
@@ -180,30 +178,38 @@ impl Engine {
         !self.list_tickets_ahead().is_empty()
     }
 
+    /// Returns the tickets with an unknown draw that no entry can execute any more, and that the group can void.
+    fn list_voidable_tickets(&self) -> Vec<HeldTicket> {
+        let account = self.get_own_account().filter(|account| self.recovery.is_fresh && !account.is_expelled());
+        let Some(account) = account else { return Vec::new() };
+        let mut tickets = self.list_tickets_ahead();
+        tickets.retain(|held| !held.is_unverified && self.ledger.can_void_draws(account, &held.bearer.ticket.key));
+        tickets
+    }
+
     /// Has the group refuse the offsets of draws that may have left the device, in entries that can no longer execute.
     /// Their value then returns with the same evidence as that of a rejected purchase.
     pub(super) fn void_unknown_draws(&mut self) {
-        let is_open = self.get_own_account().is_some_and(|account| account.is_open());
-        if !(is_open && self.recovery.is_fresh && self.ledger.genesis().is_v3()) {
-            return;
-        }
-        for held in self.list_tickets_ahead() {
+        for held in self.list_voidable_tickets() {
+            // A purchase of zero is always rejected, and an empty range signs no value over.
             let end = held.get_signed_end_in(self.ledger.group());
-            if !held.is_unverified && self.returns.voided.insert((held.bearer.ticket.key, end)) {
-                // A purchase of zero is always rejected, and an empty range signs no value over.
-                let draws = vec![held.bearer.sign_draw(self.ledger.group(), &self.key, end..end)];
-                let memo = VOID_REFERENCE.parse().expect("it is a valid reference");
-                let transfer = Transfer::new(AccountId(0), 0, TransferDetails { memo, ..Default::default() });
-                let terms = PurchaseTerms { draws, deadline_s: 0 };
-                self.queue_operation(Operation::Purchase(Box::new(Purchase { transfer, terms })));
-            }
+            let draws = vec![held.bearer.sign_draw(self.ledger.group(), &self.key, end..end)];
+            let memo = VOID_REFERENCE.parse().expect("it is a valid reference");
+            let transfer = Transfer::new(AccountId(0), 0, TransferDetails { memo, ..Default::default() });
+            let terms = PurchaseTerms { draws, deadline_s: 0 };
+            self.queue_operation(Operation::Purchase(Box::new(Purchase { transfer, terms })));
         }
+    }
+
+    /// Returns whether the group has yet to void a draw.
+    pub(super) fn is_void_pending(&self) -> bool {
+        let is_void = |operation: &Operation| !operation.get_draws().is_empty() && operation.get_debit() == 0;
+        self.outbox.iter_operations(self.get_final_nonce()).any(is_void) || !self.list_voidable_tickets().is_empty()
     }
 
     /// Returns whether value is about to return to the tickets.
     pub(super) fn is_return_pending(&self) -> bool {
-        let is_void = |operation: &Operation| !operation.get_draws().is_empty() && operation.get_debit() == 0;
-        self.returns.retry_at.is_some() || self.outbox.iter_operations(self.get_final_nonce()).any(is_void)
+        self.returns.retry_at.is_some() || self.is_void_pending()
     }
 
     /// Has the outbox track which of each ticket's later draws leave the device. Returns the keys of the tickets with a draw

@@ -113,3 +113,18 @@ fn purchase_that_no_quorum_saw_before_its_deadline_lapses() {
     });
     assert_ne!(stall.wait_for_result("lunch"), "applied", "bug 229");
 }
+
+#[test]
+fn expelled_sole_till_closes_its_stall() {
+    let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[5000]));
+    stall.complete_purchase("first", 500);
+    stall.network.run_for(Duration::from_secs(5));
+    let (disk, payee) = (stall.network.devices[0].disk.create_copy(), crate::network::derive_key(1).get_public_key());
+    for amount in [1, 2] {
+        stall.restart_till(disk.create_copy(), 0);
+        stall.submit_request(0, "fork", Request::Transfer { payee, amount, reference: String::new() });
+        stall.network.run_for(Duration::from_secs(5));
+    }
+    stall.network.wait_until(0, |engine| engine.list_fork_proofs().iter().any(|proof| proof.is_expelled));
+    stall.network.wait_for_phase(0, Phase::Dissolved);
+}

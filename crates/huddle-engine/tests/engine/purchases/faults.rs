@@ -114,17 +114,28 @@ fn first_purchase_lapses_after_a_restart_during_sleep_and_without_a_quorum() {
 
 #[test]
 fn purchase_gets_a_result_on_a_backup_from_before_a_leave() {
-    let mut stall = open_stall();
-    stall.complete_purchase("first", 100);
-    let (backup, now) = (stall.copy_store(), stall.network.now);
-    stall.get_customer().leave(now).unwrap();
-    stall.network.wait_for_phase(1, Phase::Left);
-    stall.restore_customer(&backup);
-    stall.submit_purchase("second", 200, None);
-    assert_eq!(
-        (stall.wait_for_result("second"), stall.wallet.list_remaining()),
-        ("Failed: not_member".into(), vec![4900])
-    );
+    // A leave alone does not advance the counter, so that backup signs a draw. A restart does.
+    for is_restarted in [false, true] {
+        let mut stall = open_stall();
+        stall.complete_purchase("first", 100);
+        let backup = stall.copy_store();
+        if is_restarted {
+            stall.restart_customer();
+            stall.network.wait_for_phase(1, Phase::Following);
+        }
+        stall.network.devices[1].engine.leave(stall.network.now).unwrap();
+        stall.network.wait_for_phase(1, Phase::Left);
+        // Each export requests a checkpoint, which delays the backup's catch-up.
+        for _ in 0..5 {
+            stall.network.devices[0].engine.export_statement(stall.network.now).unwrap();
+            stall.network.run_for(Duration::from_secs(5));
+        }
+        stall.restore_customer(&backup);
+        stall.submit_purchase("second", 200, None);
+        assert_eq!(stall.wait_for_result("second"), "Failed: not_member");
+        stall.network.wait_for_phase(1, Phase::Left);
+        assert_eq!(stall.wallet.list_remaining(), [4900]);
+    }
 }
 
 #[test]
