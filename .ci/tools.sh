@@ -31,12 +31,19 @@ run_cargo_unoptimized() {
 }
 
 # Runs the command line $2, and prints its duration. Unless it equals $1, it is the prefix of each line of its output.
+# A failure is also recorded in $FAILURE_DIRECTORY.
 run_with_prefix() {
-  local start_s=$SECONDS prefix='' status
+  local start_s=$SECONDS prefix='' status log_path
+  log_path=$(mktemp)
   [[ $1 == "$2" ]] || prefix="[${2#nice -n 19 }] "
-  bash -c "$2" 2>&1 | sed --unbuffered "s|^|$prefix|"
+  bash -c "$2" 2>&1 | tee "$log_path" | sed --unbuffered "s|^|$prefix|"
   status=${PIPESTATUS[0]}
   echo "$2 exited with status $status after $((SECONDS - start_s)) s"
+  if ((status != 0)) && [[ -v FAILURE_DIRECTORY ]]; then
+    { echo "--- $2" && grep -aE '\.\.\. FAILED$' "$log_path"; tail -n 40 "$log_path"; } >>"$FAILURE_DIRECTORY/output"
+    echo "FAILED: $2 (status $status)" >>"$FAILURE_DIRECTORY/names"
+  fi
+  rm "$log_path"
   ((status == 0))
 }
 
