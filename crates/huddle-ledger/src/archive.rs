@@ -1,5 +1,7 @@
 //! Keeps snapshots small by moving dormant accounts into the log.
 
+use std::collections::BTreeMap;
+
 use huddle_types::{Account, AccountId, ArchivedAccount, Fingerprint, Hash, Height, RecordBody, TimestampMs};
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +63,12 @@ impl Segment {
         });
         accounts.filter(|(index, ..)| self.revived_mask >> index & 1 == 0)
     }
+
+    /// Returns whether `archived`, whose `segment_root` is this segment's, is one of its accounts and is not revived.
+    fn holds_account(&self, archived: &ArchivedAccount) -> bool {
+        self.iter_accounts().any(|(index, id, _)| (index, id) == (archived.index, archived.account.id))
+            && is_in_segment(archived)
+    }
 }
 
 fn hash_account(account: &Account) -> Hash {
@@ -82,8 +90,8 @@ impl Archive {
         self.segments.iter().flat_map(Segment::iter_accounts).map(|(_, id, _)| id)
     }
 
-    pub fn iter_key_fingerprints(&self) -> impl Iterator<Item = Fingerprint> {
-        self.segments.iter().flat_map(Segment::iter_accounts).map(|(.., key)| key)
+    pub fn iter_key_fingerprints(&self) -> impl Iterator<Item = (AccountId, Fingerprint)> {
+        self.segments.iter().flat_map(Segment::iter_accounts).map(|(_, id, key)| (id, key))
     }
 
     pub fn find_account_id(&self, key: Fingerprint) -> Option<AccountId> {
@@ -97,9 +105,21 @@ impl Archive {
     /// Returns the index of the segment that proves `archived` to be the current state of an archived account.
     pub fn find_segment(&self, archived: &ArchivedAccount) -> Option<usize> {
         let segment_index = self.segments.iter().position(|segment| segment.root == archived.segment_root)?;
-        let mut accounts = self.segments[segment_index].iter_accounts();
-        let is_listed = accounts.any(|(index, id, _)| (index, id) == (archived.index, archived.account.id));
-        (is_listed && is_in_segment(archived)).then_some(segment_index)
+        self.segments[segment_index].holds_account(archived).then_some(segment_index)
+    }
+
+    /// Returns the `candidates` that [`Self::find_segment`] accepts, without a scan of the segments for each.
+    pub fn filter_current<'a>(
+        &self,
+        candidates: impl IntoIterator<Item = &'a ArchivedAccount>,
+    ) -> impl Iterator<Item = &'a ArchivedAccount> {
+        let segments = BTreeMap::from_iter(self.segments.iter().rev().map(|segment| (segment.root, segment)));
+        (candidates.into_iter())
+            .filter(move |each| segments.get(&each.segment_root).is_some_and(|segment| segment.holds_account(each)))
+    }
+
+    pub fn iter_credentials(&self) -> impl Iterator<Item = Fingerprint> {
+        self.segments.iter().flat_map(|segment| &segment.credentials).copied()
     }
 }
 

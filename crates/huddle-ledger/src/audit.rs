@@ -9,6 +9,9 @@ use crate::Ledger;
 use crate::execution::ensure;
 use crate::state::State;
 
+/// Far above the tickets per account and the ranges per ticket that execution admits. Their checks take quadratic time.
+const MAX_DRAW_LIST_LENGTH: usize = 256;
+
 /// How a certified state contradicts the rules of the ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum AuditError {
@@ -92,6 +95,7 @@ impl Auditor<'_> {
         let issuer = &self.genesis.issuer;
         account.deposits.is_sorted_by(|left, right| left.series < right.series)
             && account.deposits.iter().all(|total| total.verify(&self.group, &account.key, issuer, self.verifier))
+            && account.draws.len() <= MAX_DRAW_LIST_LENGTH
             && account.draws.iter().all(|drawn| self.are_draws_signed(account, drawn))
             && account
                 .extension
@@ -109,6 +113,7 @@ impl Auditor<'_> {
         };
         self.genesis.accepts_ticket(&drawn.ticket)
             && is_within_limits
+            && drawn.ranges.len() <= MAX_DRAW_LIST_LENGTH
             && drawn.ranges.is_sorted_by(|left, right| left.end <= right.start)
             && drawn.ticket.verify(self.verifier)
             && drawn.ranges.iter().all(|range| range.verify(&drawn.ticket, &self.group, &account.key, self.verifier))

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use huddle_types::{Account, AccountId, Certificate, Checkpoint, Verifier};
-use serde::{Deserialize, Serialize};
+use huddle_types::{Account, AccountId, Certificate, Checkpoint, Fingerprint, GroupId, Verifier};
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::value::RawValue;
 
 use crate::execution::ensure;
 use crate::merkle::{self, Nodes, Subtrees};
@@ -29,6 +30,7 @@ pub enum Contradiction {
 
 /// What a ledger or a statement shows of its history.
 struct History<'a> {
+    group: GroupId,
     checkpoint: Option<&'a Checkpoint>,
     state: &'a State,
     accounts: BTreeMap<AccountId, &'a Account>,
@@ -36,13 +38,14 @@ struct History<'a> {
 }
 
 impl<'a> History<'a> {
-    fn new(checkpoint: Option<&'a Checkpoint>, state: &'a State) -> Self {
+    fn new(group: GroupId, checkpoint: Option<&'a Checkpoint>, state: &'a State) -> Self {
         let accounts = state.accounts.iter().map(|(&id, account)| (id, account)).collect();
-        Self { checkpoint, state, accounts, nodes: state.log.iter_peaks().collect() }
+        Self { group, checkpoint, state, accounts, nodes: state.log.iter_peaks().collect() }
     }
 
     fn from_statement(statement: &'a VerifiedStatement) -> Self {
-        let mut history = Self::new(statement.certificate().map(|each| &each.checkpoint), &statement.state);
+        let mut history =
+            Self::new(*statement.group(), statement.certificate().map(|each| &each.checkpoint), &statement.state);
         history.accounts.extend(statement.source.archived.iter().map(|(&id, archived)| (id, &archived.account)));
         let mut log = statement.source.state.as_ref().map(|state| state.log.clone()).unwrap_or_default();
         history.nodes.extend(log.iter_peaks());
@@ -69,17 +72,16 @@ impl<'a> History<'a> {
             ensure(is_equal, Contradiction::Log(length))?;
         }
         ensure(longer.state.is_dissolved || !shorter.state.is_dissolved, Contradiction::Dissolution)?;
+        for (id, fingerprint) in longer.state.archive.iter_key_fingerprints() {
+            let has_key = |earlier: &&Account| Fingerprint::compute(&self.group, &earlier.key.0) == fingerprint;
+            ensure(shorter.accounts.get(&id).is_none_or(has_key), Contradiction::Account(id))?;
+        }
         shorter.accounts.iter().try_for_each(|(&id, earlier)| {
             let is_kept = (longer.accounts.get(&id))
                 .map_or(id.0 < longer.state.account_count, |later| can_account_follow(earlier, later));
             ensure(is_kept, Contradiction::Account(id))
         })
     }
-}
-
-/// Returns the sum of the transfers that `account` received.
-pub(crate) fn get_received_total(account: &Account) -> i128 {
-    account.get_net_transfers() + i128::from(account.spent_total)
 }
 
 /// Returns whether further records can turn `earlier` into `later`. If so, `later` has every payment of `earlier`.
@@ -92,7 +94,19 @@ fn can_account_follow(earlier: &Account, later: &Account) -> bool {
         && earlier.spent_total <= later.spent_total
         && earlier.deposits.iter().all(|deposit| deposit.total <= later.get_series_total(deposit.series))
         // The refunds that other hosts sign reduce this total for a stall's takings.
-        && (earlier.id == AccountId(0) || get_received_total(earlier) <= get_received_total(later))
+        && (earlier.id == AccountId(0) || earlier.get_received_total() <= later.get_received_total())
+}
+
+/// Compares each account in `statements` with its previous version among them.
+fn find_account_conflict(statements: &[VerifiedStatement]) -> Option<[&VerifiedStatement; 2]> {
+    let mut versions = BTreeMap::new();
+    statements.iter().find_map(|statement| {
+        statement.list_accounts().into_iter().find_map(|account| {
+            let (previous, earlier) = versions.insert(account.id, (statement, account))?;
+            let is_shorter = previous.log().length() <= statement.log().length();
+            (is_shorter && !can_account_follow(earlier, account)).then_some([previous, statement])
+        })
+    })
 }
 
 impl Ledger {
@@ -100,7 +114,8 @@ impl Ledger {
     /// contradiction too. `None` does not prove that one log extends the other, which takes [`Subtrees`].
     pub fn find_contradiction(&self, other: &Self, certificates: [Option<&Certificate>; 2]) -> Option<Contradiction> {
         let [own_checkpoint, other_checkpoint] = certificates.map(|each| Some(&each?.checkpoint));
-        History::new(own_checkpoint, &self.state).check_against(&History::new(other_checkpoint, &other.state)).err()
+        let own = History::new(self.group, own_checkpoint, &self.state);
+        own.check_against(&History::new(other.group, other_checkpoint, &other.state)).err()
     }
 }
 
@@ -110,17 +125,42 @@ impl Ledger {
 pub struct HistoryConflict<S = Statement> {
     /// Each proves one of the histories.
     pub statements: [S; 2],
-    /// They cover the log of each statement, if the statements alone show no contradiction.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    /// They cover the log of each statement, if the statements alone show no contradiction. An empty one adds nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_subtrees")]
     pub subtrees: Option<[Subtrees; 2]>,
 }
 
+fn deserialize_subtrees<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<[Subtrees; 2]>, D::Error> {
+    let Some(json) = Option::<Box<RawValue>>::deserialize(deserializer)? else { return Ok(None) };
+    // A file of release 0.2 covers only the second statement.
+    (serde_json::from_str(json.get()).map(|second| Some([Subtrees::default(), second])))
+        .or_else(|_| serde_json::from_str(json.get()))
+        .map_err(serde::de::Error::custom)
+}
+
+impl VerifiedStatement {
+    /// Returns the longest of `statements` in each history that they show, longest first. They must belong to one
+    /// group, and be sorted by increasing log length.
+    pub fn list_history_heads(statements: &[Self]) -> Vec<&Self> {
+        let mut heads: Vec<(&Self, History)> = Vec::new();
+        for statement in statements.iter().rev() {
+            let history = History::from_statement(statement);
+            if heads.iter().all(|(_, head)| history.check_against(head).is_err()) {
+                heads.push((statement, history));
+            }
+        }
+        heads.into_iter().map(|(statement, _)| statement).collect()
+    }
+}
+
 impl HistoryConflict {
-    /// Returns the proof that one of `others` contradicts `statement`. All must belong to one group.
+    /// Returns the proof that one of `others` contradicts `statement`, or that two of them disagree on an account. All
+    /// must belong to one group, and `others` should be sorted by increasing log length.
     pub fn find(statement: &VerifiedStatement, others: &[VerifiedStatement]) -> Option<Self> {
         let history = History::from_statement(statement);
-        let other = others.iter().find(|other| History::from_statement(other).check_against(&history).is_err())?;
-        Some(Self { statements: [other, statement].map(|each| each.source.clone()), subtrees: None })
+        let other = others.iter().find(|other| History::from_statement(other).check_against(&history).is_err());
+        let pair = other.map(|other| [other, statement]).or_else(|| find_account_conflict(others))?;
+        Some(Self { statements: pair.map(|each| each.source.clone()), subtrees: None })
     }
 
     /// Checks both statements, and that they contradict each other.
@@ -137,7 +177,8 @@ impl HistoryConflict<VerifiedStatement> {
     pub(crate) fn find_contradiction(&self) -> Option<Contradiction> {
         let [first, second] = &self.statements;
         let mut histories = (first.group() == second.group()).then(|| [first, second].map(History::from_statement))?;
-        for (history, subtrees) in histories.iter_mut().zip(self.subtrees.iter().flatten()) {
+        let pairs = histories.iter_mut().zip(self.subtrees.iter().flatten());
+        for (history, subtrees) in pairs.filter(|(_, subtrees)| !subtrees.0.is_empty()) {
             let (log, nodes) = subtrees.compute_nodes()?;
             history.nodes.extend((log == history.state.log).then_some(nodes)?);
         }

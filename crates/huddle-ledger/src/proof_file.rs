@@ -1,6 +1,7 @@
 //! The JSON file format of everything that verifies offline, and its one verification entry point.
 
 use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use huddle_types::{CertificateConflict, DoubleDrawProof, ForkProof, GroupId, InvalidEvent, Purpose, Verifier};
@@ -90,6 +91,16 @@ pub fn verify_proof_file(
     expected_group: Option<GroupId>,
     verifier: &dyn Verifier,
 ) -> Result<VerifiedProof, ProofError> {
+    // A founder can certify any state, and execution asserts invariants that only its own states are known to have.
+    catch_unwind(AssertUnwindSafe(|| verify_content(content, expected_group, verifier)))
+        .unwrap_or(Err(ProofError::Invalid("the certified state violates an invariant of the ledger")))
+}
+
+fn verify_content(
+    content: &[u8],
+    expected_group: Option<GroupId>,
+    verifier: &dyn Verifier,
+) -> Result<VerifiedProof, ProofError> {
     let envelope: Envelope<&RawValue> = serde_json::from_slice(content).map_err(ProofError::Malformed)?;
     ensure((1..=VERSION).contains(&envelope.version), ProofError::Version(envelope.version))?;
     let verified = match serde_json::from_str::<Proof>(envelope.proof.get()).map_err(ProofError::Malformed)? {
@@ -158,16 +169,21 @@ impl fmt::Display for VerifiedProof {
         let (kind, claim) = match self {
             Self::Fork(proof) => {
                 let sequence = proof.headers[0].header.id.sequence;
-                ("fork", format!("key {} signed two different events with sequence {sequence}", proof.key))
+                let claim = format!("key {} signed two different events with sequence {sequence}", proof.key);
+                ("fork", claim + "; the file does not show that the key is a member")
             }
             Self::DoubleDraw(proof) => {
                 let DoubleDrawProof { ticket, draws: [first, second] } = &**proof;
                 let amount = ticket.currency.format_money(first.range.get_overlap(&second.range));
-                ("double draw", format!("ticket {} was drawn twice for {amount}", ticket.key))
+                (
+                    "double draw",
+                    format!("ticket {} was drawn twice for {amount}; its issuer is {}", ticket.key, ticket.issuer),
+                )
             }
             Self::CertificateConflict(conflict) => {
                 let keys: Vec<_> = conflict.get_accused_keys().iter().map(ToString::to_string).collect();
-                ("conflicting certificates", format!("both are signed by {}", keys.join(", ")))
+                let scope = "the file accuses only these keys, and does not show that they are voters of the group";
+                ("conflicting certificates", format!("both are signed by {}; {scope}", keys.join(", ")))
             }
             Self::Receipt(receipt) => {
                 ("receipt", format!("{}, final at position {}", describe_record(receipt), receipt.position))

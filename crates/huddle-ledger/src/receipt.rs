@@ -118,7 +118,13 @@ impl Receipt {
                 ),
                 ProofError::Invalid("the statement does not show that record at that position"),
             )?,
-            None => self.verify_inclusion(verifier)?,
+            None => {
+                self.verify_inclusion(verifier)?;
+                let checkpoint = self.chain.last().map(|certificate| &certificate.checkpoint);
+                let is_covered = (statement.as_ref())
+                    .is_none_or(|statement| statement.certificate().map(|each| &each.checkpoint) == checkpoint);
+                ensure(is_covered, ProofError::Invalid("the receipt's statement is not at the record's checkpoint"))?;
+            }
         }
         Ok(self.replace_statement(statement))
     }

@@ -1,53 +1,107 @@
-//! Joins the conflicting histories of a stall, so that every customer gets what it saw as final.
+//! Joins the statements of one group, so that whatever one of them proves is settled.
 //!
-//! Only the stall's voters can cause a conflict, so each doubt is resolved for the customer, and the vendor gets what
-//! remains of the signed funds. Every signature counts once, so the issuer never owes more than was signed.
+//! Only a stall's voters can cause conflicting histories, so every customer keeps what it received in any of them, and
+//! the vendor gets what remains of the signed funds. An account counts each signature once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_types::{Account, AccountId, Balance, PublicKey};
+use huddle_types::{Account, AccountId, Amount, Balance, PublicKey, TicketDraws};
 
 use crate::VerifiedStatement;
-use crate::conflict::get_received_total;
+use crate::money::insert_or_replace;
 
 fn add_to_balance(account: &mut Account, amount: i128) {
     account.balance = (i128::from(account.balance) + amount).clamp(Balance::MIN.into(), Balance::MAX.into()) as Balance;
 }
 
+fn clamp_amount(amount: i128) -> Amount {
+    amount.clamp(0, Amount::MAX.into()) as Amount
+}
+
+/// Returns the transfers that `account` received and did not pass on to its tickets.
+fn get_credited_total(account: &Account) -> i128 {
+    account.get_received_total() - account.get_returned_total()
+}
+
+/// Returns what `account` paid from its deposits and received transfers, as opposed to its draws.
+fn get_debited_total(account: &Account) -> i128 {
+    (account.get_deposited_total() + get_credited_total(account) - i128::from(account.balance)).max(0)
+}
+
+/// Adds the draws of `other` and their refunds to `merged`, up to each ticket's value. They count as spent.
+fn merge_draws(merged: &mut Account, other: &Account) {
+    for TicketDraws { ticket, ranges } in &other.draws {
+        let max_net_drawn = merged.get_net_drawn(&ticket.key) + other.get_net_drawn(&ticket.key);
+        if merged.draws.iter().all(|drawn| drawn.ticket.key != ticket.key) {
+            merged.draws.push(TicketDraws { ticket: ticket.clone(), ranges: Vec::new() });
+        }
+        let Some(drawn) = merged.draws.iter_mut().find(|drawn| drawn.ticket == *ticket) else { continue };
+        for &range in ranges {
+            let mut overlapping = drawn.ranges.iter().filter(|known| known.get_overlap(&range) > 0);
+            if overlapping.all(|known| known.start == range.start && known.end < range.end) {
+                insert_or_replace(&mut drawn.ranges, range, |range| range.start);
+            }
+        }
+        let excess = clamp_amount(drawn.get_total() - max_net_drawn.min(ticket.value.into()));
+        let refunded = &mut merged.extension.ticket_returns.entry(ticket.key).or_default().refunded;
+        *refunded = excess.max(*refunded).max(other.get_ticket_returns(&ticket.key).refunded);
+    }
+}
+
 /// An account in one history, and whether its holder exported that history.
 type Version<'a> = (&'a Account, bool);
 
-/// Returns the one of `versions` with the most own entries, or else the holder's, with the greatest credits of any.
+/// Returns the one of `versions` with the most own entries, or else the holder's, with the credits and payments of all.
+/// A payment from the balance is omitted if the holder's own history has another result for it.
 fn merge_versions(versions: &[Version]) -> Option<Account> {
     let get_rank = |&&(account, is_own): &&Version| {
-        (account.next_nonce, is_own, get_received_total(account), account.get_net_transfers())
+        (account.next_nonce, is_own, account.get_received_total(), account.get_net_transfers())
     };
-    let mut merged = versions.iter().max_by_key(get_rank)?.0.clone();
+    let base = versions.iter().max_by_key(get_rank)?.0;
     let mut deposits: Vec<_> = versions.iter().flat_map(|(account, _)| &account.deposits).cloned().collect();
     deposits.sort_by_key(|deposit| (deposit.series, std::cmp::Reverse(deposit.total)));
     deposits.dedup_by_key(|deposit| deposit.series);
-    let received_total = versions.iter().map(|(account, _)| get_received_total(account)).max()?;
-    merged.deposits = deposits;
-    let missing_total = received_total - get_received_total(&merged);
-    add_to_balance(&mut merged, missing_total);
+    let mut merged = Account { deposits, ..base.clone() };
+    versions.iter().for_each(|(account, _)| merge_draws(&mut merged, account));
+
+    let own_nonce = versions.iter().filter(|(_, is_own)| *is_own).map(|(account, _)| account.next_nonce).max();
+    let undisputed = versions.iter().filter(|(account, is_own)| *is_own || Some(account.next_nonce) > own_nonce);
+    let debited_total = undisputed.map(|(account, _)| get_debited_total(account)).max()?;
+    let credited_total = versions.iter().map(|(account, _)| get_credited_total(account)).max()?;
+    let balance_change = (merged.get_deposited_total() + credited_total - debited_total)
+        - (base.get_deposited_total() + get_credited_total(base) - get_debited_total(base));
+    add_to_balance(&mut merged, balance_change);
+    merged.spent_total = clamp_amount(i128::from(merged.spent_total) + credited_total - get_credited_total(&merged));
     Some(merged)
 }
 
 impl VerifiedStatement {
+    /// Makes [`Self::list_accounts`] also return each missing account as the last of `earlier` that holds it shows it.
+    /// Those statements must be of this history, by increasing log length. Such an account may have changed since, so it
+    /// still counts as missing.
+    pub fn add_earlier_accounts(mut self, earlier: &[Self]) -> Self {
+        if self.get_missing_account_count() == 0 {
+            return self;
+        }
+        let (mut accounts, mut keys) = (BTreeMap::new(), BTreeSet::new());
+        for account in std::iter::once(&self).chain(earlier.iter().rev()).flat_map(Self::list_accounts) {
+            if !accounts.contains_key(&account.id) && keys.insert(account.key) {
+                accounts.insert(account.id, account.clone());
+            }
+        }
+        self.reconciled_accounts = Some(accounts.into_values().collect());
+        self
+    }
+
     /// Makes [`Self::list_accounts`] return the union of this history and those of `others`. Accounts that only
-    /// `others` have get new ids, and account 0 balances the transfers.
+    /// `others` have get new ids, and account 0 balances the transfers. Several accounts may then hold one ticket.
     pub fn reconcile_histories(mut self, others: &[Self]) -> Self {
         let own_accounts = self.list_accounts();
         let mut versions_by_key: BTreeMap<PublicKey, Vec<Version>> = BTreeMap::new();
-        // A vendor could otherwise draw one ticket in each of any number of histories.
-        let mut ticket_holders = BTreeMap::new();
         for statement in std::iter::once(&self).chain(others.iter().rev()) {
             for account in statement.list_accounts() {
-                let mut tickets = account.draws.iter().map(|drawn| drawn.ticket.key);
-                if tickets.all(|ticket| *ticket_holders.entry(ticket).or_insert(account.key) == account.key) {
-                    let is_own = statement.get_exporter() == Some(account.key);
-                    versions_by_key.entry(account.key).or_default().push((account, is_own));
-                }
+                let is_own = statement.get_exporter() == Some(account.key);
+                versions_by_key.entry(account.key).or_default().push((account, is_own));
             }
         }
         let ids: BTreeMap<_, _> = own_accounts.iter().map(|account| (account.key, account.id)).collect();

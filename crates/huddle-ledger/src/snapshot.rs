@@ -1,10 +1,12 @@
 //! Encodes the state at a checkpoint, and restores a ledger from it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use huddle_types::codec::DecodeError;
 use huddle_types::{Certificate, Checkpoint, Genesis, Hash, InvalidGenesis, Roster, RosterChange, Verifier};
 
+use crate::admission::MAX_ACTIVE_ACCOUNTS;
 use crate::execution::ensure;
 use crate::state::State;
 use crate::{AuditError, Ledger};
@@ -76,6 +78,8 @@ impl State {
         ids.sort_unstable();
         check(ids.into_iter().eq(0..self.account_count), "account count")?;
         check(self.accounts.iter().all(|(&id, account)| account.id == id), "account ids")?;
+        check(self.accounts.len() <= MAX_ACTIVE_ACCOUNTS, "number of active accounts")?;
+        check(BTreeSet::from_iter(&self.planner.waiting).len() == self.planner.waiting.len(), "waiting accounts")?;
 
         let (voters, added) = (&checkpoint.roster.voters, &checkpoint.change.added);
         let get_key = |id| self.accounts.get(&id).map(|account| account.key);

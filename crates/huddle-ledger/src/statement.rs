@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use huddle_types::codec::DecodeError;
 use huddle_types::{
-    Account, AccountId, ArchivedAccount, Certificate, DirectVerifier, Fingerprint, Genesis, GroupId, Hash, LogRecord,
-    Position, PublicKey, SecretKey, Signature, TimestampMs, Verifier,
+    Account, AccountId, ArchivedAccount, Certificate, DirectVerifier, Fingerprint, Genesis, GroupId, Hash,
+    InvalidGenesis, LogRecord, Position, PublicKey, SecretKey, Signature, TimestampMs, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -44,8 +44,7 @@ pub struct Statement {
 }
 
 fn select_archived<'a>(state: &State, candidates: impl IntoIterator<Item = &'a ArchivedAccount>) -> ArchivedAccounts {
-    let current = candidates.into_iter().filter(|archived| state.archive.find_segment(archived).is_some());
-    current.map(|archived| (archived.account.id, archived.clone())).collect()
+    state.archive.filter_current(candidates).map(|archived| (archived.account.id, archived.clone())).collect()
 }
 
 fn list_accounts<'a>(state: &'a State, archived: &'a ArchivedAccounts) -> Vec<&'a Account> {
@@ -127,21 +126,36 @@ impl Statement {
             Ledger::from_checkpoint(self.genesis.clone(), checkpoint, state, ledger_verifier)
         };
         let tail_records = self.events.replay(&mut ledger, verifier, REPLAY_TIMEOUT)?;
+        let tail_voters = ledger.roster().voters.iter().filter(|_| !tail_records.is_empty()).map(|voter| voter.key);
+        let is_signed_by_founder_only = (self.chain.iter().flat_map(Certificate::get_signers))
+            .chain(tail_voters)
+            .chain(self.exporter.map(|(key, _)| key))
+            .all(|key| key == self.genesis.founder);
         let state = ledger.state;
         ensure(self.is_closed == state.is_dissolved, ProofError::Invalid("is_closed contradicts the log"))?;
         ensure(
             self.uncertified_records.is_empty() || !self.is_closed && self.events.is_empty(),
             ProofError::Invalid("uncertified_records follow a dissolution or events"),
         )?;
-        for (&id, archived) in &self.archived {
-            let is_current = id == archived.account.id && state.archive.find_segment(archived).is_some();
-            ensure(is_current, ProofError::Invalid("an archived account does not match the snapshot"))?;
-            auditor.audit_account(&archived.account)?;
-        }
+        let are_current = self.archived.iter().all(|(&id, archived)| id == archived.account.id)
+            && state.archive.filter_current(self.archived.values()).count() == self.archived.len();
+        ensure(are_current, ProofError::Invalid("an archived account does not match the snapshot"))?;
+        self.archived.values().try_for_each(|archived| auditor.audit_account(&archived.account))?;
         let is_signed = |(key, signature)| verifier.verify(&key, &self.compute_digest(), &signature);
         ensure(self.exporter.is_none_or(is_signed), ProofError::Invalid("the exporter's signature does not verify"))?;
-        let verified = VerifiedStatement { group, source: self, state, tail_records, reconciled_accounts: None };
+        let verified = VerifiedStatement {
+            group,
+            source: self,
+            state,
+            tail_records,
+            is_signed_by_founder_only,
+            reconciled_accounts: None,
+        };
         verified.check_conservation()?;
+        let is_funded = |account: &&Account| !account.deposits.is_empty() || !account.draws.is_empty();
+        let is_forgeable =
+            verified.genesis().issuer.has_small_order() && verified.list_accounts().iter().any(is_funded);
+        ensure(!is_forgeable, SnapshotError::from(InvalidGenesis::Issuer))?;
         Ok(verified)
     }
 }
@@ -154,6 +168,7 @@ pub struct VerifiedStatement {
     pub(crate) state: State,
     /// The last records of the log, which the events decide.
     pub(crate) tail_records: Vec<LogRecord>,
+    is_signed_by_founder_only: bool,
     pub(crate) reconciled_accounts: Option<Vec<Account>>,
 }
 
@@ -176,6 +191,12 @@ impl VerifiedStatement {
     /// Returns the key that signed the statement as its own history.
     pub fn get_exporter(&self) -> Option<PublicKey> {
         self.source.exporter.map(|(key, _)| key)
+    }
+
+    /// Returns whether no key but the founder's certified, ordered or exported this history. An old copy of the
+    /// founder's device can produce such a statement at any time.
+    pub fn is_signed_by_founder_only(&self) -> bool {
+        self.is_signed_by_founder_only
     }
 
     /// The log that the statement proves to be final.
@@ -207,7 +228,7 @@ impl VerifiedStatement {
     /// Returns the fingerprint of each account's key, including those of the missing accounts.
     pub fn list_key_fingerprints(&self) -> BTreeSet<Fingerprint> {
         let active = self.state.accounts.values().map(|account| Fingerprint::compute(&self.group, &account.key.0));
-        active.chain(self.state.archive.iter_key_fingerprints()).collect()
+        active.chain(self.state.archive.iter_key_fingerprints().map(|(_, key)| key)).collect()
     }
 
     /// Returns the requests with unpaid shares, by increasing log position.
@@ -220,17 +241,25 @@ impl VerifiedStatement {
         count_missing_accounts(&self.state, &self.source.archived)
     }
 
+    /// Returns the fingerprints of the invites and tickets that the missing accounts used.
+    pub fn list_missing_credentials(&self) -> BTreeSet<Fingerprint> {
+        let included = BTreeSet::from_iter(self.source.archived.values().flat_map(|each| &each.account.credentials));
+        self.state.archive.iter_credentials().filter(|credential| !included.contains(credential)).collect()
+    }
+
     pub(crate) fn find_tail_record(&self, position: Position) -> Option<&LogRecord> {
         let start = self.log().length() - self.tail_records.len() as u64;
         self.tail_records.get(usize::try_from(position.checked_sub(start)?).ok()?)
     }
 
-    /// Takes missing archived accounts from `other`, which may be at any checkpoint of the same group.
-    pub fn merge_archive(mut self, other: &Self) -> Result<Self, AuditError> {
-        if self.group != other.group || self.get_missing_account_count() == 0 {
+    /// Takes missing archived accounts from `others`, which may be at any checkpoints of the same group.
+    pub fn merge_archive(mut self, others: &[Self]) -> Result<Self, AuditError> {
+        if self.get_missing_account_count() == 0 {
             return Ok(self);
         }
-        self.source.archived.extend(select_archived(&self.state, other.source.archived.values()));
+        let others = others.iter().filter(|other| other.group == self.group);
+        let archived = select_archived(&self.state, others.flat_map(|other| other.source.archived.values()));
+        self.source.archived.extend(archived);
         self.check_conservation().map(|()| self)
     }
 

@@ -52,10 +52,11 @@ impl Tail {
         timeout: Duration,
     ) -> Result<Vec<LogRecord>, ProofError> {
         let deadline = read_thread_cpu_time() + timeout;
+        let check_deadline = || ensure(read_thread_cpu_time() < deadline, ProofError::ReplayTimeout(timeout));
         let (mut codec, mut input) = (EventCodec::default(), &self.0[..]);
         let (mut consensus, mut records) = (ledger.create_consensus(), Vec::new());
         while !input.is_empty() {
-            ensure(read_thread_cpu_time() < deadline, ProofError::ReplayTimeout(timeout))?;
+            check_deadline()?;
             let unverified = (codec.decode_event(ledger.group(), &mut input))
                 .map_err(|_| ProofError::Invalid("the events after the checkpoint do not decode"))?;
             // A node keeps the events of a voter that it has retired since, and they have no effect.
@@ -69,9 +70,11 @@ impl Tail {
             let event = Event::verify(ledger.group(), body, signature, &voter.key, verifier)?;
             consensus.insert_trusted_event(Arc::new(event));
             while let Some(output) = consensus.poll_output() {
+                check_deadline()?;
                 match output {
                     Output::Ordered(events) => {
                         for event in events {
+                            check_deadline()?;
                             records.extend(ledger.execute_event(&event));
                             if ledger.is_diverged() {
                                 return Ok(records);

@@ -1,8 +1,8 @@
-//! The most that each group may claim of each ticket, according to any of its statements.
+//! The most that each group may claim of each ticket, according to its settled statement and to the holder's.
 //!
 //! A holder spends refused or refunded value again. Its statement of the group that gave the value back bounds that
-//! group's claim, whatever a later statement of the group says. If the holder exported a statement, another history
-//! in someone else's sets no bound, so that it cannot cancel a payment that the holder saw as final.
+//! group's claim, whatever another statement of the group says. Nobody else's file sets a bound, so that none can cancel
+//! a sale.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,8 +19,7 @@ struct Ceiling {
     net_drawn: i128,
 }
 
-/// The draws in a closing statement.
-#[derive(PartialEq)]
+/// The accounts in a closing statement.
 struct Closing {
     /// Of the keys of all accounts, including the archived ones that the file omits.
     fingerprints: BTreeSet<Fingerprint>,
@@ -39,20 +38,11 @@ impl Closing {
     }
 }
 
-/// Where a ceiling comes from.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Source {
-    /// The statement by which the group is paid.
-    Settled,
-    /// A collected file, with its exporter's key.
-    File(Option<PublicKey>),
-}
-
 #[derive(Default)]
 pub(crate) struct Ceilings {
-    by_holding: BTreeMap<Holding, BTreeSet<(Ceiling, Source)>>,
-    closings: BTreeMap<GroupId, Vec<(Closing, BTreeSet<Source>)>>,
-    sources: BTreeSet<(GroupId, Source)>,
+    by_holding: BTreeMap<Holding, BTreeSet<Ceiling>>,
+    /// By group and the one account key that they bind, or `None` if they bind all.
+    closings: BTreeMap<(GroupId, Option<PublicKey>), Vec<Closing>>,
 }
 
 fn iter_ticket_keys(account: &Account) -> impl Iterator<Item = PublicKey> {
@@ -60,25 +50,25 @@ fn iter_ticket_keys(account: &Account) -> impl Iterator<Item = PublicKey> {
 }
 
 impl Ceilings {
-    pub fn add_statement(&mut self, statement: &VerifiedStatement, source: Source) {
-        let (group, accounts) = (*statement.group(), statement.list_accounts());
-        self.sources.insert((group, source));
+    /// Makes `statement` bound the draws of the account with key `holder`, or of all accounts if that is `None`.
+    pub fn add_statement(&mut self, statement: &VerifiedStatement, holder: Option<PublicKey>) {
+        let group = *statement.group();
+        let accounts = statement.list_accounts().into_iter().filter(|each| holder.is_none_or(|key| key == each.key));
         if statement.is_closed() {
             let list_draws =
                 |account: &Account| iter_ticket_keys(account).map(|key| (key, account.get_net_drawn(&key))).collect();
-            let net_drawn = accounts.iter().map(|account| (account.key, list_draws(account))).collect();
-            let closing = Closing { fingerprints: statement.list_key_fingerprints(), net_drawn };
-            let closings = self.closings.entry(group).or_default();
-            match closings.iter_mut().find(|(known, _)| *known == closing) {
-                Some((_, sources)) => sources.extend([source]),
-                None => closings.push((closing, [source].into())),
+            let net_drawn = accounts.map(|account| (account.key, list_draws(account))).collect();
+            let mut fingerprints = statement.list_key_fingerprints();
+            if let Some(fingerprint) = holder.map(|key| Fingerprint::compute(&group, &key.0)) {
+                fingerprints = fingerprints.take(&fingerprint).into_iter().collect();
             }
+            self.closings.entry((group, holder)).or_default().push(Closing { fingerprints, net_drawn });
         } else if statement.genesis().is_v3() {
             for account in accounts {
                 for key in iter_ticket_keys(account) {
                     let ceiling =
                         Ceiling { end: account.get_next_offset(&key), net_drawn: account.get_net_drawn(&key) };
-                    self.by_holding.entry((group, account.key, key)).or_default().insert((ceiling, source));
+                    self.by_holding.entry((group, account.key, key)).or_default().insert(ceiling);
                 }
             }
         }
@@ -94,14 +84,9 @@ impl Ceilings {
             .map(|(holding, ranges)| {
                 let sum_below =
                     |end| ranges.iter().map(|range| i128::from(range.count_offsets_in(&(0..end)))).sum::<i128>();
-                let own_source = Source::File(Some(holding.1));
-                let has_own_file = self.sources.contains(&(holding.0, own_source));
-                let is_binding = |source: &Source| !has_own_file || [own_source, Source::Settled].contains(source);
-                let closings = (self.closings.get(&holding.0).into_iter().flatten())
-                    .filter(|(_, sources)| sources.iter().any(is_binding));
-                let returned = (self.by_holding.get(&holding).into_iter().flatten())
-                    .filter_map(|(ceiling, source)| is_binding(source).then_some(*ceiling))
-                    .chain(closings.filter_map(|(closing, _)| closing.find_ceiling(&holding)))
+                let closings = [None, Some(holding.1)].map(|holder| self.closings.get(&(holding.0, holder)));
+                let returned = (self.by_holding.get(&holding).into_iter().flatten().copied())
+                    .chain(closings.into_iter().flatten().flatten().filter_map(|each| each.find_ceiling(&holding)))
                     .map(|Ceiling { end, net_drawn }| sum_below(end) - net_drawn)
                     .fold(0, i128::max);
                 (holding, sum_below(Amount::MAX) - returned)

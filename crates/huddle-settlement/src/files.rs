@@ -1,10 +1,15 @@
 //! Reads and verifies statements and receipts on all cores.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use huddle_ledger::{Proof, ProofError, VerifiedStatement, verify_proof_file};
 use huddle_types::DirectVerifier;
 use rayon::iter::{Either, IntoParallelRefIterator, ParallelIterator};
+
+/// The size of the largest file that is read.
+pub const MAX_FILE_BYTES: u64 = 256 << 20;
 
 /// Why a file contributes no statement.
 #[derive(Debug, thiserror::Error)]
@@ -12,6 +17,12 @@ pub enum FileError {
     /// The file cannot be read.
     #[error(transparent)]
     Read(#[from] std::io::Error),
+    /// The path is a pipe or a device, whose content may never end.
+    #[error("it is not a regular file")]
+    NotRegular,
+    /// The file exceeds [`MAX_FILE_BYTES`].
+    #[error("the file exceeds {MAX_FILE_BYTES} bytes")]
+    TooLarge,
     /// The file does not verify.
     #[error(transparent)]
     Proof(#[from] ProofError),
@@ -19,7 +30,9 @@ pub enum FileError {
     #[error("the file is a valid proof but neither a statement nor a receipt")]
     NotStatement,
     /// The file is a receipt that proves only its record.
-    #[error("the receipt holds no balances; export it again without --parties-only, or export a statement")]
+    #[error(
+        "the receipt holds no balances, because it is from release 0.1 or was saved with --parties-only; export a full receipt or a statement with this release"
+    )]
     NoBalances,
 }
 
@@ -33,7 +46,16 @@ pub struct RefusedFile {
 }
 
 fn read_statement(path: &Path) -> Result<Vec<VerifiedStatement>, FileError> {
-    match verify_proof_file(&std::fs::read(path)?, None, &DirectVerifier)? {
+    let metadata = path.metadata()?;
+    if !metadata.is_file() {
+        return Err(FileError::NotRegular);
+    }
+    if metadata.len() > MAX_FILE_BYTES {
+        return Err(FileError::TooLarge);
+    }
+    let mut content = Vec::with_capacity(metadata.len() as usize);
+    File::open(path)?.take(metadata.len()).read_to_end(&mut content)?;
+    match verify_proof_file(&content, None, &DirectVerifier)? {
         Proof::Statement(statement) => Ok(vec![*statement]),
         Proof::Receipt(receipt) => Ok(vec![receipt.statement.ok_or(FileError::NoBalances)?]),
         Proof::HistoryConflict(conflict) => Ok(conflict.statements.into()),

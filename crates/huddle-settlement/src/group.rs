@@ -10,7 +10,8 @@ use huddle_types::{
 use serde::Serialize;
 
 use crate::Terms;
-use crate::issuer::Findings;
+use crate::disputes::Findings;
+use crate::withholding::GroupPayouts;
 
 /// One group at its latest statement.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -33,10 +34,12 @@ pub struct GroupSettlement {
     pub deposited: i128,
     /// The sum of the draws, less their refunds and `charged_back`.
     pub drawn: i128,
-    /// The draws that the statement claims although another statement shows that the group refused or refunded them.
+    /// The draws that the statement claims although its holder's shows that the group refused or refunded them.
     pub charged_back: i128,
-    /// The part of `drawn` that its holders also drew in another settled group.
+    /// The part of `drawn` that its holders also drew in another settled group or account.
     pub double_drawn: i128,
+    /// The deposits and draws that no known balance claims, because an account is missing. They are not paid.
+    pub unassigned: i128,
     /// The number of later records that a file of version 1 lists without proof, which are not settled.
     pub uncertified_record_count: usize,
     /// Every account, by increasing id.
@@ -95,11 +98,14 @@ impl GroupSettlement {
         [payment.payer, payment.payee].map(|id| &self.accounts[self.accounts.partition_point(|each| each.account < id)])
     }
 
-    pub(crate) fn new(statement: &VerifiedStatement, findings: &Findings, terms: &Terms) -> Self {
+    /// Settles `statement`, except for the disputed value.
+    pub(crate) fn compute_payouts(statement: &VerifiedStatement, findings: &Findings, terms: &Terms) -> GroupPayouts {
         let (genesis, certified) = (statement.genesis(), statement.list_accounts());
         let changes = sum_balance_changes(statement.uncertified_records());
         let clearing = Clearing::new(&certified, Some(genesis.issuer).filter(|&key| terms.issuer != Some(key)));
-        let mut accounts: Vec<_> = (certified.iter().zip(clearing.accounts))
+        let assigned: i128 =
+            clearing.accounts.iter().map(|each| i128::from(each.owed_by_issuer) + each.cash_held).sum();
+        let accounts: Vec<_> = (certified.iter().zip(clearing.accounts))
             .map(|(account, cleared)| AccountSettlement {
                 account: account.id,
                 key: account.key,
@@ -112,13 +118,12 @@ impl GroupSettlement {
                 uncertified_change: changes.get(&account.id).copied().unwrap_or(0),
             })
             .collect();
-        let get_finding =
-            |account: &Account| findings.get(&(*statement.group(), account.key)).copied().unwrap_or_default();
-        let charges: Vec<_> =
-            certified.iter().map(|account| account.get_drawn_total() - get_finding(account).valid).collect();
-        withhold_draws(&mut accounts, &certified, &charges, |account| &mut account.charged_back);
-        let disputed: Vec<_> = certified.iter().map(|account| get_finding(account).disputed).collect();
-        withhold_draws(&mut accounts, &certified, &disputed, |account| &mut account.disputed);
+        let get_finding = |account: &Account| {
+            findings.by_account.get(&(*statement.group(), account.key)).copied().unwrap_or_default()
+        };
+        let deposited = certified.iter().map(|account| account.get_deposited_total()).sum();
+        let claimed: i128 = certified.iter().map(|account| account.get_drawn_total()).sum();
+        let drawn = certified.iter().map(|account| get_finding(account).valid).sum();
         let unpaid_shares = statement.iter_open_requests().flat_map(|(position, open)| {
             open.request.shares.iter().map(move |share| UnpaidShare {
                 position,
@@ -126,7 +131,7 @@ impl GroupSettlement {
                 debt: Payment { payer: share.debtor, payee: open.payee, amount: share.amount },
             })
         });
-        Self {
+        let group = Self {
             group: *statement.group(),
             name: genesis.name.clone(),
             issuer: genesis.issuer,
@@ -134,15 +139,17 @@ impl GroupSettlement {
             currency: genesis.currency.clone(),
             is_closed: statement.is_closed(),
             certified_at_ms: statement.get_time_ms(),
-            deposited: certified.iter().map(|account| account.get_deposited_total()).sum(),
-            drawn: certified.iter().map(|account| get_finding(account).valid).sum(),
-            charged_back: charges.iter().sum(),
+            deposited,
+            drawn,
+            charged_back: claimed - drawn,
+            unassigned: deposited + claimed - assigned,
             double_drawn: certified.iter().map(|account| get_finding(account).double_drawn).sum(),
             uncertified_record_count: statement.uncertified_records().len(),
             payments: clearing.payments,
             unpaid_shares: unpaid_shares.collect(),
             accounts,
-        }
+        };
+        GroupPayouts::new(group, certified.iter().map(|&account| (account, get_finding(account))))
     }
 }
 
@@ -157,27 +164,4 @@ fn sum_balance_changes(records: &[LogRecord]) -> BTreeMap<AccountId, i128> {
         }
     }
     changes
-}
-
-/// Moves the sum of `draws` from `owed_by_issuer` to the field that `select_field` returns: first what the accounts that
-/// drew it still hold, then what others received. Nobody's own unspent funds are withheld for another's draw.
-fn withhold_draws(
-    accounts: &mut [AccountSettlement],
-    certified: &[&Account],
-    draws: &[i128],
-    select_field: fn(&mut AccountSettlement) -> &mut Amount,
-) {
-    let withhold = |account: &mut AccountSettlement, limit: i128| {
-        let amount = limit.clamp(0, account.owed_by_issuer.into());
-        account.owed_by_issuer -= amount as Amount;
-        *select_field(account) += amount as Amount;
-        amount
-    };
-    let mut remaining: i128 =
-        accounts.iter_mut().zip(draws).map(|(account, &drawn)| drawn - withhold(account, drawn)).sum();
-    for (account, certified) in accounts.iter_mut().zip(certified) {
-        let funding = certified.get_deposited_total() + certified.get_drawn_total();
-        let received_part = i128::from(account.owed_by_issuer + *select_field(account)) - funding;
-        remaining -= withhold(account, remaining.min(received_part));
-    }
 }

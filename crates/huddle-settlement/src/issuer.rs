@@ -4,26 +4,13 @@ use std::collections::BTreeMap;
 
 use huddle_ledger::{DrawIndex, VerifiedStatement};
 use huddle_types::{
-    AccountId, Amount, Currency, DirectVerifier, DoubleDrawProof, EntryRecord, GroupDraw, GroupId, Name, Operation,
-    PublicKey, Ticket,
+    AccountId, Amount, Currency, DirectVerifier, DoubleDrawProof, EntryRecord, GroupDraw, Name, Operation, PublicKey,
+    Ticket,
 };
 use serde::Serialize;
 
-use crate::ceilings::{Ceilings, Source};
+use crate::ceilings::Ceilings;
 use crate::{GroupSettlement, Terms};
-
-/// What the statements together show about each account's draws, by group and account key.
-pub(crate) type Findings = BTreeMap<(GroupId, PublicKey), Finding>;
-
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Finding {
-    /// The draws that the group had neither refused nor refunded.
-    pub valid: i128,
-    /// The part of `valid` that its holder also spent in another settled group.
-    pub double_drawn: i128,
-    /// The part of `double_drawn` that is not paid.
-    pub disputed: i128,
-}
 
 /// What one issuer owes in one currency.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -45,7 +32,8 @@ pub struct IssuerSettlement {
 pub struct Totals {
     /// The sum of the payouts.
     pub owed: i128,
-    /// The value that was drawn twice in groups that are not registered, or in two stalls of one vendor.
+    /// The value that was drawn twice in groups that are not registered, or in two stalls of one vendor, and each
+    /// group's [`GroupSettlement::unassigned`].
     pub disputed: i128,
     /// The sum of the deposits and top-ups that groups credited.
     pub deposited: i128,
@@ -124,10 +112,10 @@ pub struct TicketSettlement {
 #[derive(Default)]
 pub(crate) struct IssuerBooks {
     /// The draws of the settled statements.
-    settled_draws: DrawIndex,
+    pub settled_draws: DrawIndex,
     /// Those and every other validly signed draw in any copy.
     signed_draws: DrawIndex,
-    ceilings: Ceilings,
+    pub ceilings: Ceilings,
     by_issuer: BTreeMap<(PublicKey, Currency), IssuerBook>,
 }
 
@@ -138,20 +126,11 @@ struct IssuerBook {
     tickets: Vec<TicketSettlement>,
 }
 
-/// Returns how much of `draw` the conflicting elements of `draws`, which is sorted by start, cover together.
-fn measure_conflict<'a>(draw: &GroupDraw, draws: impl Iterator<Item = &'a GroupDraw>) -> Amount {
-    let (mut covered, mut cursor) = (0, draw.range.start);
-    for other in draws.filter(|other| draw.conflicts_with(other)) {
-        let end = other.range.end.min(draw.range.end);
-        covered += end.saturating_sub(cursor.max(other.range.start));
-        cursor = cursor.max(end);
-    }
-    covered
-}
-
 impl IssuerBooks {
     pub fn add_signed_draws(&mut self, statement: &VerifiedStatement) {
-        self.ceilings.add_statement(statement, Source::File(statement.get_exporter()));
+        if let Some(holder) = statement.get_exporter() {
+            self.ceilings.add_statement(statement, Some(holder));
+        }
         let group = statement.group();
         let mut keys: BTreeMap<AccountId, PublicKey> = BTreeMap::new();
         for account in statement.list_accounts() {
@@ -172,7 +151,6 @@ impl IssuerBooks {
     }
 
     pub fn add_settled_draws(&mut self, statement: &VerifiedStatement) {
-        self.ceilings.add_statement(statement, Source::Settled);
         for account in statement.list_accounts() {
             self.settled_draws.add_account(statement.group(), account);
         }
@@ -181,10 +159,13 @@ impl IssuerBooks {
     pub fn add_payouts(&mut self, group: &GroupSettlement) {
         let book = self.by_issuer.entry((group.issuer, group.currency.clone())).or_default();
         book.totals.deposited += group.deposited;
+        book.totals.disputed += group.unassigned;
         for account in group.accounts.iter().filter(|account| account.owed_by_issuer + account.disputed > 0) {
             let amount = i128::from(account.owed_by_issuer);
             let vendor = group.vendor.filter(|_| account.account == AccountId(0));
-            let (key, name, is_vendor) = (vendor.unwrap_or(account.key), account.name.clone(), vendor.is_some());
+            let (key, is_vendor) = (vendor.unwrap_or(account.key), vendor.is_some());
+            // The issuer signed the stall's name, whereas an account chooses its own whenever it joins.
+            let name = if is_vendor { &group.name } else { &account.name }.clone();
             let new_payout = Payout { key, name, is_vendor, amount: 0, unclosed_amount: 0, disputed: 0 };
             let payout = book.payouts.entry((key, is_vendor)).or_insert(new_payout);
             payout.amount += amount;
@@ -193,30 +174,6 @@ impl IssuerBooks {
             book.totals.owed += amount;
             book.totals.disputed += i128::from(account.disputed);
         }
-    }
-
-    /// Disputes value that two groups drew if `is_disputed(its group, the other draw's group)`.
-    pub fn examine_draws(&self, is_disputed: impl Fn(&GroupId, &GroupId) -> bool) -> Findings {
-        let mut findings = Findings::new();
-        for (ticket, draws) in self.settled_draws.iter_tickets() {
-            let claims = self.ceilings.limit_claims(ticket.key, draws);
-            for (&(group, account_key, _), &valid) in &claims {
-                // A holder spends value twice by signing an offset again, or by signing more offsets than came back.
-                let measure_excess = |is_counted: &dyn Fn(&GroupId) -> bool| {
-                    let own_draws = draws.iter().filter(|draw| (draw.group, draw.account_key) == (group, account_key));
-                    let measure_overlap =
-                        |draw| measure_conflict(draw, draws.iter().filter(|other| is_counted(&other.group)));
-                    let counted = claims.iter().filter(|((other, ..), _)| *other != group && is_counted(other));
-                    let overdraft = valid + counted.map(|(_, claim)| claim).sum::<i128>() - i128::from(ticket.value);
-                    own_draws.map(measure_overlap).map(i128::from).sum::<i128>().max(overdraft).min(valid)
-                };
-                let finding = findings.entry((group, account_key)).or_default();
-                finding.valid += valid;
-                finding.double_drawn += measure_excess(&|_| true);
-                finding.disputed += measure_excess(&|other| is_disputed(&group, other));
-            }
-        }
-        findings
     }
 
     fn sum_claims<'a>(&self, index: &'a DrawIndex) -> BTreeMap<&'a Ticket, i128> {

@@ -4,22 +4,29 @@
 //! final state is paid out, and the result does not depend on the order or the repetition of statements.
 
 mod ceilings;
+mod disputes;
 mod files;
 mod group;
 mod issuer;
+mod remainder;
 mod selection;
 mod vendors;
+mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::VerifiedStatement;
-use huddle_types::{GroupId, Name, PublicKey, Ticket};
+use huddle_types::{Fingerprint, GroupId, Name, PublicKey, Ticket};
 use serde::Serialize;
 
-pub use files::{FileError, RefusedFile, read_statements};
+use crate::disputes::Claimant;
+use crate::selection::Selection;
+
+pub use files::{FileError, MAX_FILE_BYTES, RefusedFile, read_statements};
 pub use group::{AccountSettlement, GroupSettlement, UnpaidShare};
 pub use huddle_ledger::Payment;
 pub use issuer::{IssuerSettlement, Payout, TicketAmounts, TicketSettlement, Totals};
+pub use remainder::{MissingEvidence, compute_remainder};
 pub use selection::{WithheldGroup, WithholdingReason};
 pub use vendors::Vendor;
 
@@ -30,8 +37,8 @@ pub struct Terms {
     pub issuer: Option<PublicKey>,
     /// The operator's own stalls, which are paid even for ticket value that was drawn twice. A stall with a vendor
     /// identity from the operator needs no entry. Anyone can found a group under a stall's name, so any other group
-    /// that drew the operator's tickets is withheld. If there is no stall of either kind, every group is paid except
-    /// for the value that was drawn twice, which is disputed.
+    /// that drew the operator's tickets is withheld. If there is no stall of either kind and `vendors` is empty, every
+    /// group is paid except for the value that was drawn twice, which is disputed.
     pub registered_groups: BTreeSet<GroupId>,
     /// The vendors that got an identity, so that those with no statement are reported.
     pub vendors: Vec<Vendor>,
@@ -52,6 +59,9 @@ pub struct Settlement {
     pub withheld_groups: Vec<WithheldGroup>,
     /// The [`Terms::vendors`] of which no statement was collected.
     pub missing_vendors: Vec<Vendor>,
+    /// For each group of [`Terms::issuer`], the fingerprints of the tickets that its missing accounts used.
+    #[serde(skip)]
+    pub missing_credentials: BTreeMap<GroupId, BTreeSet<Fingerprint>>,
 }
 
 /// Settles each group at its latest statement.
@@ -72,21 +82,40 @@ pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
     }
     settlement.missing_vendors =
         terms.vendors.iter().filter(|vendor| !stalls.has_vendor(&vendor.key)).cloned().collect();
-    let selection_terms = Terms {
-        issuer: terms.issuer,
-        registered_groups: terms.registered_groups.iter().copied().chain(stalls.iter_groups()).collect(),
-        ..Terms::default()
-    };
-    for copies in copies_by_group.into_values() {
-        let (statement, withheld) = selection::select_statement(copies, &selection_terms);
-        selected.extend(statement);
+    let get_claimant = |group: &GroupId| stalls.get_claimant(group, terms);
+    let requires_registration = !(terms.registered_groups.is_empty() && terms.vendors.is_empty() && stalls.is_empty());
+    for (group, copies) in copies_by_group {
+        let mut selection = Selection::new(copies, terms);
+        // What an unregistered group gave back is not reserved either.
+        if selection.is_payable() {
+            books.ceilings.add_statement(&selection.statement, None);
+        }
+        if terms.issuer == Some(selection.statement.genesis().issuer) {
+            settlement.missing_credentials.insert(group, std::mem::take(&mut selection.missing_credentials));
+            if requires_registration && get_claimant(&group) == Claimant::Unregistered(group) {
+                selection.withhold_unregistered();
+            }
+        }
+        let (is_payable, Selection { statement, reasons, .. }) = (selection.is_payable(), selection);
+        let name = &statement.genesis().name;
+        let withheld = reasons.into_iter().map(|reason| WithheldGroup { group, name: name.clone(), reason });
         settlement.withheld_groups.extend(withheld);
+        selected.extend(is_payable.then_some(statement));
     }
     selected.iter().for_each(|statement| books.add_settled_draws(statement));
-    let findings = books.examine_draws(|group, other| {
-        !terms.registered_groups.contains(group) && stalls.is_conflict_disputed(group, other)
-    });
-    settlement.groups = selected.iter().map(|statement| GroupSettlement::new(statement, &findings, terms)).collect();
+    let is_listed = |group: &GroupId| terms.registered_groups.contains(group);
+    let findings = disputes::examine_draws(&books.settled_draws, &books.ceilings, get_claimant, is_listed);
+    selected.sort_by_key(|statement| statement.genesis().created_ms);
+    let mut payouts_by_claimant: BTreeMap<Claimant, Vec<_>> = BTreeMap::new();
+    for statement in &selected {
+        let payouts = GroupSettlement::compute_payouts(statement, &findings, terms);
+        payouts_by_claimant.entry(get_claimant(statement.group())).or_default().push(payouts);
+    }
+    for (claimant, mut payouts) in payouts_by_claimant {
+        withholding::withhold_disputed(&mut payouts, findings.disputed.get(&claimant).copied().unwrap_or(0));
+        settlement.groups.extend(payouts.into_iter().map(|each| each.group));
+    }
+    settlement.groups.sort_by_key(|group| group.group);
     settlement.groups.iter().for_each(|group| books.add_payouts(group));
     settlement.currencies = books.into_settlements(terms);
     settlement

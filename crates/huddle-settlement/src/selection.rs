@@ -1,7 +1,9 @@
 //! Reduces the collected copies of one group's statement to one.
 
+use std::collections::BTreeSet;
+
 use huddle_ledger::{HistoryConflict, VerifiedStatement};
-use huddle_types::{GroupId, Name, codec};
+use huddle_types::{Fingerprint, GroupId, Name, codec};
 use serde::{Serialize, Serializer};
 
 use crate::Terms;
@@ -27,13 +29,16 @@ pub enum WithholdingReason {
     /// A stall's voters made two histories final. Each customer is settled by the history that it saw.
     #[error("the stall showed different histories; the payments and refunds of each are settled, at the vendor's risk")]
     ReconciledConflict(#[serde(serialize_with = "omit_proof")] Box<HistoryConflict>),
-    /// No copy holds the records of this many archived accounts. The funds of the others are paid.
+    /// The founder alone signed a second history. The group is settled by that of the other members.
+    #[error("its founder alone signed another history, which is left out; the history of the other members is settled")]
+    FounderConflict(#[serde(serialize_with = "omit_proof")] Box<HistoryConflict>),
+    /// No copy holds the last state of this many archived accounts. Each is settled as an earlier copy shows it, if any.
     #[error(
-        "{0} archived accounts are missing, so only the funds of the others are paid; add a statement from a device that holds the whole log"
+        "{0} archived accounts are missing, so their funds are paid only as far as earlier files show them; add a statement from a device that holds the whole log, or their receipts"
     )]
     MissingAccounts(usize),
-    /// The copies together show that the certified state breaks a rule about money.
-    #[error("{0}")]
+    /// The copies together show that the certified state of one breaks a rule about money. The others are settled.
+    #[error("a statement is left out, because {0}")]
     FailedAudit(String),
     /// The group is registered, and no valid statement of it was collected.
     #[error("no valid statement was collected")]
@@ -43,57 +48,103 @@ pub enum WithholdingReason {
     Unregistered(String),
 }
 
+impl WithholdingReason {
+    /// Returns the proof that the group has two histories, if that is the reason.
+    pub fn get_conflict(&self) -> Option<&HistoryConflict> {
+        match self {
+            Self::Conflict(proof) | Self::ReconciledConflict(proof) | Self::FounderConflict(proof) => Some(proof),
+            _ => None,
+        }
+    }
+}
+
 /// The proof holds two whole statements, and is written to a file of its own.
 fn omit_proof<S: Serializer>(_: &HistoryConflict, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_unit()
 }
 
-fn check_registration(statement: &VerifiedStatement, terms: &Terms) -> Result<(), WithholdingReason> {
-    let (genesis, registered) = (statement.genesis(), &terms.registered_groups);
-    let drawn: i128 = statement.list_accounts().iter().map(|account| account.get_drawn_total()).sum();
-    let is_checked = terms.issuer == Some(genesis.issuer) && !registered.is_empty() && drawn > 0;
-    if is_checked && !registered.contains(statement.group()) {
-        return Err(WithholdingReason::Unregistered(genesis.currency.format_money(drawn)));
-    }
-    Ok(())
+/// What the copies of one group's statement show together.
+pub(crate) struct Selection {
+    /// The latest copy, completed from the others.
+    pub statement: VerifiedStatement,
+    /// What the operator must know about the group.
+    pub reasons: Vec<WithholdingReason>,
+    /// The fingerprints of the tickets whose last draws may be in no copy.
+    pub missing_credentials: BTreeSet<Fingerprint>,
 }
 
-/// Returns what to pay from the nonempty `copies`: the latest, completed from the others. Adds to `reasons` whatever
-/// the operator must know about the group.
-fn merge_copies(
-    mut copies: Vec<VerifiedStatement>,
-    terms: &Terms,
-    reasons: &mut Vec<WithholdingReason>,
-) -> Result<VerifiedStatement, WithholdingReason> {
-    copies.sort_by_cached_key(|copy| {
-        let tie_breaker =
-            codec::encode(&(copy.log(), copy.certificate(), copy.uncertified_records(), copy.get_exporter()));
-        (copy.log().length(), copy.get_time_ms(), copy.uncertified_records().len(), tie_breaker)
-    });
-    let latest = copies.pop().expect("every group has a statement");
-    let mut merged = (copies.iter().try_fold(latest, VerifiedStatement::merge_archive))
-        .map_err(|error| WithholdingReason::FailedAudit(error.to_string()))?;
-    if let Some(conflict) = HistoryConflict::find(&merged, &copies).map(Box::new) {
-        // Debts between members have no signed total that could be shared out.
-        if terms.issuer != Some(merged.genesis().issuer) || merged.genesis().credit_limit > 0 {
-            return Err(WithholdingReason::Conflict(conflict));
+/// Removes the last of the nonempty `copies` that passes the audit with the others' archived accounts, and any after it.
+fn pop_latest(copies: &mut Vec<VerifiedStatement>, reasons: &mut Vec<WithholdingReason>) -> VerifiedStatement {
+    loop {
+        match copies.pop().expect("a verified statement passes the audit by itself").merge_archive(copies) {
+            Ok(latest) => return latest,
+            Err(error) => reasons.push(WithholdingReason::FailedAudit(error.to_string())),
         }
-        reasons.push(WithholdingReason::ReconciledConflict(conflict));
-        merged = merged.reconcile_histories(&copies);
     }
-    check_registration(&merged, terms)?;
-    if let missing_count @ 1.. = merged.get_missing_account_count() {
+}
+
+impl Selection {
+    /// Merges the nonempty `copies`.
+    pub fn new(mut copies: Vec<VerifiedStatement>, terms: &Terms) -> Self {
+        copies.sort_by_cached_key(|copy| {
+            let ids = Vec::from_iter(copy.list_accounts().iter().map(|account| account.id));
+            let tie_breaker =
+                codec::encode(&(copy.log(), copy.certificate(), copy.uncertified_records(), copy.get_exporter(), ids));
+            (copy.log().length(), copy.get_time_ms(), copy.uncertified_records().len(), tie_breaker)
+        });
+        let mut reasons = Vec::new();
+        let latest = pop_latest(&mut copies, &mut reasons);
+        let Some(conflict) = HistoryConflict::find(&latest, &copies).map(Box::new) else {
+            let missing_credentials = report_missing_accounts(std::slice::from_ref(&latest), &mut reasons);
+            return Self { statement: latest.add_earlier_accounts(&copies), reasons, missing_credentials };
+        };
+        copies.push(latest.clone());
+        // Debts between members have no signed total that could be shared out.
+        let is_stall = terms.issuer == Some(latest.genesis().issuer) && latest.genesis().credit_limit == 0;
+        if !is_stall && let Some(mut selection) = Self::merge_without_founder(&copies, terms) {
+            selection.reasons.extend(reasons.into_iter().chain([WithholdingReason::FounderConflict(conflict)]));
+            return selection;
+        }
+        let (statement, reason) = if is_stall {
+            (latest.reconcile_histories(&copies), WithholdingReason::ReconciledConflict(conflict))
+        } else {
+            (latest, WithholdingReason::Conflict(conflict))
+        };
+        reasons.push(reason);
+        let complete_head =
+            |head: &VerifiedStatement| head.clone().merge_archive(&copies).unwrap_or_else(|_| head.clone());
+        let heads = Vec::from_iter(VerifiedStatement::list_history_heads(&copies).into_iter().map(complete_head));
+        let missing_credentials = report_missing_accounts(&heads, &mut reasons);
+        Self { statement, reasons, missing_credentials }
+    }
+
+    /// Merges those of the conflicting `copies` that a key other than the founder's signed, if they show one history.
+    fn merge_without_founder(copies: &[VerifiedStatement], terms: &Terms) -> Option<Self> {
+        let others = Vec::from_iter(copies.iter().filter(|copy| !copy.is_signed_by_founder_only()).cloned());
+        (1..copies.len()).contains(&others.len()).then(|| Self::new(others, terms)).filter(Self::is_payable)
+    }
+
+    /// Withholds the group if it drew from tickets.
+    pub fn withhold_unregistered(&mut self) {
+        let drawn: i128 = self.statement.list_accounts().iter().map(|account| account.get_drawn_total()).sum();
+        if drawn > 0 {
+            self.reasons.push(WithholdingReason::Unregistered(self.statement.genesis().currency.format_money(drawn)));
+        }
+    }
+
+    /// Returns whether the group is paid by `statement`.
+    pub fn is_payable(&self) -> bool {
+        !self
+            .reasons
+            .iter()
+            .any(|each| matches!(each, WithholdingReason::Conflict(_) | WithholdingReason::Unregistered(_)))
+    }
+}
+
+/// Adds to `reasons` how many accounts the last statements of a group's histories lack, and returns their credentials.
+fn report_missing_accounts(heads: &[VerifiedStatement], reasons: &mut Vec<WithholdingReason>) -> BTreeSet<Fingerprint> {
+    if let Some(missing_count @ 1..) = heads.iter().map(VerifiedStatement::get_missing_account_count).max() {
         reasons.push(WithholdingReason::MissingAccounts(missing_count));
     }
-    Ok(merged)
-}
-
-/// Returns the statement by which to pay the group of the nonempty `copies`, and why it may not be paid in full.
-pub(crate) fn select_statement(
-    copies: Vec<VerifiedStatement>,
-    terms: &Terms,
-) -> (Option<VerifiedStatement>, Vec<WithheldGroup>) {
-    let (group, name, mut reasons) = (*copies[0].group(), copies[0].genesis().name.clone(), Vec::new());
-    let statement = merge_copies(copies, terms, &mut reasons).map_err(|reason| reasons.push(reason)).ok();
-    (statement, reasons.into_iter().map(|reason| WithheldGroup { group, name: name.clone(), reason }).collect())
+    heads.iter().flat_map(VerifiedStatement::list_missing_credentials).collect()
 }

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use huddle_ledger::VerifiedStatement;
-use huddle_types::{GroupId, Name, PublicKey, TimestampMs};
+use huddle_types::{GroupId, Name, PublicKey};
 use serde::Serialize;
 
 use crate::Terms;
+use crate::disputes::Claimant;
 
 /// The public part of a vendor identity.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -19,7 +20,6 @@ pub struct Vendor {
 
 struct Stall {
     vendor: Vendor,
-    created_ms: TimestampMs,
     previous_group: Option<GroupId>,
 }
 
@@ -32,14 +32,14 @@ impl VendorStalls {
             let genesis = statement.genesis();
             let proof = genesis.extension.vendor.as_ref().filter(|_| terms.issuer == Some(genesis.issuer))?;
             let vendor = Vendor { key: proof.key, name: genesis.name.clone() };
-            let stall = Stall { vendor, created_ms: genesis.created_ms, previous_group: proof.previous_group };
+            let stall = Stall { vendor, previous_group: proof.previous_group };
             Some((*statement.group(), stall))
         });
         Self(stalls.collect())
     }
 
-    pub fn iter_groups(&self) -> impl Iterator<Item = GroupId> {
-        self.0.keys().copied()
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Iterates over the id and the name of each stall that another one replaces.
@@ -51,12 +51,11 @@ impl VendorStalls {
         self.0.values().any(|stall| stall.vendor.key == *key)
     }
 
-    /// Returns whether ticket value is disputed in `group` because `other` drew it too. A vendor can open any number
-    /// of stalls, so it is paid for the same value once, in the earliest of them.
-    pub fn is_conflict_disputed(&self, group: &GroupId, other: &GroupId) -> bool {
-        let Some(stall) = self.0.get(group) else { return true };
-        self.0.get(other).is_some_and(|earlier| {
-            earlier.vendor.key == stall.vendor.key && (earlier.created_ms, other) < (stall.created_ms, group)
-        })
+    pub fn get_claimant(&self, group: &GroupId, terms: &Terms) -> Claimant {
+        match self.0.get(group) {
+            Some(stall) => Claimant::Vendor(stall.vendor.key),
+            None if terms.registered_groups.contains(group) => Claimant::Registered(*group),
+            None => Claimant::Unregistered(*group),
+        }
     }
 }

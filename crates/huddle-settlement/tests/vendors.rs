@@ -1,5 +1,7 @@
 //! Settlements of stalls that have a vendor identity.
 
+mod evidence;
+
 use huddle_ledger::VerifiedStatement;
 use huddle_ledger::testing::{TestGroup, create_genesis, derive_seed};
 use huddle_settlement::{Settlement, Terms, Vendor, WithholdingReason, settle};

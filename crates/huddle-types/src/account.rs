@@ -180,6 +180,16 @@ impl Account {
             .sum()
     }
 
+    /// Returns the sum of the transfers that it received, including refunds.
+    pub fn get_received_total(&self) -> i128 {
+        self.get_net_transfers() + i128::from(self.spent_total)
+    }
+
+    /// Returns the part of its refunds that went back to its tickets.
+    pub fn get_returned_total(&self) -> i128 {
+        self.extension.ticket_returns.values().map(|returns| i128::from(returns.refunded)).sum()
+    }
+
     /// Returns the transfers received minus the transfers paid. Over all accounts of a group this sums to zero.
     pub fn get_net_transfers(&self) -> i128 {
         i128::from(self.balance) - self.get_deposited_total() - self.get_drawn_total()

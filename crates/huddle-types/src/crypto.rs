@@ -47,6 +47,14 @@ impl Hash {
     }
 }
 
+impl PublicKey {
+    /// Returns whether this is a point of small order, for which anyone can sign under the ZIP 215 rules.
+    pub fn has_small_order(&self) -> bool {
+        // With the neutral element as R and 0 as s, the cofactored equation holds exactly for such a key.
+        DirectVerifier.verify(self, &Hash::ZERO, &Signature(std::array::from_fn(|index| u8::from(index == 0))))
+    }
+}
+
 /// An Ed25519 signing key.
 #[derive(Clone)]
 pub struct SecretKey(ed25519_zebra::SigningKey);

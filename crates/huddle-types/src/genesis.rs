@@ -97,6 +97,9 @@ pub enum InvalidGenesis {
     /// The [`VendorProof`] does not verify.
     #[error("the vendor identity is not signed by the issuer for this stall")]
     Vendor,
+    /// The issuer's key has small order.
+    #[error("anyone can sign for the issuer's key; use the key that `huddle issuer create-key` prints")]
+    Issuer,
 }
 
 impl Genesis {
@@ -147,6 +150,10 @@ impl Genesis {
         }
         if !self.is_v3() && self.extension != GenesisExtension::default() {
             return Err(InvalidGenesis::Extension);
+        }
+        // The store of an older group must still open. Its statements do not verify.
+        if self.is_v4() && self.issuer.has_small_order() {
+            return Err(InvalidGenesis::Issuer);
         }
         if self.extension.vendor.as_ref().is_some_and(|proof| !proof.verify(self, &DirectVerifier)) {
             return Err(InvalidGenesis::Vendor);

@@ -5,12 +5,13 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 
 use anyhow::{Context as _, Result};
+use huddle_settlement::MAX_FILE_BYTES;
+use huddle_types::Hash;
 use tempfile::NamedTempFile;
 
 use super::output::build_error;
 use crate::spreadsheet::Sheet;
 
-const MAX_FILE_BYTES: u64 = 256 << 20;
 const MAX_SECRET_BYTES: u64 = 16 * 1024;
 
 pub fn read_file(path: &Path) -> Result<Vec<u8>> {
@@ -51,6 +52,23 @@ pub fn check_absent(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Makes the directory entry of `path` durable.
+pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
+/// Durably creates `directory` and its missing ancestors.
+pub fn create_directory(directory: &Path) -> Result<()> {
+    let missing = Vec::from_iter(directory.ancestors().take_while(|path| path.file_name().is_some() && !path.exists()));
+    (std::fs::create_dir_all(directory).and_then(|()| missing.into_iter().try_for_each(sync_parent_directory)))
+        .with_context(|| format!("cannot create {}", directory.display()))
+}
+
+/// Returns `STEM-HASH.json`, so that files with different `content` never replace each other.
+pub fn build_hashed_file_name(stem: &str, content: &str) -> String {
+    format!("{stem}-{:.16}.json", Hash::compute("huddle/file-name", content).to_string())
+}
+
 /// A file that only its owner can access, and that appears at its path whole or not at all.
 pub struct OutputFile<'a> {
     path: &'a Path,
@@ -78,7 +96,7 @@ impl<'a> OutputFile<'a> {
         let Self { path, file } = self;
         (file.as_file().sync_all())
             .and_then(|()| Ok(file.persist(path)?))
-            .and_then(|_| File::open(path.with_file_name("."))?.sync_all())
+            .and_then(|_| sync_parent_directory(path))
             .with_context(|| describe_write_error(path))
     }
 }

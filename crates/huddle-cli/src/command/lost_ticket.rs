@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use huddle_settlement::{Terms, WithholdingReason, read_statements, settle};
+use huddle_settlement::{Terms, compute_remainder, read_statements};
 use huddle_types::{
     Amount, BearerTicket, KeySeed, PublicKey, ReplacementTicket, Ticket, TicketRevocation, parse_ticket_text,
 };
@@ -129,46 +129,15 @@ impl ReissueCommand {
 
     /// Returns the value of `lost` that no statement shows as drawn.
     fn compute_remainder(&self, lost: &Ticket) -> Result<Amount> {
-        let (statements, refused) = read_statements(&find_statement_files(&self.statements)?, || {});
-        if let Some(file) = refused.first() {
+        let (paths, unreadable) = find_statement_files(&self.statements)?;
+        let (statements, refused) = read_statements(&paths, || {});
+        if let Some(file) = unreadable.first().or(refused.first()) {
             return Err(build_error("invalid_proof", format!("{}: {}", file.path.display(), file.error)));
         }
         let registered_groups = self.stalls.as_deref().map(read_stall_ids).transpose()?.unwrap_or_default();
-        let terms = Terms {
-            issuer: Some(lost.issuer),
-            registered_groups,
-            vendors: read_vendors(&self.vendors, Some(lost.issuer))?,
-            issued_tickets: vec![lost.clone()],
-            ..Terms::default()
-        };
-        let settlement = settle(statements, &terms);
-        if let Some(stall) =
-            settlement.withheld_groups.iter().find(|each| each.reason == WithholdingReason::NoStatement)
-        {
-            return Err(build_error(
-                "invalid_argument",
-                format!("--statements has no statement of stall {}", stall.group),
-            ));
-        }
-        if let Some(stall) =
-            settlement.withheld_groups.iter().find(|each| matches!(each.reason, WithholdingReason::MissingAccounts(_)))
-        {
-            return Err(build_error(
-                "invalid_argument",
-                format!(
-                    "--statements lacks archived accounts of stall {}, which may hold the ticket; add a statement from its till",
-                    stall.group
-                ),
-            ));
-        }
-        if let Some(vendor) = settlement.missing_vendors.first() {
-            return Err(build_error(
-                "invalid_argument",
-                format!("--statements has no statement of \"{}\"", vendor.name),
-            ));
-        }
-        let mut tickets = settlement.currencies.iter().flat_map(|book| &book.tickets);
-        Ok(tickets.find(|ticket| ticket.key == lost.key).map_or(0, |ticket| ticket.amounts.leftover as Amount))
+        let vendors = read_vendors(&self.vendors, Some(lost.issuer))?;
+        compute_remainder(statements, Terms { registered_groups, vendors, ..Terms::default() }, lost)
+            .map_err(|missing| build_error("invalid_argument", format!("--statements has {missing}")))
     }
 }
 

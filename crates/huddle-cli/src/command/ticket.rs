@@ -9,7 +9,7 @@ use huddle_ledger::{Proof, verify_proof_file};
 use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, PaymentCode, PublicKey};
 
 use super::context::{Context, GroupContext};
-use super::files::{read_file, read_secret_argument, write_file};
+use super::files::{build_hashed_file_name, create_directory, read_file, read_secret_argument, write_file};
 use super::format::format_table;
 use super::output::build_error;
 use super::submission::{SubmitOptions, TimeoutOption};
@@ -36,7 +36,7 @@ pub enum TicketCommand {
     /// Save the statements which prove that stalls gave value back to this device's tickets, for `huddle settle`
     #[command(after_help = "Example:\n  huddle ticket evidence --output ./statements")]
     Evidence {
-        /// The directory for the files, which are named returned-GROUP_ID.json
+        /// The directory for the files, which are named returned-GROUP_ID-HASH.json
         #[arg(long = "output", value_name = "DIRECTORY")]
         output_directory: PathBuf,
     },
@@ -115,10 +115,10 @@ async fn list_proofs(context: &Context, output_directory: Option<&Path>) -> Resu
 
 async fn save_evidence(context: &Context, output_directory: &Path) -> Result<()> {
     let statements = context.connect_node()?.list_ticket_evidence().await?;
-    std::fs::create_dir_all(output_directory)
-        .with_context(|| format!("cannot create {}", output_directory.display()))?;
+    create_directory(output_directory)?;
     for evidence in &statements {
-        write_file(&output_directory.join(format!("returned-{}.json", evidence.group_id)), &evidence.file)?;
+        let file_name = build_hashed_file_name(&format!("returned-{}", evidence.group_id), &evidence.file);
+        write_file(&output_directory.join(file_name), &evidence.file)?;
     }
     let group_ids: Vec<_> = statements.iter().map(|evidence| evidence.group_id).collect();
     context

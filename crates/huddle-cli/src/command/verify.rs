@@ -1,15 +1,14 @@
 //! Lists fork proofs, and checks any proof file offline.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use huddle_ledger::{Proof, verify_proof_file};
 use huddle_types::DirectVerifier;
 use serde_json::json;
 
 use super::context::Context;
-use super::files::read_file;
+use super::files::{build_hashed_file_name, create_directory, read_file, write_file};
 use super::format::format_table;
 use super::output::build_error;
 
@@ -17,7 +16,8 @@ use super::output::build_error;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  huddle proofs\n  huddle proofs --output ./proofs")]
 pub struct ProofsCommand {
-    /// Also write each proof to fork-KEY.json or conflict.json in this directory, for `huddle verify`
+    /// Also write each proof to fork-KEY.json or conflict.json in this directory, for `huddle verify`; a name that
+    /// another proof has gets a suffix
     #[arg(long = "output", value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
 }
@@ -68,13 +68,17 @@ impl VerifyCommand {
     }
 }
 
-/// Writes `proof` to `file_name` in `directory`, which is created if necessary.
+/// Writes `proof` to `file_name` in `directory`, which is created if necessary. If another proof has that name, this
+/// one's gets a hash.
 pub fn write_proof(directory: &Path, file_name: &str, proof: &Proof) -> Result<()> {
     write_proof_text(directory, file_name, &proof.to_json())
 }
 
 fn write_proof_text(directory: &Path, file_name: &str, text: &str) -> Result<()> {
-    let path = directory.join(file_name);
-    (fs::create_dir_all(directory).and_then(|()| fs::write(&path, text)))
-        .with_context(|| format!("cannot write {}", path.display()))
+    create_directory(directory)?;
+    let mut path = directory.join(file_name);
+    if read_file(&path).is_ok_and(|content| content != text.as_bytes()) {
+        path.set_file_name(build_hashed_file_name(file_name.trim_end_matches(".json"), text));
+    }
+    write_file(&path, text)
 }

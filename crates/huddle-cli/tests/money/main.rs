@@ -8,6 +8,7 @@ mod full_disk;
 mod issuing;
 mod requests;
 mod roles;
+mod settlement_files;
 mod support;
 mod tickets;
 mod two_histories;

@@ -1,11 +1,13 @@
 //! Offline verification of every kind of proof file, also against a captured roster.
 
+use huddle_ledger::merkle::hash_record;
 use huddle_ledger::testing::{TestGroup, create_genesis, derive_key, issue_ticket};
 use huddle_ledger::{AuditError, Proof, ProofError, Receipt, Snapshot, Statement, VerifiedProof, verify_proof_file};
 use huddle_types::{
-    Account, AccountId, AccountStatus, BearerTicket, CertificateConflict, Checkpoint, DirectVerifier, Hash, Operation,
-    codec,
+    Account, AccountId, AccountStatus, BearerTicket, CertificateConflict, Checkpoint, DirectVerifier, Genesis,
+    GroupVersion, Hash, Operation, PublicKey, Signature, Verifier, codec,
 };
+use serde_json::json;
 
 use crate::support::{
     ALICE, AcceptingVerifier, BOB, CAROL, create_fork_proof, create_funded_group, dissolve_group, restore_ledger,
@@ -184,4 +186,97 @@ fn receipt_proves_the_keys_of_active_and_archived_parties() {
         let edited = json.replace(&format!("\"id\":{id},\"key\":\"{key}"), &format!("\"id\":{id},\"key\":\"{other}"));
         assert!(verify_json(&edited).unwrap_err().to_string().contains("parties"));
     }
+}
+
+#[test]
+fn receipt_is_refused_with_a_statement_that_precedes_its_record() {
+    let mut group = create_certified_group();
+    let earlier = group.export_statement();
+    group.submit_operation(ALICE, Operation::new_transfer(BOB, 400)).unwrap();
+    group.certify_checkpoint();
+    let mut receipt = group.export_receipt(group.log.len() as u64 - 1);
+    assert!(receipt.clone().verify(&DirectVerifier).is_ok());
+    receipt.statement = Some(earlier);
+    assert!(receipt.verify(&DirectVerifier).is_err());
+}
+
+#[test]
+fn proofs_without_a_chain_from_genesis_claim_no_membership() {
+    let claims = Vec::from_iter(
+        create_proof_of_each_kind().iter().map(|proof| verify_json(&proof.to_json()).unwrap().to_string()),
+    );
+    assert!(claims[0].contains("does not show that the key is a member"), "{}", claims[0]);
+    assert!(claims[1].contains(&format!("its issuer is {}", issue_ticket(0, 100).ticket.issuer)), "{}", claims[1]);
+    assert!(claims[2].contains("does not show that they are voters"), "{}", claims[2]);
+}
+
+#[test]
+fn history_conflict_of_release_0_2_has_subtrees_of_the_second_statement_only() {
+    let mut groups = [create_certified_group(), create_certified_group()];
+    for (group, amount) in groups.iter_mut().zip([1, 2]) {
+        group.submit_operation(ALICE, Operation::new_transfer(BOB, amount)).unwrap();
+        group.certify_checkpoint();
+    }
+    let statements = groups.each_ref().map(TestGroup::export_statement);
+    let [first, second] = groups.map(|group| Vec::from_iter(group.log.iter().map(|record| (0, hash_record(record)))));
+    for (subtrees, is_valid) in [(json!(second), true), (json!([first, second]), true), (json!(first), false)] {
+        let file = json!({ "version": 2, "proof": { "history_conflict": { "statements": statements, "subtrees": subtrees } } });
+        assert_eq!(verify_json(&file.to_string()).is_ok(), is_valid);
+    }
+}
+
+#[test]
+fn issuer_of_small_order_founds_no_group_and_funds_no_statement() {
+    let mut neutral = [0; 64];
+    neutral[0] = 1;
+    for issuer in [PublicKey([0; 32]), PublicKey(std::array::from_fn(|index| neutral[index]))] {
+        let genesis = Genesis { issuer, ..create_genesis(0) };
+        assert!(genesis.check_limits().is_err());
+        let (mut group, mut bearer) =
+            (TestGroup::new(Genesis { version: GroupVersion::V3, ..genesis }), issue_ticket(0, 90));
+        (bearer.ticket.issuer, bearer.ticket.signature) = (issuer, Signature(neutral));
+        group.join_by_ticket(&bearer).unwrap();
+        group.pay_from_ticket(ALICE, &bearer, 0..90, 90).unwrap();
+        group.certify_checkpoint();
+        assert!(group.export_statement().verify(&DirectVerifier).is_err());
+    }
+}
+
+#[test]
+fn snapshot_that_repeats_a_waiting_account_is_refused() {
+    let group = create_certified_group();
+    let mut snapshot = group.snapshots.last().unwrap().clone();
+    let build_statement = |snapshot: &Snapshot| {
+        let checkpoint =
+            Checkpoint { snapshot_hash: Snapshot::compute_hash(&snapshot.bytes), ..snapshot.checkpoint.clone() };
+        let chain = vec![sign_with_roster(group.ledger.group(), checkpoint)];
+        Statement::new(group.ledger.genesis().clone(), chain, &snapshot.bytes, &[]).ok()
+    };
+    let original = snapshot.bytes.clone();
+    let forged = (0..original.len()).rev().find_map(|offset| {
+        snapshot.bytes = [&original[..offset], &codec::encode(&vec![ALICE; 129]), &original[offset + 1..]].concat();
+        build_statement(&snapshot).filter(|statement| json!(statement)["state"]["planner"]["waiting"][128] == 1)
+    });
+    assert!(matches!(forged.unwrap().verify(&DirectVerifier), Err(ProofError::Snapshot(_))));
+}
+
+#[test]
+fn panic_during_verification_refuses_the_file() {
+    struct PanickingVerifier;
+    impl Verifier for PanickingVerifier {
+        fn verify(&self, _: &PublicKey, _: &Hash, _: &Signature) -> bool {
+            panic!("an invariant is violated")
+        }
+    }
+    let json = Proof::Statement(Box::new(create_certified_group().export_statement())).to_json();
+    assert!(verify_proof_file(json.as_bytes(), None, &PanickingVerifier).is_err());
+}
+
+#[test]
+#[should_panic(expected = "bug 315")]
+fn receipt_without_its_statement_shows_no_other_voters_key() {
+    let group = create_certified_group();
+    let receipt = Receipt::remove_statement(group.export_receipt(group.log.len() as u64 - 1)).unwrap();
+    let json = Proof::Receipt(Box::new(receipt)).to_json();
+    assert!(!json.contains(&group.get_account(CAROL).key.to_string()), "bug 315: the receipt holds a voter's key");
 }

@@ -8,15 +8,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use huddle_ledger::Proof;
-use huddle_settlement::{
-    GroupSettlement, IssuerSettlement, Settlement, Terms, Vendor, WithholdingReason, read_statements, settle,
-};
+use huddle_settlement::{GroupSettlement, IssuerSettlement, Settlement, Terms, Vendor, read_statements, settle};
 use huddle_types::{BearerTicket, GroupId, PublicKey, VendorIdentity, parse_ticket_text};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
 use super::context::Context;
-use super::files::{check_absent, read_sheet};
+use super::files::{check_absent, read_sheet, sync_parent_directory, write_file};
 use super::format::{format_account, format_table};
 use super::issuer::parse_id;
 use super::kitty::UNPAID_TITLE;
@@ -71,11 +69,11 @@ struct RefusedFile {
 impl SettleCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         self.output_directory.as_deref().map_or(Ok(()), check_absent)?;
-        let (terms, paths) = (self.read_terms()?, find_statement_files(&self.statements)?);
+        let (terms, (paths, unreadable)) = (self.read_terms()?, find_statement_files(&self.statements)?);
         let style = ProgressStyle::with_template("Verifying {wide_bar} {pos}/{len} statements, {eta} left")?;
         let progress_bar = ProgressBar::new(paths.len() as u64).with_style(style);
         let (statements, refused) = read_statements(&paths, || progress_bar.inc(1));
-        let refused_files = (refused.into_iter())
+        let refused_files = (unreadable.into_iter().chain(refused))
             .map(|file| RefusedFile { path: file.path.display().to_string(), reason: file.error.to_string() })
             .collect();
         let report = Report { settlement: settle(statements, &terms), refused_files };
@@ -128,30 +126,41 @@ pub fn read_stall_ids(path: &Path) -> Result<BTreeSet<GroupId>> {
     Ok(read_sheet(path, "group", |sheet| sheet.parse_column("group", parse_id))?.into_iter().collect())
 }
 
-/// Returns the files among `roots`, and the *.json files in the directories among them.
-pub fn find_statement_files(roots: &[PathBuf]) -> Result<Vec<PathBuf>> {
-    let mut paths = Vec::new();
-    for entry in roots.iter().flat_map(|root| walkdir::WalkDir::new(root).follow_links(true).sort_by_file_name()) {
-        let entry = entry?;
-        let is_json = entry.path().extension().is_some_and(|extension| extension.eq_ignore_ascii_case("json"));
-        if entry.file_type().is_file() && (is_json || entry.depth() == 0) {
-            paths.push(entry.into_path());
+/// Returns the files among `roots` and the *.json files in the directories among them, and the directory entries that
+/// cannot be read. Fails if a root does not exist.
+pub fn find_statement_files(roots: &[PathBuf]) -> Result<(Vec<PathBuf>, Vec<huddle_settlement::RefusedFile>)> {
+    let (mut paths, mut unreadable) = (Vec::new(), Vec::new());
+    let is_json = |path: &Path| path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("json"));
+    for root in roots {
+        root.symlink_metadata().with_context(|| format!("cannot read {}", root.display()))?;
+        for entry in walkdir::WalkDir::new(root).follow_links(true).sort_by_file_name() {
+            match entry {
+                Ok(entry) if !entry.file_type().is_dir() && (is_json(entry.path()) || entry.depth() == 0) => {
+                    paths.push(entry.into_path());
+                }
+                Ok(_) => {}
+                Err(error) => {
+                    let path = error.path().unwrap_or(root).to_owned();
+                    let error = error.into_io_error().unwrap_or_else(|| rustix::io::Errno::LOOP.into());
+                    unreadable.push(huddle_settlement::RefusedFile { path, error: error.into() });
+                }
+            }
         }
     }
-    if paths.is_empty() {
+    if paths.is_empty() && unreadable.is_empty() {
         Err(build_error("invalid_argument", "the directories hold no *.json file"))
     } else {
-        Ok(paths)
+        Ok((paths, unreadable))
     }
 }
 
 impl Report {
-    /// Creates `directory` whole or not at all.
+    /// Durably creates `directory`, whole or not at all.
     fn write_directory(&self, directory: &Path) -> Result<()> {
         let temporary = tempfile::tempdir_in(directory.with_file_name("."))?;
-        fs::write(temporary.path().join("settlement.json"), serde_json::to_vec(self)?)?;
+        write_file(&temporary.path().join("settlement.json"), serde_json::to_vec(self)?)?;
         for (file_name, encode) in sheets::SHEETS {
-            fs::write(temporary.path().join(file_name), encode(&self.settlement))?;
+            write_file(&temporary.path().join(file_name), encode(&self.settlement))?;
         }
         let proof_directory = temporary.path().join(PROOF_DIRECTORY_NAME);
         for proof in
@@ -160,21 +169,20 @@ impl Report {
             write_proof(&proof_directory, &get_proof_file_name(proof), &Proof::DoubleDraw(proof.clone()))?;
         }
         for withheld in &self.settlement.withheld_groups {
-            if let WithholdingReason::Conflict(conflict) | WithholdingReason::ReconciledConflict(conflict) =
-                &withheld.reason
-            {
+            if let Some(conflict) = withheld.reason.get_conflict() {
                 write_proof(
                     &proof_directory,
                     &format!("conflict-{}.json", withheld.group),
-                    &Proof::HistoryConflict(conflict.clone()),
+                    &Proof::HistoryConflict(conflict.clone().into()),
                 )?;
             }
         }
-        Ok(fs::rename(temporary.path(), directory)?)
+        fs::rename(temporary.path(), directory)?;
+        Ok(sync_parent_directory(directory)?)
     }
 
     fn describe(&self) -> String {
-        let Settlement { currencies, groups, withheld_groups, missing_vendors } = &self.settlement;
+        let Settlement { currencies, groups, withheld_groups, missing_vendors, .. } = &self.settlement;
         let unclosed_count = groups.iter().filter(|group| !group.is_closed).count();
         let mut sections = vec![format!("Settled groups: {}, of which NOT CLOSED: {unclosed_count}.", groups.len())];
         sections.extend(currencies.iter().map(describe_totals));
@@ -209,7 +217,7 @@ fn describe_totals(settlement: &IssuerSettlement) -> String {
         ("Deposits and top-ups", totals.deposited),
         ("Drawn from tickets", tickets.drawn),
         ("Owed to vendors and members", totals.owed),
-        ("Disputed: drawn twice, and not paid", totals.disputed),
+        ("Disputed: drawn twice or of an unknown payee, and not paid", totals.disputed),
         ("Value of tickets", tickets.value),
         ("Reserved for draws in withheld groups or unproven entries", tickets.reserved),
         ("Reissued as replacement tickets", tickets.reissued),

@@ -1,0 +1,43 @@
+//! What is left of one ticket, for its replacement.
+
+use huddle_ledger::VerifiedStatement;
+use huddle_types::{Amount, Fingerprint, GroupId, Name, Ticket};
+
+use crate::{Terms, WithholdingReason, settle};
+
+/// Why the statements do not show everything that a ticket has paid.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum MissingEvidence {
+    /// A registered or reopened stall has no statement.
+    #[error("no statement of stall {0}")]
+    Stall(GroupId),
+    /// A vendor has no statement.
+    #[error("no statement of \"{0}\"")]
+    Vendor(Name),
+    /// An account used the ticket in this group, and no statement holds its last state.
+    #[error("no record of the archived account that used the ticket at stall {0}; add a statement from its till")]
+    Account(GroupId),
+}
+
+/// Returns the value of `ticket` that none of `statements` shows as drawn or reserved.
+pub fn compute_remainder(
+    statements: Vec<VerifiedStatement>,
+    terms: Terms,
+    ticket: &Ticket,
+) -> Result<Amount, MissingEvidence> {
+    let terms = Terms { issuer: Some(ticket.issuer), issued_tickets: vec![ticket.clone()], ..terms };
+    let settlement = settle(statements, &terms);
+    if let Some(stall) = settlement.withheld_groups.iter().find(|each| each.reason == WithholdingReason::NoStatement) {
+        return Err(MissingEvidence::Stall(stall.group));
+    }
+    for (group, credentials) in &settlement.missing_credentials {
+        if credentials.contains(&Fingerprint::compute(group, &ticket.key.0)) {
+            return Err(MissingEvidence::Account(*group));
+        }
+    }
+    if let Some(vendor) = settlement.missing_vendors.first() {
+        return Err(MissingEvidence::Vendor(vendor.name.clone()));
+    }
+    let mut tickets = settlement.currencies.iter().flat_map(|book| &book.tickets);
+    Ok(tickets.find(|each| each.key == ticket.key).map_or(0, |each| each.amounts.leftover as Amount))
+}

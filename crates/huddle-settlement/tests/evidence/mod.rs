@@ -1,0 +1,245 @@
+//! More evidence never loses a proven sale, and nobody's file moves another's money.
+
+mod tally;
+
+use std::ops::Range;
+
+use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed};
+use huddle_ledger::{Statement, VerifiedStatement};
+use huddle_settlement::{Settlement, Terms, Vendor, WithholdingReason, compute_remainder, settle};
+use huddle_types::{
+    AccountId, Admission, Amount, BearerTicket, Currency, DirectVerifier, Genesis, InviteSecret, Join, Operation,
+    Position, TopUp, Transfer, TransferDetails,
+};
+
+use crate::{create_terms, derive_operator_key, issue_identity, list_payouts};
+
+fn open_stall(index: u64) -> TestGroup {
+    let genesis = create_genesis(index.into());
+    TestGroup::new(
+        issue_identity("Tacos").sign_stall(Genesis { created_ms: genesis.created_ms + index, ..genesis }, None),
+    )
+}
+
+fn issue_ticket(index: u64, value: Amount) -> BearerTicket {
+    BearerTicket::issue(Currency::default(), value, derive_seed("ticket", index), &derive_operator_key())
+}
+
+/// Has `payer` draw `range` and pay `amount` to `payee`, and returns the position.
+fn pay_account(
+    stall: &mut TestGroup,
+    [payer, payee]: [AccountId; 2],
+    bearer: &BearerTicket,
+    range: Range<Amount>,
+    amount: Amount,
+) -> Position {
+    let draw = Some(bearer.sign_draw(stall.ledger.group(), &stall.get_account(payer).key, range));
+    let (position, details) = (stall.log.len() as Position, TransferDetails { draw, ..Default::default() });
+    stall.submit_operation(payer, Operation::Transfer(Transfer::new(payee, amount, details))).unwrap();
+    position
+}
+
+/// Has a new customer pay the whole value of `bearer` to `payee`.
+fn spend_ticket(stall: &mut TestGroup, bearer: &BearerTicket, payee: AccountId) -> AccountId {
+    let customer = stall.join_by_ticket(bearer).unwrap();
+    pay_account(stall, [customer, payee], bearer, 0..bearer.ticket.value, bearer.ticket.value);
+    customer
+}
+
+/// Runs one sweep. A customer is archived by the second sweep after its last record.
+fn sweep_customers(stall: &mut TestGroup) {
+    let interval_ms = std::mem::replace(&mut stall.block_interval_ms, 31_000);
+    stall.run_block();
+    stall.block_interval_ms = interval_ms;
+    stall.certify_checkpoint();
+}
+
+fn export_statement(group: &mut TestGroup, exporter: AccountId) -> VerifiedStatement {
+    if !group.ledger.is_dissolved() {
+        group.certify_checkpoint();
+    }
+    group.export_statement().sign(&derive_key(exporter)).verify(&DirectVerifier).unwrap()
+}
+
+/// Returns the statement in a receipt of the active account `exporter`, which holds no archived account.
+fn export_receipt(stall: &mut TestGroup, exporter: AccountId) -> VerifiedStatement {
+    let (snapshot, genesis) = (stall.certify_checkpoint(), stall.ledger.genesis().clone());
+    let chain = stall.select_chain(&genesis.get_initial_roster());
+    Statement::new(genesis, chain, &snapshot.bytes, &[])
+        .unwrap()
+        .sign(&derive_key(exporter))
+        .verify(&DirectVerifier)
+        .unwrap()
+}
+
+fn close_group(group: &mut TestGroup, exporter: AccountId) -> VerifiedStatement {
+    group.submit_operation(FOUNDER, Operation::Dissolve).unwrap();
+    group.run_until_idle();
+    export_statement(group, exporter)
+}
+
+/// Returns the settlement, which must reconcile and must not depend on the order or repetition of `statements`.
+fn settle_checked(statements: &[VerifiedStatement]) -> Settlement {
+    let settlement = settle(statements.to_vec(), &create_terms());
+    assert!(settle(statements.iter().rev().chain(statements).cloned().collect(), &create_terms()) == settlement);
+    let totals = settlement.currencies[0].totals;
+    assert_eq!(totals.owed + totals.disputed, totals.deposited + totals.tickets.drawn);
+    settlement
+}
+
+fn sum_payouts(settlement: &Settlement, is_vendor: bool) -> i128 {
+    settlement.currencies[0].payouts.iter().filter(|each| each.is_vendor == is_vendor).map(|each| each.amount).sum()
+}
+
+/// Returns a statement with 20 sales of 10, and the receipt of a later sale of 4, which lacks the first customers.
+fn export_statement_and_later_receipt() -> [VerifiedStatement; 2] {
+    let mut stall = open_stall(0);
+    for index in 0..20 {
+        spend_ticket(&mut stall, &issue_ticket(index, 10), FOUNDER);
+    }
+    let statement = export_statement(&mut stall, FOUNDER);
+    let (bearer, customer) = (issue_ticket(20, 10), stall.get_next_account());
+    stall.join_by_ticket(&bearer).unwrap();
+    for end in 1..=4 {
+        pay_account(&mut stall, [customer, FOUNDER], &bearer, 0..end, 1);
+        sweep_customers(&mut stall);
+    }
+    assert!(stall.ledger.is_archived(AccountId(1)));
+    [statement, export_receipt(&mut stall, customer)]
+}
+
+#[test]
+fn later_receipt_keeps_the_sales_of_an_earlier_statement() {
+    assert_eq!(list_payouts(&settle_checked(&export_statement_and_later_receipt())), [("Tacos", 204, 0)]);
+}
+
+#[test]
+fn remainder_is_refused_exactly_for_the_tickets_of_missing_accounts() {
+    let [_, receipt] = export_statement_and_later_receipt();
+    let remainders = [0, 20, 21]
+        .map(|index| compute_remainder(vec![receipt.clone()], create_terms(), &issue_ticket(index, 10).ticket).ok());
+    assert_eq!(remainders, [None, Some(6), Some(10)]);
+}
+
+#[test]
+fn accomplice_of_a_double_spender_bears_the_dispute_in_whichever_stall_it_is_paid() {
+    for pays_accomplice in [[true, true], [true, false], [false, true]] {
+        let statements = [0, 1].map(|index| {
+            let mut stall = open_stall(index);
+            let accomplice = spend_ticket(&mut stall, &issue_ticket(index, 50), FOUNDER);
+            let payee = if pays_accomplice[index as usize] { accomplice } else { FOUNDER };
+            spend_ticket(&mut stall, &issue_ticket(9, 50), payee);
+            close_group(&mut stall, FOUNDER)
+        });
+        let takings = statements.iter().map(|statement| i128::from(statement.list_accounts()[0].balance)).sum();
+        let settlement = settle_checked(&statements);
+        assert_eq!((sum_payouts(&settlement, true), sum_payouts(&settlement, false)), (takings, 150 - takings));
+    }
+}
+
+#[test]
+fn disputed_value_does_not_displace_a_later_sale_from_the_same_ticket() {
+    let statements = [(0, 0..600), (1, 0..600), (2, 600..1000)]
+        .map(|(index, range)| crate::run_stall(open_stall(index).ledger.genesis().clone(), range));
+    assert_eq!(list_payouts(&settle_checked(&statements)), [("Tacos", 1000, 600)]);
+}
+
+#[test]
+fn old_copy_of_the_till_cancels_no_sale() {
+    let (mut stall, bearer) = (open_stall(0), issue_ticket(0, 30));
+    let mut empty_copy = stall.clone();
+    let customer = stall.join_by_ticket(&bearer).unwrap();
+    let mut rejecting_copy = stall.clone();
+    stall.pay_from_ticket(customer, &bearer, 0..30, 30).unwrap();
+    spend_ticket(&mut stall, &issue_ticket(1, 60), FOUNDER);
+    for _ in 0..10 {
+        rejecting_copy.pay_from_ticket(customer, &bearer, 0..30, 31).unwrap_err();
+    }
+    let statement = close_group(&mut stall, FOUNDER);
+    for copy in [&mut empty_copy, &mut rejecting_copy] {
+        let settlement = settle_checked(&[statement.clone(), close_group(copy, FOUNDER)]);
+        assert_eq!(list_payouts(&settlement), [("Tacos", 90, 0)]);
+        assert!(matches!(settlement.withheld_groups[0].reason, WithholdingReason::ReconciledConflict(_)));
+    }
+}
+
+#[test]
+fn charge_backs_do_not_let_a_vendor_collect_a_ticket_in_each_stall() {
+    let (tickets, mut statements) = ([0, 1].map(|index| issue_ticket(index, 50)), Vec::new());
+    for index in 0..10 {
+        let mut stall = open_stall(index);
+        let mut copy = stall.clone();
+        let [first, second] = tickets.each_ref().map(|bearer| stall.join_by_ticket(bearer).unwrap());
+        pay_account(&mut stall, [first, second], &tickets[0], 0..50, 50);
+        pay_account(&mut stall, [second, first], &tickets[1], 0..50, 100);
+        statements.extend([export_statement(&mut stall, second), close_group(&mut copy, first)]);
+    }
+    let totals = settle_checked(&statements).currencies[0].totals;
+    assert_eq!((totals.owed, totals.disputed, totals.tickets.leftover), (50, 450, 50));
+}
+
+#[test]
+fn charge_back_leaves_the_holder_its_top_up() {
+    let (mut stall, bearer) = (open_stall(0), issue_ticket(0, 30));
+    let customer = stall.join_by_ticket(&bearer).unwrap();
+    let top_up = TopUp::issue(*stall.ledger.group(), stall.get_account(customer).key, 20, 1, &derive_operator_key());
+    stall.submit_operation(customer, Operation::Deposit(Box::new(top_up.deposit))).unwrap();
+    let mut rewritten = stall.clone();
+    rewritten.pay_from_ticket(customer, &bearer, 0..30, 30).unwrap();
+    let settlement = settle_checked(&[close_group(&mut stall, customer), close_group(&mut rewritten, FOUNDER)]);
+    assert_eq!((sum_payouts(&settlement, true), sum_payouts(&settlement, false)), (0, 20));
+}
+
+#[test]
+fn impostor_is_withheld_without_any_vendors_statement() {
+    let tacos = issue_identity("Tacos");
+    let statement = crate::run_stall(Genesis { issuer: tacos.issuer, ..create_genesis(0) }, 0..50);
+    let vendors = vec![Vendor { key: tacos.get_key(), name: tacos.name }];
+    let totals = settle(vec![statement], &Terms { vendors, ..create_terms() }).currencies[0].totals;
+    assert_eq!((totals.owed, totals.tickets.reserved), (0, 50));
+}
+
+#[test]
+fn vendors_payout_keeps_the_signed_name_when_its_till_joins_again() {
+    let mut stall = open_stall(0);
+    let staff = stall.join_by_invite();
+    stall.resume_account(staff);
+    stall.run_until_idle();
+    spend_ticket(&mut stall, &issue_ticket(0, 30), FOUNDER);
+    stall.submit_operation(FOUNDER, Operation::Leave).unwrap();
+    stall.run_until_idle();
+    let group = *stall.ledger.group();
+    let secret = InviteSecret::issue(&group, staff, &derive_key(staff), derive_seed("invite", 9));
+    let admission = Admission::from_invite(&group, &stall.get_account(FOUNDER).key, &secret);
+    stall
+        .submit_operation(FOUNDER, Operation::Join(Box::new(Join { name: "Burgers".parse().unwrap(), admission })))
+        .unwrap();
+    assert_eq!(list_payouts(&settle_checked(&[export_statement(&mut stall, staff)])), [("Tacos", 30, 0)]);
+}
+
+/// Returns the amounts that the members of a kitty pay, if its founder also closes a copy with `copy_voter_count` voters.
+fn settle_kitty_with_second_history(copy_voter_count: usize) -> Vec<Amount> {
+    let genesis = Genesis { credit_limit: 100, ..create_genesis(0) };
+    let (mut kitty, mut copy) = (TestGroup::new(genesis.clone()), TestGroup::with_voters(genesis, copy_voter_count));
+    // The copy's second voter has the key of account 1, which signs nothing in the kitty.
+    let [_, payer, payee] = [(); 3].map(|()| kitty.join_by_invite());
+    [payer, payee].into_iter().for_each(|account| kitty.resume_account(account));
+    kitty.run_until_idle();
+    kitty.submit_operation(payer, Operation::new_transfer(payee, 60)).unwrap();
+    kitty.submit_operation(FOUNDER, Operation::Leave).unwrap();
+    let settlement =
+        settle(vec![export_statement(&mut kitty, payee), close_group(&mut copy, FOUNDER)], &Terms::default());
+    assert_eq!(settlement.withheld_groups.len(), 1);
+    settlement.groups.iter().flat_map(|group| &group.payments).map(|payment| payment.amount).collect()
+}
+
+#[test]
+fn history_that_only_the_founders_key_signed_does_not_withhold_a_kitty() {
+    assert_eq!(settle_kitty_with_second_history(1), [60]);
+}
+
+#[test]
+#[should_panic(expected = "bug 316")]
+fn history_with_members_that_the_founder_invented_does_not_withhold_a_kitty() {
+    assert_eq!(settle_kitty_with_second_history(2), [60], "bug 316: the kitty is withheld");
+}

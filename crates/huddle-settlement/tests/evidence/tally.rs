@@ -1,0 +1,181 @@
+//! Random subsets of a vendor's files against a tally of the sales and refunds that each file shows.
+
+use std::collections::BTreeMap;
+
+use huddle_ledger::VerifiedStatement;
+use huddle_ledger::testing::{FOUNDER, TestGroup};
+use huddle_settlement::compute_remainder;
+use huddle_types::{AccountId, Amount, Hash, Item, Memo, Operation, Position};
+
+use super::{
+    close_group, export_receipt, export_statement, issue_ticket, open_stall, pay_account, settle_checked, sum_payouts,
+    sweep_customers,
+};
+
+const TICKET_COUNT: u64 = 40;
+const TICKET_VALUE: Amount = 1000;
+
+struct Random(Hash);
+
+impl Random {
+    fn pick_below(&mut self, end: u64) -> u64 {
+        self.0 = Hash::compute("random", &self.0);
+        u64::from_le_bytes(self.0.truncate()) % end
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Customer {
+    account: AccountId,
+    paid: Amount,
+    refunded: Amount,
+    refundable_sale: Option<(Position, Amount)>,
+}
+
+/// One history of a stall, with its customers by ticket index.
+#[derive(Clone)]
+struct Till {
+    group: TestGroup,
+    /// 0 before the histories part, and then 1 or 2.
+    branch: u64,
+    customers: BTreeMap<u64, Customer>,
+}
+
+struct File {
+    statement: VerifiedStatement,
+    branch: u64,
+    takings: Amount,
+    shown_customers: BTreeMap<u64, Customer>,
+    hidden_customers: BTreeMap<u64, Customer>,
+}
+
+struct Festival {
+    random: Random,
+    signed_ends: BTreeMap<u64, Amount>,
+    files: Vec<File>,
+}
+
+impl Festival {
+    fn add_file(&mut self, till: &Till, statement: VerifiedStatement, is_receipt: bool) {
+        let is_shown = |(_, each): &(u64, Customer)| !is_receipt || !till.group.ledger.is_archived(each.account);
+        let (shown_customers, hidden_customers): (BTreeMap<_, _>, _) =
+            till.customers.clone().into_iter().partition(is_shown);
+        let takings = till.customers.values().map(|each| each.paid - each.refunded).sum();
+        self.files.push(File { statement, branch: till.branch, takings, shown_customers, hidden_customers });
+    }
+
+    /// Runs one sale or refund, and sometimes exports a file. Each ticket visits one of two branches only.
+    fn serve_customer(&mut self, till: &mut Till) {
+        let parity = if till.branch == 0 { self.random.pick_below(2) } else { till.branch - 1 };
+        let index = self.random.pick_below(TICKET_COUNT / 2) * 2 + parity;
+        let (bearer, group) = (issue_ticket(index, TICKET_VALUE), &mut till.group);
+        let customer = till.customers.entry(index).or_insert_with(|| Customer {
+            account: group.join_by_ticket(&bearer).unwrap(),
+            paid: 0,
+            refunded: 0,
+            refundable_sale: None,
+        });
+        let account = customer.account;
+        if group.ledger.is_archived(account) {
+            let archived = group.list_archived_accounts().into_iter().rfind(|each| each.account.id == account);
+            group.carry_item(Item::Revive(archived.unwrap().into()));
+        }
+        if let Some((position, amount)) = customer.refundable_sale.take().filter(|_| self.random.pick_below(3) == 0) {
+            group.certify_checkpoint();
+            let proof = group.build_proof(position, group.ledger.get_checkpointed_length());
+            let sale = (position, &group.log[position as usize], proof);
+            let refund = group.ledger.prepare_refund(FOUNDER, sale, None, Memo::default(), []).unwrap();
+            group.submit_operation(FOUNDER, refund).unwrap();
+            customer.refunded += amount;
+        } else {
+            let (amount, end) = (1 + self.random.pick_below(20), self.signed_ends.entry(index).or_default());
+            let position = pay_account(group, [account, FOUNDER], &bearer, *end..*end + amount, amount);
+            (*end, customer.paid) = (*end + amount, customer.paid + amount);
+            customer.refundable_sale = Some((position, amount));
+        }
+        match self.random.pick_below(10) {
+            0..=2 => sweep_customers(group),
+            choice @ 3..=5 => {
+                let statement =
+                    if choice == 3 { export_statement(group, FOUNDER) } else { export_receipt(group, account) };
+                self.add_file(till, statement, choice != 3);
+            }
+            _ => {}
+        }
+    }
+
+    fn run_stall(&mut self, index: u64) {
+        let mut trunk = Till { group: open_stall(index), branch: 0, customers: BTreeMap::new() };
+        let staff = trunk.group.join_by_invite();
+        (0..70).for_each(|_| self.serve_customer(&mut trunk));
+        for branch in [1, 2] {
+            let mut till = Till { branch, ..trunk.clone() };
+            // Every later file holds this account, so any two of different branches contradict each other.
+            till.group.submit_operation(staff, Operation::new_transfer(FOUNDER, branch)).unwrap_err();
+            (0..self.random.pick_below(40)).for_each(|_| self.serve_customer(&mut till));
+            let statement = close_group(&mut till.group, FOUNDER);
+            self.add_file(&till, statement, false);
+        }
+    }
+}
+
+/// Checks the settlement of `files`, which are in the order of their export.
+fn check_subset(files: &[&File], lost_index: u64) {
+    let (mut expected_payout, mut expected_drawn) = (0, BTreeMap::new());
+    let mut is_lost_ticket_shown = true;
+    for copies in files.chunk_by(|left, right| left.statement.group() == right.statement.group()) {
+        let mut proven_total = 0;
+        for index in 0..TICKET_COUNT {
+            let versions = copies.iter().filter_map(|file| file.shown_customers.get(&index));
+            let (paid, refunded) = versions.map(|each| (each.paid, each.refunded)).max().unwrap_or_default();
+            *expected_drawn.entry(index).or_insert(0) += paid - refunded;
+            proven_total += paid - refunded;
+        }
+        let has_conflict = [1, 2].iter().all(|&branch| copies.iter().any(|file| file.branch == branch));
+        expected_payout += if has_conflict { proven_total } else { proven_total.min(copies[copies.len() - 1].takings) };
+        let mut last_files = (0..3).filter_map(|branch| copies.iter().rfind(|file| file.branch == branch));
+        is_lost_ticket_shown &= last_files.all(|file| !file.hidden_customers.contains_key(&lost_index));
+    }
+    let statements = Vec::from_iter(files.iter().map(|file| file.statement.clone()));
+    let settlement = settle_checked(&statements);
+    assert_eq!((sum_payouts(&settlement, true), sum_payouts(&settlement, false)), (expected_payout.into(), 0));
+    for (&index, &expected) in &expected_drawn {
+        let key = issue_ticket(index, TICKET_VALUE).ticket.key;
+        let ticket = settlement.currencies[0].tickets.iter().find(|each| each.key == key);
+        assert_eq!(ticket.map_or(0, |each| each.amounts.drawn), expected.into(), "ticket {index}");
+    }
+    match compute_remainder(statements, crate::create_terms(), &issue_ticket(lost_index, TICKET_VALUE).ticket) {
+        Ok(remainder) => assert_eq!(remainder, TICKET_VALUE - sum_spending(files, lost_index)),
+        Err(missing) => assert!(!is_lost_ticket_shown, "{missing}"),
+    }
+}
+
+/// Returns what ticket `index` had really paid at the time of the last of `files`, whether or not they show it.
+fn sum_spending(files: &[&File], index: u64) -> Amount {
+    let stalls = files.chunk_by(|left, right| left.statement.group() == right.statement.group());
+    let find_totals = |copies: &[&File]| {
+        let versions =
+            copies.iter().filter_map(|file| file.shown_customers.get(&index).or(file.hidden_customers.get(&index)));
+        versions.map(|each| (each.paid, each.refunded)).max()
+    };
+    stalls.filter_map(find_totals).map(|(paid, refunded)| paid - refunded).sum()
+}
+
+#[test]
+fn any_subset_of_files_settles_and_reissues_what_it_proves() {
+    for seed in 0..12u64 {
+        println!("seed {seed}");
+        let random = Random(Hash::compute("seed", &seed));
+        let mut festival = Festival { random, signed_ends: BTreeMap::new(), files: Vec::new() };
+        (0..2).for_each(|index| festival.run_stall(index));
+        let Festival { mut random, files, .. } = festival;
+        assert!(files.iter().any(|file| !file.hidden_customers.is_empty()));
+        for _ in 0..25 {
+            let divisor = 1 + random.pick_below(16);
+            let subset = Vec::from_iter(files.iter().filter(|_| random.pick_below(divisor) == 0));
+            if !subset.is_empty() {
+                check_subset(&subset, random.pick_below(TICKET_COUNT));
+            }
+        }
+    }
+}
