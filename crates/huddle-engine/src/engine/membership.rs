@@ -208,11 +208,14 @@ impl Engine {
         }
         let result = self.ledger.check_join(&self.key, &join.admission);
         let is_premature = result == Err(Rejection::InvalidInvite) && self.may_lack_host(&join.admission);
+        let is_fresh = self.recovery.is_fresh || self.recovery.has_ordered_entry;
         match if is_premature { Ok(()) } else { result } {
             Ok(()) if self.find_pending_membership_operation().is_none() => {
                 self.queue_operation(Operation::Join(Box::new(join)));
             }
             Ok(()) => {}
+            // The ledger may precede a `Leave` from a store that was deleted since.
+            Err(Rejection::AlreadyMember) if !is_fresh && !self.local.is_leaving => {}
             Err(Rejection::AlreadyMember | Rejection::SenderClosed) => {
                 self.local.join = None;
                 self.save_local_state();
@@ -375,9 +378,14 @@ impl Engine {
                 Phase::Suspending
             };
         }
+        let is_admitted = |join: &Join| {
+            self.recovery.is_ready
+                && self.get_own_account().is_some_and(|account| account.is_open())
+                && self.ledger.check_join(&self.key, &join.admission) == Err(Rejection::AlreadyMember)
+        };
         match self.get_signing_voter() {
             _ if self.local.is_leaving => Phase::Leaving,
-            _ if self.local.join.is_some() => Phase::Joining,
+            _ if self.local.join.as_ref().is_some_and(|join| !is_admitted(join)) => Phase::Joining,
             _ if !self.is_current() => Phase::CatchingUp,
             Some(_) => Phase::Voting,
             None if self.is_customer() || self.is_nonvoting_staff() => Phase::Following,

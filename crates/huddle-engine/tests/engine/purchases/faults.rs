@@ -320,3 +320,42 @@ fn verdicts_and_tickets_agree_with_the_log_under_random_faults() {
     }
     assert!(sale_count > 100 && failure_count > 100, "sale_count={sale_count} failure_count={failure_count}");
 }
+
+#[test]
+fn purchase_after_a_leave_and_a_deletion_reopens_the_account() {
+    for seed in 0..40 {
+        let (mut stall, rng) = (open_stall(), Mutex::new(ChaCha20Rng::seed_from_u64(seed)));
+        let run_with_loss = |stall: &mut Stall, is_done: &dyn Fn(&mut Stall) -> bool| {
+            let has_finished = (0..6000).any(|_| {
+                stall.network.run_with_filter(Duration::from_millis(10), |_, _| rng.lock().unwrap().random_bool(0.8));
+                is_done(stall)
+            });
+            assert!(has_finished, "seed {seed}: timeout in phase {:?}", stall.get_customer().get_phase());
+        };
+        for id in (0..10).map(|index| index.to_string()) {
+            stall.submit_purchase(&id, 10, None);
+            run_with_loss(&mut stall, &|stall| stall.get_submission(&id).state != SubmissionState::Pending);
+            assert_eq!(stall.wait_for_result(&id), "applied", "seed {seed}, purchase {id}");
+            stall.network.run_for(Duration::from_millis(rng.lock().unwrap().random_range(0..12_000)));
+            let now = stall.network.now;
+            stall.get_customer().leave(now).unwrap();
+            run_with_loss(&mut stall, &|stall| stall.get_customer().get_phase() == Phase::Left);
+            stall.wipe_customer();
+        }
+    }
+}
+
+#[test]
+fn join_after_a_deletion_outlasts_a_ledger_that_precedes_the_leave() {
+    let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create(&[5000]));
+    stall.complete_purchase("first", 10);
+    stall.network.run_for(Duration::from_secs(5));
+    let now = stall.network.now;
+    stall.get_customer().leave(now).unwrap();
+    stall.run_without(&[3], 15);
+    assert_eq!(stall.get_customer().get_phase(), Phase::Left);
+    stall.wipe_customer();
+    stall.submit_purchase("second", 10, None);
+    stall.run_without(&[0, 1, 2], 5);
+    assert_eq!(stall.wait_for_result("second"), "applied");
+}
