@@ -59,6 +59,10 @@ pub enum Error {
         "this device's tickets are from release 0.1 and may be a backup's; run `huddle confirm-upgrade` if they are not, or have the issuer replace them"
     )]
     TicketUnconfirmed,
+    #[error(
+        "this stall was opened with release 0.1 and refuses value that came back to a ticket; pay less, or elsewhere"
+    )]
+    ReturnedValueRefused,
     #[error("this device's tickets are unavailable: {0}")]
     TicketsUnavailable(String),
     #[error("the group is dissolved; settle up from its statement, or create a new group")]
@@ -132,6 +136,7 @@ impl Error {
             Self::StoreRestored => ("store_restored", ErrorClass::Conflict),
             Self::TicketUnconfirmed => ("ticket_unconfirmed", ErrorClass::Conflict),
             Self::TicketsUnavailable(_) => ("tickets_unavailable", ErrorClass::Internal),
+            Self::ReturnedValueRefused => ("returned_value_refused", ErrorClass::Conflict),
             Self::Dissolved => ("dissolved", ErrorClass::Conflict),
             Self::Halted(_) => ("halted", ErrorClass::Internal),
             Self::Storage(_) => ("storage_failed", ErrorClass::Internal),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use huddle_types::{Account, Amount, BearerTicket, GroupId, TicketRevocation};
+use huddle_types::{Account, Amount, BearerTicket, GroupId, SignedRange, TicketRevocation};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -75,10 +75,18 @@ impl HeldTicket {
     pub fn record_range(&mut self, group: GroupId, offsets: Range<Amount>) {
         self.advance_signed_end(offsets.end);
         let signed = &mut self.usage.groups.entry(group).or_default().signed;
-        match signed.last_mut().filter(|last| last.end >= offsets.start) {
-            Some(last) => last.end = last.end.max(offsets.end),
-            None => signed.push(offsets),
-        }
+        let adjacent = signed.extract_if(.., |range| range.start <= offsets.end && offsets.start <= range.end);
+        let merged =
+            adjacent.fold(offsets.clone(), |merged, range| merged.start.min(range.start)..merged.end.max(range.end));
+        signed.insert(signed.partition_point(|range| range.start < merged.start), merged);
+    }
+
+    /// Returns whether `range` counts as spent, and no group lists any part of it. Release 0.1 listed only the last range.
+    pub(crate) fn is_unlisted(&self, range: &SignedRange) -> bool {
+        let mut listed = self.usage.groups.values().flat_map(|used| &used.signed);
+        range.get_amount() > 0
+            && range.end <= self.usage.signed_end
+            && listed.all(|offsets| range.count_offsets_in(offsets) == 0)
     }
 
     /// Frees the offsets from `start` on that are signed for `group`, whose signatures have never left the device. Those

@@ -123,16 +123,19 @@ impl Engine {
     }
 
     /// Covers `amount` from the first of `tickets` that the group accepts.
-    fn select_draws(&self, tickets: &[&mut HeldTicket], amount: Amount) -> Result<Vec<Draw>, PrepareError> {
+    fn select_draws(&self, tickets: &[&mut HeldTicket], amount: Amount) -> Result<Vec<Draw>> {
         let (genesis, group) = (self.ledger.genesis(), self.ledger.group());
         let max_count = if genesis.is_v3() { PurchaseTerms::MAX_DRAWS } else { 1 };
-        let (mut draws, mut total) = (Vec::new(), 0);
+        let (mut draws, mut total, mut refused_total) = (Vec::new(), 0, 0);
         let mut rejection = tickets.iter().all(|held| held.is_blocked).then_some(Rejection::TicketBlocked);
         for held in tickets.iter().filter(|held| !held.is_unconfirmed) {
             let pending = self.outbox.iter_operations(self.get_final_nonce());
             let range =
                 self.ledger.find_extensible_range(&held.bearer.ticket, &self.key, held.get_cursor(group), pending);
-            let part = held.get_spendable_end().saturating_sub(range.end).min(amount - total);
+            // Version 2 refuses the offsets beyond a ticket's value, with which returned value is spent.
+            let max_end = if genesis.is_v3() { Amount::MAX } else { held.bearer.ticket.value };
+            refused_total += held.get_spendable_end().saturating_sub(range.end.max(max_end));
+            let part = held.get_spendable_end().min(max_end).saturating_sub(range.end).min(amount - total);
             if part == 0 || draws.len() == max_count {
                 continue;
             }
@@ -150,10 +153,15 @@ impl Engine {
             }
         }
         if total == amount {
-            return Ok(self.ledger.check_draw_limit(amount).map(|()| draws)?);
+            self.ledger.check_draw_limit(amount).map_err(PrepareError::from)?;
+            return Ok(draws);
         }
-        let exhausted = || PrepareError::TicketExhausted { remaining: genesis.currency.format_money(total) };
-        Err(rejection.filter(|_| total == 0).map_or_else(exhausted, PrepareError::from))
+        let remaining = genesis.currency.format_money(total);
+        Err(match rejection.filter(|_| total == 0) {
+            _ if total + refused_total >= amount => Error::ReturnedValueRefused,
+            Some(rejection) => Error::Refused(rejection.into()),
+            None => Error::Refused(PrepareError::TicketExhausted { remaining }),
+        })
     }
 
     /// Returns the end of the draws on `held` that the account or the outbox holds.
@@ -226,6 +234,23 @@ impl Engine {
         ends
     }
 
+    /// Lists the outbox's draws under this group in the tickets that do not, so that their value can return.
+    fn record_unlisted_draws(&self, ticket_store: &dyn TicketStore) -> Result<()> {
+        let draws = self.outbox.iter_operations(0).flat_map(Operation::get_draws);
+        // A later draw may extend an earlier one.
+        for Draw { ticket, range } in draws.rev() {
+            let is_unlisted = |held: &HeldTicket| held.bearer.ticket == *ticket && held.is_unlisted(range);
+            if ticket_store.list_tickets().iter().any(is_unlisted) {
+                ticket_store.update_tickets(&mut |tickets| {
+                    for held in tickets.iter_mut().filter(|held| is_unlisted(held)) {
+                        held.record_range(*self.ledger.group(), range.start..range.end);
+                    }
+                })?;
+            }
+        }
+        Ok(())
+    }
+
     /// Takes back the draws that a crash or a full disk kept out of the store, and so from leaving the device.
     fn release_unsent_draws(&mut self, ticket_store: &dyn TicketStore) -> Result<()> {
         let sent_ends = self.track_sent_draws();
@@ -256,7 +281,9 @@ impl Engine {
         if retry_at.map_or(revision == self.returns.revision, |time| !self.check_timer(time)) {
             return;
         }
-        let result = (self.release_unsent_draws(&*ticket_store).and_then(|()| self.save_returns(&*ticket_store)))
+        let result = (self.record_unlisted_draws(&*ticket_store))
+            .and_then(|()| self.release_unsent_draws(&*ticket_store))
+            .and_then(|()| self.save_returns(&*ticket_store))
             .inspect_err(|error| tracing::debug!(%error, "a return waits"));
         self.returns.revision = revision;
         self.returns.retry_at = result.is_err().then(|| self.now + RETURN_RETRY_INTERVAL);

@@ -250,6 +250,23 @@ fn neither_a_replaced_nor_an_unconfirmed_ticket_is_drawn_on() {
 }
 
 #[test]
+fn pending_draw_that_the_ticket_does_not_list_returns_at_a_dissolution() {
+    let mut stall = open_stall();
+    stall.complete_purchase("first", 100);
+    stall.network.run_for(Duration::from_secs(30));
+    stall.lose_purchase("cancelled", 1000);
+    stall.submit_request(0, "close", Request::Dissolve {});
+    stall.run_without(&[1], 10);
+    // A ticket from release 0.1 lists only its last range.
+    stall.wallet = Wallet::create(&[5000]);
+    stall.wallet.tickets.lock().unwrap()[0].record_range(GroupId([7; 32]), 1100..1600);
+    stall.restart_customer();
+    assert_eq!(stall.wait_for_result("cancelled"), "Failed: dissolved");
+    stall.network.run_for(Duration::from_secs(5));
+    assert_eq!(stall.wallet.list_remaining(), [4400]);
+}
+
+#[test]
 fn verdicts_and_tickets_agree_with_the_log_under_random_faults() {
     const VALUE: u64 = 100_000;
     const PRICE: u64 = 100;
@@ -266,11 +283,10 @@ fn verdicts_and_tickets_agree_with_the_log_under_random_faults() {
                 0..=2 => _ = stall.try_purchase(&id, PRICE),
                 3 | 4 if step > 0 => {
                     let id: &String = ids.choose(&mut rng).unwrap();
-                    // A restore may have removed its failure, and it is then a new request.
-                    if stall.get_customer().get_submission(&id.parse().unwrap()).is_err() {
-                        failed_ids.remove(id);
+                    // A restore may have removed a failure, and its id would then be a new request.
+                    if !failed_ids.contains(id) {
+                        _ = stall.try_purchase(id, PRICE);
                     }
-                    _ = stall.try_purchase(id, PRICE);
                 }
                 5 => _ = stall.crash_after_draw(&id, PRICE),
                 6 => {
@@ -300,6 +316,7 @@ fn verdicts_and_tickets_agree_with_the_log_under_random_faults() {
             let sold = stall.list_sold_references();
             assert_eq!(sold.iter().find(|id| failed_ids.contains(*id)), None, "seed={seed} step={step}");
         }
+        _ = stall.network.devices[1].engine.wake(stall.network.now);
         stall.network.run_for(Duration::from_secs(90));
         let sold = stall.list_sold_references();
         assert_eq!(BTreeSet::from_iter(&sold).len(), sold.len(), "seed={seed}");
