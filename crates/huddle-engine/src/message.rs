@@ -1,9 +1,9 @@
 //! The control messages that engines exchange over the link layer.
 
-use huddle_types::{Certificate, Epoch, Item, VoterId};
+use huddle_types::{EventId, PublicKey, Signature, Certificate, Epoch, Item, VoterId};
 use serde::{Deserialize, Serialize};
 
-pub use crate::signer::negotiation::{Agreement, Announcement};
+pub use crate::signer::negotiation::{Agreement, Announcement, Ballot, Stage, VoterState};
 pub use crate::stall_clock::{ClockQuery, ClockReply};
 
 /// The payload of a link message. The order of the variants is part of the wire format.
@@ -29,6 +29,21 @@ pub enum Message {
     HandoverQuery(huddle_catchup::Inventory),
     /// The parts of a [`Message::HandoverQuery`] that the sender holds durably.
     HandoverReply(huddle_catchup::Inventory),
+    /// Part of the check of stores of format version 2, with the sender's signature.
+    StoreReport(Box<StoreReport>, Signature),
+}
+
+/// What a voter asks and answers about stores that may be backups.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreReport {
+    /// The sender.
+    pub key: PublicKey,
+    /// The last own event in its store and a random salt, if it asks for approvals.
+    pub request: Option<(EventId, [u8; 8])>,
+    /// The hashes of the requests for which it knows of no later event.
+    pub approved_requests: Vec<[u8; 8]>,
+    /// False if its own store is known to be lost or restored.
+    pub has_store: bool,
 }
 
 /// An epoch, and a short hash of its roster.

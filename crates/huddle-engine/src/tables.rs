@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::Request;
 use crate::outbox::{Cancellation, Expiry, Submission, SubmissionIndex};
-use crate::signer::Signer;
+use crate::signer::{Signer, SignerExtension};
 
 pub(crate) const LOCAL_STATE: Table<(), LocalState> = Table::new("engine.local_state");
 pub(crate) const SIGNER: Table<(), Signer> = Table::new("engine.signer");
+pub(crate) const SIGNER_EXTENSION: Table<(), SignerExtension> = Table::new("engine.signer_extension");
 pub(crate) const OUTBOX: Table<SubmissionIndex, Submission> = Table::new("engine.outbox");
 /// When the payments in [`OUTBOX`] lapse.
 pub(crate) const EXPIRIES: Table<SubmissionIndex, Expiry> = Table::new("engine.expiries");

@@ -93,6 +93,8 @@ pub enum RenewalError {
     TooManyLost,
     #[error("the virtual events do not order the cut")]
     Undecided,
+    #[error("this device has held final entries that the other voters' stores lack")]
+    Outdated,
 }
 
 /// The blocks that follow a cut. Their last certificates have no signatures yet.
@@ -212,6 +214,11 @@ impl Renewal {
     pub fn list_checkpoints(&self) -> Vec<&Checkpoint> {
         let outcomes = self.blocks[self.first_unsigned_index..].iter().map(|(_, outcome)| outcome);
         outcomes.filter_map(|outcome| Some(&outcome.certificate.as_ref()?.checkpoint)).collect()
+    }
+
+    /// Iterates over the records of the blocks that follow the cut's height.
+    pub fn iter_records(&self) -> impl Iterator<Item = &LogRecord> {
+        self.blocks.iter().flat_map(|(_, outcome)| &outcome.records)
     }
 
     /// Returns the ledger after the renewal.

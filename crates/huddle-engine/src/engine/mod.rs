@@ -31,6 +31,7 @@ mod signing;
 mod stall;
 mod start;
 mod statements;
+mod store_check;
 mod submissions;
 mod tickets;
 mod watchdog;
@@ -40,6 +41,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_catchup::CatchUp;
+use huddle_catchup::wire::{Request, Subject, SyncState};
 use huddle_consensus::Consensus;
 use huddle_gossip::{Gossip, OutgoingFrame};
 use huddle_ledger::Ledger;
@@ -104,7 +106,9 @@ pub struct Engine {
     returns: tickets::Returns,
     renewal: renewal::RenewalState,
     report: report::Report,
+    store_check: store_check::StoreCheck,
     watchdog: watchdog::Watchdog,
+    watermark: signing::Watermark,
 
     fault: Option<Fault>,
     /// Whether an input has arrived since the last [`Self::advance`].
@@ -267,6 +271,7 @@ impl Engine {
             self.request_carrier();
         }
         self.send_announcement();
+        self.send_store_report();
         self.send_gossip_frames();
         let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));
         self.set_deadline(hook_deadline.flatten());
@@ -289,7 +294,7 @@ impl Engine {
         match codec::decode(payload) {
             Ok(Message::CatchUp(message))
                 if matches!(&*message, huddle_catchup::Message::Request(request)
-                    if !self.should_serve_requests() || request.authenticator.is_none() && is_flooder) => {}
+                    if !self.should_serve_request(request) || request.authenticator.is_none() && is_flooder) => {}
             Ok(Message::CatchUp(message)) => {
                 self.call_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message))
             }
@@ -301,15 +306,18 @@ impl Engine {
             Ok(Message::Branch(message)) => self.handle_branch_message(message)?,
             Ok(Message::HandoverQuery(query)) => self.handle_handover_query(sender, query),
             Ok(Message::HandoverReply(held)) => self.handle_handover_reply(&held),
+            Ok(Message::StoreReport(report, signature)) => self.handle_store_report(&report, &signature),
             Ok(Message::Pong) => {}
             Err(_) => self.increment_counter("malformed_messages"),
         }
         Ok(())
     }
 
-    /// Stores that were restored together would tell each other that they have caught up.
-    fn should_serve_requests(&self) -> bool {
-        !(self.signer.is_restored && !self.recovery.is_fresh && self.has_lost_voter_id())
+    /// A restored store serves what it holds, which proves itself, but tells nobody that it has caught up.
+    fn should_serve_request(&self, request: &Request) -> bool {
+        let is_level = matches!(&request.subject, Some(Subject::Sync(SyncState { summary: Some(summary), .. }))
+            if summary.height >= self.ledger.height());
+        !(is_level && self.signer.is_restored && !self.recovery.is_fresh && self.has_lost_voter_id())
             && self.hook.as_ref().is_none_or(|hook| hook.should_serve_requests())
     }
 

@@ -1,29 +1,40 @@
 //! Runs a renewal: connects [`Negotiation`] and [`Renewal`] to the link, the signer and the store.
 
+mod notice;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use huddle_ledger::{Cut, Ledger, Renewal, get_max_lost_count};
+use huddle_ledger::{Cut, Ledger, Renewal, RenewalError, get_max_lost_count};
 use huddle_link::{Recipient, TrafficClass};
 use huddle_store::Result as StoreResult;
-use huddle_types::{Hash, Height, Instant, Operation, PublicKey, Signature, Voter};
+use huddle_types::{EventRef, GroupId, Hash, Height, Instant, LogRecord, Operation, PublicKey, Signature, Voter};
 use rand::RngExt;
 
 use super::Engine;
 use super::start::load_ledger;
-use crate::StoreNotice;
 use crate::message::Message;
 use crate::outbox::ChainHead;
-use crate::signer::Pledge;
-use crate::signer::negotiation::{Agreement, Announcement, Need, Negotiation};
+use crate::signer::hash_entry;
+use crate::signer::negotiation::{
+    Agreement, Announcement, Ballot, LocalView, Need, Negotiation, Stage, VoterState, hash_endorsement,
+};
 
 /// A voter that cannot use its id says so once no block has ended for this long. Usually a quorum replaces the id first.
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
-/// The interval between a voter's announcements, for each voter of the roster.
-const ANNOUNCEMENT_INTERVAL_PER_VOTER: Duration = Duration::from_millis(100);
+/// A store whose vote another device has taken also waits until ordering has been stalled for this long.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(6);
+/// The interval between a voter's announcements, for each voter of the roster, and its minimum.
+const ANNOUNCEMENT_INTERVAL_PER_VOTER: Duration = Duration::from_millis(15);
+const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
+/// On unicast media, the longest wait for the link's grant of the next copy.
+const MAX_COPY_INTERVAL: Duration = Duration::from_secs(1);
+/// Of the voters that hold the same tips or agreement, about this many send them in each interval.
+const SENDER_COUNT: u32 = 3;
 
 /// A renewal whose checkpoints this voter has signed.
 struct Signing {
+    cut: Cut,
     renewal: Renewal,
     digests: Vec<Hash>,
     signatures: BTreeMap<PublicKey, Vec<Signature>>,
@@ -36,21 +47,32 @@ pub(super) struct RenewalState {
     waiting_since: Option<(Height, Instant)>,
     resume: Option<Operation>,
     signing: Option<Signing>,
+    /// The hash of the last cut that this voter refused to sign, and the reason.
+    refusal: Option<(Hash, RenewalError)>,
     /// The last height at which the announcements left no quorum that could sign events.
     blocked_height: Option<Height>,
+    /// Whether a voter that signs no events has announced since the last step.
+    has_request: bool,
     /// This voter's latest announcement, and whether to send it.
     announcement: Option<Announcement>,
     is_announcement_due: bool,
     /// On unicast media, the voters that have yet to get a copy in this pass.
     recipients: Vec<PublicKey>,
+    copy_due_at: Instant,
     next_step_at: Instant,
 }
 
-impl Engine {
-    fn list_renewal_keys(&self) -> BTreeSet<PublicKey> {
-        self.ledger.iter_renewal_voters().map(|voter| voter.key).collect()
-    }
+fn hash_state(group: &GroupId, state: &VoterState) -> Hash {
+    Hash::compute("huddle/renewal-state", &(group, state))
+}
 
+fn build_view(ledger: &Ledger, key: PublicKey, resume: Option<Operation>) -> LocalView<'_> {
+    let (group, roster, height) = (ledger.group(), ledger.roster(), ledger.height());
+    let keys = ledger.iter_renewal_voters().map(|voter| voter.key).collect();
+    LocalView { group, key, roster, keys, height, resume, last_event: None }
+}
+
+impl Engine {
     /// Returns whether the group counts on this key under an id that this store must not use.
     pub(super) fn has_lost_voter_id(&self) -> bool {
         let is_lost = |voter: &Voter| voter.key == self.key && !self.signer.owns_voter_id(voter.id);
@@ -58,60 +80,101 @@ impl Engine {
     }
 
     pub(super) fn handle_announcement(&mut self, announcement: Announcement) {
-        let Announcement { key, agreement, signatures, is_complete } = announcement;
-        if let Some(own) = self.renewal.announcement.as_ref().filter(|own| own.is_complete)
-            && own.agreement.cut == agreement.cut
+        let Announcement { state, signature, tips, agreement } = announcement;
+        let LocalView { group, keys, height, .. } = build_view(&self.ledger, self.key, None);
+        let verify = |key, digest, signature| self.verifier.verify(key, &digest, signature);
+        let is_valid_state = || {
+            self.renewal.negotiation.iter_states(state.height).any(|known| *known == state)
+                || verify(&state.key, hash_state(group, &state), &signature)
+                    && state.resume.iter().all(|resume| matches!(resume, Operation::Resume { .. }))
+                    && (state.endorsement.iter())
+                        .all(|(hash, each)| verify(&state.key, hash_endorsement(state.ballot, *hash), each))
+        };
+        let is_valid_agreement = |(ballot, Agreement { cut, endorsements }): &(Ballot, Agreement)| {
+            let digest = hash_endorsement(*ballot, cut.compute_hash(group));
+            let is_endorser = |key| endorsements.get(key).is_some_and(|each| self.verifier.verify(key, &digest, each));
+            !cut.is_superseded(&self.ledger) && keys.iter().chain(endorsements.keys()).collect::<BTreeSet<_>>().into_iter().all(is_endorser)
+        };
+        // The renewal may have removed the sender from the roster.
+        if let Some(own) = self.renewal.announcement.as_ref().filter(|own| own.state.stage == Stage::Complete)
+            && state.height <= own.state.height
         {
-            self.renewal.is_announcement_due |= !is_complete;
+            self.renewal.is_announcement_due |= state.stage != Stage::Complete;
             return;
         }
-        let (keys, digest) = (self.list_renewal_keys(), agreement.cut.compute_hash(self.ledger.group()));
-        let verify = |key, digest, signature| self.verifier.verify(key, digest, signature);
-        let is_relevant = key != self.key && keys.contains(&key) && keys.contains(&self.key);
-        let mut endorsements = agreement.endorsements.iter();
-        if !is_relevant || !endorsements.all(|(key, endorsement)| verify(key, &digest, endorsement)) {
+        if state.key == self.key || !keys.contains(&state.key) || !keys.contains(&self.key) || !is_valid_state() {
             return self.increment_counter("refused_announcements");
         }
-        if let Some(signing) = &mut self.renewal.signing
-            && signatures.len() == signing.digests.len()
-            && signing.digests.iter().zip(&signatures).all(|(digest, signature)| verify(&key, digest, signature))
-        {
-            signing.signatures.insert(key, signatures);
+        let signed = self.signer.get_signed_agreement();
+        let agreement = agreement.filter(|each| signed == Some((each.0, &each.1)) || is_valid_agreement(each));
+        self.record_renewal_signatures(&state);
+        if state.height == height {
+            self.renewal.has_request |= matches!(state.stage, Stage::Stopped | Stage::Signed);
+            self.request_tips(&tips);
         }
-        self.renewal.negotiation.record_agreement(key, agreement, self.ledger.roster());
+        let presence_cutoff = self.now.saturating_sub(BLOCK_TIMEOUT);
+        self.renewal.negotiation.record_state(state, agreement, self.now, presence_cutoff);
+    }
+
+    fn record_renewal_signatures(&mut self, VoterState { key, signatures, .. }: &VoterState) {
+        if let Some(signing) = self.renewal.signing.as_mut().filter(|signing| !signing.signatures.contains_key(key))
+            && signatures.len() == signing.digests.len()
+            && signing.digests.iter().zip(signatures).all(|(digest, each)| self.verifier.verify(key, digest, each))
+        {
+            signing.signatures.insert(*key, signatures.clone());
+        }
+    }
+
+    /// Requests those of `tips` that would change the own cut, including the other side of a fork.
+    fn request_tips(&mut self, tips: &[EventRef]) {
+        for (&tip, own_tip) in tips.iter().zip(Cut::new(&self.ledger, &self.consensus).tips) {
+            if tip.id.voter == own_tip.id.voter && tip > own_tip {
+                self.gossip.request_event(self.now, tip);
+            }
+        }
     }
 
     /// Takes the next step of a renewal, if one may be needed. No commit is running.
     pub(super) fn run_renewal(&mut self) -> StoreResult<()> {
-        if self.signer.release_pledge(|cut| cut.is_superseded(&self.ledger)) {
-            (self.renewal.signing, self.creator.is_rule_stale) = (None, true);
-        }
-        self.renewal.negotiation.drop_cuts(|cut| cut.is_superseded(&self.ledger));
+        self.creator.is_rule_stale |= self.signer.release_pledge(|cut| cut.is_superseded(&self.ledger));
+        self.renewal.signing.take_if(|_| self.signer.get_signed_agreement().is_none());
         let is_lost = self.check_lost_voter_id();
-        let is_stopped = is_lost || self.signer.get_pledge().is_some();
-        let is_involved = is_stopped || !self.renewal.negotiation.is_empty();
-        if !is_involved || !self.check_timer(self.renewal.next_step_at) {
+        let is_involved = is_lost || self.signer.get_pledge().is_some() || self.renewal.has_request;
+        let is_undecided = !is_lost && (self.has_lost_voter_id() || self.signer.is_unconfirmed());
+        if !is_involved || is_undecided || !self.check_timer(self.renewal.next_step_at) {
             return Ok(());
         }
         self.renewal.next_step_at = self.now + self.get_announcement_interval();
         self.set_deadline(Some(self.renewal.next_step_at));
-
-        let agreement = match self.signer.get_pledge() {
-            Some(Pledge::Signed(agreement)) => Some(agreement.clone()),
-            _ => {
-                let own = self.endorse_cut(is_lost, is_stopped);
-                let agreement = self.renewal.negotiation.find_agreement(own.as_ref(), &self.list_renewal_keys());
-                own.into_iter().for_each(|own| self.set_announcement(own, Vec::new()));
-                agreement
-            }
-        };
-        let Some(agreement) = agreement else { return Ok(()) };
-        if self.renewal.signing.is_none() {
-            self.sign_renewal(&agreement)?;
+        self.renewal.has_request = false;
+        if self.renewal.signing.is_none()
+            && let Some((ballot, agreement)) = self.signer.get_signed_agreement()
+        {
+            self.sign_renewal(ballot, agreement.clone())?;
         }
-        let Some(signing) = &self.renewal.signing else { return Ok(()) };
-        self.set_announcement(agreement, signing.signatures[&self.key].clone());
-        self.complete_renewal()
+
+        let resume = is_lost.then(|| self.select_renewal_resume());
+        let last_event = self.local.last_event.map(|event| event.id).filter(|id| self.signer.owns_voter_id(id.voter));
+        let view = LocalView { last_event, ..build_view(&self.ledger, self.key, resume) };
+        let held = Cut::new(&self.ledger, &self.consensus);
+        let (negotiation, tips) = (&self.renewal.negotiation, held.tips.clone());
+        let (state, agreement) = negotiation.run_step(&view, &mut self.signer, held, |each| self.secret_key.sign(each));
+        let need = negotiation.assess_need(&view, &self.signer);
+        self.renewal.blocked_height = (need == Need::Renewal).then_some(view.height);
+        // Only a voter that has endorsed a cut depends on the answer of one that still signs events.
+        let is_awaited = |other: &VoterState| other.stage == Stage::Stopped && other.resume.is_none();
+        let is_due = state.stage != Stage::Voting || state.is_refused || negotiation.iter_states(view.height).any(is_awaited);
+        if let Some((ballot, agreement)) = agreement {
+            self.sign_renewal(ballot, agreement)?;
+        }
+        self.creator.is_rule_stale = true;
+        if self.signer.has_changes() {
+            self.report.request_sync(self.now);
+        }
+        if is_due {
+            self.set_announcement(state, if need == Need::Renewal { tips } else { Vec::new() });
+        }
+        if need == Need::Unsafe { Ok(()) } else { self.complete_renewal() }
     }
 
     /// Returns whether nothing can be ordered before a renewal ends, so that a carry request would only delay it.
@@ -119,85 +182,71 @@ impl Engine {
         self.renewal.blocked_height == Some(self.ledger.height())
     }
 
-    fn get_announcement_interval(&self) -> Duration {
-        ANNOUNCEMENT_INTERVAL_PER_VOTER * self.ledger.roster().voters.len() as u32
+    /// A roster that cannot be renewed announces only so that its members can say why it has stopped.
+    pub(super) fn get_announcement_interval(&self) -> Duration {
+        let roster = self.ledger.roster();
+        let minimum = if get_max_lost_count(roster) == 0 { BLOCK_TIMEOUT } else { MIN_ANNOUNCEMENT_INTERVAL };
+        minimum.max(ANNOUNCEMENT_INTERVAL_PER_VOTER * roster.voters.len() as u32)
     }
 
     /// Returns whether this voter cannot use its id, and the group has not replaced it in time.
     fn check_lost_voter_id(&mut self) -> bool {
         let (height, is_lost) = (self.ledger.height(), self.has_lost_voter_id());
         self.renewal.waiting_since.take_if(|(waiting_height, _)| !is_lost || *waiting_height != height);
-        if !is_lost {
-            self.renewal.resume = None;
+        if !is_lost || self.ledger.iter_renewal_voters().all(|voter| voter.key == self.key) {
             return false;
         }
         let (_, since) = *self.renewal.waiting_since.get_or_insert((height, self.now));
-        self.check_timer(since + BLOCK_TIMEOUT)
+        let takeover_time = self.progress.get_stall_time().map(|time| time + TAKEOVER_TIMEOUT);
+        self.signer.get_signed_agreement().is_some()
+            || self.check_timer(since + BLOCK_TIMEOUT) && (!self.signer.is_replaced() || self.check_timer(takeover_time))
     }
 
-    /// Returns the present cut with this voter's endorsement, if it should announce one.
-    fn endorse_cut(&mut self, is_lost: bool, is_stopped: bool) -> Option<Agreement> {
-        let mut cut = Cut::new(&self.ledger, &self.consensus);
-        cut.resumes = self.renewal.negotiation.collect_resumes(cut.height);
-        if get_max_lost_count(self.ledger.roster()) == 0 || self.has_lost_voter_id() && !is_lost {
-            return None;
-        }
-        if is_lost {
-            let resume =
-                self.renewal.resume.get_or_insert_with(|| self.ledger.prepare_resume(self.rng.random())).clone();
-            self.register_salted_entry(&resume);
-            cut.resumes.insert(self.key, resume);
-        }
-        let own_key = is_stopped.then_some(&self.key);
-        let need = self.renewal.negotiation.assess_need(self.ledger.roster(), cut.height, own_key, &cut.resumes);
-        self.renewal.blocked_height = (need == Need::Renewal).then_some(cut.height);
-        if !is_stopped && need != Need::Renewal {
-            return None;
-        }
-        let other_tips = self.renewal.negotiation.iter_cuts(cut.height).flat_map(|(_, other)| &other.tips);
-        for &tip in other_tips.filter(|tip| cut.excludes_event(tip.id)) {
-            self.gossip.request_event(self.now, tip);
-        }
-        if !is_lost {
-            if self.has_event_beyond(&cut) {
-                return None;
-            }
-            self.signer.make_pledge(Pledge::Endorsed(cut.clone()));
-        }
-        let endorsements = [(self.key, self.secret_key.sign(&cut.compute_hash(self.ledger.group())))].into();
-        Some(Agreement { cut, endorsements })
+    /// Returns this store's `Resume` for the cut. One that the signer has dropped may precede another store's in the log.
+    fn select_renewal_resume(&mut self) -> Operation {
+        let signed = self.signer.get_pledge().and_then(|pledge| pledge.get_cut().resumes.get(&self.key));
+        let mut candidates = signed.into_iter().chain(&self.renewal.resume);
+        let unordered = candidates.find(|resume| self.signer.has_salted_entry(&hash_entry(resume))).cloned();
+        let resume = unordered.unwrap_or_else(|| self.ledger.prepare_resume(self.rng.random()));
+        self.register_salted_entry(&resume);
+        self.renewal.resume.insert(resume).clone()
     }
 
-    /// A voter may regain its id after it has endorsed a cut that counts it as lost. Its later events then count as lost.
-    fn has_event_beyond(&self, cut: &Cut) -> bool {
-        !cut.resumes.contains_key(&self.key)
-            && self
-                .local
-                .last_event
-                .is_some_and(|event| self.signer.owns_voter_id(event.id.voter) && cut.excludes_event(event.id))
-    }
-
-    /// Signs the checkpoints that follow `agreement`, if this node holds its events and every voter has endorsed it.
-    fn sign_renewal(&mut self, agreement: &Agreement) -> StoreResult<()> {
+    /// Signs the checkpoints that follow `agreement`, if this node holds its events and they keep every final entry.
+    fn sign_renewal(&mut self, ballot: Ballot, agreement: Agreement) -> StoreResult<()> {
+        let (cut, cut_hash) = (agreement.cut.clone(), agreement.cut.compute_hash(self.ledger.group()));
+        if self.renewal.signing.as_ref().is_some_and(|signing| signing.cut == cut)
+            || self.renewal.refusal.is_some_and(|(refused_hash, _)| refused_hash == cut_hash)
+        {
+            return Ok(());
+        }
         let ledger = load_ledger(&self.store, self.ledger.genesis().clone(), self.verifier.clone())?;
         let journal: Vec<_> = self.store.read_journal()?.collect::<StoreResult<_>>()?;
-        let renewal = match Renewal::plan(ledger, journal, &agreement.cut) {
-            Ok(renewal) => renewal,
-            Err(error) => {
-                tracing::debug!(%error, "cannot renew the voter ids");
-                agreement.cut.tips.iter().for_each(|&tip| self.gossip.request_event(self.now, tip));
-                return Ok(());
+        let result = Renewal::plan(ledger, journal, &cut).and_then(|renewal| {
+            let mut counter_head = self.watermark.log_head.iter();
+            let is_safe = renewal.extends_ledger(&self.ledger)
+                && counter_head.all(|(length, root)| renewal.has_log_prefix(*length, root));
+            if is_safe { Ok(renewal) } else { Err(RenewalError::Outdated) }
+        });
+        match result {
+            Ok(renewal) if renewal.keys.iter().all(|key| agreement.endorsements.contains_key(key)) => {
+                let checkpoints = renewal.list_checkpoints().into_iter();
+                let digests = Vec::from_iter(checkpoints.map(|each| each.compute_hash(self.ledger.group())));
+                let signatures = [(self.key, digests.iter().map(|each| self.secret_key.sign(each)).collect())].into();
+                self.signer.sign_agreement(ballot, agreement, &self.key);
+                if self.creator.voter.is_some_and(|voter| !self.signer.owns_voter_id(voter)) {
+                    self.apply_roster();
+                }
+                self.renewal.signing = Some(Signing { cut, renewal, digests, signatures });
+                let states = Vec::from_iter(self.renewal.negotiation.iter_states(self.ledger.height()).cloned());
+                states.iter().for_each(|state| self.record_renewal_signatures(state));
             }
-        };
-        if renewal.keys.iter().all(|key| agreement.endorsements.contains_key(key))
-            && renewal.extends_ledger(&self.ledger)
-            && !self.has_event_beyond(&agreement.cut)
-        {
-            let checkpoints = renewal.list_checkpoints().into_iter();
-            let digests = Vec::from_iter(checkpoints.map(|checkpoint| checkpoint.compute_hash(self.ledger.group())));
-            let signatures = [(self.key, digests.iter().map(|digest| self.secret_key.sign(digest)).collect())].into();
-            self.signer.make_pledge(Pledge::Signed(agreement.clone()));
-            self.renewal.signing = Some(Signing { renewal, digests, signatures });
+            Ok(_) => {}
+            Err(RenewalError::OtherEvents) => self.request_tips(&cut.tips),
+            Err(error) => {
+                tracing::warn!(%error, "refusing to renew the voter ids");
+                self.renewal.refusal = Some((cut_hash, error));
+            }
         }
         Ok(())
     }
@@ -216,18 +265,33 @@ impl Engine {
         Ok(())
     }
 
-    /// Returns the head that this account's entries have after the renewal that this voter has signed.
+    /// Returns the head that this account's entries have after the renewal that this voter has signed, unless the
+    /// renewal logs a `Resume` of another store.
     pub(super) fn find_renewed_head(&self) -> Option<ChainHead> {
-        Some(ChainHead::from_account(self.renewal.signing.as_ref()?.renewal.get_last_ledger().find_account(&self.key)))
+        let renewal = &self.renewal.signing.as_ref()?.renewal;
+        let entries = renewal.iter_records().filter_map(LogRecord::as_entry);
+        let has_foreign_resume = entries.filter(|entry| Some(entry.account) == self.order.own_account).any(|entry| {
+            matches!(entry.operation, Operation::Resume { .. })
+                && !self.signer.has_salted_entry(&hash_entry(&entry.operation))
+        });
+        (!has_foreign_resume).then(|| ChainHead::from_account(renewal.get_last_ledger().find_account(&self.key)))
     }
 
-    fn set_announcement(&mut self, agreement: Agreement, signatures: Vec<Signature>) {
-        self.renewal.announcement = Some(Announcement { key: self.key, agreement, signatures, is_complete: false });
-        self.renewal.is_announcement_due = true;
-        self.creator.is_rule_stale = true;
-        if self.signer.has_changes() {
-            self.report.request_sync(self.now);
+    /// Announces `state`, with the effects of signing or refusing its cut.
+    fn set_announcement(&mut self, mut state: VoterState, tips: Vec<EventRef>) {
+        let cut_hash = state.endorsement.map(|(hash, _)| hash);
+        state.is_refused |= self.renewal.refusal.is_some_and(|(refused_hash, _)| Some(refused_hash) == cut_hash);
+        let mut agreement = None;
+        if let Some(signing) = &self.renewal.signing {
+            state.signatures = signing.signatures[&self.key].clone();
+            if !self.has_lost_voter_id() {
+                state.stage = Stage::Signed;
+                agreement = self.signer.get_signed_agreement().map(|(ballot, agreement)| (ballot, agreement.clone()));
+            }
         }
+        let signature = self.secret_key.sign(&hash_state(self.ledger.group(), &state));
+        self.renewal.announcement = Some(Announcement { state, signature, tips, agreement });
+        self.renewal.is_announcement_due = true;
     }
 
     /// Applies the renewal once every voter has signed it.
@@ -244,7 +308,9 @@ impl Engine {
         }
         // Every node continues from the stored bytes, however it got them.
         self.ledger = load_ledger(&self.store, self.ledger.genesis().clone(), self.verifier.clone())?;
-        self.renewal.announcement.iter_mut().for_each(|announcement| announcement.is_complete = true);
+        if let Some(Announcement { state, .. }) = self.renewal.announcement.take() {
+            self.set_announcement(VoterState { stage: Stage::Complete, ..state }, Vec::new());
+        }
         self.signer.release_pledge(|_| true);
         self.save_local_state();
         self.progress.record_ordered(self.now);
@@ -258,7 +324,7 @@ impl Engine {
         let Some(announcement) = announcement.cloned() else { return };
         // Each step of a running renewal sends once. Answers after it are limited to the same rate.
         if self.renewal.recipients.is_empty() {
-            if announcement.is_complete {
+            if announcement.state.stage == Stage::Complete {
                 if !self.check_timer(self.renewal.next_step_at) {
                     return;
                 }
@@ -266,71 +332,41 @@ impl Engine {
             }
             self.renewal.is_announcement_due = false;
             if self.link.is_broadcast() {
-                return self.send_message(Recipient::All, &Message::Renewal(Box::new(announcement)));
+                return self.send_abridged_announcement(announcement, None);
             }
             // A message to all would be relayed to each voter several times.
-            self.renewal.recipients = self.list_renewal_keys().into_iter().filter(|key| *key != self.key).collect();
+            let keys = build_view(&self.ledger, self.key, None).keys;
+            self.renewal.recipients = keys.into_iter().filter(|key| *key != self.key).collect();
         }
         // A copy is built only when it is granted, because the link drops messages that have waited for long.
-        // Each step queues one anyway, or the queued sync requests would take every grant.
+        // After a timeout it is queued anyway, or the queued sync requests would take every grant.
         while !self.renewal.recipients.is_empty()
-            && (std::mem::take(&mut self.renewal.is_announcement_due)
-                || self.check_timer(self.link.get_grant_time(TrafficClass::Message)))
+            && self.check_timer(self.link.get_grant_time(TrafficClass::Message).min(self.renewal.copy_due_at))
             && let Some(key) = self.renewal.recipients.pop()
         {
-            let mut copy = Box::new(announcement.clone());
-            if self.renewal.signing.as_ref().is_some_and(|signing| signing.signatures.contains_key(&key)) {
-                copy.agreement.endorsements.retain(|endorser, _| *endorser == self.key);
-            }
-            self.send_message(Recipient::Member((&key).into()), &Message::Renewal(copy));
+            self.renewal.copy_due_at = self.now + MAX_COPY_INTERVAL;
+            self.send_abridged_announcement(announcement.clone(), Some(key));
         }
     }
 
-    /// Says why this node or its group waits, if a lost or restored store is the cause.
-    pub(super) fn build_store_notice(&self) -> Option<StoreNotice> {
-        let (roster, height) = (self.ledger.roster(), self.ledger.height());
-        let mut lost = self.renewal.negotiation.collect_resumes(height);
-        let is_lost = self.has_lost_voter_id();
-        lost.extend(is_lost.then(|| (self.key, self.ledger.prepare_resume(Default::default()))));
-        let own_key = (is_lost || self.signer.get_pledge().is_some()).then_some(&self.key);
-        let list_names = |is_listed: &dyn Fn(&PublicKey) -> bool| {
-            let accounts = self.list_renewal_keys().into_iter().filter(is_listed);
-            let names = accounts.filter_map(|key| self.ledger.find_account(&key));
-            Vec::from_iter(names.map(|account| format!("{} (account {})", account.name, account.id.0))).join(", ")
+    /// Sends `announcement` to `recipient` or to all, without the parts that they have or probably get from others.
+    fn send_abridged_announcement(&mut self, mut announcement: Announcement, recipient: Option<PublicKey>) {
+        let (own, keys) = (&announcement.state, build_view(&self.ledger, self.key, None).keys);
+        let mut should_send = |has_part: &dyn Fn(&VoterState) -> bool| {
+            let states = self.renewal.negotiation.iter_states(own.height).chain([own]);
+            let holders = Vec::from_iter(states.filter(|state| has_part(state)));
+            let sender_count = holders.iter().filter(|state| state.stage == own.stage).count() as u32;
+            recipient.map_or(holders.len() < keys.len(), |key| holders.iter().all(|state| state.key != key))
+                && self.rng.random_ratio(SENDER_COUNT, sender_count.max(SENDER_COUNT))
         };
-        let lost_names = list_names(&|key| lost.contains_key(key));
-        let (code, message) = match self.renewal.negotiation.assess_need(roster, height, own_key, &lost) {
-            _ if self.ledger.is_closed() || !self.has_ledger() => return None,
-            Need::Unsafe => (
-                "too_few_intact_voters",
-                format!(
-                    "The stores of {lost_names} were lost or restored, and too few other voters can vouch for them. \
-                     Unless members with a later roster come into range, export a statement and open a new group."
-                ),
-            ),
-            Need::Renewal => {
-                let answered = BTreeSet::from_iter(self.renewal.negotiation.iter_cuts(height).map(|(key, _)| key));
-                let missing = list_names(&|key| *key != self.key && !answered.contains(key));
-                let ending =
-                    if missing.is_empty() { "All have answered".into() } else { format!("Missing: {missing}") };
-                (
-                    "renewal_needs_all_voters",
-                    format!("The stores of {lost_names} were lost or restored. Recovery needs every voter. {ending}."),
-                )
-            }
-            Need::None
-                if !lost.is_empty() || self.signer.is_restored && !self.signer.is_verified() && !self.is_current() =>
-            {
-                let subject = if is_lost || lost.is_empty() { "this device" } else { &lost_names };
-                (
-                    "store_unverified",
-                    format!(
-                        "The store of {subject} was lost or restored. It has no vote until a quorum has vouched for it."
-                    ),
-                )
-            }
-            Need::None => return None,
-        };
-        Some(StoreNotice { code: code.to_owned(), message })
+        if !should_send(&|state| state.tips_tag == own.tips_tag) {
+            announcement.tips.clear();
+        }
+        let signers = self.renewal.signing.as_ref().map(|signing| &signing.signatures);
+        if !should_send(&|state| signers.is_some_and(|signers| signers.contains_key(&state.key))) {
+            announcement.agreement = None;
+        }
+        let recipient = recipient.map_or(Recipient::All, |key| Recipient::Member((&key).into()));
+        self.send_message(recipient, &Message::Renewal(Box::new(announcement)));
     }
 }

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use huddle_store::{CounterOrder, Direction, MAX_COUNTER_BYTES, Result as StoreResult};
 use huddle_types::{
-    Event, EventBody, EventId, Hash, Nonce, Operation, Position, RecordBody, Signature, VoterId, codec,
+    Event, EventBody, EventId, EventRef, Hash, Instant, Nonce, Operation, Position, RecordBody, Signature, VoterId, codec,
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::Engine;
-use crate::signer::{CounterMark, Opening, Signer};
-use crate::tables::SIGNER;
+use crate::signer::{CounterMark, Generation, Opening, Signer, hash_entry};
+use crate::tables::{SIGNER, SIGNER_EXTENSION};
+use crate::Result;
 
 /// The counter's file holds the newest ancestors of an own event as far as the write stays within one page. In a small
 /// group that is all that the store's commit adds, and no other voter in reach may hold them.
@@ -25,38 +26,54 @@ struct CounterValue {
     events: Vec<(EventBody, Signature)>,
 }
 
-fn hash_entry(operation: &Operation) -> Hash {
-    Hash::compute("huddle/salted-entry", operation)
+/// How far this device has got in the group, with any of its stores. It follows the [`CounterValue`], except in a
+/// counter of format version 3.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Watermark {
+    /// The length and root of a log that the device has held.
+    pub log_head: Option<(u64, Hash)>,
+    /// The device has signed events only under lower ids.
+    end_voter: VoterId,
+}
+
+fn decode_counter(mut bytes: &[u8]) -> Option<(CounterValue, Watermark)> {
+    Some((codec::decode_prefix(&mut bytes).ok()?, codec::decode(bytes).unwrap_or_default()))
+}
+
+/// Returns the generation with which every new store of format version 3 started.
+fn compute_shared_generation() -> Generation {
+    Generation::from_le_bytes(Hash::compute("huddle/first-generation", &None::<EventRef>).truncate())
 }
 
 impl Engine {
     /// Compares the store, whose journal has been replayed, with its counter, and makes the result durable.
-    pub(super) fn verify_store(&mut self) -> StoreResult<()> {
-        let mut counter: Option<CounterValue> =
-            self.store.get_initial_counter().and_then(|bytes| codec::decode(bytes).ok());
-        let has_row = self.store.get_row(&SIGNER, &())?.is_some();
-        if !has_row {
-            // The store is new or has format version 2. Its last event tells it from an older copy of itself.
-            let generation = Hash::compute("huddle/first-generation", &self.local.last_event).truncate();
-            self.signer = Signer::new(u64::from_le_bytes(generation), self.local.min_voter_id);
-            if counter.is_none() {
-                let value = counter.insert(CounterValue { mark: self.signer.get_mark(), events: Vec::new() });
-                self.store.set_counter(codec::encode(value), CounterOrder::AfterStore);
-                self.store.commit()?;
-            }
-            self.store.put_row(&SIGNER, &(), &self.signer);
+    pub(super) fn verify_store(&mut self, is_new: bool) -> StoreResult<()> {
+        let (counter, watermark) = self.store.get_initial_counter().and_then(decode_counter).unzip();
+        self.watermark = watermark.unwrap_or_default();
+        if self.store.get_row(&SIGNER, &())?.is_some() {
+            self.signer.extension = self.store.get_row(&SIGNER_EXTENSION, &())?.unwrap_or_default();
+        } else {
+            let create_signer = if is_new { Signer::new } else { Signer::new_unconfirmed };
+            self.signer = create_signer(self.rng.random(), self.local.min_voter_id);
         }
-        match self.signer.compare_counter(counter.as_ref().map(|value| value.mark)) {
+        let mark = match &counter {
+            None if is_new || self.signer.is_unconfirmed() => Some(self.signer.create_counter()),
+            None => None,
+            Some(CounterValue { mark, .. }) => Some(*mark)
+                .filter(|mark| mark.generation != compute_shared_generation() || *mark == self.signer.get_mark()),
+        };
+        match self.signer.compare_counter(mark) {
             Opening::Intact => {}
             Opening::Redo => self.redo_events(counter.map_or_else(Vec::new, |value| value.events))?,
             Opening::RolledBack => {
                 tracing::warn!("the store does not match its rollback counter; it needs a new voter id");
                 self.increment_counter("abandoned_voter_ids");
+                self.signer.exclude_voter_ids(self.watermark.end_voter);
                 self.outbox.handle_rollback();
                 self.apply_roster();
             }
         }
-        if self.signer.has_changes() || !has_row { self.sync_store() } else { Ok(()) }
+        if self.signer.has_changes() { self.sync_store() } else { Ok(()) }
     }
 
     fn redo_events(&mut self, events: Vec<(EventBody, Signature)>) -> StoreResult<()> {
@@ -84,12 +101,23 @@ impl Engine {
     /// Adds the signer's changes to the commit that is starting.
     pub(super) fn save_signer(&mut self) {
         let own_event = self.commits.unsynced_event.take();
-        let Some(mark) = self.signer.start_commit(self.rng.random()) else { return };
-        self.store.put_row(&SIGNER, &(), &self.signer);
+        let has_changes = self.signer.has_changes();
+        let mark = self.signer.start_commit(self.rng.random());
+        if has_changes {
+            self.store.put_row(&SIGNER, &(), &self.signer);
+        }
+        if has_changes && mark.is_none_or(|mark| mark.redo_from.is_none()) {
+            self.store.put_row(&SIGNER_EXTENSION, &(), &self.signer.extension);
+        }
+        let Some(mark) = mark else { return };
+        if let Some(event) = &own_event {
+            let log_head = Some((self.ledger.log().length(), self.ledger.log().compute_root()));
+            self.watermark = Watermark { log_head, end_voter: VoterId(event.id().voter.0.saturating_add(1)) };
+        }
         let mut value = CounterValue { mark, events: Vec::new() };
         if let Some(own_event) = own_event.filter(|_| mark.redo_from.is_some()) {
             let others = self.consensus.iter_live_events().filter(|event| event.hash() != own_event.hash());
-            let mut byte_count = codec::get_encoded_size(&value);
+            let mut byte_count = codec::get_encoded_size(&(&value, self.watermark));
             for event in [&own_event].into_iter().chain(Vec::from_iter(others).into_iter().rev()) {
                 let parts = (event.body().clone(), event.signed_header().signature);
                 byte_count += codec::get_encoded_size(&parts);
@@ -100,7 +128,7 @@ impl Engine {
             }
         }
         let order = if mark.redo_from.is_some() { CounterOrder::Concurrent } else { CounterOrder::AfterStore };
-        self.store.set_counter(codec::encode(&value), order);
+        self.store.set_counter(codec::encode(&(value, self.watermark)), order);
     }
 
     /// Records that this run has created `operation` with a random salt. Whatever is ordered after it is newer than this
@@ -118,26 +146,58 @@ impl Engine {
         self.recovery.has_ordered_entry |= self.recovery.salted_entry.as_ref() == Some(operation);
         let is_missed = self.local.missed_ranges.iter().any(|range| range.contains(&position));
         let entry = hash_entry(operation);
-        if self.signer.has_salted_entry(&entry) {
-            let is_grant = !self.signer.is_verified();
+        let is_resume = matches!(operation, Operation::Resume { .. });
+        if !is_resume && self.has_voter_claim() {
+            // Only a `Resume` makes the store that holds or awaits the account's id give up the later ones.
+            self.signer.remove_salted_entry(&entry);
+        } else if self.signer.has_salted_entry(&entry) {
+            let is_grant = !self.signer.is_verified() || self.signer.is_unconfirmed();
             let next_voter =
                 if is_missed && is_grant { self.find_next_voter_id(position)? } else { self.ledger.next_voter_id() };
             self.signer.record_ordered_entry(&entry, next_voter);
             if is_grant {
                 self.apply_roster();
             }
-        } else if matches!(operation, Operation::Resume { .. }) && !is_missed {
+        } else if is_resume && !is_missed {
             // `detect_unknown_entries` has accounted for the missed ones.
             self.signer.record_foreign_request(self.ledger.next_voter_id());
         }
         Ok(())
     }
 
+    /// Returns whether the account has a voter id or is about to get one.
+    fn has_voter_claim(&self) -> bool {
+        let membership = self.ledger.find_account_id(&self.key).map(|account| self.ledger.get_membership(account));
+        membership.is_some_and(|membership| membership.voter.is_some() || membership.is_resuming)
+    }
+
+    /// Returns whether another device of this member has taken over the vote, and has not fallen silent since. This one
+    /// then follows the order without a vote, or each would take it back from the other without end.
+    pub(super) fn is_replaced_device(&self) -> bool {
+        self.signer.is_replaced()
+            && self.creator.voter.is_none()
+            && self.has_voter_claim()
+    }
+
+    /// Gives up this device's voter ids and halts, because its member moves to another device. If it starts again, it
+    /// vouches in no renewal. The only voter of a roster keeps its id, since no other device could get one.
+    pub fn retire_store(&mut self, now: Instant) -> Result<()> {
+        self.begin_call(now);
+        let is_only_voter = self.has_ledger() && self.ledger.iter_renewal_voters().all(|voter| voter.key == self.key);
+        if is_only_voter || self.ledger.is_closed() {
+            return Ok(());
+        }
+        self.signer.retire_store();
+        self.apply_roster();
+        self.halt("device_retired", "this device was retired; continue on the new one".to_owned());
+        self.update_phase();
+        self.sync_for_client(|_| ())
+    }
+
     /// Records that the checkpoint which is about to replace the ledger has executed exactly the outbox's entries below
     /// `end_nonce`. If the account had no claim to a voter id before them, this store need not wait for its history.
     pub(super) fn record_skipped_entries(&mut self, end_nonce: Nonce) {
-        let membership = self.ledger.find_account_id(&self.key).map(|account| self.ledger.get_membership(account));
-        if membership.is_some_and(|membership| membership.voter.is_some() || membership.is_resuming) {
+        if self.has_voter_claim() {
             return;
         }
         let first_nonce = self.get_final_nonce();

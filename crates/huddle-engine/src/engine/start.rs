@@ -82,18 +82,22 @@ impl Engine {
         store.initialize(genesis, config.secret_key.get_public_key());
         store.put_row(&LOCAL_STATE, &(), local);
         store.commit()?;
-        Self::open(config, store, now)
+        Self::start_on_store(config, store, now, true)
     }
 
     /// Restarts on a `store` that [`create`](Self::create) or [`join`](Self::join) initialized. The engine starts awake.
     pub fn open(config: Config, store: Store, now: Instant) -> Result<Self> {
+        Self::start_on_store(config, store, now, false)
+    }
+
+    fn start_on_store(config: Config, store: Store, now: Instant, is_new: bool) -> Result<Self> {
         let mut engine = Self::assemble(config, store, now)?;
         engine.load_evidence()?;
         if engine.has_ledger() {
             engine.replay_journal()?;
         }
         engine.report_stored_state();
-        engine.verify_store()?;
+        engine.verify_store(is_new)?;
         engine.start_recovery_after_restart();
         engine.update_phase();
         engine.advance();
@@ -151,7 +155,9 @@ impl Engine {
             order: Default::default(),
             recovery: Default::default(),
             renewal: Default::default(),
+            store_check: Default::default(),
             watchdog: Default::default(),
+            watermark: Default::default(),
             fault: None,
             has_input: false,
             deadline: None,

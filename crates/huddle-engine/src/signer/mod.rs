@@ -9,12 +9,14 @@
 #[cfg(test)]
 mod model_check;
 pub(crate) mod negotiation;
+#[cfg(test)]
+mod negotiation_check;
 
 use huddle_ledger::Cut;
-use huddle_types::{Hash, VoterId};
+use huddle_types::{Hash, Operation, PublicKey, VoterId};
 use serde::{Deserialize, Serialize};
 
-use self::negotiation::Agreement;
+use self::negotiation::{Agreement, Ballot, compute_rank};
 
 /// Identifies the store's content between two changes that a rollback must not hide.
 pub(crate) type Generation = u64;
@@ -51,12 +53,12 @@ enum Change {
     State,
 }
 
-/// This voter's part in a renewal. It signs no event until the cut is superseded.
+/// This voter's part in a renewal. It signs no event until the cut is superseded or cancelled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Pledge {
-    /// It has endorsed this cut, and may still endorse one that extends it.
+    /// It has endorsed this cut, and may still endorse one of a higher rank.
     Endorsed(Cut),
-    /// It has signed the checkpoints that follow this cut, and signs those of no other.
+    /// It has signed the checkpoints that follow this cut, and signs those of no other while it counts as intact.
     Signed(Agreement),
 }
 
@@ -66,6 +68,23 @@ impl Pledge {
             Self::Endorsed(cut) | Self::Signed(Agreement { cut, .. }) => cut,
         }
     }
+}
+
+/// Returns the hash by which a [`Signer`] knows the salted entry `operation`.
+pub(crate) fn hash_entry(operation: &Operation) -> Hash {
+    Hash::compute("huddle/salted-entry", operation)
+}
+
+/// The part of a [`Signer`] that stores of format version 3 lack, and that therefore has its own row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct SignerExtension {
+    ballot: Ballot,
+    /// The ballot in which the pledge's cut was last endorsed, or in which its agreement was reached.
+    pledge_ballot: Ballot,
+    /// Whether another store of this key has asked for an id since this one was last verified.
+    is_replaced: bool,
+    /// Whether the store had format version 2, and nobody has vouched for it since.
+    is_unconfirmed: bool,
 }
 
 /// The state machine, which is also its row in the store.
@@ -83,7 +102,12 @@ pub(crate) struct Signer {
     /// Whether this store has ever been found to lack something that the key had signed.
     pub is_restored: bool,
     #[serde(skip)]
+    pub extension: SignerExtension,
+    #[serde(skip)]
     change: Change,
+    /// Whether the counter describes another store, which stays intact until this one signs something that it lacks.
+    #[serde(skip)]
+    is_counter_foreign: bool,
 }
 
 impl Signer {
@@ -98,8 +122,32 @@ impl Signer {
             salted_entries: Vec::new(),
             pledge: None,
             is_restored: false,
+            extension: SignerExtension::default(),
             change: Change::None,
+            is_counter_foreign: false,
         }
+    }
+
+    /// Like [`Self::new`], for a store of format version 2, which may be a backup.
+    pub fn new_unconfirmed(generation: Generation, first_voter: Option<VoterId>) -> Self {
+        let extension = SignerExtension { is_unconfirmed: true, ..SignerExtension::default() };
+        Self { extension, ..Self::new(generation, first_voter) }
+    }
+
+    /// While this is true, the store must sign no event and take no part in a renewal.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.extension.is_unconfirmed
+    }
+
+    /// Records that the other voters or the user have vouched for an unconfirmed store.
+    pub fn confirm_store(&mut self) {
+        (self.extension.is_unconfirmed, self.change) = (false, Change::State);
+    }
+
+    /// Makes the next commit write the first counter of a new or unconfirmed store.
+    pub fn create_counter(&mut self) -> CounterMark {
+        self.change = Change::Counter;
+        self.get_mark()
     }
 
     /// Returns the mark that describes the store as it is.
@@ -122,6 +170,7 @@ impl Signer {
             }
             _ => {
                 self.abandon_voter_ids();
+                self.is_counter_foreign = mark.is_some();
                 Opening::RolledBack
             }
         }
@@ -137,6 +186,16 @@ impl Signer {
         self.end_voter.is_none()
     }
 
+    /// Returns whether another store of this key has asked for an id since this one was last verified.
+    pub fn is_replaced(&self) -> bool {
+        self.extension.is_replaced
+    }
+
+    /// Gives up the ids below `end_voter`, whatever the order says later.
+    pub fn exclude_voter_ids(&mut self, end_voter: VoterId) {
+        self.first_voter = self.first_voter.max(end_voter);
+    }
+
     fn is_verified_from(&self, voter: VoterId) -> bool {
         self.end_voter.is_none_or(|end| voter < end)
     }
@@ -149,7 +208,7 @@ impl Signer {
 
     /// Records a signed purchase. A store that lacks it would let a repetition lapse although it has applied.
     pub fn record_purchase(&mut self) {
-        self.change = Change::State;
+        (self.change, self.is_counter_foreign) = (Change::State, false);
     }
 
     /// Records that this store has created an entry with the hash `entry`, whose salt no other run can have drawn.
@@ -174,15 +233,23 @@ impl Signer {
     /// Records that a quorum has ordered this store's salted `entry`. No id from `next_voter` on was the account's by
     /// then, so no earlier run has used one.
     pub fn record_ordered_entry(&mut self, entry: &Hash, next_voter: VoterId) {
-        self.salted_entries.retain(|salted| salted != entry);
-        if self.end_voter.take().is_some() {
-            (self.first_voter, self.change) = (next_voter, Change::State);
+        self.remove_salted_entry(entry);
+        if self.end_voter.take().is_some() || self.is_unconfirmed() {
+            self.exclude_voter_ids(next_voter);
+            self.confirm_store();
+            (self.extension.is_replaced, self.is_counter_foreign) = (false, false);
         }
+    }
+
+    /// Records that a quorum has ordered this store's salted `entry`, which gives it no claim to an id.
+    pub fn remove_salted_entry(&mut self, entry: &Hash) {
+        self.salted_entries.retain(|salted| salted != entry);
     }
 
     /// Records that another store of this key may have asked for an id since `next_voter` was the next to be assigned.
     pub fn record_foreign_request(&mut self, next_voter: VoterId) {
         if self.is_verified_from(next_voter) || !self.salted_entries.is_empty() {
+            self.extension.is_replaced |= self.is_verified() && !self.is_unconfirmed();
             self.end_voter = Some(self.end_voter.map_or(next_voter, |end| end.min(next_voter)));
             self.salted_entries.clear();
             self.change = Change::State;
@@ -194,11 +261,55 @@ impl Signer {
         self.pledge.as_ref()
     }
 
-    /// Adopts `pledge`, whose signatures may be released after the next commit, unless an earlier one forbids it.
-    pub fn make_pledge(&mut self, pledge: Pledge) {
-        if !matches!(self.pledge, Some(Pledge::Signed(_))) && self.pledge.as_ref() != Some(&pledge) {
-            (self.pledge, self.change) = (Some(pledge), Change::State);
+    /// Returns the agreement whose checkpoints this store has signed, and its ballot.
+    pub fn get_signed_agreement(&self) -> Option<(Ballot, &Agreement)> {
+        let Some(Pledge::Signed(agreement)) = &self.pledge else { return None };
+        Some((self.extension.pledge_ballot, agreement))
+    }
+
+    pub fn get_ballot(&self) -> Ballot {
+        self.extension.ballot
+    }
+
+    /// Promises to sign no cut of a ballot below `ballot`.
+    fn raise_ballot(&mut self, ballot: Ballot) {
+        if ballot > self.extension.ballot {
+            (self.extension.ballot, self.change) = (ballot, Change::State);
         }
+    }
+
+    /// Endorses `cut` unless a cut is signed, in a ballot that ranks it above every earlier endorsement.
+    fn endorse_cut(&mut self, cut: &Cut) {
+        let SignerExtension { ballot, pledge_ballot, .. } = self.extension;
+        match &self.pledge {
+            Some(Pledge::Signed(_)) => return,
+            Some(Pledge::Endorsed(previous)) if (pledge_ballot, previous) == (ballot, cut) => return,
+            Some(Pledge::Endorsed(previous)) if compute_rank(pledge_ballot, previous) > compute_rank(ballot, cut) => {
+                self.raise_ballot(ballot + 1)
+            }
+            _ => {}
+        }
+        (self.pledge, self.change) = (Some(Pledge::Endorsed(cut.clone())), Change::State);
+        self.extension.pledge_ballot = self.extension.ballot;
+    }
+
+    /// Promises not to sign the endorsed cut, if there is one. Returns the ballot from which other voters promise that.
+    fn withdraw_endorsement(&mut self) -> Option<Ballot> {
+        let ballot = matches!(self.pledge, Some(Pledge::Endorsed(_))).then_some(self.extension.pledge_ballot + 1)?;
+        self.raise_ballot(ballot);
+        Some(ballot)
+    }
+
+    /// Records that the voter `key` signs the checkpoints of `agreement`, which may be released after the next commit.
+    pub fn sign_agreement(&mut self, ballot: Ballot, agreement: Agreement, key: &PublicKey) {
+        if self.get_signed_agreement().is_some_and(|(_, signed)| signed.cut == agreement.cut) {
+            return;
+        }
+        if agreement.cut.resumes.contains_key(key) {
+            self.exclude_voter_ids(agreement.cut.pending_voters.end);
+        }
+        (self.pledge, self.extension.pledge_ballot) = (Some(Pledge::Signed(agreement)), ballot);
+        (self.change, self.is_counter_foreign) = (Change::State, false);
     }
 
     /// Ends the pledge if the order has superseded its cut, and returns whether it has.
@@ -211,18 +322,25 @@ impl Signer {
         *self = Self { is_restored: true, change: Change::State, ..Self::new(self.generation, None) };
     }
 
-    /// Returns whether the next commit has to write the counter. Until then, nothing that this state covers is sent.
+    /// Gives up every id, because another device of this key takes over.
+    pub fn retire_store(&mut self) {
+        self.abandon_voter_ids();
+        self.extension.is_replaced = true;
+    }
+
+    /// Returns whether the next commit has to store this state. Until then, nothing that this state covers is sent.
     pub fn has_changes(&self) -> bool {
         self.change != Change::None
     }
 
-    /// Returns the mark for the commit that is starting, which must also store `self`. `generation` is random.
+    /// Returns the mark for the commit that is starting, if it must write one. That commit must store `self` if
+    /// [`Self::has_changes`] was true. `generation` is random.
     pub fn start_commit(&mut self, generation: Generation) -> Option<CounterMark> {
         let change = Some(std::mem::take(&mut self.change)).filter(|&change| change != Change::None)?;
         if change != Change::Counter {
             self.previous_generation = std::mem::replace(&mut self.generation, generation);
         }
-        Some(CounterMark {
+        (!self.is_counter_foreign).then(|| CounterMark {
             redo_from: (change == Change::Event).then_some(self.previous_generation),
             ..self.get_mark()
         })

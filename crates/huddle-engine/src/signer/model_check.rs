@@ -1,17 +1,16 @@
-//! Explores every interleaving of [`Signer`] with crashes, restores and the group, and of three voters' [`Negotiation`].
+//! Explores every interleaving of [`Signer`] with crashes, restores and the group.
 
 use std::collections::BTreeSet;
 use std::hash::{Hash as StdHash, Hasher};
 
-use huddle_types::{AccountId, EventId, EventRef, PublicKey, Roster, Signature, Voter, codec};
+use huddle_types::{EventId, EventRef, codec};
 use stateright::{Checker, Model, Property};
 
-use super::negotiation::Negotiation;
 use super::*;
 
 impl StdHash for Signer {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (codec::encode(self), self.change).hash(hasher);
+        (codec::encode(self), self.extension, self.change, self.is_counter_foreign).hash(hasher);
     }
 }
 
@@ -99,6 +98,9 @@ enum Action {
     Restore,
     Wipe,
     SwitchDevice,
+    SwitchToEmptyDevice,
+    /// Exchanges the store with its backup, so that the original can be opened again.
+    SwapBackup,
     OrderResume(u8),
     AssignId,
     ExecuteRecord,
@@ -113,6 +115,7 @@ enum Mutation {
     SkipRedo,
     ReleaseBeforeCounter,
     IgnoreForeignResume,
+    SharedFirstGeneration,
 }
 
 impl World {
@@ -134,9 +137,16 @@ impl World {
 
     fn open_store(&mut self, mutation: Mutation) {
         let Device { store, counter } = self.devices[0].clone();
-        let mut store = store.unwrap_or(Store { signer: Signer::new(0, None), last_event: None, log_length: 0 });
-        let mark =
-            if mutation == Mutation::IgnoreCounter { Some(store.signer.get_mark()) } else { counter.map(|c| c.0) };
+        let is_new = store.is_none();
+        self.generation_count += u64::from(is_new);
+        let generation = if mutation == Mutation::SharedFirstGeneration { 0 } else { self.generation_count };
+        let mut store = store.unwrap_or(Store { signer: Signer::new(generation, None), last_event: None, log_length: 0 });
+        store.signer.is_counter_foreign = false;
+        let mark = match counter {
+            _ if mutation == Mutation::IgnoreCounter => Some(store.signer.get_mark()),
+            None if is_new => Some(store.signer.create_counter()),
+            _ => counter.map(|(mark, _)| mark),
+        };
         match store.signer.compare_counter(mark) {
             Opening::Intact => {}
             Opening::Redo if mutation == Mutation::SkipRedo => {}
@@ -163,13 +173,12 @@ impl World {
                 Output::Event(*store.last_event.insert(EventId { voter, sequence }), nonce)
             }
             (Action::Endorse, None) => {
-                signer.make_pledge(Pledge::Endorsed(create_cut(0)));
+                signer.endorse_cut(&create_cut(0));
                 Output::Endorsement(voter)
             }
-            (Action::SignCheckpoints, _) => {
-                let cut = create_cut(nonce.into());
-                signer.make_pledge(Pledge::Signed(Agreement { cut: cut.clone(), endorsements: Default::default() }));
-                signer.get_pledge().filter(|pledge| *pledge.get_cut() == cut)?;
+            (Action::SignCheckpoints, None | Some(Pledge::Endorsed(_))) => {
+                let agreement = Agreement { cut: create_cut(nonce.into()), endorsements: Default::default() };
+                signer.sign_agreement(0, agreement, &PublicKey([0; 32]));
                 Output::Checkpoints(voter, nonce)
             }
             _ => return None,
@@ -217,6 +226,8 @@ impl World {
         match action {
             Action::Restore => self.devices[0].store = Some(self.backup.clone()?),
             Action::Wipe => self.devices[0].store = None,
+            Action::SwapBackup => self.backup = self.devices[0].store.replace(self.backup.take()?),
+            Action::SwitchToEmptyDevice => self.devices.reverse(),
             _ => {
                 self.devices.reverse();
                 self.devices[0].store = self.devices[0].store.take().or(self.backup.clone());
@@ -247,7 +258,7 @@ impl World {
                 (self.memory, self.commit) = (None, None);
             }
             Action::TakeBackup if self.backup.is_none() => self.backup = Some(self.devices[0].store.clone()?),
-            Action::Restore | Action::Wipe | Action::SwitchDevice => self.apply_fault(action)?,
+            Action::Restore | Action::Wipe | Action::SwitchDevice | Action::SwitchToEmptyDevice | Action::SwapBackup => self.apply_fault(action)?,
             Action::OrderResume(nonce) if self.released.remove(&Output::Resume(nonce)) => {
                 self.log.push(Record::Resume(nonce))
             }
@@ -267,7 +278,9 @@ impl Model for SignerModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        let signer = Signer::new(1, Some(VoterId(0)));
+        let mut signer = Signer::new(0, Some(VoterId(0)));
+        signer.record_event(true);
+        signer.start_commit(1);
         let (counter, last_event) = (Some((signer.get_mark(), None)), Some(EventId { voter: VoterId(0), sequence: 1 }));
         let device = Device { store: Some(Store { signer, last_event, log_length: 0 }), counter };
         let released = last_event.map(|id| Output::Event(id, u8::MAX)).into_iter().collect();
@@ -294,6 +307,7 @@ impl Model for SignerModel {
             Crash,
         ]);
         actions.extend([TakeBackup, Restore, Wipe, SwitchDevice, AssignId, ExecuteRecord, InstallCheckpoint]);
+        actions.extend([SwitchToEmptyDevice, SwapBackup]);
         actions.extend((1..=self.1.signature_count).map(OrderResume));
     }
 
@@ -346,117 +360,9 @@ fn each_misuse_of_the_signer_gives_a_conflict() {
         SignerModel(Mutation::IgnoreCounter, two_signatures),
         SignerModel(Mutation::SkipRedo, two_signatures),
         SignerModel(Mutation::ReleaseBeforeCounter, two_signatures),
+        SignerModel(Mutation::SharedFirstGeneration, Budget { fault_count: 2, ..two_signatures }),
         SignerModel(Mutation::IgnoreForeignResume, Budget { crash_count: 0, ..LARGE_BUDGET }),
     ] {
         model.checker().threads(4).spawn_dfs().join().assert_any_discovery("no conflict");
     }
-}
-
-const VOTER_COUNT: u8 = 3;
-
-/// Three voters negotiate, while an event that had been lost reaches each of them at any time. Announcements are
-/// delayed, reordered, lost and replayed.
-struct NegotiationModel(Roster);
-
-#[derive(Clone, Debug, PartialEq)]
-struct Participant {
-    signer: Signer,
-    negotiation: Negotiation,
-    tip: u32,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-struct Network {
-    participants: Vec<Participant>,
-    /// Each announcement's sender and tip, and whether the sender has signed it.
-    announcements: BTreeSet<(u8, u32, bool)>,
-}
-
-impl StdHash for Network {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        for Participant { signer, negotiation, tip } in &self.participants {
-            (signer, codec::encode(negotiation), tip).hash(hasher);
-        }
-        self.announcements.hash(hasher);
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum NetworkAction {
-    ReceiveEvent,
-    Receive((u8, u32, bool)),
-    Step,
-}
-
-fn create_agreement(tip: u32, endorsers: impl IntoIterator<Item = u8>) -> Agreement {
-    let endorsements = endorsers.into_iter().map(|index| (PublicKey([index; 32]), Signature([0; 64]))).collect();
-    Agreement { cut: create_cut(tip), endorsements }
-}
-
-impl Network {
-    fn list_signed_tips(&self) -> Vec<u32> {
-        self.announcements.iter().filter(|(.., is_signed)| *is_signed).map(|&(_, tip, _)| tip).collect()
-    }
-}
-
-impl Model for NegotiationModel {
-    type State = Network;
-    type Action = (u8, NetworkAction);
-
-    fn init_states(&self) -> Vec<Network> {
-        let participant = Participant { signer: Signer::new(0, None), negotiation: Negotiation::default(), tip: 0 };
-        vec![Network { participants: vec![participant; VOTER_COUNT.into()], announcements: BTreeSet::new() }]
-    }
-
-    fn actions(&self, network: &Network, actions: &mut Vec<Self::Action>) {
-        for index in 0..VOTER_COUNT {
-            let received = network.announcements.iter().filter(|(sender, ..)| *sender != index);
-            actions.extend(received.map(|&announcement| (index, NetworkAction::Receive(announcement))));
-            actions.extend([(index, NetworkAction::ReceiveEvent), (index, NetworkAction::Step)]);
-        }
-    }
-
-    fn next_state(&self, network: &Network, (index, action): Self::Action) -> Option<Network> {
-        let mut next = network.clone();
-        let Participant { signer, negotiation, tip } = &mut next.participants[usize::from(index)];
-        match action {
-            _ if matches!(signer.get_pledge(), Some(Pledge::Signed(_))) => return None,
-            NetworkAction::ReceiveEvent => *tip = 1,
-            NetworkAction::Receive((sender, tip, is_signed)) => {
-                let endorsers = if is_signed { 0..VOTER_COUNT } else { sender..sender + 1 };
-                negotiation.record_agreement(PublicKey([sender; 32]), create_agreement(tip, endorsers), &self.0);
-            }
-            NetworkAction::Step => {
-                let (own, keys) =
-                    (create_agreement(*tip, [index]), self.0.voters.iter().map(|voter| voter.key).collect());
-                let signed = negotiation.find_agreement(Some(&own), &keys);
-                let announced = signed.as_ref().unwrap_or(&own).cut.tips[0].id.sequence;
-                next.announcements.insert((index, announced, signed.is_some()));
-                signer.make_pledge(signed.map_or(Pledge::Endorsed(own.cut), Pledge::Signed));
-            }
-        }
-        Some(next)
-    }
-
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::<Self>::always("one cut", |_, network| {
-                BTreeSet::from_iter(network.list_signed_tips()).len() <= 1
-            }),
-            Property::<Self>::sometimes("all sign a cut that one has passed", |_, network| {
-                network.list_signed_tips() == [0; 3] && network.announcements.iter().any(|&(_, tip, _)| tip == 1)
-            }),
-            Property::<Self>::sometimes("all sign the later cut", |_, network| network.list_signed_tips() == [1; 3]),
-        ]
-    }
-}
-
-#[test]
-fn all_voters_sign_the_same_cut() {
-    let create_voter =
-        |index: u8| Voter { id: VoterId(index.into()), account: AccountId(index.into()), key: PublicKey([index; 32]) };
-    let roster = Roster { epoch: 0, voters: (0..VOTER_COUNT).map(create_voter).collect() };
-    let checker = NegotiationModel(roster).checker().threads(4).spawn_dfs().join();
-    println!("{} states", checker.unique_state_count());
-    checker.assert_properties();
 }

@@ -1,34 +1,90 @@
-//! How the voters of a roster without a quorum of usable ids agree on the [`Cut`] of a renewal.
+//! How the voters of a roster without a quorum of usable ids agree on the [`Cut`] of a renewal, or cancel it.
 //!
-//! Each announces the cut of the events that it holds, and these converge because nobody signs a further event. No step
-//! has a timeout: the renewal needs every voter's endorsement of one cut.
+//! Each endorses the cut of the events that it holds, and these converge because nobody signs a further event. A voter
+//! with an intact store endorses in increasing [rank](compute_rank), and signs only a cut that every voter has endorsed
+//! at its own latest rank or above. So all such voters sign the same cut. Safety depends on no timeout.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::{Cut, get_max_lost_count};
-use huddle_types::{Height, Operation, PublicKey, Roster, Signature};
+use huddle_types::{EventId, EventRef, GroupId, Hash, Height, Instant, Operation, PublicKey, Roster, Signature, codec};
 use serde::{Deserialize, Serialize};
 
-/// A cut, and some keys' signatures over [`Cut::compute_hash`].
+use super::{Pledge, Signer};
+
+/// Numbers the attempts of a negotiation. A voter with an intact store signs no cut of a ballot below its own.
+pub type Ballot = u64;
+
+/// The limit on the rise of a ballot in one step, so that a dishonest voter cannot exhaust the ballots.
+const MAX_BALLOT_INCREMENT: Ballot = 1 << 24;
+
+/// A cut that every voter has endorsed in one ballot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Agreement {
     /// The signed content.
     pub cut: Cut,
-    /// The sender's alone, or every voter's once the sender has signed the checkpoints.
+    /// Each voter's signature over the ballot and [`Cut::compute_hash`].
     pub endorsements: BTreeMap<PublicKey, Signature>,
+}
+
+/// How far a voter has got in a renewal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    /// It signs events.
+    Voting,
+    /// It has endorsed a cut or cannot use its id, and signs no event.
+    Stopped,
+    /// It has an intact store and has signed the checkpoints of its cut, so it can endorse no other.
+    Signed,
+    /// It has completed the renewal, and needs no answer.
+    Complete,
+}
+
+/// One voter's state in a renewal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterState {
+    /// The voter.
+    pub key: PublicKey,
+    /// The number of blocks that it has executed.
+    pub height: Height,
+    /// Its present ballot.
+    pub ballot: Ballot,
+    /// How far it has got.
+    pub stage: Stage,
+    /// A salted `Resume`, if it cannot use its id.
+    pub resume: Option<Operation>,
+    /// A short hash of [`Cut::tips`] of the events that it holds.
+    pub tips_tag: [u8; 4],
+    /// The hash of the cut that it endorses in `ballot`, and its endorsement.
+    pub endorsement: Option<(Hash, Signature)>,
+    /// Whether it has found that the renewal could reverse a final entry.
+    pub is_refused: bool,
+    /// Its signatures over the renewal's checkpoints, or none yet.
+    pub signatures: Vec<Signature>,
 }
 
 /// What a voter broadcasts while it takes part in a renewal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Announcement {
-    /// The sender.
-    pub key: PublicKey,
-    /// The cut that it endorses.
-    pub agreement: Agreement,
-    /// Its signatures over the renewal's checkpoints, or none yet.
-    pub signatures: Vec<Signature>,
-    /// Whether the sender has completed the renewal, and so needs no answer.
-    pub is_complete: bool,
+    /// The sender's state.
+    pub state: VoterState,
+    /// Its signature over `state`.
+    pub signature: Signature,
+    /// The tips of `state.tips_tag`, unless other announcements probably hold them.
+    pub tips: Vec<EventRef>,
+    /// The agreement behind [`Stage::Signed`], under the same condition.
+    pub agreement: Option<(Ballot, Agreement)>,
+}
+
+/// Returns the digest that an endorsement signs. Pledges in stores of format version 3 have ballot 0.
+pub(crate) fn hash_endorsement(ballot: Ballot, cut_hash: Hash) -> Hash {
+    if ballot == 0 { cut_hash } else { Hash::compute("huddle/renewal-ballot", &(ballot, cut_hash)) }
+}
+
+/// Returns the position of an endorsement in a total order. Further events or lost voters raise it within a ballot.
+pub(super) fn compute_rank(ballot: Ballot, cut: &Cut) -> impl Ord + use<> {
+    let event_count: u64 = cut.tips.iter().map(|tip| u64::from(tip.id.sequence)).sum();
+    (ballot, cut.height, event_count, cut.resumes.len(), codec::encode(cut))
 }
 
 /// What the announcements mean for one voter.
@@ -36,78 +92,177 @@ pub struct Announcement {
 pub(crate) enum Need {
     /// As far as it knows, a quorum can still sign events.
     None,
+    /// A quorum has said that it has intact stores, so the endorsements can be withdrawn.
+    Cancellation,
     Renewal,
     /// A renewal could reverse a final entry.
     Unsafe,
 }
 
-/// The verified announcements of other voters.
-#[derive(Default)]
-#[cfg_attr(test, derive(Clone, Debug, PartialEq, Serialize))]
-pub(crate) struct Negotiation {
-    cuts: BTreeMap<PublicKey, (Cut, Signature)>,
-    /// An agreement that another voter has signed.
-    signed: Option<Agreement>,
+/// What a voter knows apart from its [`Signer`] and the announcements.
+pub(crate) struct LocalView<'a> {
+    pub group: &'a GroupId,
+    pub key: PublicKey,
+    pub roster: &'a Roster,
+    /// The voters whose endorsements a renewal needs.
+    pub keys: BTreeSet<PublicKey>,
+    pub height: Height,
+    /// Present if it cannot use its id.
+    pub resume: Option<Operation>,
+    /// Its last event under an id that it can use.
+    pub last_event: Option<EventId>,
 }
 
+impl LocalView<'_> {
+    pub fn get_stage(&self, signer: &Signer) -> Stage {
+        match (signer.get_pledge(), &self.resume) {
+            (None, None) => Stage::Voting,
+            (Some(Pledge::Signed(_)), None) => Stage::Signed,
+            _ => Stage::Stopped,
+        }
+    }
+}
+
+#[cfg_attr(test, derive(Clone, Debug, PartialEq, Serialize))]
+struct Peer {
+    state: VoterState,
+    agreement: Option<(Ballot, Agreement)>,
+    #[cfg_attr(test, serde(skip))]
+    heard_at: Instant,
+}
+
+/// The latest verified announcement of each other voter.
+#[derive(Default)]
+#[cfg_attr(test, derive(Clone, Debug, PartialEq, Serialize))]
+pub(crate) struct Negotiation(BTreeMap<PublicKey, Peer>);
+
 impl Negotiation {
-    pub fn is_empty(&self) -> bool {
-        self.cuts.is_empty()
+    /// Iterates over the other voters' states at `height`. One from an earlier block may be a replay.
+    pub fn iter_states(&self, height: Height) -> impl Iterator<Item = &VoterState> {
+        self.0.values().map(|peer| &peer.state).filter(move |state| state.height == height)
     }
 
-    /// Records that the voter `key` of `roster` has announced `agreement`, whose endorsements the caller has verified.
-    pub fn record_agreement(&mut self, key: PublicKey, agreement: Agreement, roster: &Roster) {
-        let Some(&endorsement) = agreement.endorsements.get(&key) else { return };
-        self.cuts.insert(key, (agreement.cut.clone(), endorsement));
-        if roster.voters.iter().all(|voter| agreement.endorsements.contains_key(&voter.key)) {
-            self.signed = Some(agreement);
+    /// Records another voter's `state` and `agreement`, whose signatures the caller has verified.
+    ///
+    /// Of two devices of one key that were heard since `presence_cutoff`, all voters follow the same one: that with an
+    /// intact store, or else that with the lower `Resume`.
+    pub fn record_state(
+        &mut self,
+        state: VoterState,
+        agreement: Option<(Ballot, Agreement)>,
+        now: Instant,
+        presence_cutoff: Instant,
+    ) {
+        let previous = self.0.get(&state.key);
+        let is_preferred = |peer: &Peer| {
+            peer.heard_at > presence_cutoff
+                && (peer.state.height, codec::encode(&state.resume)) > (state.height, codec::encode(&peer.state.resume))
+        };
+        if !previous.is_some_and(is_preferred) {
+            let get_cut_hash = |state: &VoterState| state.endorsement.map(|(hash, _)| hash);
+            let same_cut = previous.filter(|peer| get_cut_hash(&peer.state) == get_cut_hash(&state));
+            let agreement = agreement.or_else(|| same_cut?.agreement.clone()).filter(|_| state.stage == Stage::Signed);
+            self.0.insert(state.key, Peer { state, agreement, heard_at: now });
         }
     }
 
-    /// Forgets the cuts for which `is_superseded`.
-    pub fn drop_cuts(&mut self, is_superseded: impl Fn(&Cut) -> bool) {
-        self.cuts.retain(|_, (cut, _)| !is_superseded(cut));
-        self.signed.take_if(|agreement| is_superseded(&agreement.cut));
+    /// Returns the agreement that voters with intact stores have signed. If there are several, the signers of each lower
+    /// one have a second device, which has endorsed the highest.
+    fn find_signed_agreement<'a>(&'a self, view: &LocalView, signer: &'a Signer) -> Option<(Ballot, &'a Agreement)> {
+        let peers = self.0.values().filter(|peer| peer.state.height == view.height);
+        let signed = peers.filter_map(|peer| peer.agreement.as_ref()).map(|(ballot, agreement)| (*ballot, agreement));
+        let own = signer.get_signed_agreement().filter(|_| view.resume.is_none());
+        signed.chain(own).max_by_key(|(ballot, agreement)| compute_rank(*ballot, &agreement.cut))
     }
 
-    /// Iterates over the other voters' cuts at `height`. One from an earlier block may be a replay.
-    pub fn iter_cuts(&self, height: Height) -> impl Iterator<Item = (&PublicKey, &Cut)> {
-        self.cuts.iter().map(|(key, (cut, _))| (key, cut)).filter(move |(_, cut)| cut.height == height)
+    /// Returns the `Resume` of each voter that says that it cannot use its id.
+    pub fn collect_resumes(&self, view: &LocalView) -> BTreeMap<PublicKey, Operation> {
+        let others = self.iter_states(view.height).map(|state| (state.key, &state.resume));
+        others.chain([(view.key, &view.resume)]).filter_map(|(key, resume)| Some((key, resume.clone()?))).collect()
     }
 
-    /// Returns the `Resume` of each other voter that says at `height` that it cannot use its id.
-    pub fn collect_resumes(&self, height: Height) -> BTreeMap<PublicKey, Operation> {
-        let resumes = self.iter_cuts(height).filter_map(|(key, cut)| Some((*key, cut.resumes.get(key)?.clone())));
-        resumes.filter(|(_, operation)| matches!(operation, Operation::Resume { .. })).collect()
+    /// Returns whether a quorum has intact stores and had signed no cut when it reached `min_ballot`.
+    fn has_unsigned_quorum(&self, view: &LocalView, signer: &Signer, min_ballot: Ballot) -> bool {
+        let others = self.iter_states(view.height).map(|state| (state.key, &state.resume, state.stage, state.ballot));
+        let own = (view.key, &view.resume, view.get_stage(signer), signer.get_ballot());
+        let unsigned = others.chain([own]).filter(|&(key, resume, stage, ballot)| {
+            resume.is_none()
+                && stage < Stage::Signed
+                && ballot >= min_ballot
+                && view.roster.find_voter_by_key(&key).is_some()
+        });
+        unsigned.count() >= view.roster.get_quorum()
     }
 
-    /// `own_key` is present if this voter signs no events either, and `lost` has the keys that cannot use their ids.
-    pub fn assess_need(
+    pub fn assess_need(&self, view: &LocalView, signer: &Signer) -> Need {
+        let mut lost = self.collect_resumes(view);
+        lost.extend(self.find_signed_agreement(view, signer).into_iter().flat_map(|(_, each)| each.cut.resumes.clone()));
+        let stages = self.iter_states(view.height).map(|state| (state.key, state.stage));
+        let stages = BTreeMap::from_iter(stages.chain([(view.key, view.get_stage(signer))]));
+        let keys = view.roster.voters.iter().map(|voter| &voter.key);
+        let voting_count = keys.clone().filter(|key| stages.get(key).is_none_or(|&each| each == Stage::Voting)).count();
+        if self.has_unsigned_quorum(view, signer, 0) {
+            Need::Cancellation
+        } else if voting_count >= view.roster.get_quorum() {
+            Need::None
+        } else if keys.filter(|key| lost.contains_key(key)).count() > get_max_lost_count(view.roster) {
+            Need::Unsafe
+        } else {
+            Need::Renewal
+        }
+    }
+
+    /// Updates the pledge of `signer` for the `held` events. Returns the state to announce, and the agreement to sign.
+    pub fn run_step(
         &self,
-        roster: &Roster,
-        height: Height,
-        own_key: Option<&PublicKey>,
-        lost: &BTreeMap<PublicKey, Operation>,
-    ) -> Need {
-        let stopped: BTreeSet<_> = self.iter_cuts(height).map(|(key, _)| key).chain(own_key).collect();
-        let signing_count = roster.voters.iter().filter(|voter| !stopped.contains(&voter.key)).count();
-        let lost_count = roster.voters.iter().filter(|voter| lost.contains_key(&voter.key)).count();
-        match (signing_count >= roster.get_quorum(), lost_count <= get_max_lost_count(roster)) {
-            (true, _) => Need::None,
-            (false, true) => Need::Renewal,
-            (false, false) => Need::Unsafe,
+        view: &LocalView,
+        signer: &mut Signer,
+        held: Cut,
+        sign_digest: impl Fn(&Hash) -> Signature,
+    ) -> (VoterState, Option<(Ballot, Agreement)>) {
+        let highest_ballot = self.iter_states(view.height).map(|state| state.ballot).max().unwrap_or(0);
+        signer.raise_ballot(highest_ballot.min(signer.get_ballot() + MAX_BALLOT_INCREMENT));
+        let (need, tips_tag) = (self.assess_need(view, signer), Hash::compute("huddle/tips", &held.tips).truncate());
+        if need == Need::Cancellation
+            && let Some(ballot) = signer.withdraw_endorsement()
+            && self.has_unsigned_quorum(view, signer, ballot)
+        {
+            signer.release_pledge(|_| true);
         }
-    }
 
-    /// Returns the agreement whose checkpoints this voter should sign: one that another voter has signed, or `own` once
-    /// all `keys` endorse it. It never picks an earlier cut of its own, so that all voters sign the same one.
-    pub fn find_agreement(&self, own: Option<&Agreement>, keys: &BTreeSet<PublicKey>) -> Option<Agreement> {
-        self.signed.clone().or_else(|| {
-            let mut agreement = own?.clone();
-            let matching = self.cuts.iter().filter(|(_, (cut, _))| *cut == agreement.cut);
-            let endorsements = Vec::from_iter(matching.map(|(key, (_, endorsement))| (*key, *endorsement)));
-            agreement.endorsements.extend(endorsements);
-            keys.iter().all(|key| agreement.endorsements.contains_key(key)).then_some(agreement)
-        })
+        let signed = self.find_signed_agreement(view, signer).map(|(ballot, agreement)| (ballot, agreement.clone()));
+        let cut = signed.as_ref().map_or(Cut { resumes: self.collect_resumes(view), ..held }, |each| each.1.cut.clone());
+        let is_needed = need == Need::Renewal || need == Need::None && view.get_stage(signer) != Stage::Voting;
+        // The safety of a renewal does not depend on what the voters that count as lost have signed.
+        let is_lost = view.resume.is_some() || cut.resumes.contains_key(&view.key);
+        let is_refused = is_needed && !is_lost && view.last_event.is_some_and(|id| cut.excludes_event(id));
+        let (mut endorsement, mut agreement) = (None, None);
+        if is_needed && !is_refused {
+            if !is_lost {
+                signer.endorse_cut(&cut);
+            }
+            let (ballot, hash) = (signer.get_ballot(), cut.compute_hash(view.group));
+            endorsement = Some((hash, sign_digest(&hash_endorsement(ballot, hash))));
+            let others = self.iter_states(view.height).filter(|state| state.ballot == ballot);
+            let endorsements = BTreeMap::from_iter(
+                (others.map(|state| (state.key, state.endorsement)).chain([(view.key, endorsement)]))
+                    .filter_map(|(key, endorsement)| Some((key, endorsement.filter(|each| each.0 == hash)?.1))),
+            );
+            let is_endorsed = view.keys.iter().all(|key| endorsements.contains_key(key));
+            agreement = (signed.filter(|(signed_ballot, _)| is_lost || *signed_ballot == ballot))
+                .or(is_endorsed.then_some((ballot, Agreement { cut, endorsements })));
+        }
+        let state = VoterState {
+            key: view.key,
+            height: view.height,
+            ballot: signer.get_ballot(),
+            stage: view.get_stage(signer),
+            resume: view.resume.clone(),
+            tips_tag,
+            endorsement,
+            is_refused,
+            signatures: Vec::new(),
+        };
+        (state, agreement)
     }
 }

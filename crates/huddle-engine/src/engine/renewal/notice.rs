@@ -1,0 +1,70 @@
+//! Tells clients what a lost, restored or unconfirmed store makes the node or its group wait for.
+
+use std::collections::BTreeMap;
+
+use huddle_types::PublicKey;
+
+use super::build_view;
+use crate::StoreNotice;
+use crate::engine::Engine;
+use crate::signer::negotiation::Need;
+
+const REMEDY: &str = "Unless members with a later roster come into range, export a statement and open a new group.";
+
+impl Engine {
+    /// Says why this node or its group waits, if a lost or restored store is the cause.
+    pub(in crate::engine) fn build_store_notice(&self) -> Option<StoreNotice> {
+        if self.ledger.is_closed() || !self.has_ledger() {
+            return None;
+        }
+        let is_lost = self.has_lost_voter_id();
+        let view = build_view(&self.ledger, self.key, is_lost.then(|| self.ledger.prepare_resume(Default::default())));
+        let negotiation = &self.renewal.negotiation;
+        let own = self.renewal.announcement.iter().map(|own| &own.state).filter(|own| own.height == view.height);
+        let states = BTreeMap::from_iter(negotiation.iter_states(view.height).chain(own).map(|each| (each.key, each)));
+        let list_names = |is_listed: &dyn Fn(&PublicKey) -> bool| {
+            let accounts = view.keys.iter().filter(|key| is_listed(key)).filter_map(|key| self.ledger.find_account(key));
+            Vec::from_iter(accounts.map(|account| format!("{} (account {})", account.name, account.id.0))).join(", ")
+        };
+        let lost = negotiation.collect_resumes(&view);
+        let lost_names = list_names(&|key| lost.contains_key(key));
+        let refusing_names = list_names(&|key| states.get(key).is_some_and(|state| state.is_refused));
+        let cause = match lost.is_empty() {
+            true => "A recovery from lost stores has started.".to_owned(),
+            false => format!("The stores of {lost_names} were lost or restored."),
+        };
+        let (code, message) = match negotiation.assess_need(&view, &self.signer) {
+            _ if self.is_replaced_device() && !self.is_renewing() && !states.contains_key(&self.key) => (
+                "store_replaced",
+                "Another device of this member has the vote. This one takes it over if that device stops.".to_owned(),
+            ),
+            Need::Unsafe => {
+                ("too_few_intact_voters", format!("{cause} Too few other voters can vouch for them. {REMEDY}"))
+            }
+            Need::Renewal if !refusing_names.is_empty() => {
+                let own_reason = self.renewal.refusal.map(|(_, error)| format!(": {error}")).unwrap_or_default();
+                let finding = format!("{refusing_names} found that a recovery could reverse final entries{own_reason}");
+                ("too_few_intact_voters", format!("{cause} {finding}. {REMEDY}"))
+            }
+            _ if self.signer.is_unconfirmed() && self.creator.voter.is_some() => (
+                "upgrade_unconfirmed",
+                "Release 0.1.0 wrote this store, so it cannot be told from a backup. It has no vote until the other \
+                 voters have checked it. If they cannot, and it is this member's latest copy, run `huddle confirm-upgrade`."
+                    .to_owned(),
+            ),
+            Need::Renewal => {
+                let missing = list_names(&|key| *key != self.key && !states.contains_key(key));
+                let ending =
+                    if missing.is_empty() { "All have answered".into() } else { format!("Missing: {missing}") };
+                ("renewal_needs_all_voters", format!("{cause} Recovery needs every voter. {ending}."))
+            }
+            _ if !lost.is_empty() || self.signer.is_restored && !self.signer.is_verified() && !self.is_current() => {
+                let subject = if is_lost || lost.is_empty() { "this device" } else { &lost_names };
+                let effect = "It has no vote until a quorum has vouched for it.";
+                ("store_unverified", format!("The store of {subject} was lost or restored. {effect}"))
+            }
+            Need::None | Need::Cancellation => return None,
+        };
+        Some(StoreNotice { code: code.to_owned(), message })
+    }
+}

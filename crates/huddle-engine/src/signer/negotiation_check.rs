@@ -1,0 +1,284 @@
+//! Explores [`Negotiation`] with delayed, reordered, lost and replayed announcements, late events, and keys that run on
+//! two devices. From every state, the voters must also finish or cancel the renewal with either device of each key.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash as StdHash, Hasher};
+
+use huddle_types::{AccountId, EventId, EventRef, Fingerprint, GroupId, Instant, Roster, Signature, Voter, codec};
+use rand::rngs::ChaCha20Rng;
+use rand::{RngExt, SeedableRng};
+use stateright::{Checker, Model, Property};
+
+use super::negotiation::{LocalView, Negotiation, Stage, VoterState};
+use super::*;
+
+const GROUP: GroupId = GroupId([0; 32]);
+/// Connected voters finish in fewer exchanges than this.
+const MAX_EXCHANGE_COUNT: usize = 12;
+
+type Message = (VoterState, Option<(Ballot, Agreement)>);
+
+#[derive(Clone, Debug, PartialEq)]
+struct Device {
+    voter: u8,
+    /// Tells its `Resume` from that of another device.
+    salt: u8,
+    signer: Signer,
+    negotiation: Negotiation,
+    /// The number of each voter's events that it holds.
+    tips: Vec<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct Network {
+    devices: Vec<Device>,
+    /// By their encoding.
+    messages: BTreeMap<Vec<u8>, Message>,
+    /// The voters that have signed each encoded cut.
+    signers: BTreeMap<Vec<u8>, BTreeSet<u8>>,
+    /// The number of events that each voter has signed.
+    tips: Vec<u32>,
+}
+
+impl StdHash for Network {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        for Device { signer, negotiation, tips, .. } in &self.devices {
+            (signer, codec::encode(negotiation), tips).hash(hasher);
+        }
+        (Vec::from_iter(self.messages.keys()), &self.signers, &self.tips).hash(hasher);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    SignEvent,
+    ReceiveEvents,
+    Receive(usize),
+    Step,
+}
+
+struct NegotiationModel {
+    roster: Roster,
+    /// Each device's voter, and whether its store is intact.
+    devices: Vec<(u8, bool)>,
+    max_event_count: u32,
+}
+
+impl NegotiationModel {
+    fn new(intact_voters: &[u8], lost_voters: &[u8], max_event_count: u32) -> Self {
+        let intact = intact_voters.iter().map(|&voter| (voter, true));
+        let devices = Vec::from_iter(intact.chain(lost_voters.iter().map(|&voter| (voter, false))));
+        let create_voter =
+            |index: u8| Voter { id: VoterId(index.into()), account: AccountId(index.into()), key: PublicKey([index; 32]) };
+        let voters = BTreeSet::from_iter(devices.iter().map(|&(voter, _)| voter)).into_iter().map(create_voter);
+        Self { roster: Roster { epoch: 0, voters: voters.collect() }, devices, max_event_count }
+    }
+
+    /// Does what the engine does in one step of device `index`, and returns its announcement.
+    fn run_step(&self, network: &mut Network, index: usize) -> Message {
+        let Device { voter, salt, signer, negotiation, tips } = &mut network.devices[index];
+        let Voter { id, key, .. } = self.roster.voters[usize::from(*voter)];
+        let resume = Operation::Resume { checkpoint: Fingerprint::compute(&GROUP, &[0; 32]), salt: [*salt; 8] };
+        let view = LocalView {
+            group: &GROUP,
+            key,
+            roster: &self.roster,
+            keys: self.roster.voters.iter().map(|voter| voter.key).collect(),
+            height: 0,
+            resume: (!signer.owns_voter_id(id)).then_some(resume),
+            last_event: signer.owns_voter_id(id).then(|| EventId { voter: id, sequence: tips[usize::from(*voter)] }),
+        };
+        let tips = (0..).zip(&*tips).map(|(id, &sequence)| EventId { voter: VoterId(id), sequence });
+        let tips = tips.map(|id| EventRef { id, hash: Hash::ZERO }).collect();
+        let next_voter = VoterId(self.roster.voters.len() as u32);
+        let held = Cut { height: 0, tips, pending_voters: next_voter..next_voter, resumes: BTreeMap::new() };
+        let (mut state, agreement) = negotiation.run_step(&view, signer, held, |_| Signature([0; 64]));
+        if let Some((ballot, agreement)) = agreement {
+            network.signers.entry(codec::encode(&agreement.cut)).or_default().insert(*voter);
+            signer.sign_agreement(ballot, agreement, &key);
+        }
+        signer.start_commit(0);
+        let signed = signer.get_signed_agreement().filter(|_| signer.owns_voter_id(id));
+        state.stage = signed.map_or(state.stage.min(Stage::Stopped), |_| Stage::Signed);
+        (state, signed.map(|(ballot, agreement)| (ballot, agreement.clone())))
+    }
+
+    /// Returns whether the devices with `indices`, once connected, all sign one cut or leave a quorum free to vote.
+    fn can_finish(&self, mut network: Network, indices: &[usize]) -> bool {
+        network.devices.iter_mut().for_each(|device| device.tips.clone_from(&network.tips));
+        (0..MAX_EXCHANGE_COUNT).any(|exchange| {
+            for &index in indices {
+                let message = self.run_step(&mut network, index);
+                indices.iter().for_each(|&receiver| _ = network.devices[receiver].receive_message(&message));
+            }
+            let devices = indices.iter().map(|&index| &network.devices[index]);
+            let cuts = Vec::from_iter(devices.clone().map(|device| Some(&device.signer.get_signed_agreement()?.1.cut)));
+            cuts.iter().all(|cut| cut.is_some() && *cut == cuts[0])
+                || exchange > 1 && devices.filter(|device| device.can_sign_event()).count() >= self.roster.get_quorum()
+        })
+    }
+
+    /// Lists each choice of one device per voter.
+    fn list_device_choices(&self) -> Vec<Vec<usize>> {
+        (0..self.roster.voters.len() as u8).fold(vec![Vec::new()], |choices, voter| {
+            let indices = (0..self.devices.len()).filter(|&index| self.devices[index].0 == voter);
+            indices.flat_map(|index| choices.iter().map(move |choice| [&choice[..], &[index]].concat())).collect()
+        })
+    }
+
+    fn iter_complete_cuts(&self, network: &Network) -> impl Iterator<Item = Cut> {
+        let complete = network.signers.iter().filter(|(_, signers)| signers.len() == self.roster.voters.len());
+        complete.map(|(cut, _)| codec::decode(cut).unwrap())
+    }
+}
+
+impl Device {
+    fn can_sign_event(&self) -> bool {
+        self.signer.owns_voter_id(VoterId(self.voter.into())) && self.signer.get_pledge().is_none()
+    }
+
+    /// The preference between two devices of a key has always timed out.
+    fn receive_message(&mut self, (state, agreement): &Message) -> Option<()> {
+        let time = Instant::default();
+        (state.key.0[0] != self.voter).then(|| self.negotiation.record_state(state.clone(), agreement.clone(), time, time))
+    }
+}
+
+impl Model for NegotiationModel {
+    type State = Network;
+    type Action = (usize, Action);
+
+    fn init_states(&self) -> Vec<Network> {
+        let tips = vec![0; self.roster.voters.len()];
+        let devices = (0..).zip(&self.devices).map(|(salt, &(voter, is_intact))| Device {
+            voter,
+            salt,
+            signer: Signer::new(0, is_intact.then_some(VoterId(0))),
+            negotiation: Negotiation::default(),
+            tips: tips.clone(),
+        });
+        vec![Network { devices: devices.collect(), messages: BTreeMap::new(), signers: BTreeMap::new(), tips }]
+    }
+
+    fn actions(&self, network: &Network, actions: &mut Vec<Self::Action>) {
+        let received = (0..network.messages.len()).map(Action::Receive);
+        for action in [Action::SignEvent, Action::ReceiveEvents, Action::Step].into_iter().chain(received) {
+            actions.extend((0..self.devices.len()).map(|index| (index, action)));
+        }
+    }
+
+    fn next_state(&self, network: &Network, (index, action): Self::Action) -> Option<Network> {
+        let mut next = network.clone();
+        let device = &mut next.devices[index];
+        match action {
+            Action::SignEvent if next.tips.iter().sum::<u32>() == self.max_event_count => return None,
+            // An event of a lost store turns up.
+            Action::SignEvent if !self.devices.contains(&(device.voter, true)) => next.tips[usize::from(device.voter)] += 1,
+            Action::SignEvent if device.can_sign_event() => {
+                [&mut device.tips, &mut next.tips].into_iter().for_each(|tips| tips[usize::from(device.voter)] += 1);
+            }
+            Action::SignEvent => return None,
+            Action::ReceiveEvents => device.tips.clone_from(&next.tips),
+            Action::Receive(message_index) => device.receive_message(next.messages.values().nth(message_index)?)?,
+            Action::Step => {
+                let message = self.run_step(&mut next, index);
+                next.messages.insert(codec::encode(&message), message);
+            }
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always("intact voters with one device sign one cut", |model, network| {
+                let is_intact = |voter: &u8| !model.devices.contains(&(*voter, false));
+                network.signers.values().filter(|signers| signers.iter().any(is_intact)).count() <= 1
+            }),
+            Property::<Self>::always("few enough voters have events beyond a complete cut", |model, network| {
+                model.iter_complete_cuts(network).all(|cut| {
+                    let lost = model.roster.voters.iter().zip(&network.tips).filter(|&(voter, &sequence)| {
+                        cut.resumes.contains_key(&voter.key) || cut.excludes_event(EventId { voter: voter.id, sequence })
+                    });
+                    lost.count() <= huddle_ledger::get_max_lost_count(&model.roster)
+                })
+            }),
+            Property::<Self>::always("no deadlock", |model, network| {
+                model.list_device_choices().iter().all(|indices| model.can_finish(network.clone(), indices))
+            }),
+            Property::<Self>::sometimes("all sign a cut after a change of ballot", |model, network| {
+                model.iter_complete_cuts(network).next().is_some()
+                    && network.devices.iter().any(|device| device.signer.get_ballot() > 0)
+            }),
+            Property::<Self>::sometimes("all sign a cut with a late event", |model, network| {
+                model.iter_complete_cuts(network).any(|cut| cut.tips.iter().any(|tip| tip.id.sequence > 0))
+            }),
+        ]
+    }
+}
+
+#[test]
+fn all_voters_sign_the_same_cut() {
+    let checker = NegotiationModel::new(&[0], &[1, 1], 1).checker().threads(4).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+/// Checks the properties of `model`, which is too large to enumerate, along random paths.
+fn check_random_paths(model: &NegotiationModel, path_count: u64) {
+    let properties = model.properties();
+    let (always, mut sometimes): (Vec<_>, Vec<_>) =
+        properties.iter().partition(|property| property.expectation == stateright::Expectation::Always);
+    for seed in 0..path_count {
+        let (rng, mut network) = (&mut ChaCha20Rng::seed_from_u64(seed), model.init_states().remove(0));
+        let (mut is_running, delivery_ratio) = (Vec::new(), rng.random_range(0.5..1.0));
+        for step in 0..20 * model.devices.len() {
+            if step == 0 || rng.random_ratio(1, 5 * model.devices.len() as u32) {
+                let is_single = |voter| model.devices.iter().filter(|device| device.0 == voter).count() == 1;
+                is_running = model.devices.iter().map(|&(voter, _)| is_single(voter) || rng.random_bool(0.6)).collect();
+            }
+            let index = rng.random_range(0..model.devices.len());
+            let action = match rng.random_range(0..8) {
+                _ if !is_running[index] => continue,
+                0 => Action::SignEvent,
+                1 => Action::ReceiveEvents,
+                2 => Action::Receive(rng.random_range(0..=network.messages.len())),
+                _ => Action::Step,
+            };
+            if action == Action::Step {
+                let message = model.run_step(&mut network, index);
+                for (device, _) in network.devices.iter_mut().zip(&is_running).filter(|(_, is_running)| **is_running) {
+                    rng.random_bool(delivery_ratio).then(|| device.receive_message(&message));
+                }
+                network.messages.insert(codec::encode(&message), message);
+            } else if let Some(next) = model.next_state(&network, (index, action)) {
+                network = next;
+            }
+            for property in &always {
+                assert!((property.condition)(model, &network), "{}: {:?}, seed {seed}", property.name, model.devices);
+            }
+            sometimes.retain(|property| !(property.condition)(model, &network));
+        }
+    }
+    assert_eq!(Vec::from_iter(sometimes.iter().map(|property| property.name)), [""; 0], "{:?}", model.devices);
+}
+
+#[test]
+fn three_voters_finish_with_late_events_or_two_restored_devices_of_one_key() {
+    for (intact_voters, lost_voters) in [(&[0, 1][..], &[2][..]), (&[0, 1], &[2, 2]), (&[0], &[1, 2, 2])] {
+        check_random_paths(&NegotiationModel::new(intact_voters, lost_voters, 2), 600);
+    }
+}
+
+#[test]
+fn three_voters_finish_or_cancel_with_old_devices_and_their_replacements() {
+    for (intact_voters, lost_voters) in [(&[0, 1, 2][..], &[2][..]), (&[0, 2], &[1, 2]), (&[0, 1, 2], &[1, 2])] {
+        check_random_paths(&NegotiationModel::new(intact_voters, lost_voters, 3), 600);
+    }
+}
+
+#[test]
+fn five_voters_finish_or_cancel_with_old_devices_and_their_replacements() {
+    for intact_voters in [&[0, 1, 2, 3][..], &[0, 1, 2, 3, 4]] {
+        check_random_paths(&NegotiationModel::new(intact_voters, &[3, 4], 3), 200);
+    }
+}

@@ -1,0 +1,334 @@
+//! Members that restore a backup, move to another device, or run two devices.
+
+use std::time::Duration;
+
+use huddle_engine::{Engine, Phase, Request, SubmissionState};
+use huddle_store::MemoryDisk;
+use huddle_types::RosterPin;
+
+use crate::network::{Disk, Network, derive_key};
+
+const STEP: Duration = Duration::from_millis(10);
+
+fn get_seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+impl Network {
+    /// Returns a copy of the store of device `index`, on a new device.
+    fn copy_store(&self, index: usize) -> Disk {
+        self.devices[index].disk.store.create_copy().into()
+    }
+
+    /// Switches device `index` off, starts `disk` with its key, and returns its disk.
+    pub fn replace_device(&mut self, index: usize, disk: Disk) -> Disk {
+        let later_devices = self.devices.split_off(index + 1);
+        let previous = self.devices.pop().unwrap().disk;
+        self.now += STEP;
+        self.add_device(disk, Engine::open);
+        self.devices.extend(later_devices);
+        previous
+    }
+
+    /// Starts device `index` on `store` with its own counter, and returns its disk.
+    fn restore_store(&mut self, index: usize, store: MemoryDisk) -> Disk {
+        self.replace_device(index, Disk { store, counter: self.devices[index].disk.counter.clone() })
+    }
+
+    /// Starts `disk` as the last device, beside device `index` and with its key.
+    fn add_second_device(&mut self, index: usize, disk: Disk) -> usize {
+        let later_devices = self.devices.split_off(index);
+        self.now += STEP;
+        self.add_device(disk, Engine::open);
+        self.devices.splice(index..index, later_devices);
+        self.devices.len() - 1
+    }
+
+    pub fn get_notice_code(&self, index: usize) -> Option<String> {
+        self.devices[index].engine.get_status(self.now).store_notice.map(|notice| notice.code)
+    }
+
+    fn count_renewals(&self, index: usize) -> u64 {
+        self.devices[index].engine.get_metrics().counters.get("engine_renewals").copied().unwrap_or(0)
+    }
+
+    /// Submits a deposit of the founder, and returns its state after 10 s without contact to other devices.
+    fn deposit_alone(&mut self, id: &str) -> SubmissionState {
+        let request = Request::Deposit { account: derive_key(0).get_public_key(), amount: 1 };
+        let id = self.devices[0].engine.submit(self.now, id.parse().unwrap(), request).unwrap().id;
+        self.run_with_filter(get_seconds(10), |_, _| false);
+        self.devices[0].engine.get_submission(&id).unwrap().state
+    }
+
+    #[track_caller]
+    fn assert_stopped(&mut self) {
+        let id = self.submit_transfer(0, "after-stop", 1, 1);
+        self.run_for(get_seconds(30));
+        assert_eq!(self.devices[0].engine.get_submission(&id).unwrap().state, SubmissionState::Pending);
+        for index in 0..self.devices.len() {
+            assert_eq!(self.get_notice_code(index).as_deref(), Some("too_few_intact_voters"), "device {index}");
+            self.devices[index].engine.export_statement(self.now).unwrap();
+        }
+    }
+}
+
+fn form_idle_group(member_count: usize) -> Network {
+    let mut network = Network::form_group(member_count);
+    network.complete_transfer(0, "first", 1, 1);
+    network.run_for(get_seconds(3));
+    network
+}
+
+#[test]
+fn early_backup_of_a_founder_does_not_match_the_counter_of_a_join_on_a_new_device() {
+    let mut network = Network::form_group(1);
+    let mut backups = vec![network.copy_store(0)];
+    assert_eq!(network.deposit_alone("first"), SubmissionState::Applied);
+    backups.push(network.copy_store(0));
+    let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+    for backup in backups {
+        network.devices.clear();
+        network.add_device(MemoryDisk::new(), |config, store, now| Engine::join(config, store, &invite, "", now));
+        network.restore_store(0, backup.store);
+        assert_eq!(network.deposit_alone("second"), SubmissionState::Pending);
+    }
+}
+
+#[test]
+fn intact_store_keeps_its_vote_after_its_backup_was_opened() {
+    let mut network = Network::form_group(1);
+    let backup = network.copy_store(0);
+    ["first", "second"].into_iter().for_each(|id| _ = network.deposit_alone(id));
+    let intact = network.restore_store(0, backup.store);
+    assert_eq!(network.deposit_alone("on-backup"), SubmissionState::Pending);
+    network.replace_device(0, intact);
+    assert_eq!(network.deposit_alone("third"), SubmissionState::Applied);
+}
+
+/// The founder of two moves to a second device, pays there and returns to the first. Returns the other member's backup
+/// from before the move.
+fn pay_on_second_device(network: &mut Network, should_retire: bool) -> Disk {
+    let backup = network.copy_store(1);
+    if should_retire {
+        network.devices[0].engine.retire_store(network.now).unwrap();
+    }
+    let first_device = network.replace_device(0, network.copy_store(0));
+    network.wait_for_phase(0, Phase::Voting);
+    network.complete_transfer(0, "rent", 1, 40);
+    network.replace_device(0, first_device);
+    backup
+}
+
+#[test]
+fn restored_member_refuses_a_renewal_with_an_old_device_that_lacks_what_its_counter_holds() {
+    let mut network = form_idle_group(2);
+    let backup = pay_on_second_device(&mut network, false);
+    network.restore_store(1, backup.store);
+    network.assert_stopped();
+}
+
+#[test]
+fn retired_device_does_not_vouch_for_a_member_that_restores_on_a_new_device() {
+    let mut network = form_idle_group(2);
+    let backup = pay_on_second_device(&mut network, true);
+    network.replace_device(1, backup);
+    network.assert_stopped();
+}
+
+/// Without the retirement, no rule can tell that case from a plain move of the second member, which must recover.
+#[test]
+fn unretired_device_and_a_backup_on_a_new_device_hold_the_same_bytes_as_after_a_plain_move() {
+    let [plain_move, after_payment] = [false, true].map(|has_payment| {
+        let mut network = form_idle_group(2);
+        let disks = [network.devices[0].disk.clone(), network.copy_store(1)];
+        if has_payment {
+            network.replace_device(0, network.copy_store(0));
+            network.complete_transfer(0, "rent", 1, 40);
+        }
+        drop(network);
+        disks.map(|disk| (disk.store.to_bytes(), disk.counter.to_bytes()))
+    });
+    assert!(plain_move == after_payment);
+}
+
+#[test]
+fn old_device_that_signs_the_renewal_of_its_replacement_does_not_take_the_new_id() {
+    for outage_step_count in (0..100).step_by(5) {
+        let mut network = form_idle_group(2);
+        let old_device = network.replace_device(0, network.copy_store(0));
+        while network.get_notice_code(1).is_none() {
+            network.run_for(STEP);
+        }
+        network.run_with_filter(get_seconds(2), |source, _| source == 1);
+        assert_eq!([0, 1].map(|index| network.count_renewals(index)), [1, 0]);
+
+        let new_device = network.replace_device(0, old_device);
+        network.run_for(STEP * outage_step_count);
+        network.run_with_filter(get_seconds(1), |source, _| source == 0);
+        network.replace_device(1, network.devices[1].disk.clone());
+        network.wait_for_phase(0, Phase::Voting);
+        network.complete_transfer(0, "on-old-device", 1, 1);
+
+        network.replace_device(0, new_device);
+        network.complete_transfer(0, "on-new-device", 1, 1);
+        assert_eq!(network.devices[1].engine.list_fork_proofs().unwrap().len(), 0);
+        assert!(!network.devices[0].engine.get_metrics().counters.contains_key("engine_abandoned_voter_ids"));
+    }
+}
+
+#[test]
+fn old_device_follows_while_its_replacement_votes_and_takes_over_when_that_stops() {
+    for member_count in [2, 3, 4, 5] {
+        let (mut network, index) = (form_idle_group(member_count), member_count - 1);
+        let old_device = network.replace_device(index, network.copy_store(index));
+        network.wait_for_phase(index, Phase::Voting);
+        network.run_for(get_seconds(3));
+        let expected_epoch = network.devices[0].engine.get_status(network.now).epoch;
+        let old_index = network.add_second_device(index, old_device);
+        network.wait_for_phase(old_index, Phase::Following);
+        network.complete_transfer(old_index, "on-old-device", 0, 1);
+        network.run_for(get_seconds(40));
+        assert_eq!(network.get_notice_code(old_index).as_deref(), Some("store_replaced"));
+        assert_eq!(network.devices[0].engine.get_status(network.now).epoch, expected_epoch);
+
+        network.devices.remove(index);
+        network.complete_transfer(0, "after-stop", 1, 1);
+        network.wait_for_phase(index, Phase::Voting);
+    }
+}
+
+#[test]
+fn renewal_ends_with_either_of_two_devices_that_the_voters_heard_in_opposite_order() {
+    for stopped_index in [2, 3] {
+        let mut network = form_idle_group(3);
+        network.add_second_device(2, network.copy_store(2));
+        network.replace_device(2, network.copy_store(2));
+        network.run_with_filter(get_seconds(3), |source, destination| source < 2 && destination < 2);
+        for links in [[(2, 1), (3, 0)], [(0, 1), (1, 0)], [(2, 0), (3, 1)]] {
+            network.run_with_filter(get_seconds(3), |source, destination| links.contains(&(source, destination)));
+        }
+        network.devices.remove(stopped_index);
+        network.complete_transfer(0, "second", 1, 1);
+    }
+}
+
+#[test]
+fn intact_quorum_cancels_a_renewal_that_waits_for_an_absent_voter() {
+    let mut network = form_idle_group(5);
+    network.devices.pop();
+    let old_devices = [0, 1].map(|index| (index, network.replace_device(index, network.copy_store(index))));
+    network.run_for(get_seconds(8));
+    assert_eq!(network.get_notice_code(2).as_deref(), Some("renewal_needs_all_voters"));
+    for (index, disk) in old_devices {
+        network.replace_device(index, disk);
+    }
+    network.complete_transfer(2, "second", 3, 1);
+    assert_eq!(network.get_notice_code(2), None);
+}
+
+#[test]
+fn restored_voters_at_different_heights_report_that_too_few_are_intact() {
+    let mut network = form_idle_group(2);
+    let backups = [0, 1].map(|index| {
+        let backup = network.copy_store(index);
+        (0..80).for_each(|number| network.complete_transfer(0, &format!("{index}-{number}"), 1, 1));
+        (index, backup)
+    });
+    for (index, backup) in backups {
+        network.restore_store(index, backup.store);
+    }
+    network.assert_stopped();
+}
+
+#[test]
+fn store_loss_at_any_time_of_a_leave_ends_in_a_recovery_or_its_refusal() {
+    let mut refusal_count = 0;
+    for step_count in (0..100).step_by(2) {
+        let mut network = form_idle_group(2);
+        network.devices[1].engine.leave(network.now).unwrap();
+        network.run_for(STEP * step_count);
+        network.replace_device(0, network.copy_store(0));
+        network.run_for(get_seconds(20));
+        let status = network.devices[0].engine.get_status(network.now);
+        if status.phase != Phase::Voting {
+            let notice = status.store_notice.unwrap();
+            assert_eq!(notice.code, "too_few_intact_voters", "after {step_count} steps");
+            refusal_count += usize::from(notice.message.contains("could reverse"));
+        }
+    }
+    assert!(refusal_count > 0);
+}
+
+#[test]
+fn lost_store_recovers_with_an_invite_that_pins_the_present_roster_or_an_earlier_one() {
+    for (member_count, is_present_roster) in [(2, false), (3, false), (2, true), (3, true)] {
+        let mut network = Network::form_group(member_count);
+        network.complete_transfer(0, "first", 1, 1);
+        let mut invite = network.devices[0].engine.create_invite(network.now).unwrap();
+        if is_present_roster {
+            // As in the invites of release 0.2.0.
+            let store = huddle_store::Store::open_memory(&network.copy_store(0).store).unwrap();
+            invite.pin = RosterPin::new(&store.get_certified_state().unwrap().certificate.checkpoint.get_next_roster());
+        }
+        let disk = Disk { store: MemoryDisk::new(), ..network.devices.pop().unwrap().disk };
+        network.add_device(disk, |config, store, now| Engine::join(config, store, &invite, "", now));
+        network.wait_for_phase(member_count - 1, Phase::Voting);
+    }
+}
+
+#[test]
+fn moved_voter_serves_the_checkpoint_that_admitted_a_newcomer() {
+    let mut network = Network::form_group(1);
+    network.start_member();
+    network.wait_until(0, |engine| engine.list_members().len() == 2);
+    network.run_with_filter(get_seconds(10), |_, _| false);
+    assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 2);
+    network.replace_device(0, network.copy_store(0));
+    network.replace_device(1, network.devices[1].disk.clone());
+    network.complete_transfer(0, "first", 1, 1);
+}
+
+#[test]
+fn voter_that_loses_its_store_with_a_pending_leave_is_removed_by_one_renewal() {
+    let mut network = form_idle_group(3);
+    let backup = network.copy_store(1);
+    network.devices[1].engine.leave(network.now).unwrap();
+    network.run_with_filter(get_seconds(2), |source, destination| source != 2 && destination != 2);
+    network.restore_store(1, backup.store);
+    network.complete_transfer(0, "second", 2, 1);
+    network.run_for(get_seconds(30));
+    assert_eq!(network.count_renewals(0).max(network.count_renewals(2)), 1);
+    assert_eq!(network.devices[1].engine.get_phase(), Phase::Left);
+}
+
+#[test]
+fn leaver_that_loses_its_store_at_any_time_of_its_leave_does_not_stop_the_others() {
+    for step_count in (0..100).step_by(4) {
+        let mut network = form_idle_group(3);
+        network.devices[2].engine.leave(network.now).unwrap();
+        network.run_for(STEP * step_count);
+        network.replace_device(2, network.copy_store(2));
+        network.complete_transfer(0, "second", 1, 1);
+        network.complete_transfer(0, "third", 1, 1);
+    }
+}
+
+#[test]
+fn backup_from_between_a_leave_and_a_rejoin_returns_to_the_roster() {
+    for outage_s in [0, 100] {
+        let mut network = form_idle_group(3);
+        network.devices[2].engine.leave(network.now).unwrap();
+        network.wait_for_phase(2, Phase::Left);
+        let backup = network.copy_store(2);
+        let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+        let (group, key) = (invite.genesis.compute_group_id(), derive_key(2).get_public_key());
+        let admission = huddle_types::Admission::from_invite(&group, &key, &invite.secret.unwrap());
+        network.devices[2].engine.rejoin(network.now, "", admission).unwrap();
+        network.wait_for_phase(2, Phase::Voting);
+        network.complete_transfer(2, "second", 0, 1);
+        network.restore_store(2, backup.store);
+        network.run_with_filter(get_seconds(outage_s), |_, _| false);
+        network.complete_transfer(0, "third", 1, 1);
+        network.wait_for_phase(2, Phase::Voting);
+    }
+}
