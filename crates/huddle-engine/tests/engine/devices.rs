@@ -171,7 +171,7 @@ fn old_device_that_signs_the_renewal_of_its_replacement_does_not_take_the_new_id
 
         network.replace_device(0, new_device);
         network.complete_transfer(0, "on-new-device", 1, 1);
-        assert_eq!(network.devices[1].engine.list_fork_proofs().unwrap().len(), 0);
+        assert_eq!(network.devices[1].engine.list_fork_proofs().len(), 0);
         assert!(!network.devices[0].engine.get_metrics().counters.contains_key("engine_abandoned_voter_ids"));
     }
 }

@@ -90,8 +90,7 @@ fn group_continues_from_the_stores_of_every_format_version() {
 fn migration_creates_the_counter_that_detects_a_restore_of_the_old_store() {
     let mut network = Network::default();
     (0..2).for_each(|index| network.add_device(read_fixture(2, index), Engine::open));
-    // The counter's file would repair a store that lacks only one event.
-    ["first", "second"].into_iter().for_each(|id| network.complete_transfer(1, id, 0, 1));
+    network.complete_transfer(1, "before-restore", 0, 1);
     let (expected_balance, mut disk) = (network.devices[1].engine.get_balance(), network.devices.pop().unwrap().disk);
     disk.store = read_fixture(2, 1).store;
     network.add_device(disk, Engine::open);
@@ -101,4 +100,18 @@ fn migration_creates_the_counter_that_detects_a_restore_of_the_old_store() {
     assert_eq!(network.devices[1].engine.get_balance(), expected_balance);
     network.complete_transfer(1, "after-restore", 0, 1);
     assert_eq!(network.devices[0].engine.get_metrics().counters["engine_renewals"], 1);
+}
+
+#[test]
+fn version_2_backup_on_a_new_device_signs_nothing_under_its_old_id() {
+    let mut network = Network::default();
+    (0..2).for_each(|index| network.add_device(read_fixture(2, index), Engine::open));
+    network.complete_transfer(1, "before-restore", 0, 1);
+    network.replace_device(1, read_fixture(2, 1));
+    network.submit_transfer(1, "after-restore", 0, 2);
+    network.run_with_filter(Duration::from_secs(10), |_, _| false);
+    assert_eq!(network.get_notice_code(1).as_deref(), Some("upgrade_unconfirmed"));
+    network.complete_transfer(1, "after-restore", 0, 2);
+    assert_eq!(network.devices[0].engine.get_metrics().counters["engine_renewals"], 1);
+    assert_eq!(network.devices[0].engine.list_fork_proofs().len(), 0);
 }

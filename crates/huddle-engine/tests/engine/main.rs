@@ -1,6 +1,7 @@
 //! Tests that need cloned devices or hundreds of members. Fault tests are in `huddle-bench/tests/recovery`.
 
 mod conflicts;
+mod devices;
 mod fixture;
 mod gaps;
 mod handover;
