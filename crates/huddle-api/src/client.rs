@@ -51,6 +51,16 @@ impl Client {
         fetch_json(self.build_request(Method::GET, "/v1/groups")).await
     }
 
+    /// Confirms that the node's data directory from release 0.1 is not a backup.
+    pub async fn confirm_upgrade(&self) -> Result<GroupList> {
+        fetch_json(self.build_request(Method::POST, "/v1/confirm-upgrade")).await
+    }
+
+    /// Gives up the node's votes, before its data directory moves to another device.
+    pub async fn retire_device(&self) -> Result<GroupList> {
+        fetch_json(self.build_request(Method::POST, "/v1/retire-device")).await
+    }
+
     /// Founds a group.
     pub async fn create_group(&self, settings: &GroupSettings) -> Result<Status> {
         fetch_json(self.build_request(Method::POST, "/v1/groups").json(settings)).await

@@ -86,6 +86,17 @@ impl HuddleNode {
         self.0.delete_group(group_id, should_discard_records).map_err(convert_error)
     }
 
+    /// Confirms that the data directory from release 0.1 is the latest copy. Call it only once the user has said that it
+    /// is not a restored backup.
+    pub fn confirm_upgrade(&self) -> Result<()> {
+        self.0.confirm_upgrade().map_err(convert_error)
+    }
+
+    /// Gives up this device's votes, before its data directory moves to another device.
+    pub fn retire_device(&self) -> Result<()> {
+        self.0.retire_device().map_err(convert_error)
+    }
+
     /// Returns the group with `group_id`.
     pub fn get_group(&self, group_id: GroupId) -> Result<HuddleGroup> {
         self.0.get_group(group_id).map(HuddleGroup).map_err(convert_error)

@@ -1,6 +1,7 @@
 //! One device: its groups and the threads that drive them.
 
 mod deletion;
+mod migration;
 mod stall;
 mod stores;
 #[cfg(test)]

@@ -8,6 +8,7 @@ mod issuer;
 mod kitty;
 mod lost_ticket;
 mod membership;
+mod migration;
 mod output;
 mod payment;
 mod query;
@@ -120,6 +121,15 @@ enum Command {
     #[command(after_help = "Example:\n  huddle dissolve --group \"Camp kitty\"")]
     Dissolve(submission::SubmitOptions),
     Delete(membership::DeleteCommand),
+    /// Confirm that a data directory from release 0.1 is the latest copy, and not a backup
+    ///
+    /// Its tickets need this once, and so does a group whose other voters cannot check its store. Confirming a backup can
+    /// reverse final payments and spend a ticket twice.
+    #[command(after_help = "Example:\n  huddle confirm-upgrade")]
+    ConfirmUpgrade,
+    /// Give up this device's votes, before its data directory moves to another device
+    #[command(after_help = "Example:\n  huddle retire-device")]
+    RetireDevice,
     Statement(statement::StatementCommand),
     Receipt(statement::ReceiptCommand),
     Export(statement::ExportCommand),
@@ -193,6 +203,8 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::CancelRequest(options) => options.cancel_request(context).await,
         Command::Dissolve(submit) => statement::dissolve_group(context, submit).await,
         Command::Delete(command) => command.run(context).await,
+        Command::ConfirmUpgrade => migration::confirm_upgrade(context).await,
+        Command::RetireDevice => migration::retire_device(context).await,
         Command::Issuer(command) => command.run(context),
         Command::Settle(command) => command.run(context),
         Command::Proofs(command) => command.run(context).await,

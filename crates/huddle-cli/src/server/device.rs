@@ -17,6 +17,8 @@ pub fn build_routes() -> OpenApiRouter<Node> {
         .routes(routes!(set_clock_offset))
         .routes(routes!(list_groups, create_group))
         .routes(routes!(join_group))
+        .routes(routes!(confirm_upgrade))
+        .routes(routes!(retire_device))
 }
 
 /// Get the node's key and version
@@ -46,6 +48,20 @@ async fn list_groups(State(node): State<Node>) -> Json<GroupList> {
         }
     }
     Json(list)
+}
+
+/// Confirm that a data directory from release 0.1 is not a backup
+#[utoipa::path(post, path = "/v1/confirm-upgrade", tag = "node", responses((status = OK, body = GroupList)))]
+async fn confirm_upgrade(node: State<Node>) -> ApiResult<Json<GroupList>> {
+    node.confirm_upgrade()?;
+    Ok(list_groups(node).await)
+}
+
+/// Give up this device's votes, before its data directory moves to another device
+#[utoipa::path(post, path = "/v1/retire-device", tag = "node", responses((status = OK, body = GroupList)))]
+async fn retire_device(node: State<Node>) -> ApiResult<Json<GroupList>> {
+    node.retire_device()?;
+    Ok(list_groups(node).await)
 }
 
 /// Found a group

@@ -79,6 +79,12 @@ impl Engine {
         self.has_ledger() && !self.ledger.is_closed() && self.ledger.iter_renewal_voters().any(is_lost)
     }
 
+    /// Returns this voter's view for an assessment, which needs neither its last event nor its salt.
+    fn build_own_view(&self) -> LocalView<'_> {
+        let resume = self.has_lost_voter_id().then(|| self.ledger.prepare_resume(Default::default()));
+        build_view(&self.ledger, self.key, resume)
+    }
+
     pub(super) fn handle_announcement(&mut self, announcement: Announcement) {
         let Announcement { state, signature, tips, agreement } = announcement;
         let LocalView { group, keys, height, .. } = build_view(&self.ledger, self.key, None);
@@ -141,9 +147,13 @@ impl Engine {
         let is_lost = self.check_lost_voter_id();
         let is_involved = is_lost || self.signer.get_pledge().is_some() || self.renewal.has_request;
         let is_undecided = !is_lost && (self.has_lost_voter_id() || self.signer.is_unconfirmed());
-        if !is_involved || is_undecided || !self.check_timer(self.renewal.next_step_at) {
-            return Ok(());
+        if is_involved && !is_undecided && self.check_timer(self.renewal.next_step_at) {
+            self.run_negotiation(is_lost)?;
         }
+        self.complete_renewal()
+    }
+
+    fn run_negotiation(&mut self, is_lost: bool) -> StoreResult<()> {
         self.renewal.next_step_at = self.now + self.get_announcement_interval();
         self.set_deadline(Some(self.renewal.next_step_at));
         self.renewal.has_request = false;
@@ -174,7 +184,7 @@ impl Engine {
         if is_due {
             self.set_announcement(state, if need == Need::Renewal { tips } else { Vec::new() });
         }
-        if need == Need::Unsafe { Ok(()) } else { self.complete_renewal() }
+        Ok(())
     }
 
     /// Returns whether nothing can be ordered before a renewal ends, so that a carry request would only delay it.
@@ -296,9 +306,11 @@ impl Engine {
 
     /// Applies the renewal once every voter has signed it.
     fn complete_renewal(&mut self) -> StoreResult<()> {
-        let is_signed =
-            |signing: &mut Signing| signing.renewal.keys.iter().all(|key| signing.signatures.contains_key(key));
-        let Some(Signing { renewal, signatures, .. }) = self.renewal.signing.take_if(is_signed) else { return Ok(()) };
+        let is_signed = |signing: &Signing| signing.renewal.keys.iter().all(|key| signing.signatures.contains_key(key));
+        // A voter that the cut counts as intact may have lost its store before it signed.
+        let is_complete = self.renewal.signing.as_ref().is_some_and(is_signed)
+            && self.renewal.negotiation.assess_need(&self.build_own_view(), &self.signer) != Need::Unsafe;
+        let Some(Signing { renewal, signatures, .. }) = self.renewal.signing.take_if(|_| is_complete) else { return Ok(()) };
         tracing::info!(height = self.ledger.height(), "all voters have signed the renewal of their ids");
         self.increment_counter("renewals");
         for (ledger, outcome) in renewal.into_blocks(&self.ledger, &signatures) {

@@ -298,7 +298,7 @@ fn voter_that_loses_its_store_with_a_pending_leave_is_removed_by_one_renewal() {
     network.complete_transfer(0, "second", 2, 1);
     network.run_for(get_seconds(30));
     assert_eq!(network.count_renewals(0).max(network.count_renewals(2)), 1);
-    assert_eq!(network.devices[1].engine.get_phase(), Phase::Left);
+    assert_eq!(network.devices[1].engine.get_phase(), Phase::Left, "{:?}", network.devices[0].engine.read_log(huddle_engine::PageQuery{cursor:0,limit:50,is_descending:false}).unwrap().entries.iter().map(|e| format!("{:?}",e.kind)).collect::<Vec<_>>());
 }
 
 #[test]

@@ -63,11 +63,6 @@ impl Node {
         Ok(self.list_tickets().into_iter().find(is_same).unwrap_or(held))
     }
 
-    /// Confirms that the data directory from release 0.1 is not a backup, which makes its tickets spendable.
-    pub fn confirm_upgrade(&self) -> Result<()> {
-        self.device.runtime.tickets.confirm_upgrade()
-    }
-
     /// Fails with `tickets_unavailable` if a ticket file is damaged, or another node with this key uses the tickets.
     pub fn check_tickets(&self) -> Result<()> {
         Ok(self.device.runtime.tickets.check_available()?)

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use huddle_types::PublicKey;
 
-use super::build_view;
 use crate::StoreNotice;
 use crate::engine::Engine;
 use crate::signer::negotiation::Need;
@@ -17,8 +16,7 @@ impl Engine {
         if self.ledger.is_closed() || !self.has_ledger() {
             return None;
         }
-        let is_lost = self.has_lost_voter_id();
-        let view = build_view(&self.ledger, self.key, is_lost.then(|| self.ledger.prepare_resume(Default::default())));
+        let view = self.build_own_view();
         let negotiation = &self.renewal.negotiation;
         let own = self.renewal.announcement.iter().map(|own| &own.state).filter(|own| own.height == view.height);
         let states = BTreeMap::from_iter(negotiation.iter_states(view.height).chain(own).map(|each| (each.key, each)));
@@ -59,7 +57,7 @@ impl Engine {
                 ("renewal_needs_all_voters", format!("{cause} Recovery needs every voter. {ending}."))
             }
             _ if !lost.is_empty() || self.signer.is_restored && !self.signer.is_verified() && !self.is_current() => {
-                let subject = if is_lost || lost.is_empty() { "this device" } else { &lost_names };
+                let subject = if view.resume.is_some() || lost.is_empty() { "this device" } else { &lost_names };
                 let effect = "It has no vote until a quorum has vouched for it.";
                 ("store_unverified", format!("The store of {subject} was lost or restored. {effect}"))
             }

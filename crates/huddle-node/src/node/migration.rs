@@ -1,0 +1,23 @@
+//! The steps that a user takes after an upgrade, and before a move to another device.
+
+use huddle_engine::Engine;
+
+use super::Node;
+use crate::error::Result;
+
+impl Node {
+    /// Confirms that the data directory from release 0.1 is the latest copy and not a backup. That makes its tickets
+    /// spendable, and lets it vote where no other voters can check its store. Confirming a backup can reverse payments.
+    pub fn confirm_upgrade(&self) -> Result<()> {
+        for group in self.list_groups().into_iter().filter(|group| group.get_status().is_ok()) {
+            group.update(Engine::confirm_upgrade)?;
+        }
+        self.device.runtime.tickets.confirm_upgrade()
+    }
+
+    /// Gives up this device's votes and halts its groups, because the data directory moves to another device. A group
+    /// of which it is the only voter cannot move, and keeps running. If a group fails, the others are still retired.
+    pub fn retire_device(&self) -> Result<()> {
+        self.list_groups().iter().map(|group| group.update(Engine::retire_store)).fold(Ok(()), Result::and)
+    }
+}
