@@ -22,6 +22,7 @@ const ANSWER_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Branches {
     announced_height: Height,
+    next_announcement_at: Instant,
     next_answer_at: Instant,
     halt_at: Option<Instant>,
 }
@@ -51,10 +52,15 @@ impl Engine {
         }
         let height = self.store.get_certified_state().map_or(0, |certified| certified.certificate.checkpoint.height);
         let has_removed_voter = self.ledger.roster().voters.len() < self.ledger.next_voter_id().0 as usize;
-        if std::mem::replace(&mut self.evidence.branches.announced_height, height) != height
-            && has_removed_voter
-            && self.get_announcer_height().is_some()
-        {
+        let mut is_due = std::mem::replace(&mut self.evidence.branches.announced_height, height) != height
+            && self.get_announcer_height().is_some();
+        // The other branch's events can stall this one, which then certifies no further checkpoint.
+        if has_removed_voter && self.progress.is_stalled(self.now) && self.creator.voter.is_some() {
+            is_due |= self.now >= self.evidence.branches.next_announcement_at;
+        }
+        if is_due && has_removed_voter {
+            let interval = ANSWER_INTERVAL * self.ledger.roster().voters.len() as u32;
+            self.evidence.branches.next_announcement_at = self.now + interval;
             self.send_branch_message(BranchMessage::Rosters(vec![compute_tag(self.ledger.roster())]));
         }
     }
