@@ -1,6 +1,6 @@
 //! The control messages that engines exchange over the link layer.
 
-use huddle_types::{EventId, PublicKey, Signature, Certificate, Epoch, Item, VoterId};
+use huddle_types::{Certificate, Epoch, EventId, Item, PublicKey, Signature, VoterId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::signer::negotiation::{Agreement, Announcement, Ballot, Stage, VoterState};

@@ -6,6 +6,7 @@ use std::ops::Range;
 use huddle_bench::backend::NodeId;
 use huddle_bench::scenario::{FaultKind, Scenario};
 use huddle_bench::sim::create_driver;
+use huddle_engine::message::{Message, Stage};
 use huddle_engine::{Hook, HookContext, Phase, Request, SubmissionState};
 use huddle_ledger::verify_proof_file;
 use huddle_types::{DirectVerifier, Event, EventBody, EventId, ForkProof, Item, Payload, VoterId};
@@ -54,13 +55,25 @@ fn a_group_whose_quorum_needs_the_lost_stores_renews_its_voter_ids() {
     }
 }
 
+/// Drops the announcements that a voter sends after it has completed a renewal.
+struct CompletionFilter;
+
+impl Hook for CompletionFilter {
+    fn filter_message(&mut self, message: &Message) -> bool {
+        !matches!(message, Message::Renewal(announcement) if announcement.state.stage == Stage::Complete)
+    }
+}
+
 #[test]
 fn a_signer_that_gets_a_renewal_by_sync_keeps_its_records() {
     let mut synced_count = 0;
-    for seed in 0..16 {
+    for (seed, filtered_nodes) in (0..16).flat_map(|seed| [(seed, 0..0), (seed, 1..3)]) {
         let mut group = TestGroup::form(3, 10.0, seed);
         let epoch = group.get_status(0).epoch;
         group.lose_stores(FaultKind::WipeDisk, 2..3);
+        for node in filtered_nodes {
+            group.0.backend.call_engine(NodeId(node), |engine, now| engine.set_hook(now, Box::new(CompletionFilter)));
+        }
         group.wait_until(12.0, |group| group.get_status(0).epoch > epoch);
         assert_eq!(group.get_status(0).missing_entry_count, 0, "seed {seed}");
         synced_count += 1 - group.get_counter(0, "engine_renewals");

@@ -67,7 +67,9 @@ impl Engine {
 
     /// Returns the voter id under which this node may sign now.
     pub(super) fn get_signing_voter(&self) -> Option<VoterId> {
-        self.creator.voter.filter(|_| self.recovery.is_ready && self.signer.get_pledge().is_none() && !self.signer.is_unconfirmed())
+        self.creator
+            .voter
+            .filter(|_| self.recovery.is_ready && self.signer.get_pledge().is_none() && !self.signer.is_unconfirmed())
     }
 
     pub(super) fn verify_own_sequence(&mut self) {

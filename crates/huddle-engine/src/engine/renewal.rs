@@ -99,7 +99,8 @@ impl Engine {
         let is_valid_agreement = |(ballot, Agreement { cut, endorsements }): &(Ballot, Agreement)| {
             let digest = hash_endorsement(*ballot, cut.compute_hash(group));
             let is_endorser = |key| endorsements.get(key).is_some_and(|each| self.verifier.verify(key, &digest, each));
-            !cut.is_superseded(&self.ledger) && keys.iter().chain(endorsements.keys()).collect::<BTreeSet<_>>().into_iter().all(is_endorser)
+            !cut.is_superseded(&self.ledger)
+                && keys.iter().chain(endorsements.keys()).collect::<BTreeSet<_>>().into_iter().all(is_endorser)
         };
         // The renewal may have removed the sender from the roster.
         if let Some(own) = self.renewal.announcement.as_ref().filter(|own| own.state.stage == Stage::Complete)
@@ -173,7 +174,8 @@ impl Engine {
         self.renewal.blocked_height = (need == Need::Renewal).then_some(view.height);
         // Only a voter that has endorsed a cut depends on the answer of one that still signs events.
         let is_awaited = |other: &VoterState| other.stage == Stage::Stopped && other.resume.is_none();
-        let is_due = state.stage != Stage::Voting || state.is_refused || negotiation.iter_states(view.height).any(is_awaited);
+        let is_due =
+            state.stage != Stage::Voting || state.is_refused || negotiation.iter_states(view.height).any(is_awaited);
         if let Some((ballot, agreement)) = agreement {
             self.sign_renewal(ballot, agreement)?;
         }
@@ -209,7 +211,8 @@ impl Engine {
         let (_, since) = *self.renewal.waiting_since.get_or_insert((height, self.now));
         let takeover_time = self.progress.get_stall_time().map(|time| time + TAKEOVER_TIMEOUT);
         self.signer.get_signed_agreement().is_some()
-            || self.check_timer(since + BLOCK_TIMEOUT) && (!self.signer.is_replaced() || self.check_timer(takeover_time))
+            || self.check_timer(since + BLOCK_TIMEOUT)
+                && (!self.signer.is_replaced() || self.check_timer(takeover_time))
     }
 
     /// Returns this store's `Resume` for the cut. One that the signer has dropped may precede another store's in the log.
@@ -310,7 +313,9 @@ impl Engine {
         // A voter that the cut counts as intact may have lost its store before it signed.
         let is_complete = self.renewal.signing.as_ref().is_some_and(is_signed)
             && self.renewal.negotiation.assess_need(&self.build_own_view(), &self.signer) != Need::Unsafe;
-        let Some(Signing { renewal, signatures, .. }) = self.renewal.signing.take_if(|_| is_complete) else { return Ok(()) };
+        let Some(Signing { renewal, signatures, .. }) = self.renewal.signing.take_if(|_| is_complete) else {
+            return Ok(());
+        };
         tracing::info!(height = self.ledger.height(), "all voters have signed the renewal of their ids");
         self.increment_counter("renewals");
         for (ledger, outcome) in renewal.into_blocks(&self.ledger, &signatures) {
@@ -322,6 +327,7 @@ impl Engine {
         self.ledger = load_ledger(&self.store, self.ledger.genesis().clone(), self.verifier.clone())?;
         if let Some(Announcement { state, .. }) = self.renewal.announcement.take() {
             self.set_announcement(VoterState { stage: Stage::Complete, ..state }, Vec::new());
+            self.renewal.next_step_at = self.now;
         }
         self.signer.release_pledge(|_| true);
         self.save_local_state();

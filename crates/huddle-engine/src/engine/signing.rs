@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use huddle_store::{CounterOrder, Direction, MAX_COUNTER_BYTES, Result as StoreResult};
 use huddle_types::{
-    Event, EventBody, EventId, EventRef, Hash, Instant, Nonce, Operation, Position, RecordBody, Signature, VoterId, codec,
+    Event, EventBody, EventId, EventRef, Hash, Instant, Nonce, Operation, Position, RecordBody, Signature, VoterId,
+    codec,
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::Engine;
+use crate::Result;
 use crate::signer::{CounterMark, Generation, Opening, Signer, hash_entry};
 use crate::tables::{SIGNER, SIGNER_EXTENSION};
-use crate::Result;
 
 /// The counter's file holds the newest ancestors of an own event as far as the write stays within one page. In a small
 /// group that is all that the store's commit adds, and no other voter in reach may hold them.
@@ -26,8 +27,7 @@ struct CounterValue {
     events: Vec<(EventBody, Signature)>,
 }
 
-/// How far this device has got in the group, with any of its stores. It follows the [`CounterValue`], except in a
-/// counter of format version 3.
+/// How far this device has got in the group, with any of its stores.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Watermark {
     /// The length and root of a log that the device has held.
@@ -36,7 +36,15 @@ pub(super) struct Watermark {
     end_voter: VoterId,
 }
 
-fn decode_counter(mut bytes: &[u8]) -> Option<(CounterValue, Watermark)> {
+/// What follows the [`CounterValue`], except in a counter of format version 3.
+#[derive(Default, Serialize, Deserialize)]
+struct CounterExtension {
+    watermark: Watermark,
+    /// The generation of a rolled-back store that was opened after the mark was written.
+    unverified: Option<Generation>,
+}
+
+fn decode_counter(mut bytes: &[u8]) -> Option<(CounterValue, CounterExtension)> {
     Some((codec::decode_prefix(&mut bytes).ok()?, codec::decode(bytes).unwrap_or_default()))
 }
 
@@ -48,13 +56,15 @@ fn compute_shared_generation() -> Generation {
 impl Engine {
     /// Compares the store, whose journal has been replayed, with its counter, and makes the result durable.
     pub(super) fn verify_store(&mut self, is_new: bool) -> StoreResult<()> {
-        let (counter, watermark) = self.store.get_initial_counter().and_then(decode_counter).unzip();
-        self.watermark = watermark.unwrap_or_default();
+        let (counter, extension) = self.store.get_initial_counter().and_then(decode_counter).unzip();
+        let CounterExtension { watermark, unverified } = extension.unwrap_or_default();
+        self.watermark = watermark;
         if self.store.get_row(&SIGNER, &())?.is_some() {
             self.signer.extension = self.store.get_row(&SIGNER_EXTENSION, &())?.unwrap_or_default();
         } else {
             let create_signer = if is_new { Signer::new } else { Signer::new_unconfirmed };
-            self.signer = create_signer(self.rng.random(), self.local.min_voter_id);
+            let generation = Hash::compute("huddle/generation", &self.rng.get_seed()).truncate();
+            self.signer = create_signer(Generation::from_le_bytes(generation), self.local.min_voter_id);
         }
         let mark = match &counter {
             None if is_new || self.signer.is_unconfirmed() => Some(self.signer.create_counter()),
@@ -62,7 +72,7 @@ impl Engine {
             Some(CounterValue { mark, .. }) => Some(*mark)
                 .filter(|mark| mark.generation != compute_shared_generation() || *mark == self.signer.get_mark()),
         };
-        match self.signer.compare_counter(mark) {
+        match self.signer.compare_counter(mark, unverified) {
             Opening::Intact => {}
             Opening::Redo => self.redo_events(counter.map_or_else(Vec::new, |value| value.events))?,
             Opening::RolledBack => {
@@ -101,23 +111,26 @@ impl Engine {
     /// Adds the signer's changes to the commit that is starting.
     pub(super) fn save_signer(&mut self) {
         let own_event = self.commits.unsynced_event.take();
-        let has_changes = self.signer.has_changes();
-        let mark = self.signer.start_commit(self.rng.random());
-        if has_changes {
-            self.store.put_row(&SIGNER, &(), &self.signer);
-        }
-        if has_changes && mark.is_none_or(|mark| mark.redo_from.is_none()) {
+        let Some(mark) = self.signer.start_commit(self.rng.random()) else { return };
+        self.store.put_row(&SIGNER, &(), &self.signer);
+        if mark.redo_from.is_none() {
             self.store.put_row(&SIGNER_EXTENSION, &(), &self.signer.extension);
         }
-        let Some(mark) = mark else { return };
+        if self.signer.is_counter_foreign()
+            && let Some((value, _)) = self.store.get_initial_counter().and_then(decode_counter)
+        {
+            let extension = CounterExtension { watermark: self.watermark, unverified: Some(mark.generation) };
+            return self.store.set_counter(codec::encode(&(value, extension)), CounterOrder::AfterStore);
+        }
         if let Some(event) = &own_event {
             let log_head = Some((self.ledger.log().length(), self.ledger.log().compute_root()));
             self.watermark = Watermark { log_head, end_voter: VoterId(event.id().voter.0.saturating_add(1)) };
         }
+        let extension = CounterExtension { watermark: self.watermark, unverified: None };
         let mut value = CounterValue { mark, events: Vec::new() };
         if let Some(own_event) = own_event.filter(|_| mark.redo_from.is_some()) {
             let others = self.consensus.iter_live_events().filter(|event| event.hash() != own_event.hash());
-            let mut byte_count = codec::get_encoded_size(&(&value, self.watermark));
+            let mut byte_count = codec::get_encoded_size(&(&value, &extension));
             for event in [&own_event].into_iter().chain(Vec::from_iter(others).into_iter().rev()) {
                 let parts = (event.body().clone(), event.signed_header().signature);
                 byte_count += codec::get_encoded_size(&parts);
@@ -128,7 +141,7 @@ impl Engine {
             }
         }
         let order = if mark.redo_from.is_some() { CounterOrder::Concurrent } else { CounterOrder::AfterStore };
-        self.store.set_counter(codec::encode(&(value, self.watermark)), order);
+        self.store.set_counter(codec::encode(&(value, extension)), order);
     }
 
     /// Records that this run has created `operation` with a random salt. Whatever is ordered after it is newer than this
@@ -174,9 +187,7 @@ impl Engine {
     /// Returns whether another device of this member has taken over the vote, and has not fallen silent since. This one
     /// then follows the order without a vote, or each would take it back from the other without end.
     pub(super) fn is_replaced_device(&self) -> bool {
-        self.signer.is_replaced()
-            && self.creator.voter.is_none()
-            && self.has_voter_claim()
+        self.signer.is_replaced() && self.creator.voter.is_none() && self.has_voter_claim()
     }
 
     /// Gives up this device's voter ids and halts, because its member moves to another device. If it starts again, it

@@ -105,7 +105,6 @@ pub(crate) struct Signer {
     pub extension: SignerExtension,
     #[serde(skip)]
     change: Change,
-    /// Whether the counter describes another store, which stays intact until this one signs something that it lacks.
     #[serde(skip)]
     is_counter_foreign: bool,
 }
@@ -156,8 +155,11 @@ impl Signer {
     }
 
     /// Compares the store, which was just opened, with its counter. The caller then commits before it signs or sends.
-    pub fn compare_counter(&mut self, mark: Option<CounterMark>) -> Opening {
-        match mark {
+    /// `unverified` is the generation that the counter holds beside `mark`: see [`Self::is_counter_foreign`].
+    pub fn compare_counter(&mut self, mark: Option<CounterMark>, unverified: Option<Generation>) -> Opening {
+        let own = unverified.filter(|generation| [self.generation, self.previous_generation].contains(generation));
+        self.is_counter_foreign = own.is_some();
+        match own.map(|generation| CounterMark { generation, redo_from: None }).or(mark) {
             Some(mark) if mark.generation == self.generation => Opening::Intact,
             // The last commit reached only the store, so nothing of it was released.
             Some(mark) if mark.generation == self.previous_generation => {
@@ -174,6 +176,12 @@ impl Signer {
                 Opening::RolledBack
             }
         }
+    }
+
+    /// Returns whether the counter's mark is that of another store, and this one's generation must go beside it. The other
+    /// stays intact until this one is verified, or signs a purchase or a renewal.
+    pub fn is_counter_foreign(&self) -> bool {
+        self.is_counter_foreign
     }
 
     /// Returns whether events under `voter` can come from this store alone.
@@ -328,19 +336,18 @@ impl Signer {
         self.extension.is_replaced = true;
     }
 
-    /// Returns whether the next commit has to store this state. Until then, nothing that this state covers is sent.
+    /// Returns whether the next commit has to write the counter. Until then, nothing that this state covers is sent.
     pub fn has_changes(&self) -> bool {
         self.change != Change::None
     }
 
-    /// Returns the mark for the commit that is starting, if it must write one. That commit must store `self` if
-    /// [`Self::has_changes`] was true. `generation` is random.
+    /// Returns the mark for the commit that is starting, which must also store `self`. `generation` is random.
     pub fn start_commit(&mut self, generation: Generation) -> Option<CounterMark> {
         let change = Some(std::mem::take(&mut self.change)).filter(|&change| change != Change::None)?;
         if change != Change::Counter {
             self.previous_generation = std::mem::replace(&mut self.generation, generation);
         }
-        (!self.is_counter_foreign).then(|| CounterMark {
+        Some(CounterMark {
             redo_from: (change == Change::Event).then_some(self.previous_generation),
             ..self.get_mark()
         })

@@ -46,6 +46,7 @@ struct Store {
 struct Device {
     store: Option<Store>,
     counter: Option<(CounterMark, Option<EventId>)>,
+    unverified: Option<Generation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -136,18 +137,18 @@ impl World {
     }
 
     fn open_store(&mut self, mutation: Mutation) {
-        let Device { store, counter } = self.devices[0].clone();
+        let Device { store, counter, unverified } = self.devices[0].clone();
         let is_new = store.is_none();
         self.generation_count += u64::from(is_new);
         let generation = if mutation == Mutation::SharedFirstGeneration { 0 } else { self.generation_count };
-        let mut store = store.unwrap_or(Store { signer: Signer::new(generation, None), last_event: None, log_length: 0 });
-        store.signer.is_counter_foreign = false;
+        let mut store =
+            store.unwrap_or(Store { signer: Signer::new(generation, None), last_event: None, log_length: 0 });
         let mark = match counter {
             _ if mutation == Mutation::IgnoreCounter => Some(store.signer.get_mark()),
             None if is_new => Some(store.signer.create_counter()),
             _ => counter.map(|(mark, _)| mark),
         };
-        match store.signer.compare_counter(mark) {
+        match store.signer.compare_counter(mark, unverified) {
             Opening::Intact => {}
             Opening::Redo if mutation == Mutation::SkipRedo => {}
             Opening::Redo => (store.last_event, self.was_redone) = (counter.and_then(|(_, event)| event), true),
@@ -245,7 +246,12 @@ impl World {
             Action::WriteStore => self.devices[0].store = Some(self.commit.as_mut()?.store.take()?),
             Action::WriteCounter => {
                 let Commit { store, mark, .. } = self.commit.as_mut()?;
-                self.devices[0].counter = Some(mark.take_if(|(mark, _)| store.is_none() || mark.redo_from.is_some())?);
+                let value = mark.take_if(|(mark, _)| store.is_none() || mark.redo_from.is_some())?;
+                let Device { counter, unverified, .. } = &mut self.devices[0];
+                *unverified = self.memory.as_ref()?.signer.is_counter_foreign().then_some(value.0.generation);
+                if unverified.is_none() {
+                    *counter = Some(value);
+                }
             }
             Action::Release => {
                 let is_early = mutation == Mutation::ReleaseBeforeCounter;
@@ -258,7 +264,11 @@ impl World {
                 (self.memory, self.commit) = (None, None);
             }
             Action::TakeBackup if self.backup.is_none() => self.backup = Some(self.devices[0].store.clone()?),
-            Action::Restore | Action::Wipe | Action::SwitchDevice | Action::SwitchToEmptyDevice | Action::SwapBackup => self.apply_fault(action)?,
+            Action::Restore
+            | Action::Wipe
+            | Action::SwitchDevice
+            | Action::SwitchToEmptyDevice
+            | Action::SwapBackup => self.apply_fault(action)?,
             Action::OrderResume(nonce) if self.released.remove(&Output::Resume(nonce)) => {
                 self.log.push(Record::Resume(nonce))
             }
@@ -282,7 +292,7 @@ impl Model for SignerModel {
         signer.record_event(true);
         signer.start_commit(1);
         let (counter, last_event) = (Some((signer.get_mark(), None)), Some(EventId { voter: VoterId(0), sequence: 1 }));
-        let device = Device { store: Some(Store { signer, last_event, log_length: 0 }), counter };
+        let device = Device { store: Some(Store { signer, last_event, log_length: 0 }), counter, unverified: None };
         let released = last_event.map(|id| Output::Event(id, u8::MAX)).into_iter().collect();
         vec![World {
             devices: [device, Device::default()],

@@ -196,7 +196,9 @@ impl Negotiation {
 
     pub fn assess_need(&self, view: &LocalView, signer: &Signer) -> Need {
         let mut lost = self.collect_resumes(view);
-        lost.extend(self.find_signed_agreement(view, signer).into_iter().flat_map(|(_, each)| each.cut.resumes.clone()));
+        lost.extend(
+            self.find_signed_agreement(view, signer).into_iter().flat_map(|(_, each)| each.cut.resumes.clone()),
+        );
         let stages = self.iter_states(view.height).map(|state| (state.key, state.stage));
         let stages = BTreeMap::from_iter(stages.chain([(view.key, view.get_stage(signer))]));
         let keys = view.roster.voters.iter().map(|voter| &voter.key);
@@ -231,7 +233,8 @@ impl Negotiation {
         }
 
         let signed = self.find_signed_agreement(view, signer).map(|(ballot, agreement)| (ballot, agreement.clone()));
-        let cut = signed.as_ref().map_or(Cut { resumes: self.collect_resumes(view), ..held }, |each| each.1.cut.clone());
+        let cut =
+            signed.as_ref().map_or(Cut { resumes: self.collect_resumes(view), ..held }, |each| each.1.cut.clone());
         let is_needed = need == Need::Renewal || need == Need::None && view.get_stage(signer) != Stage::Voting;
         // The safety of a renewal does not depend on what the voters that count as lost have signed.
         let is_lost = view.resume.is_some() || cut.resumes.contains_key(&view.key);

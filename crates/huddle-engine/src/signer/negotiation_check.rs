@@ -15,6 +15,8 @@ use super::*;
 const GROUP: GroupId = GroupId([0; 32]);
 /// Connected voters finish in fewer exchanges than this.
 const MAX_EXCHANGE_COUNT: usize = 12;
+/// The limit on distinct announcements in the exhaustive check.
+const MAX_MESSAGE_COUNT: usize = 7;
 
 type Message = (VoterState, Option<(Ballot, Agreement)>);
 
@@ -68,8 +70,11 @@ impl NegotiationModel {
     fn new(intact_voters: &[u8], lost_voters: &[u8], max_event_count: u32) -> Self {
         let intact = intact_voters.iter().map(|&voter| (voter, true));
         let devices = Vec::from_iter(intact.chain(lost_voters.iter().map(|&voter| (voter, false))));
-        let create_voter =
-            |index: u8| Voter { id: VoterId(index.into()), account: AccountId(index.into()), key: PublicKey([index; 32]) };
+        let create_voter = |index: u8| Voter {
+            id: VoterId(index.into()),
+            account: AccountId(index.into()),
+            key: PublicKey([index; 32]),
+        };
         let voters = BTreeSet::from_iter(devices.iter().map(|&(voter, _)| voter)).into_iter().map(create_voter);
         Self { roster: Roster { epoch: 0, voters: voters.collect() }, devices, max_event_count }
     }
@@ -140,7 +145,8 @@ impl Device {
     /// The preference between two devices of a key has always timed out.
     fn receive_message(&mut self, (state, agreement): &Message) -> Option<()> {
         let time = Instant::default();
-        (state.key.0[0] != self.voter).then(|| self.negotiation.record_state(state.clone(), agreement.clone(), time, time))
+        (state.key.0[0] != self.voter)
+            .then(|| self.negotiation.record_state(state.clone(), agreement.clone(), time, time))
     }
 }
 
@@ -173,7 +179,9 @@ impl Model for NegotiationModel {
         match action {
             Action::SignEvent if next.tips.iter().sum::<u32>() == self.max_event_count => return None,
             // An event of a lost store turns up.
-            Action::SignEvent if !self.devices.contains(&(device.voter, true)) => next.tips[usize::from(device.voter)] += 1,
+            Action::SignEvent if !self.devices.contains(&(device.voter, true)) => {
+                next.tips[usize::from(device.voter)] += 1
+            }
             Action::SignEvent if device.can_sign_event() => {
                 [&mut device.tips, &mut next.tips].into_iter().for_each(|tips| tips[usize::from(device.voter)] += 1);
             }
@@ -188,6 +196,11 @@ impl Model for NegotiationModel {
         Some(next)
     }
 
+    /// Replays can raise the ballot without limit.
+    fn within_boundary(&self, network: &Network) -> bool {
+        network.messages.len() <= MAX_MESSAGE_COUNT
+    }
+
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always("intact voters with one device sign one cut", |model, network| {
@@ -197,7 +210,8 @@ impl Model for NegotiationModel {
             Property::<Self>::always("few enough voters have events beyond a complete cut", |model, network| {
                 model.iter_complete_cuts(network).all(|cut| {
                     let lost = model.roster.voters.iter().zip(&network.tips).filter(|&(voter, &sequence)| {
-                        cut.resumes.contains_key(&voter.key) || cut.excludes_event(EventId { voter: voter.id, sequence })
+                        cut.resumes.contains_key(&voter.key)
+                            || cut.excludes_event(EventId { voter: voter.id, sequence })
                     });
                     lost.count() <= huddle_ledger::get_max_lost_count(&model.roster)
                 })

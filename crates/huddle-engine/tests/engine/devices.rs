@@ -266,16 +266,3 @@ fn moved_voter_serves_the_checkpoint_that_admitted_a_newcomer() {
     network.replace_device(1, network.devices[1].disk.clone());
     network.complete_transfer(0, "first", 1, 1);
 }
-
-#[test]
-fn voter_that_loses_its_store_with_a_pending_leave_is_removed_by_one_renewal() {
-    let mut network = form_idle_group(3);
-    let backup = network.copy_store(1);
-    network.devices[1].engine.leave(network.now).unwrap();
-    network.run_with_filter(get_seconds(2), |source, destination| source != 2 && destination != 2);
-    network.restore_store(1, backup.store);
-    network.complete_transfer(0, "second", 2, 1);
-    network.run_for(get_seconds(30));
-    assert_eq!(network.count_renewals(0).max(network.count_renewals(2)), 1);
-    assert_eq!(network.devices[1].engine.get_phase(), Phase::Left, "{:?}", network.devices[0].engine.read_log(huddle_engine::PageQuery{cursor:0,limit:50,is_descending:false}).unwrap().entries.iter().map(|e| format!("{:?}",e.kind)).collect::<Vec<_>>());
-}

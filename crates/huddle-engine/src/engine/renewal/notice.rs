@@ -21,7 +21,8 @@ impl Engine {
         let own = self.renewal.announcement.iter().map(|own| &own.state).filter(|own| own.height == view.height);
         let states = BTreeMap::from_iter(negotiation.iter_states(view.height).chain(own).map(|each| (each.key, each)));
         let list_names = |is_listed: &dyn Fn(&PublicKey) -> bool| {
-            let accounts = view.keys.iter().filter(|key| is_listed(key)).filter_map(|key| self.ledger.find_account(key));
+            let accounts =
+                view.keys.iter().filter(|key| is_listed(key)).filter_map(|key| self.ledger.find_account(key));
             Vec::from_iter(accounts.map(|account| format!("{} (account {})", account.name, account.id.0))).join(", ")
         };
         let lost = negotiation.collect_resumes(&view);
