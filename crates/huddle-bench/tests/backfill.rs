@@ -37,3 +37,18 @@ fn later_members_hold_the_whole_log_under_load_after_the_first_have_left() {
     assert_eq!(driver.backend.get_engine(NodeId(holders[0])).unwrap().read_log(query).unwrap().entries.len(), 100);
     assert!(driver.finish_run().unwrap().is_clean());
 }
+
+#[test]
+#[should_panic(expected = "bug 120")]
+fn backfill_keeps_up_with_sleeping_members_at_peak_load() {
+    let text = "name = 'backfill'\nduration_s = 100000\ngroup = {members = 30, initial_balance = 10000000000}\n\
+                load.transfers_per_s = 150\nchurn = {asleep_ratio = 0.2, sleep_mean_s = 10.0, silent_ratio = 0.0}";
+    let mut driver = create_driver(&Scenario::parse(text, &[]).unwrap()).unwrap();
+    driver.form_groups().unwrap();
+    let missing_counts = [90, 90].map(|duration_s| {
+        driver.run_for(Duration::from_secs(duration_s)).unwrap();
+        let engines = driver.groups()[0].list_nodes().into_iter().filter_map(|node| driver.backend.get_engine(node));
+        engines.map(|engine| engine.get_status(driver.get_time()).missing_entry_count).sum::<u64>()
+    });
+    assert!(2 * missing_counts[1] <= 3 * missing_counts[0], "bug 120: the missing entries grow: {missing_counts:?}");
+}
