@@ -22,11 +22,13 @@ pub(crate) enum ProofSubject {
 pub(super) struct ProofClient {
     pub client: QueryClient,
     subjects: Vec<ProofSubject>,
+    /// Whether the last query that no member answered was for the chain, so that the subjects go first.
+    is_chain_deferred: bool,
 }
 
 impl ProofClient {
     pub fn new() -> Self {
-        Self { client: QueryClient::new(Slot::Proof), subjects: Vec::new() }
+        Self { client: QueryClient::new(Slot::Proof), subjects: Vec::new(), is_chain_deferred: false }
     }
 
     /// Returns whether `subject` is new.
@@ -39,8 +41,9 @@ impl ProofClient {
     /// Returns whether it processed an answer.
     pub fn advance(&mut self, context: &mut Context, shared: &mut Shared, ledger: &Ledger) -> Result<bool> {
         if self.client.is_exhausted(context.now) {
+            self.is_chain_deferred = self.client.get_query() == Some(&Query::GenesisChain);
             // The caller asks for a record's proof again when it retries.
-            match self.subjects.first() {
+            match self.subjects.first().filter(|_| !self.is_chain_deferred) {
                 Some(ProofSubject::ArchivedAccount(_)) => self.subjects.rotate_left(1),
                 Some(ProofSubject::Record(_)) => drop(self.subjects.remove(0)),
                 None => {}
@@ -70,7 +73,8 @@ impl ProofClient {
     }
 
     fn select_query(&mut self, store: &Store, shared: &mut Shared, ledger: &Ledger) -> Result<Option<Query>> {
-        if store.lacks_genesis_chain() {
+        self.is_chain_deferred &= store.lacks_genesis_chain();
+        if store.lacks_genesis_chain() && !self.is_chain_deferred {
             return Ok(Some(Query::GenesisChain));
         }
         if let Some(id) = store.get_own_account().filter(|_| store.get_missing_history_count().is_none()) {
@@ -91,6 +95,6 @@ impl ProofClient {
             }
             self.subjects.remove(0);
         }
-        Ok(None)
+        Ok(store.lacks_genesis_chain().then_some(Query::GenesisChain))
     }
 }
