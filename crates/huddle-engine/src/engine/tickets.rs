@@ -275,8 +275,11 @@ impl Engine {
             self.returns.revision = None;
             return;
         }
-        let revision =
-            Some((self.get_own_account().map_or(0, |account| account.record_count), self.ledger.is_dissolved()));
+        let record_count = self
+            .get_own_account()
+            .map(|account| account.record_count)
+            .or_else(|| Some(self.store.get_archived_account(self.order.own_account?).ok()??.account.record_count));
+        let revision = Some((record_count.unwrap_or(0), self.ledger.is_dissolved()));
         let retry_at = self.returns.retry_at;
         if retry_at.map_or(revision == self.returns.revision, |time| !self.check_timer(time)) {
             return;

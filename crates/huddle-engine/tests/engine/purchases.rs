@@ -358,12 +358,9 @@ fn purchase_that_coincides_with_a_loss_of_the_quorum_stays_pending_and_is_paid_a
     assert!(late_count > 0, "no purchase was in an event when the quorum was lost");
 }
 
-#[test]
-fn customer_keeps_its_receipt_while_it_skips_the_archiving_of_its_account() {
-    let mut stall = Stall::open("Tacos", &[0, 0], &Wallet::create(&[5000]));
-    stall.complete_purchase("lunch", 1200);
-    let (position, network) = (stall.get_submission("lunch").position.unwrap(), &mut stall.network);
-    network.devices[1].engine.sleep(network.now).unwrap();
+/// Adds customers until the till has archived the account of device 1.
+fn archive_customer(network: &mut Network, is_in_range: bool) {
+    let is_delivered = |source, destination| is_in_range || source != 1 && destination != 1;
     while network.devices[0].engine.list_members().iter().any(|member| member.id == 1) {
         let code = network.devices[0].engine.create_stall_code(network.now).unwrap();
         let bearer = issue_ticket(network.devices.len() as u64, 1);
@@ -373,11 +370,42 @@ fn customer_keeps_its_receipt_while_it_skips_the_archiving_of_its_account() {
                 Admission::from_ticket(&code.genesis.compute_group_id(), &config.secret_key.get_public_key(), &bearer);
             Engine::join_with_admission(config, store, &code, "", admission, now)
         });
-        network.run_for(Duration::from_secs(31));
+        network.run_with_filter(Duration::from_secs(31), is_delivered);
         // An export requests a checkpoint.
         network.devices[0].engine.export_statement(network.now).unwrap();
-        network.run_for(Duration::from_secs(31));
+        network.run_with_filter(Duration::from_secs(31), is_delivered);
     }
+}
+
+#[test]
+fn refund_returns_to_a_customer_that_was_archived_before_and_after_it() {
+    let mut stall = Stall::open("Tacos", &[0, 0], &Wallet::create(&[5000]));
+    stall.complete_purchase("lunch", 5000);
+    let position = stall.get_submission("lunch").position.unwrap();
+    archive_customer(&mut stall.network, true);
+    stall.submit_request(0, "refund", Request::Refund { position, amount: None, reference: String::new() });
+    stall.run_without(&[1], 10);
+    archive_customer(&mut stall.network, false);
+    // The till keeps ordering, at first out of the customer's range, so that the customer skips to a checkpoint.
+    for index in 0..630 {
+        let payee = crate::network::derive_key(stall.network.devices.len() - 1).get_public_key();
+        stall.submit_request(
+            0,
+            &format!("load-{index}"),
+            Request::Transfer { payee, amount: 1, reference: String::new() },
+        );
+        stall.run_without(if index < 600 { &[1] } else { &[] }, 1);
+    }
+    assert_eq!(stall.wallet.list_remaining(), [5000]);
+}
+
+#[test]
+fn customer_keeps_its_receipt_while_it_skips_the_archiving_of_its_account() {
+    let mut stall = Stall::open("Tacos", &[0, 0], &Wallet::create(&[5000]));
+    stall.complete_purchase("lunch", 1200);
+    let (position, network) = (stall.get_submission("lunch").position.unwrap(), &mut stall.network);
+    network.devices[1].engine.sleep(network.now).unwrap();
+    archive_customer(network, true);
     network.devices[1].engine.wake(network.now).unwrap();
     let mut replaced_count = 0;
     for _ in 0..100 {
