@@ -78,8 +78,9 @@ impl State {
         ids.sort_unstable();
         check(ids.into_iter().eq(0..self.account_count), "account count")?;
         check(self.accounts.iter().all(|(&id, account)| account.id == id), "account ids")?;
-        check(self.accounts.len() <= MAX_ACTIVE_ACCOUNTS, "number of active accounts")?;
-        check(BTreeSet::from_iter(&self.planner.waiting).len() == self.planner.waiting.len(), "waiting accounts")?;
+        let waiting = &self.planner.waiting;
+        check(self.accounts.len().max(waiting.len()) <= MAX_ACTIVE_ACCOUNTS, "number of active accounts")?;
+        check(BTreeSet::from_iter(waiting).len() == waiting.len(), "waiting accounts")?;
 
         let (voters, added) = (&checkpoint.roster.voters, &checkpoint.change.added);
         let get_key = |id| self.accounts.get(&id).map(|account| account.key);

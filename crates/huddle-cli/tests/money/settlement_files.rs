@@ -2,8 +2,9 @@
 
 use huddle_ledger::Proof;
 use huddle_ledger::testing::{TestGroup, create_genesis};
+use huddle_types::AccountId;
 
-use crate::common::{Network, wait_until};
+use crate::common::{CommandOutput, Network, build_command, wait_until};
 use crate::support::{Operator, get_remaining_value, start_customer};
 
 #[tokio::test]
@@ -39,4 +40,38 @@ async fn evidence_of_two_holders_shares_a_directory() {
         customer.run_line(format!("ticket evidence --output {}", directory.display())).await;
     }
     assert_eq!(std::fs::read_dir(directory).unwrap().count(), 2);
+}
+
+/// A library that replaces `fsync`, and prints the path of each call to standard error.
+const SYNC_LOGGER_SOURCE: &str = r#"
+#include <stdio.h>
+#include <unistd.h>
+int fsync(int descriptor) {
+    char link[64], path[4096];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    return fprintf(stderr, "%.*s\n", (int)readlink(link, path, sizeof path), path) < 0;
+}
+"#;
+
+#[tokio::test]
+async fn every_written_file_and_directory_is_synced() {
+    let operator = Operator::create().await;
+    for amount in [1, 2] {
+        let mut group = TestGroup::with_voters(create_genesis(0), 2);
+        group.deposit_amount(AccountId(1), amount).unwrap();
+        group.certify_checkpoint();
+        operator.write_file(&format!("{amount}.json"), Proof::Statement(Box::new(group.export_statement())).to_json());
+    }
+    operator.write_file("logger.c", SYNC_LOGGER_SOURCE);
+    let directory = operator.get_path(".").canonicalize().unwrap();
+    let arguments = ["-shared", "-fPIC", "logger.c", "-o", "logger.so"];
+    assert!(std::process::Command::new("cc").args(arguments).current_dir(&directory).status().unwrap().success());
+    let mut command = build_command(&["settle", "1.json", "2.json", "--output", "settlement"]);
+    let output = CommandOutput::capture(command.current_dir(&directory).env("LD_PRELOAD", "./logger.so")).await;
+
+    // Each file and the output directory are synced under their temporary names.
+    let synced_paths = std::collections::BTreeSet::from_iter(output.stderr.lines());
+    assert_eq!(std::fs::read_dir(directory.join("settlement/proofs")).unwrap().count(), 1);
+    assert_eq!(synced_paths.len(), walkdir::WalkDir::new(directory.join("settlement")).into_iter().count() + 1);
+    assert_eq!(output.stderr.lines().last(), directory.to_str());
 }

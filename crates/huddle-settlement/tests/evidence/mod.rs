@@ -46,6 +46,13 @@ fn spend_ticket(stall: &mut TestGroup, bearer: &BearerTicket, payee: AccountId) 
     customer
 }
 
+fn join_with_top_up(stall: &mut TestGroup, bearer: &BearerTicket, amount: Amount) -> AccountId {
+    let account = stall.join_by_ticket(bearer).unwrap();
+    let top_up = TopUp::issue(*stall.ledger.group(), stall.get_account(account).key, amount, 1, &derive_operator_key());
+    stall.submit_operation(account, Operation::Deposit(Box::new(top_up.deposit))).unwrap();
+    account
+}
+
 /// Runs one sweep. A customer is archived by the second sweep after its last record.
 fn sweep_customers(stall: &mut TestGroup) {
     let interval_ms = std::mem::replace(&mut stall.block_interval_ms, 31_000);
@@ -164,6 +171,35 @@ fn old_copy_of_the_till_cancels_no_sale() {
 }
 
 #[test]
+fn second_history_with_more_entries_keeps_a_payment_from_a_top_up() {
+    let mut stall = open_stall(0);
+    let customer = join_with_top_up(&mut stall, &issue_ticket(0, 30), 100);
+    let mut copy = stall.clone();
+    stall.submit_operation(customer, Operation::new_transfer(FOUNDER, 60)).unwrap();
+    (0..2).for_each(|_| copy.submit_operation(customer, Operation::new_transfer(FOUNDER, 1)).unwrap());
+    let settlement = settle_checked(&[close_group(&mut stall, FOUNDER), close_group(&mut copy, FOUNDER)]);
+    assert_eq!((sum_payouts(&settlement, true), sum_payouts(&settlement, false)), (60, 40));
+}
+
+#[test]
+fn receipt_of_a_second_history_that_archived_the_differing_accounts_cancels_no_sale() {
+    let (mut stall, mut copy) = (open_stall(0), open_stall(0));
+    spend_ticket(&mut stall, &issue_ticket(0, 90), FOUNDER);
+    for index in 100..120 {
+        let (key, bearer) = (derive_key(AccountId(index)).get_public_key(), issue_ticket(index.into(), 10));
+        let join =
+            Join { name: Default::default(), admission: Admission::from_ticket(copy.ledger.group(), &key, &bearer) };
+        copy.carry_item(copy.sign_entries(AccountId(index), vec![Operation::Join(Box::new(join))]));
+    }
+    spend_ticket(&mut copy, &issue_ticket(1, 5), FOUNDER);
+    let customer = spend_ticket(&mut copy, &issue_ticket(2, 90), FOUNDER);
+    (0..3).for_each(|_| sweep_customers(&mut copy));
+    assert!(copy.ledger.is_archived(AccountId(1)));
+    let settlement = settle_checked(&[export_statement(&mut stall, FOUNDER), export_receipt(&mut copy, customer)]);
+    assert_eq!(list_payouts(&settlement), [("Tacos", 185, 0)]);
+}
+
+#[test]
 fn charge_backs_do_not_let_a_vendor_collect_a_ticket_in_each_stall() {
     let (tickets, mut statements) = ([0, 1].map(|index| issue_ticket(index, 50)), Vec::new());
     for index in 0..10 {
@@ -181,9 +217,7 @@ fn charge_backs_do_not_let_a_vendor_collect_a_ticket_in_each_stall() {
 #[test]
 fn charge_back_leaves_the_holder_its_top_up() {
     let (mut stall, bearer) = (open_stall(0), issue_ticket(0, 30));
-    let customer = stall.join_by_ticket(&bearer).unwrap();
-    let top_up = TopUp::issue(*stall.ledger.group(), stall.get_account(customer).key, 20, 1, &derive_operator_key());
-    stall.submit_operation(customer, Operation::Deposit(Box::new(top_up.deposit))).unwrap();
+    let customer = join_with_top_up(&mut stall, &bearer, 20);
     let mut rewritten = stall.clone();
     rewritten.pay_from_ticket(customer, &bearer, 0..30, 30).unwrap();
     let settlement = settle_checked(&[close_group(&mut stall, customer), close_group(&mut rewritten, FOUNDER)]);

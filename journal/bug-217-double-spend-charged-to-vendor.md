@@ -1,0 +1,11 @@
+# Bug 217: a customer's double spend was taken from honest sales
+
+- **Found by** the proofs tester, a model.
+- **Symptom.** A cheat paid an accomplice twice from one ticket, and the vendor got 50.00 of 100.00. A backdated stall took all of
+  it.
+- **Cause.** The dispute fell on the stall with the later `created_ms`, which its founder chooses, and there on the lowest account
+  id: the takings.
+- **Fix.** The disputed amount is computed per vendor, and withheld across its stalls with the takings last. The cost: a state
+  does not show who paid whom, so an honest payment between two customers of such a stall is withheld before the takings too.
+- **Test.** `accomplice_of_a_double_spender_bears_the_dispute_in_whichever_stall_it_is_paid`,
+  `disputed_value_does_not_displace_a_later_sale_from_the_same_ticket`.

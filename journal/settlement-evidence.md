@@ -1,0 +1,20 @@
+# Settling from partial and conflicting files
+
+Bugs 214 and 217 to 219 showed that one more file could lower a payout. A statement holds each account's totals and signatures, and
+not who paid whom, so settlement needs rules for what the files leave open. These options were compared by argument.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| The latest file lacks an account | Use its latest earlier version, pay nobody beyond a known balance, and name the group. | Setting its balance to zero, as archiving implies: a vendor could take an unspent top-up with no signature. Giving the surplus to the takings: that pays sales that were refunded since. |
+| Who may void a draw | The holder's signed file | Any file: an old till then cancels every sale. |
+| Which of a vendor's stalls bears a double draw | All that drew it, with the takings last | The later stall: its founder chooses the time. A choice per ticket: it can use up the payee that a second ticket needs. The operator: its loss has no bound. |
+| Two accounts draw one ticket in two histories | Keep both, and dispute the overlap. | Dropping the second account, which lost its other tickets and top-ups. |
+
+A vendor is now owed at most one ticket value, so a cheating vendor counts as one stall in the operator's loss, not four.
+
+Two costs remain. A customer who spent a top-up after the last file that shows its account is still paid that balance, and the vendor
+has a named shortfall. And where a vendor's stalls drew a ticket twice, a payment between two honest customers there looks the same
+as one to an accomplice.
+
+`any_subset_of_files_settles_and_reissues_what_it_proves` compares random subsets of statements and receipts with an independent tally,
+over archived accounts, refunds, two stalls and two histories of each.
