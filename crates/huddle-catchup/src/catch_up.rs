@@ -178,7 +178,9 @@ impl CatchUp {
     pub fn handle_block(&mut self, context: &mut Context) {
         context.ledger.into_iter().for_each(|ledger| self.shared.journal.finish_block(ledger));
         self.server.handle_block(context, &mut self.shared);
-        self.update_time = self.update_time.or(self.is_catching_up().then_some(context.now));
+        // The block may have revived the own account, and so shown how many of its records are missing.
+        let is_due = self.is_catching_up() || context.store.get_history_length() < context.store.get_log_length();
+        self.update_time = self.update_time.or(is_due.then_some(context.now));
     }
 
     /// Notes that a member of the group is in range, which ends the backoff of requests that nobody answered. A

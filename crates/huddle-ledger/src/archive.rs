@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use huddle_types::{Account, AccountId, ArchivedAccount, Fingerprint, Hash, Height, RecordBody, TimestampMs};
+use huddle_types::{
+    Account, AccountId, ArchivedAccount, Fingerprint, Hash, Height, Item, Operation, RecordBody, RevivalPart,
+    TimestampMs, VoterId, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::admission::MAX_ACTIVE_ACCOUNTS;
@@ -20,6 +23,13 @@ const RETAINED_DORMANT_COUNT: usize = 4;
 const DORMANCY_BLOCK_COUNT: u64 = 32;
 /// Revivals are refused from this many active accounts on, so that they cannot take the capacity that joins need.
 const MAX_ACTIVE_FOR_REVIVAL: usize = MAX_ACTIVE_ACCOUNTS / 2;
+/// A revival of this size fits into a payload beside its creator's own entries. A larger one is divided into parts.
+const MAX_REVIVAL_ITEM_BYTES: usize = 950;
+/// From version 4 on a larger account stays active, because all parts must be ordered between two checkpoints.
+const MAX_ARCHIVED_BYTES: usize = 16 * 1024;
+
+/// The bytes of each [`RevivalPart`] by index, for each carrier and account.
+pub(crate) type RevivalParts = BTreeMap<(VoterId, AccountId), BTreeMap<u8, Vec<u8>>>;
 
 /// A newcomer fetches every active account, so a customer is archived after one to two such intervals without a record.
 const CUSTOMER_INTERVAL_MS: u64 = 30_000;
@@ -132,7 +142,8 @@ impl Ledger {
             let inactive_block_count = self.state.height.saturating_sub(account.last_active_height);
             membership.voter.is_none() && !membership.is_resuming && inactive_block_count >= DORMANCY_BLOCK_COUNT
         };
-        let mut dormant: Vec<&Account> = self.iter_accounts().filter(is_dormant).collect();
+        let mut dormant: Vec<&Account> =
+            self.iter_accounts().filter(is_dormant).filter(|account| self.can_archive(account)).collect();
         // Hosts go last: in a stall they are the payees.
         dormant.sort_by_key(|account| (self.is_host(account.id), account.last_active_height));
         dormant.truncate(dormant.len().saturating_sub(RETAINED_DORMANT_COUNT));
@@ -157,13 +168,19 @@ impl Ledger {
         }
         customers.sort_by_key(|account| account.last_active_height);
         customers.truncate(customers.len().saturating_sub(RETAINED_CUSTOMER_COUNT));
-        let departed = customers.iter().filter(|account| account.last_active_height < previous.height);
+        let departed = customers
+            .iter()
+            .filter(|account| account.last_active_height < previous.height && self.can_archive(account));
         let mut ids = Vec::from_iter(departed.map(|account| account.id));
         ids.sort_unstable();
         for segment_ids in ids.chunks(SEGMENT_LENGTH).filter(|chunk| chunk.len() >= MIN_SEGMENT_LENGTH) {
             self.archive_segment(segment_ids);
         }
         self.restart_customer_sweep();
+    }
+
+    fn can_archive(&self, account: &Account) -> bool {
+        !self.genesis.is_v4() || codec::get_encoded_size(account) <= MAX_ARCHIVED_BYTES
     }
 
     fn restart_customer_sweep(&mut self) {
@@ -206,9 +223,65 @@ impl Ledger {
         self.state.archive.find_segment(archived).is_some()
     }
 
+    /// Returns the items that one voter orders to revive `archived`.
+    pub fn build_revival_items(archived: ArchivedAccount) -> Vec<Item> {
+        let (account, bytes) = (archived.account.id, codec::encode(&archived));
+        if bytes.len() <= MAX_REVIVAL_ITEM_BYTES {
+            return vec![Item::Revive(Box::new(archived))];
+        }
+        // An account at all of its limits takes under 200 parts.
+        let part_count = u8::try_from(bytes.len().div_ceil(MAX_REVIVAL_ITEM_BYTES)).unwrap_or(0);
+        let build_part = |(index, bytes): (u8, &[u8])| {
+            Item::RevivalPart(Box::new(RevivalPart { account, index, part_count, bytes: bytes.to_vec() }))
+        };
+        (0..part_count).zip(bytes.chunks(MAX_REVIVAL_ITEM_BYTES)).map(build_part).collect()
+    }
+
+    /// Returns the archived accounts that must be revived before `operation` of `sender` executes.
+    pub fn list_archived_parties(&self, sender: AccountId, operation: &Operation) -> Vec<AccountId> {
+        let mut parties = match operation {
+            Operation::Deposit(deposit) => Vec::from_iter(self.find_account_id(&deposit.payee)),
+            Operation::AppointHost(host) => vec![*host],
+            // The other parties' histories record the cancellation only while their accounts are active.
+            Operation::CancelRequest(position) => {
+                self.list_cancellable_shares(*position, sender).into_iter().map(|(party, _)| party).collect()
+            }
+            _ => operation.as_request().iter().flat_map(|request| &request.shares).map(|share| share.debtor).collect(),
+        };
+        if let Some(transfer) = operation.as_transfer() {
+            parties.push(transfer.payee);
+            parties.extend(self.iter_refundable_payees(sender).filter(|_| transfer.get_original().is_some()));
+        }
+        parties.retain(|&party| self.is_archived(party));
+        parties
+    }
+
+    /// Returns whether another account can be revived. If not, further checkpoints archive the dormant ones.
+    pub fn has_revival_capacity(&self) -> bool {
+        let active_count = self.state.accounts.len();
+        active_count < MAX_ACTIVE_FOR_REVIVAL
+            || active_count < MAX_ACTIVE_ACCOUNTS
+                && self.iter_accounts().filter(|account| self.can_archive(account)).count() < MAX_ACTIVE_FOR_REVIVAL
+    }
+
+    pub(crate) fn can_add_revival_part(&self, part: &RevivalPart) -> bool {
+        part.index < part.part_count && self.is_archived(part.account) && self.has_revival_capacity()
+    }
+
+    pub(crate) fn add_revival_part(&mut self, carrier: VoterId, part: &RevivalPart) {
+        let parts = self.revival_parts.entry((carrier, part.account)).or_default();
+        parts.insert(part.index, part.bytes.clone());
+        if parts.len() >= part.part_count.into() {
+            let bytes = Vec::from_iter(std::mem::take(parts).into_values().flatten());
+            if let Some(archived) = codec::decode(&bytes).ok().filter(|archived| self.can_revive(archived)) {
+                self.revive_account(&archived);
+            }
+        }
+    }
+
     pub(crate) fn can_revive(&self, archived: &ArchivedAccount) -> bool {
         // Restoring a snapshot audits only active accounts, so an archived one is audited when it becomes active.
-        self.state.accounts.len() < MAX_ACTIVE_FOR_REVIVAL
+        self.has_revival_capacity()
             && self.state.archive.find_segment(archived).is_some()
             && self.get_auditor().audit_account(&archived.account).is_ok()
     }

@@ -207,6 +207,7 @@ impl Ledger {
         }
         // No snapshot holds these, so this ledger must continue without them, like one that is restored from it.
         (self.schedule, self.block_times, self.silence_reports, self.elapsed_s) = Default::default();
+        self.revival_parts.clear();
         self.record_log_root();
         let snapshot = Snapshot::new(&self.state, self.roster.clone(), change);
         self.pending = Some(Certificate::new_unsigned(snapshot.checkpoint.clone()));

@@ -38,6 +38,7 @@ impl Ledger {
                 Item::BlockTicket(proof) => self.block_ticket(proof),
                 Item::RevokeTicket(revocation) => self.revoke_ticket(revocation),
                 Item::Revive(archived) => self.revive_account(archived),
+                Item::RevivalPart(part) => self.add_revival_part(creator.id, part),
                 Item::ReportSilence(voters) => self.record_silence_report(creator.id, voters),
             }
         }
@@ -59,6 +60,7 @@ impl Ledger {
             Item::BlockTicket(proof) => self.check_double_draw_proof(proof).is_ok(),
             Item::RevokeTicket(revocation) => self.check_revocation(revocation).is_ok(),
             Item::Revive(archived) => self.can_revive(archived),
+            Item::RevivalPart(part) => self.can_add_revival_part(part),
             Item::ReportSilence(voters) => voters.iter().any(|&voter| self.accepts_silence_report(voter)),
         }
     }
@@ -84,6 +86,30 @@ impl Ledger {
                 Item::CarriedPurchases(run) => self.expand_purchases(run).is_some_and(|signed| is_early(&signed)),
                 _ => false,
             }
+    }
+
+    /// Returns the archived accounts that the entries in `item` need, including `sender`. It is empty unless `sender` signed
+    /// the entries and some of them have no result yet.
+    pub fn list_required_revivals(&self, sender: &Account, item: &Item) -> Vec<AccountId> {
+        let signed = match item {
+            Item::Carried(signed) => Some((**signed).clone()),
+            Item::CarriedPurchases(run) => run.expand(sender),
+            _ => None,
+        };
+        let Some(signed) = signed.filter(|signed| signed.key == sender.key && !sender.is_expelled()) else {
+            return Vec::new();
+        };
+        let is_archived = self.is_archived(sender.id);
+        let operations: Vec<_> = if !is_archived && signed.entries.first_nonce > sender.next_nonce {
+            signed.entries.operations.iter().collect()
+        } else {
+            signed.entries.iter_executable(sender.next_nonce, sender.entry_digest).map(|(_, each)| each).collect()
+        };
+        let mut accounts = Vec::from_iter((is_archived && !operations.is_empty()).then_some(sender.id));
+        accounts.extend(operations.into_iter().flat_map(|operation| self.list_archived_parties(sender.id, operation)));
+        accounts.sort_unstable();
+        accounts.dedup();
+        if accounts.is_empty() || signed.verify(&self.group, &*self.verifier) { accounts } else { Vec::new() }
     }
 
     /// Returns the shortest item that carries `signed`.

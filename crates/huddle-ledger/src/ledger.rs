@@ -8,6 +8,7 @@ use huddle_types::{
     InvalidGenesis, LogRecord, OrderingState, PublicKey, Roster, Verifier, VoterId,
 };
 
+use crate::archive::RevivalParts;
 use crate::block::CheckpointSchedule;
 use crate::clock::BlockTimes;
 use crate::merkle::Accumulator;
@@ -36,6 +37,8 @@ pub struct Ledger {
     /// The silence reports of the current block, as pairs of the reported voter and the reporter.
     pub(crate) silence_reports: BTreeSet<(VoterId, VoterId)>,
     pub(crate) block_times: BlockTimes,
+    /// Emptied whenever a checkpoint starts, so snapshots omit it.
+    pub(crate) revival_parts: RevivalParts,
     /// The records of the current call.
     pub(crate) new_records: Vec<LogRecord>,
     /// The time of the current call's records.
@@ -75,6 +78,7 @@ impl Ledger {
             mismatched_signers: BTreeSet::new(),
             silence_reports: BTreeSet::new(),
             block_times: BlockTimes::default(),
+            revival_parts: RevivalParts::new(),
             new_records: Vec::new(),
             elapsed_s: 0,
         }
@@ -123,6 +127,11 @@ impl Ledger {
     /// Returns the active accounts by increasing id. Archived accounts are only in the log.
     pub fn iter_accounts(&self) -> impl Iterator<Item = &Account> {
         self.state.accounts.values()
+    }
+
+    /// Returns the number of accounts, active or archived. Their ids are the numbers below it.
+    pub fn get_account_count(&self) -> u32 {
+        self.state.account_count
     }
 
     /// Returns the account `id` if it is active.

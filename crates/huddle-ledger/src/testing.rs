@@ -314,10 +314,11 @@ impl Ledger {
             mismatched_signers,
             silence_reports,
             block_times,
+            revival_parts,
             new_records,
             elapsed_s,
         } = self;
-        let block = (silence_reports, block_times, new_records, elapsed_s);
+        let block = (silence_reports, block_times, revival_parts, new_records, elapsed_s);
         format!("{:#?}", (genesis, group, roster, state, schedule, pending, mismatched_signers, block))
     }
 

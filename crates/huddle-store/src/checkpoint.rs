@@ -83,7 +83,7 @@ impl Store {
             let state = Arc::new(CheckpointState { snapshot: snapshot.bytes.clone(), anchors: export_anchors() });
             self.checkpoints.pending = Some(self.create_pending(ledger, &snapshot.checkpoint, state)?);
         }
-        Ok(())
+        self.derive_expected_own_count(ledger)
     }
 
     /// Skips ahead to the verified checkpoint `certified`, from which `ledger` was just restored. The records between

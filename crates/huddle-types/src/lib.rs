@@ -50,7 +50,7 @@ pub use name::{are_names_confusable, fold_name};
 pub use operation::{
     Join, Operation, OriginalPayment, PaymentRequest, Purpose, Share, Split, Transfer, TransferDetails,
 };
-pub use payload::{CarriedRun, DebitEvidence, Entries, Item, Nonce, Payload, RunSender, SignedEntries};
+pub use payload::{CarriedRun, DebitEvidence, Entries, Item, Nonce, Payload, RevivalPart, RunSender, SignedEntries};
 pub use purchase::{Purchase, PurchaseTerms};
 pub use record::{EntryRecord, FundingSource, LogRecord, Position, RecordBody};
 pub use rejection::Rejection;

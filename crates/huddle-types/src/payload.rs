@@ -82,6 +82,22 @@ pub enum Item {
     RevokeTicket(Box<TicketRevocation>),
     /// [`Item::Carried`] in its short form.
     CarriedPurchases(Box<AbridgedPurchases>),
+    /// A part of an [`Item::Revive`] that is too large for one payload.
+    RevivalPart(Box<RevivalPart>),
+}
+
+/// Consecutive bytes of an encoded [`ArchivedAccount`]. The account is revived once one voter has had all parts ordered
+/// since the last checkpoint started.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevivalPart {
+    /// The archived account.
+    pub account: AccountId,
+    /// The index of this part, below `part_count`.
+    pub index: u8,
+    /// The number of parts.
+    pub part_count: u8,
+    /// The content.
+    pub bytes: Vec<u8>,
 }
 
 /// How a carried run of entries names its account.

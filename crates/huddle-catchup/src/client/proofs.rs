@@ -15,7 +15,7 @@ const MAX_SUBJECT_COUNT: usize = 64;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ProofSubject {
     ArchivedAccount(AccountId),
-    /// An own record.
+    /// A record and its Merkle path.
     Record(Position),
 }
 
@@ -58,7 +58,8 @@ impl ProofClient {
                 archived.account.id == id && store.insert_revival_proof(ledger, &archived)
             }
             (Some(Query::Record(range, position)), Answer::Slice(slice)) => {
-                let filter = store.get_own_account().filter(|_| position > range.start).map(|id| (id, 1));
+                let party = slice.records.first().and_then(|(_, record)| record.get_involved_accounts().pop());
+                let filter = party.filter(|_| position > range.start).map(|id| (id, 1));
                 slice.records.iter().any(|record| record.0 == position)
                     && store.insert_slice(&SliceQuery { range, filter }, slice)?
             }

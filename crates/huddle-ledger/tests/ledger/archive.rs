@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use huddle_ledger::Ledger;
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, issue_ticket};
-use huddle_types::{AccountId, ArchivedAccount, Item, Operation, RecordBody, Rejection};
+use huddle_types::{AccountId, ArchivedAccount, Genesis, GroupVersion, Item, Operation, RecordBody, Rejection};
 
 use crate::support::{ALICE, AcceptingVerifier, BOB, assert_every_snapshot_resumes, dissolve_group, serve_customers};
 
@@ -79,4 +80,47 @@ fn joins_beyond_the_active_limit_wait_for_archiving() {
     while group.run_block().snapshot.is_none() {}
     assert!(group.ledger.iter_accounts().count() <= 112);
     group.join_by_invite();
+}
+
+/// Returns a group in which `ALICE` drew `range_count` ranges from each of `ticket_count` tickets, and then was dormant.
+fn create_group_with_large_account(version: GroupVersion, ticket_count: u64, range_count: u64) -> TestGroup {
+    let mut group = TestGroup::new(Genesis { version, ..create_genesis(0) });
+    group.block_interval_ms = 6000;
+    group.join_by_ticket(&issue_ticket(1000, 500)).unwrap();
+    for bearer in (1000..1000 + ticket_count).map(|index| issue_ticket(index, 500)) {
+        (0..range_count).for_each(|index| group.pay_from_ticket(ALICE, &bearer, 2 * index..2 * index + 1, 1).unwrap());
+    }
+    serve_customers(&mut group, 40);
+    group
+}
+
+#[test]
+fn every_archived_account_can_be_revived_whatever_its_size() {
+    for version in [GroupVersion::V3, GroupVersion::V4] {
+        for (ticket_count, range_count) in [(1, 1), (1, 25), (1, 64), (32, 1), (32, 64)] {
+            let mut group = create_group_with_large_account(version, ticket_count, range_count);
+            let is_exempt = version == GroupVersion::V4 && (ticket_count, range_count) == (32, 64);
+            assert_eq!(group.ledger.is_archived(ALICE), !is_exempt);
+            if !is_exempt {
+                let items = Ledger::build_revival_items(*find_archived(&group, ALICE));
+                assert_eq!(items.into_iter().rev().flat_map(|item| group.carry_item(item)).count(), 1);
+            }
+            assert_eq!(group.get_account(ALICE).get_drawn_total(), (ticket_count * range_count).into());
+        }
+    }
+}
+
+#[test]
+fn revival_parts_have_no_effect_if_one_is_altered_or_precedes_a_checkpoint() {
+    let mut group = create_group_with_large_account(GroupVersion::V4, 1, 30);
+    let mut inflated = *find_archived(&group, ALICE);
+    let items = Ledger::build_revival_items(inflated.clone());
+    inflated.account.balance += 1;
+    assert_eq!(Ledger::build_revival_items(inflated).into_iter().flat_map(|item| group.carry_item(item)).count(), 0);
+
+    group.carry_item(items[0].clone());
+    group.certify_checkpoint();
+    assert_eq!(items[1..].iter().flat_map(|item| group.carry_item(item.clone())).count(), 0);
+    assert_eq!(group.carry_item(items[0].clone()).len(), 1);
+    assert_every_snapshot_resumes(&group);
 }

@@ -92,7 +92,20 @@ impl Store {
         }
         self.resolve_own_account(ledger)?;
         self.log.tail.extend_from_slice(records);
-        records.iter().try_for_each(|record| self.index_record(record))
+        records.iter().try_for_each(|record| self.index_record(record))?;
+        self.derive_expected_own_count(ledger)
+    }
+
+    /// Sets the count that a checkpoint left unknown because the own account was archived, once `ledger` has revived it.
+    pub(crate) fn derive_expected_own_count(&mut self, ledger: &Ledger) -> Result<()> {
+        if self.log.state.expected_own_count.is_none()
+            && let Some(total_count) = self.count_own_records(ledger)?
+        {
+            let tail_count = self.log.tail.iter().filter(|record| self.log.is_own_record(record)).count() as u64;
+            self.log.state.expected_own_count = Some(total_count.saturating_sub(tail_count));
+            self.save_log_state();
+        }
+        Ok(())
     }
 
     fn resolve_own_account(&mut self, ledger: &Ledger) -> Result<()> {

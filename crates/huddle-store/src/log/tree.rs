@@ -156,13 +156,14 @@ impl Store {
     }
 
     /// Returns a gap, and a position in it, whose [`Self::read_record_slice`] the proof of the record at `position`
-    /// needs. Returns `None` once no Merkle node is missing.
+    /// needs. Returns `None` once neither that record nor a Merkle node is missing.
     pub fn find_proof_query(&self, position: Position) -> Result<Option<(Range<Position>, Position)>> {
         for gap in self.get_log_gaps().iter().filter(|gap| gap.end > position) {
             let split = position.max(gap.start);
             let after = if split == position { position + 1 } else { split };
             let nodes = cover_range(gap.start..split).chain(cover_range(after..gap.end));
-            if TreeReader::new(self).find_hashes(nodes)?.is_none() {
+            let is_record_missing = split == position && self.get_record(position)?.is_none();
+            if is_record_missing || TreeReader::new(self).find_hashes(nodes)?.is_none() {
                 return Ok(Some((gap.clone(), split)));
             }
         }
