@@ -156,3 +156,23 @@ async fn version_2_events_replay_from_genesis_to_the_same_log() {
         assert_eq!(head, fixture.read_json(&format!("{name}.json"))["status"]["log_head"], "{name}");
     }
 }
+
+#[tokio::test]
+async fn version_2_stall_refuses_returned_value_before_a_draw_is_signed() {
+    let fixture = Fixture::unpack(&["v2"]).await;
+    let (vendor, ada) = (fixture.0.start_phone("Tia").await, fixture.0.start_phone("Ada").await);
+    for phone in [&vendor, &ada] {
+        phone.run_json(&["confirm-upgrade"]).await;
+    }
+    let (till, customer) = (fixture.0.start_phone("Till").await, fixture.0.start_phone("Newcomer").await);
+    till.run_json(&["create", "Burgers", "--issuer", &fixture.read_text("issuer.txt")]).await;
+    let value = customer.run_json(&["ticket", "add", &fixture.read_text("ticket.txt")]).await["value"].take();
+    let (code, amount) = (till.run_text(&["invite", "--stall"]).await, (value.as_u64().unwrap() / 100).to_string());
+    let position = customer.run_json(&["buy", code.trim(), &amount]).await["position"].to_string();
+    till.run_json(&["refund", &position]).await;
+    let has_whole_value = async || customer.run_json(&["ticket", "list"]).await[0]["remaining"] == value;
+    common::wait_until(has_whole_value).await;
+    let result = customer.run_command(&["buy", &fixture.read_text("code.txt"), "1", "--json"]).await;
+    assert_eq!(result.expect_json(3)["reason"], "returned_value_refused");
+    assert!(has_whole_value().await);
+}
