@@ -31,6 +31,20 @@ pub enum Message {
     HandoverReply(huddle_catchup::Inventory),
     /// Part of the check of stores of format version 2, with the sender's signature.
     StoreReport(Box<StoreReport>, Signature),
+    /// What the sender holds, where no voter gossips.
+    Beacon(Beacon),
+}
+
+/// How far a node's ledger is. A greater value is further ahead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Beacon {
+    /// It has no closing certificate.
+    Open {
+        /// The number of its final records.
+        log_length: u64,
+    },
+    /// It has the closing certificate.
+    Closed,
 }
 
 /// What a voter asks and answers about stores that may be backups.

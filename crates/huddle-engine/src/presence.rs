@@ -43,11 +43,6 @@ impl Progress {
         (self.ordered_at, self.waiting_since) = (Some(now), now);
     }
 
-    /// Returns for how long this node has waited for the next ordered event.
-    pub fn get_wait_duration(&self, now: Instant) -> Duration {
-        if self.is_waiting { now - self.waiting_since } else { Duration::ZERO }
-    }
-
     /// Returns when the present wait becomes, or became, a stall.
     pub fn get_stall_time(&self) -> Option<Instant> {
         self.is_waiting.then_some(self.waiting_since + STALL_TIMEOUT)

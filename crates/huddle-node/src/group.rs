@@ -297,7 +297,7 @@ impl Group {
     /// Keeps peer discovery running exactly while the engine may send.
     fn update_discovery(&self, engine: &Engine, addresses: &[SocketAddr]) {
         let Shared { id: group_id, runtime, .. } = &*self.0;
-        if matches!(engine.get_phase(), Phase::Asleep | Phase::Left | Phase::Expelled) {
+        if !engine.is_radio_on() {
             runtime.transport.stop_discovery(*group_id);
         } else {
             let cache_path = &runtime.directory.get_path(*group_id, GroupFile::Peers);

@@ -3,6 +3,7 @@
 mod airtime;
 mod customers;
 mod departures;
+mod freshness;
 mod quorum;
 mod restarts;
 mod restores;

@@ -14,6 +14,8 @@ use super::files::read_secret_argument;
 use super::output::build_error;
 use super::submission::{SubmitOptions, WaitOptions};
 
+const REFRESH_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
+
 /// Found a group
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  huddle create \"Camp kitty\" --name Ann\n  \
@@ -185,7 +187,26 @@ fn describe_retention(status: &Status) -> String {
 pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
     let group = context.connect_group().await?;
     group.client.wake().await?;
-    wait.report_status(&group, is_participating, "Awake and caught up.").await
+    let wait_until_awake = async {
+        while group.client.get_balance().await?.is_refreshing {
+            tokio::time::sleep(REFRESH_POLL_INTERVAL).await;
+        }
+        let has_ended = |status: &Status| matches!(status.phase, Phase::Left | Phase::Dissolved);
+        group.client.wait_for_status(|status| is_participating(status) || has_ended(status)).await
+    };
+    let Some(status) = wait.run_with_timeout(wait_until_awake).await? else {
+        return wait.report_pending_status(&group).await;
+    };
+    let text = match status.phase {
+        Phase::Left if !status.is_current => {
+            let text = "Pending: this device has left, and no member answered. Retry in range of the group.";
+            return wait.report_pending(&group, &status, &status, text.to_owned());
+        }
+        Phase::Left => "Caught up. This device has left the group.",
+        Phase::Dissolved => "The group is dissolved; see `huddle statement`.",
+        _ => "Awake and caught up.",
+    };
+    group.output.print_value(&status, text)
 }
 
 pub async fn leave_group(context: &Context, wait: WaitOptions) -> Result<()> {

@@ -1,10 +1,11 @@
 //! Commands that only read.
 
 use anyhow::Result;
+use huddle_engine::Balance;
 use huddle_engine::Phase;
 use serde_json::json;
 
-use super::context::Context;
+use super::context::{Context, GroupContext};
 use super::format::{describe_wait_reason, format_code, format_money, format_table};
 use super::submission::TimeoutOption;
 
@@ -13,13 +14,17 @@ pub fn show_wallet_url(context: &Context) -> Result<()> {
     context.output.print_value(&json!({ "url": url }), &url)
 }
 
-pub async fn show_balance(context: &Context, timeout: TimeoutOption) -> Result<()> {
-    let group = context.connect_group().await?;
+/// Returns the balance. A member that has left first fetches the entries since, such as refunds.
+pub async fn fetch_balance(group: &GroupContext, timeout: TimeoutOption) -> Result<Balance> {
     if group.status.phase == Phase::Left {
         group.client.wake().await?;
     }
-    let balance =
-        timeout.poll_request(async || group.client.get_balance().await, |balance| !balance.is_refreshing).await?;
+    timeout.poll_request(async || group.client.get_balance().await, |balance| !balance.is_refreshing).await
+}
+
+pub async fn show_balance(context: &Context, timeout: TimeoutOption) -> Result<()> {
+    let group = context.connect_group().await?;
+    let balance = fetch_balance(&group, timeout).await?;
     let rows = [
         ["Final".into(), format_money(&group.currency, balance.final_balance)],
         ["Pending outgoing".into(), format_money(&group.currency, balance.pending_outgoing)],

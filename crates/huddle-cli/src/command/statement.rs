@@ -17,6 +17,7 @@ use super::format::{format_label, format_table};
 use super::history::NOT_CURRENT_NOTICE;
 use super::kitty::{UNPAID_TITLE, format_requests};
 use super::output::build_error;
+use super::query::fetch_balance;
 use super::submission::{SubmitOptions, TimeoutOption};
 
 pub async fn dissolve_group(context: &Context, submit: SubmitOptions) -> Result<()> {
@@ -41,6 +42,7 @@ pub struct StatementCommand {
 impl StatementCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
+        fetch_balance(&group, self.timeout).await?;
         let view = self.timeout.poll_request(async || group.client.export_statement().await, |_| true).await?;
         if let Some(path) = &self.output_file {
             write_file(path, &view.file)?;

@@ -12,12 +12,11 @@ use huddle_store::{CertifiedState, Direction, Result as StoreResult};
 use huddle_types::{Instant, Item, PeerId, codec};
 
 use super::Engine;
+use super::beacon::Beacons;
 use crate::message::Message;
 
 const MIN_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const BLOCK_TIMEOUT_PERIODS: u32 = 4;
-/// A process that is called this much later than it asked for was stopped.
-const PAUSE_TIMEOUT: Duration = Duration::from_secs(3);
 const SOCKET_DRAIN_TIME: Duration = Duration::from_millis(20);
 /// About how long a symbol waits on a busy channel. It is at most a sixth of the period.
 const MAX_TURN_GUARD_TIME: Duration = Duration::from_millis(50);
@@ -28,6 +27,9 @@ const MISSED_RECORD_BATCH: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Contact {
+    /// When the engine last ran, if a pause since then would make the ledger stale.
+    pub heartbeat_at: Option<Instant>,
+    pub beacons: Beacons,
     /// Datagrams before this time waited in the socket while the process was stopped.
     pub stale_until: Instant,
     /// Until this time, a sync that follows an absence presumes that the node is far behind.
@@ -85,24 +87,6 @@ impl Engine {
         self.contact.stale_until = self.now + SOCKET_DRAIN_TIME;
     }
 
-    pub(super) fn detect_pause(&mut self, previous_call_at: Instant) {
-        // Around a commit the timers of turns are not set, but a node that is ordering events is called again at once.
-        let is_ordering = self.contact.waiting_since.is_some()
-            && self.progress.get_wait_duration(previous_call_at) < MIN_BLOCK_TIMEOUT;
-        let deadline = if self.commits.is_running() || is_ordering { Some(previous_call_at) } else { self.deadline };
-        let is_late = |deadline: Instant| self.now - deadline.max(previous_call_at) > PAUSE_TIMEOUT;
-        if deadline.is_some_and(is_late) && self.is_radio_on() {
-            self.handle_absence();
-        }
-    }
-
-    /// Notes that the process has not run for a while.
-    pub(super) fn handle_absence(&mut self) {
-        self.skip_buffered_datagrams();
-        self.expire_freshness();
-        self.start_catch_up();
-    }
-
     /// Returns whether this node is probably far behind. It then takes no turn and requests no single event, which
     /// would only take airtime from its sync.
     pub(super) fn is_returning(&self) -> bool {
@@ -121,6 +105,7 @@ impl Engine {
     }
 
     pub(super) fn handle_gossip_frame(&mut self, peer: PeerId, frame: &[u8]) {
+        self.handle_open_group_traffic();
         self.gossip.handle_frame(self.now, peer, frame);
         self.catch_up.handle_frame(self.now, peer, self.gossip.hears_few_voters());
         self.creator.is_rule_stale = true;
@@ -130,8 +115,11 @@ impl Engine {
     fn check_block_timeout(&mut self) -> bool {
         let is_far_behind = self.gossip.is_group_far_ahead(self.now);
         let is_forced = self.hook.as_ref().is_some_and(|hook| hook.should_force_wait());
-        let is_waiting =
-            is_forced || self.progress.get_stall_time().is_some() || is_far_behind || self.gossip.is_lagging(self.now);
+        let is_waiting = is_forced
+            || self.is_behind_beacon()
+            || self.progress.get_stall_time().is_some()
+            || is_far_behind
+            || self.gossip.is_lagging(self.now);
         let since = self.contact.waiting_since.or(Some(self.now)).filter(|_| is_waiting && !self.ledger.is_closed());
         self.contact.waiting_since = since;
         self.contact.far_behind_since = self.contact.far_behind_since.or(Some(self.now)).filter(|_| is_far_behind);

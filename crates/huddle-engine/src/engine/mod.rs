@@ -2,6 +2,7 @@
 
 mod admission;
 mod barrier;
+mod beacon;
 mod carrying;
 mod catch_up;
 mod clock_correction;
@@ -19,6 +20,7 @@ mod lost_submissions;
 mod membership;
 mod monitor;
 mod ordering;
+mod pause;
 mod payment_requests;
 mod pending_joins;
 mod purchases;
@@ -151,8 +153,8 @@ impl Engine {
 
     /// Returns the next datagram to send.
     pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
+        self.advance_clock(now);
         if std::mem::take(&mut self.has_input) {
-            self.now = self.now.max(now);
             self.advance();
         }
         if self.fault.is_some() {
@@ -185,13 +187,12 @@ impl Engine {
     }
 
     fn begin_call(&mut self, now: Instant) {
-        let previous_call_at = self.now;
-        self.now = self.now.max(now);
         self.has_input = true;
-        self.detect_pause(previous_call_at);
+        self.advance_clock(now);
     }
 
-    fn is_radio_on(&self) -> bool {
+    /// Returns whether the engine sends and receives. A [`Notification::StatusChanged`] follows each change.
+    pub fn is_radio_on(&self) -> bool {
         match self.lifecycle.phase {
             Phase::Left => self.lifecycle.refresh_deadline.is_some(),
             phase => !matches!(phase, Phase::Asleep | Phase::Expelled | Phase::Halted),
@@ -215,9 +216,11 @@ impl Engine {
         self.return_ticket_value();
         // A client that sees a terminal phase expects the last entries to be readable.
         let is_ending = self.ledger.is_closed() || self.is_account_closed();
-        if !(is_ending && self.is_current() && self.report.head.length < self.ledger.log().length()) {
+        let can_report = self.recovery.is_ready && !self.awaits_certificate_chain();
+        if !(is_ending && can_report && self.report.head.length < self.ledger.log().length()) {
             self.update_phase();
         }
+        self.record_heartbeat();
     }
 
     fn run_steps(&mut self) -> StoreResult<()> {
@@ -272,6 +275,7 @@ impl Engine {
         }
         self.send_announcement();
         self.send_store_report();
+        self.send_due_beacon();
         self.send_gossip_frames();
         let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));
         self.set_deadline(hook_deadline.flatten());
@@ -291,7 +295,11 @@ impl Engine {
     fn handle_message(&mut self, sender: Sender, payload: &[u8]) -> StoreResult<()> {
         self.record_heard_member(sender);
         let is_flooder = self.link.get_flooders().contains(&sender.peer);
-        match codec::decode(payload) {
+        let message = codec::decode(payload);
+        if matches!(message, Ok(Message::Carry(_) | Message::Ping(_) | Message::ClockQuery(_))) {
+            self.handle_open_group_traffic();
+        }
+        match message {
             Ok(Message::CatchUp(message))
                 if matches!(&*message, huddle_catchup::Message::Request(request)
                     if !self.should_serve_request(request) || request.authenticator.is_none() && is_flooder) => {}
@@ -307,6 +315,7 @@ impl Engine {
             Ok(Message::HandoverQuery(query)) => self.handle_handover_query(sender, query),
             Ok(Message::HandoverReply(held)) => self.handle_handover_reply(&held),
             Ok(Message::StoreReport(report, signature)) => self.handle_store_report(&report, &signature),
+            Ok(Message::Beacon(beacon)) => self.handle_beacon(beacon),
             Ok(Message::Pong) => {}
             Err(_) => self.increment_counter("malformed_messages"),
         }

@@ -4,6 +4,7 @@ use huddle_types::{EventId, Operation, VoterId};
 use rand::RngExt;
 
 use super::Engine;
+use crate::Notification;
 
 #[derive(Default)]
 pub(super) struct Recovery {
@@ -11,8 +12,6 @@ pub(super) struct Recovery {
     pub is_ready: bool,
     /// Whether the ledger holds every entry that was final anywhere when recovery started.
     pub is_fresh: bool,
-    /// Whether this process was fresh before, so that it has only been absent.
-    was_fresh: bool,
     /// The length of the group's log, as peers state it.
     target_length: Option<u64>,
     /// The first own event since recovery started.
@@ -26,6 +25,7 @@ impl Engine {
     pub(super) fn start_recovery(&mut self) {
         self.expire_freshness();
         (self.recovery.is_ready, self.recovery.target_length) = (false, None);
+        self.notifications.push_back(Notification::StatusChanged);
         self.start_catch_up();
         if self.creator.voter.is_some() {
             self.become_ready();
@@ -43,9 +43,8 @@ impl Engine {
 
     /// Stops calling the ledger current until the order shows that it is, because this process has not run for a while.
     pub(super) fn expire_freshness(&mut self) {
-        let Recovery { is_ready, is_fresh, was_fresh, target_length, .. } = self.recovery;
-        self.recovery = Recovery { is_ready, target_length, was_fresh: is_fresh || was_fresh, ..Recovery::default() };
-        self.gossip.start_freshness_check(self.now);
+        let Recovery { is_ready, target_length, .. } = self.recovery;
+        self.recovery = Recovery { is_ready, target_length, ..Recovery::default() };
         self.report.mark_outdated();
         (self.lifecycle.is_outbox_stale, self.creator.is_rule_stale) = (true, true);
     }
@@ -110,15 +109,7 @@ impl Engine {
     /// Returns whether the order holds something that this node signed after recovery started, or can hold nothing more
     /// for this account.
     fn check_freshness(&mut self) -> bool {
-        if self.recovery.has_ordered_entry || self.ledger.is_closed() || self.is_account_closed() {
-            return true;
-        }
-        // After a sleep this is quicker. Anyone can replay events, but only from its own address, and a third of the
-        // senders include an honest one.
-        if self.recovery.was_fresh
-            && self.recovery.is_ready
-            && 3 * self.gossip.count_fresh_senders() >= self.ledger.roster().voters.len()
-        {
+        if self.recovery.has_ordered_entry || self.ledger.is_dissolved() || self.is_account_closed() {
             return true;
         }
         let Some(next_event) = self.create_barrier() else { return false };

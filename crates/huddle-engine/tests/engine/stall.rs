@@ -1,4 +1,4 @@
-//! Which of a vendor's staff devices vote.
+//! Which of a vendor's staff devices vote, and how the others follow.
 
 use std::time::Duration;
 
@@ -23,6 +23,19 @@ fn open_stall() -> Network {
         network.wait_for_phase(index, Phase::Following);
     }
     network
+}
+
+#[test]
+fn follower_fetches_missed_entries_from_other_staff_once_the_till_is_gone() {
+    let mut network = open_stall();
+    network.run_for(Duration::from_secs(10));
+    network.submit_transfer(0, "missed", 2, 1);
+    network.run_with_filter(Duration::from_secs(10), |source, destination| source != 2 && destination != 2);
+    let get_head = |network: &Network, index: usize| network.devices[index].engine.get_log_head();
+    assert!(get_head(&network, 2).length < get_head(&network, 1).length);
+    network.run_with_filter(Duration::from_secs(60), |_, _| false);
+    network.run_with_filter(Duration::from_secs(20), |source, destination| source != 0 && destination != 0);
+    assert_eq!(get_head(&network, 2), get_head(&network, 1));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::fs;
 
 use huddle_node::Feed;
-use huddle_node::engine::{GroupSettings, Phase};
+use huddle_node::engine::{Engine, GroupSettings, Phase, Request};
 
 use crate::support::*;
 
@@ -56,10 +56,28 @@ async fn background_node_is_silent_and_pays_again_in_the_foreground() {
 async fn host_that_stops_right_after_a_dissolution_still_closes_the_group() {
     let devices = open_devices::<2>();
     let groups = form_group(&devices).await;
-    groups[0].submit("end".parse().unwrap(), huddle_node::engine::Request::Dissolve {}).unwrap();
+    groups[0].submit("end".parse().unwrap(), Request::Dissolve {}).unwrap();
     await_with_timeout(devices[0].node.enter_background()).await;
     assert!(!groups[0].read(|engine, _| Ok(engine.is_closing())).unwrap(), "the host still serves the group");
     wait_for_phase(&groups[1], Phase::Dissolved).await;
+}
+
+#[tokio::test]
+async fn member_that_left_fetches_a_refund_and_the_dissolution_over_unicast() {
+    let devices = open_devices::<3>();
+    let groups = form_group(&devices).await;
+    let position = complete_transfer(&groups[2], &groups[0], 25).await;
+    groups[2].update(Engine::leave).unwrap();
+    wait_for_phase(&groups[2], Phase::Left).await;
+    let refund = Request::Refund { position, amount: None, reference: String::new() };
+    for (id, request) in [("refund", refund), ("end", Request::Dissolve {})] {
+        groups[0].submit(id.parse().unwrap(), request).unwrap();
+    }
+    wait_for_phase(&groups[0], Phase::Dissolved).await;
+
+    devices[2].node.enter_foreground();
+    wait_for_phase(&groups[2], Phase::Dissolved).await;
+    assert_eq!(groups[2].read(|engine, _| Ok(engine.get_balance())).unwrap().final_balance, 0);
 }
 
 #[tokio::test]
@@ -106,7 +124,7 @@ async fn entry_is_dated_by_the_wall_clock_as_it_is_at_the_submission() {
     let start_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     for offset_days in (1..=10).rev() {
         device.node.set_clock_offset((offset_days * DAY_MS) as i64);
-        let request = huddle_node::engine::Request::Deposit { account: device.node.get_public_key(), amount: 1 };
+        let request = Request::Deposit { account: device.node.get_public_key(), amount: 1 };
         let id = group.submit(offset_days.to_string().parse().unwrap(), request).unwrap().id;
         let position = await_with_timeout(group.wait_for_submission(&id)).await.unwrap().position.unwrap();
         let entry = await_with_timeout(group.subscribe(Feed::History, position).next_entry()).await.unwrap();

@@ -1,0 +1,37 @@
+//! Detects that the process has not run for a while, so that the group may have ordered without it.
+
+use std::time::Duration;
+
+use huddle_types::Instant;
+
+use super::Engine;
+
+/// An engine that has not run for longer than this was stopped.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// An idle engine runs at each multiple of this, so that all groups of a device share one wake-up.
+const HEARTBEAT_INTERVAL_US: u64 = 1_000_000;
+
+impl Engine {
+    /// Moves the engine's time to `now`, and handles a pause since the last [`Self::record_heartbeat`].
+    pub(super) fn advance_clock(&mut self, now: Instant) {
+        self.now = self.now.max(now);
+        if self.contact.heartbeat_at.take_if(|time| self.now - *time > PAUSE_TIMEOUT).is_some() && self.is_radio_on() {
+            self.handle_absence();
+        }
+    }
+
+    /// Records that the engine has run, and schedules the next run unless a pause cannot make the ledger stale.
+    pub(super) fn record_heartbeat(&mut self) {
+        self.contact.heartbeat_at = (self.is_radio_on() && !self.ledger.is_closed()).then_some(self.now);
+        let next_time = Instant((self.now.0 + 1).next_multiple_of(HEARTBEAT_INTERVAL_US));
+        self.set_deadline(self.contact.heartbeat_at.and(Some(next_time)));
+    }
+
+    /// Notes that the process has not run for a while.
+    pub(super) fn handle_absence(&mut self) {
+        self.has_input = true;
+        self.skip_buffered_datagrams();
+        self.expire_freshness();
+        self.start_catch_up();
+    }
+}
