@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use huddle_link::Recipient;
 use huddle_store::Result as StoreResult;
-use huddle_types::{Certificate, CertificateConflict, Epoch, Genesis, Hash, Height, Instant, Roster};
+use huddle_types::{Certificate, CertificateConflict, Epoch, Genesis, Hash, Height, Instant, Roster, codec};
 use rand::RngExt;
 
 use crate::engine::Engine;
@@ -128,7 +128,11 @@ impl Engine {
         let group = *self.ledger.group();
         if other.check_signatures(&group, &*self.verifier).is_ok() {
             if self.should_answer_branch() {
-                self.send_branch_message(BranchMessage::Successor(epoch, own.clone().into()));
+                // In the queue of messages it could wait past the halt, and the other branch would never learn.
+                let answer = codec::encode(&Message::Branch(BranchMessage::Successor(epoch, own.clone().into())));
+                if let Err(error) = self.link.send_sync_message(self.now, Recipient::All, &answer) {
+                    tracing::warn!(%error, "dropped the answer to another branch");
+                }
             }
             self.save_certificate_conflict(&CertificateConflict { group, certificates: [own, other] })?;
             self.evidence.branches.halt_at = Some(self.now + ANSWER_INTERVAL);
