@@ -12,7 +12,7 @@ use crate::scope::{IdStatus, Scope};
 use crate::voter_set::{VoterIndex, VoterSet};
 
 /// The number of sequences above the frontier in which a voter's events need no other sponsor.
-const WINDOW_DEPTH: usize = 128;
+pub const WINDOW_DEPTH: usize = 128;
 
 /// The number of live events that one voter can sponsor.
 const SPONSOR_QUOTA: usize = 32;

@@ -399,9 +399,22 @@ impl Consensus {
     ///
     /// Ignores the events of exposed forkers, which may never be ordered.
     pub fn has_unordered_payload(&self) -> bool {
-        let mut citable =
-            self.dag.insertion_order().iter().filter(|id| !self.forks.exposed_voters().contains(id.voter));
-        citable.any(|&id| self.dag.get_vertex(id).has_payload)
+        self.iter_payload_creators().next().is_some()
+    }
+
+    /// Iterates over the creators of the events that [`Self::has_unordered_payload`] counts.
+    pub fn iter_payload_creators(&self) -> impl Iterator<Item = VoterId> {
+        let citable = self.dag.insertion_order().iter().filter(|id| !self.forks.exposed_voters().contains(id.voter));
+        citable.filter(|&&id| self.dag.get_vertex(id).has_payload).map(|id| self.dag.scope().voter_ids[id.voter])
+    }
+
+    /// Returns whether so many other voters have seen a live event of `creator` that one of them is honest.
+    pub fn is_chain_cited(&self, creator: VoterId) -> bool {
+        let scope = self.dag.scope();
+        let Some(creator) = scope.find_voter(creator) else { return false };
+        let others = (0..scope.voter_count()).filter(|&voter| voter != creator);
+        let tips = others.filter_map(|voter| self.dag.iter_voter(voter).next_back());
+        tips.filter(|&tip| self.dag.get_latest_seen(tip, creator).is_some()).count() > scope.get_max_dishonest_count()
     }
 }
 

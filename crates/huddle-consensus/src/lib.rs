@@ -18,6 +18,6 @@ mod scope;
 mod voter_set;
 mod voting;
 
-pub use admission::MAX_DEPTH;
+pub use admission::{MAX_DEPTH, WINDOW_DEPTH};
 pub use consensus::{Consensus, Insertion, Output, Statistics};
 pub use election::PASSING_VOTER_COUNT;

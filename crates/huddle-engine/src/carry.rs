@@ -246,6 +246,11 @@ impl CarrySchedule {
         self.sent_at + timeout.mul_f64(backoff).min(max_interval.max(timeout)).mul_f64(1.0 + self.jitter / 4.0)
     }
 
+    /// Returns how many requests were sent since the last progress.
+    pub fn get_attempt_count(&self) -> u32 {
+        self.attempt_count
+    }
+
     /// Returns whether `nonces` follow those of the last request.
     fn is_complete(&self, nonces: &Range<Nonce>) -> bool {
         nonces.start >= self.sent_end && !nonces.is_empty()

@@ -31,14 +31,6 @@ const MAX_QUEUED_MESSAGES: usize = 8;
 /// By this time the sender of a waiting message has retried.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Whose share of this node's message airtime a packet uses.
-#[derive(PartialEq)]
-enum Requester {
-    Recipient(Recipient),
-    /// The previous hop of a relayed message.
-    Peer(PeerId),
-}
-
 /// The copies of one message, each with its encoded packet.
 struct QueuedMessage {
     queued_at: Instant,
@@ -62,7 +54,10 @@ pub struct Link {
     blob_sender: BlobSender,
     reassemblers: PeerTable<Reassembler>,
     next_packet_id: u8,
-    messages: FairQueue<Requester, QueuedMessage>,
+    own_messages: FairQueue<Recipient, QueuedMessage>,
+    /// By previous hop. Together they get every second grant, so that a flood of them cannot starve the own ones.
+    relayed_messages: FairQueue<PeerId, QueuedMessage>,
+    is_relayed_message_next: bool,
     /// The remaining datagrams of the message that is being sent.
     message_datagrams: VecDeque<(Destination, Vec<u8>)>,
     /// The time of the latest call.
@@ -98,7 +93,9 @@ impl Link {
             ),
             reassemblers: PeerTable::default(),
             next_packet_id: rng.random(),
-            messages: FairQueue::new(MAX_QUEUED_MESSAGES),
+            own_messages: FairQueue::new(MAX_QUEUED_MESSAGES),
+            relayed_messages: FairQueue::new(MAX_QUEUED_MESSAGES),
+            is_relayed_message_next: false,
             message_datagrams: VecDeque::new(),
             rng,
             now,
@@ -128,6 +125,11 @@ impl Link {
     /// Sets whether the group spans several broadcast hops. Turns then leave more airtime to members that sync.
     pub fn set_relayed(&mut self, is_relayed: bool) {
         self.channel.set_relayed(is_relayed);
+    }
+
+    /// Returns the value of [`Self::set_relayed`].
+    pub fn is_relayed(&self) -> bool {
+        self.channel.is_relayed()
     }
 
     /// Returns the neighbors whose messages take far more airtime than an honest voter's. A source address
@@ -240,7 +242,8 @@ impl Link {
         let packets = self.route_message(now, recipient, payload)?;
         let probed =
             packets.last().map(|&(destination, _)| destination).filter(|_| self.is_granted(TrafficClass::Excess));
-        self.queue_message(Requester::Recipient(recipient), packets);
+        let has_dropped = self.own_messages.push_item(recipient, QueuedMessage { queued_at: self.now, packets });
+        self.statistics.unsent_message_count += u64::from(has_dropped);
         self.send_granted_messages();
         probed.into_iter().for_each(|destination| self.send_train_if_due(destination, TrafficClass::Message));
         Ok(())
@@ -314,8 +317,9 @@ impl Link {
 
     /// Returns the time of the next [`Self::handle_timeout`] call. An idle link has none.
     pub fn poll_timeout(&self) -> Option<Instant> {
+        let has_messages = !self.own_messages.is_empty() || !self.relayed_messages.is_empty();
         let waiting_classes = [
-            (TrafficClass::Message, !self.messages.is_empty() || !self.message_datagrams.is_empty()),
+            (TrafficClass::Message, has_messages || !self.message_datagrams.is_empty()),
             (TrafficClass::Sync, self.blob_sender.has_symbol(Priority::Urgent)),
             (TrafficClass::Backfill, self.blob_sender.has_symbol(Priority::Spare)),
         ];
@@ -475,7 +479,8 @@ impl Link {
         }
         let is_amplified = header.recipient == Recipient::All && self.get_flooders().contains(&peer);
         if let Some(forwarding) = disposition.forwarding.filter(|_| !is_amplified) {
-            self.queue_message(Requester::Peer(peer), encode_copies([forwarding], payload));
+            let message = QueuedMessage { queued_at: self.now, packets: encode_copies([forwarding], payload) };
+            self.statistics.unsent_message_count += u64::from(self.relayed_messages.push_item(peer, message));
             self.send_granted_messages();
         }
         Ok(())
@@ -509,9 +514,11 @@ impl Link {
         }
     }
 
-    fn queue_message(&mut self, requester: Requester, packets: Vec<(Destination, Vec<u8>)>) {
-        let has_dropped = self.messages.push_item(requester, QueuedMessage { queued_at: self.now, packets });
-        self.statistics.unsent_message_count += u64::from(has_dropped);
+    fn pop_message(&mut self) -> Option<QueuedMessage> {
+        let is_relayed =
+            self.own_messages.is_empty() || self.is_relayed_message_next && !self.relayed_messages.is_empty();
+        self.is_relayed_message_next = !is_relayed;
+        if is_relayed { self.relayed_messages.pop_item() } else { self.own_messages.pop_item() }
     }
 
     fn send_granted_messages(&mut self) {
@@ -520,7 +527,7 @@ impl Link {
                 self.send_plaintext(destination, TrafficClass::Message, Content::Packet, &plaintext);
                 continue;
             }
-            let Some(QueuedMessage { queued_at, packets }) = self.messages.pop_item() else { return };
+            let Some(QueuedMessage { queued_at, packets }) = self.pop_message() else { return };
             if self.now - queued_at > MESSAGE_TIMEOUT {
                 self.statistics.unsent_message_count += 1;
                 continue;
@@ -534,7 +541,7 @@ impl Link {
 
     fn send_train_if_due(&mut self, destination: Destination, class: TrafficClass) {
         let destination = self.resolve_destination(destination);
-        let Some(plan) = self.channel.poll_train(destination, class, self.max_payload_bytes) else { return };
+        let Some(plan) = self.channel.poll_train(self.now, destination, class, self.max_payload_bytes) else { return };
         for index in 0..plan.probe_count {
             let mut packet = encode_packet(Header::Probe(ProbeHeader { train_id: plan.train_id, index }), &[]);
             packet.resize(plan.datagram_bytes.saturating_sub(SEAL_OVERHEAD_BYTES).max(packet.len()), 0);

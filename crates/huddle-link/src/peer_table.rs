@@ -33,6 +33,15 @@ impl<T: Default> PeerTable<T> {
         self.entries.get_mut(&peer).map(|(_, state)| state)
     }
 
+    pub(crate) fn get_use_time(&self, peer: PeerId) -> Option<Instant> {
+        self.entries.get(&peer).map(|&(use_time, _)| use_time)
+    }
+
+    /// Iterates over the states that were last used at or after `cutoff`.
+    pub(crate) fn iter_used_since(&self, cutoff: Instant) -> impl Iterator<Item = &T> {
+        self.entries.values().filter(move |(use_time, _)| *use_time >= cutoff).map(|(_, state)| state)
+    }
+
     pub(crate) fn remove_expired(&mut self, now: Instant) {
         self.remove_unused_since(now.saturating_sub(PEER_TIMEOUT));
     }

@@ -116,6 +116,8 @@ pub(crate) struct Scheduler {
     pub reserved: Range<Instant>,
     /// Whether this node's symbols get [`SHARED_STREAM_FRACTION`].
     pub has_shared_stream: bool,
+    /// When that fraction alone has worked off this node's backlog in [`TrafficClass::Sync`].
+    stream_served_at: Instant,
 }
 
 impl Scheduler {
@@ -133,6 +135,7 @@ impl Scheduler {
             transport_idle_at: now,
             reserved: now..now,
             has_shared_stream: false,
+            stream_served_at: now,
         }
     }
 
@@ -157,7 +160,16 @@ impl Scheduler {
         if (sender, class) == (None, TrafficClass::Message) {
             self.last_message = (now, Duration::from_secs_f64(airtime_s));
         }
-        self.backlogs.entry(class).or_default().add_datagram(sender, airtime_s);
+        let backlog = self.backlogs.entry(class).or_default();
+        let is_own_sync = (sender, class) == (None, TrafficClass::Sync);
+        if is_own_sync && self.has_shared_stream && self.stream_served_at <= now {
+            backlog.0.remove(&None);
+        }
+        backlog.add_datagram(sender, airtime_s);
+        if is_own_sync {
+            let stream_rate = SHARED_STREAM_FRACTION * self.rates.guaranteed;
+            self.stream_served_at = now + Duration::from_secs_f64(backlog.0[&None] / stream_rate);
+        }
     }
 
     /// Records that the transport needs `airtime` for an own datagram.
@@ -171,6 +183,8 @@ impl Scheduler {
             return self.transport_idle_at.saturating_sub(MAX_TRANSPORT_BACKLOG);
         }
         let served_at = self.compute_wait_s(class).map(|wait_s| self.updated_at + Duration::from_secs_f64(wait_s));
+        let is_shared_stream = class == TrafficClass::Sync && self.has_shared_stream;
+        let served_at = if is_shared_stream { served_at.min(Some(self.stream_served_at)) } else { served_at };
         let time = served_at.unwrap_or_default().max(self.get_grant_time(now, TrafficClass::Turn));
         // Symbols are polled first, so after one of them a pull or an answer gets the first claim to the limited airtime.
         let is_deferred = self.rates.max_own.is_some() && matches!(class, TrafficClass::Sync | TrafficClass::Backfill);
@@ -202,9 +216,7 @@ impl Scheduler {
         };
         let work_s: f64 = WEIGHTS.iter().filter_map(get_work_s).sum();
         let ServiceRates { total, guaranteed, .. } = self.rates;
-        let wait_s = (work_s / guaranteed).min((work_s + self.turn_backlog_s) / total);
-        let stream_wait_s = backlog.0[&None] / (SHARED_STREAM_FRACTION * guaranteed);
-        Some(if class == TrafficClass::Sync && self.has_shared_stream { wait_s.min(stream_wait_s) } else { wait_s })
+        Some((work_s / guaranteed).min((work_s + self.turn_backlog_s) / total))
     }
 
     fn run_server(&mut self, now: Instant) {
@@ -248,7 +260,11 @@ mod tests {
     /// Returns the fraction of the channel that this node gets in `class`, while each of `others` sends a datagram of its
     /// class every so many milliseconds.
     fn measure_share(class: TrafficClass, others: &[(TrafficClass, u64)]) -> f64 {
-        let (mut scheduler, mut sent_count) = (Scheduler::new(Instant(0), RATES), 0);
+        measure_scheduler_share(Scheduler::new(Instant(0), RATES), class, others)
+    }
+
+    fn measure_scheduler_share(mut scheduler: Scheduler, class: TrafficClass, others: &[(TrafficClass, u64)]) -> f64 {
+        let mut sent_count = 0;
         for time_us in (0..20_000_000).step_by(100) {
             let now = Instant(time_us);
             for (&(other_class, interval_ms), peer) in others.iter().zip(0..) {
@@ -292,6 +308,14 @@ mod tests {
         }
         let wait = scheduler.get_grant_time(Instant(0), TrafficClass::Sync) - Instant(0);
         assert_share(AIRTIME_S / wait.as_secs_f64(), SHARED_STREAM_FRACTION * RATES.guaranteed);
+    }
+
+    #[test]
+    fn the_shared_stream_keeps_its_part_while_overheard_traffic_never_pauses() {
+        let scheduler = Scheduler { has_shared_stream: true, ..Scheduler::new(Instant(0), RATES) };
+        let others = [(TrafficClass::Turn, 20), (TrafficClass::Repair, 20), (TrafficClass::Sync, 20)].repeat(8);
+        let share = measure_scheduler_share(scheduler, TrafficClass::Sync, &others);
+        assert_share(share, SHARED_STREAM_FRACTION * RATES.guaranteed);
     }
 
     #[test]

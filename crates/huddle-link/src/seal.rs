@@ -5,8 +5,10 @@
 
 use huddle_types::GroupKey;
 
-/// Covers the ordering rules too, so that builds which order differently do not form a group.
-const WIRE_VERSION: u8 = 3;
+/// Covers every frame and message encoding and the ordering rules, so that builds which differ in one do not form a group.
+const WIRE_VERSION: u8 = 4;
+/// The two bits that a datagram has for it. They skip 0, and so tell three consecutive versions apart.
+const VERSION_FIELD: u8 = (WIRE_VERSION - 1) % 3 + 1;
 const VERSION_SHIFT: u8 = 6;
 const PACKET_FLAG: u8 = 0b10_0000;
 const GROUP_HINT_MASK: u8 = 0b1_1111;
@@ -54,7 +56,7 @@ impl Cipher {
 
     pub fn seal_datagram(&self, content: Content, plaintext: &[u8]) -> Vec<u8> {
         let flag = if content == Content::Packet { PACKET_FLAG } else { 0 };
-        let header = WIRE_VERSION << VERSION_SHIFT | flag | self.group_hint;
+        let header = VERSION_FIELD << VERSION_SHIFT | flag | self.group_hint;
         let tag = self.compute_tag(header, plaintext);
         let mut datagram = [&[header], &tag[..], plaintext].concat();
         self.apply_keystream(&tag, &mut datagram[SEAL_OVERHEAD_BYTES..]);
@@ -64,7 +66,7 @@ impl Cipher {
     pub fn open_datagram(&self, datagram: &[u8]) -> Result<(Content, Vec<u8>), OpenError> {
         let (&header, remainder) = datagram.split_first().ok_or(OpenError::Truncated)?;
         let (tag, ciphertext) = remainder.split_first_chunk().ok_or(OpenError::Truncated)?;
-        if header >> VERSION_SHIFT != WIRE_VERSION {
+        if header >> VERSION_SHIFT != VERSION_FIELD {
             return Err(OpenError::UnknownVersion);
         }
         if header & GROUP_HINT_MASK != self.group_hint {

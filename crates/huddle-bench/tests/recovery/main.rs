@@ -4,6 +4,7 @@ mod airtime;
 mod customers;
 mod departures;
 mod freshness;
+mod one_way;
 mod quorum;
 mod restarts;
 mod restores;

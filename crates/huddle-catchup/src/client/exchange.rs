@@ -467,7 +467,7 @@ impl Exchange {
         self.attempt.drawn_server.or(offering.map(|server| server.sender.member))
     }
 
-    fn select_responders(&mut self, shared: &mut Shared) -> Responders {
+    fn select_responders(&mut self, context: &Context, shared: &mut Shared) -> Responders {
         if self.unanswered_count >= MAX_MISSED_COUNT {
             (self.attempt.seed, self.attempt.server, self.attempt.drawn_server) = Default::default();
             // A suspect's offers may have silenced all ranks but 0.
@@ -481,9 +481,9 @@ impl Exchange {
             self.attempt.drawn_server = neighbors.map(|(&member, _)| member).choose(&mut shared.rng);
             self.attempt.seed = shared.rng.random();
         }
-        // On a mesh, only a few of the selected voters are neighbors.
-        let exponent = self.attempt.idle_count
-            + if shared.medium == Medium::Unicast { 3 } else { u32::from(!shared.is_broadcast()) };
+        // On a mesh and over several hops, only a few of the selected voters are neighbors.
+        let is_sparse = shared.medium == Medium::Unicast || context.link.is_relayed();
+        let exponent = self.attempt.idle_count + if is_sparse { 3 } else { u32::from(!shared.is_broadcast()) };
         let count = match self.attempt {
             Attempt { drawn_server: Some(_), .. } => 0,
             // Another server would cut its segments differently.
@@ -502,7 +502,7 @@ impl Exchange {
         subject: Subject,
         complete_tags: impl Iterator<Item = BlobTag>,
     ) {
-        let mut request = Request::new(self.slot, self.select_responders(shared), Some(subject));
+        let mut request = Request::new(self.slot, self.select_responders(context, shared), Some(subject));
         request.serial = shared.round_trip.record_request(context.now);
         request.round_trip_ms = context.round_trip.as_millis().try_into().unwrap_or(u16::MAX);
         request.held_counts = self.receiver.list_partials(self.is_strict);

@@ -56,7 +56,9 @@ impl Engine {
         let proof = self.items.find_proof(|item| self.ledger.has_effect(item));
         let mut items = Vec::from_iter(self.lifecycle.revival.clone().map(Item::Revive).into_iter().chain(proof));
         let is_archived = self.order.own_account.is_some_and(|account| self.ledger.is_archived(account));
-        let max_bytes = if is_following { MAX_ENTRY_BYTES } else { MAX_SYNCING_ENTRY_BYTES };
+        // A voter that is not heard retries sooner with a short request, and so notices when it is heard again.
+        let is_unheard = self.watchdog.is_chain_broken && self.carry_schedule.get_attempt_count() >= BROADCAST_COUNT;
+        let max_bytes = if is_following && !is_unheard { MAX_ENTRY_BYTES } else { MAX_SYNCING_ENTRY_BYTES };
         let final_nonce = self.get_final_nonce();
         let pending_count = if is_archived { 0 } else { self.outbox.iter_operations(final_nonce).count() };
         if pending_count == 0 && items.is_empty() {

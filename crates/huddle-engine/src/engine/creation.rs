@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_consensus::WINDOW_DEPTH;
 use huddle_store::Result as StoreResult;
 use huddle_types::{
     Event, EventBody, EventId, EventRef, Height, Instant, Item, Nonce, Payload, Sequence, VoterId, codec,
@@ -17,6 +18,10 @@ use super::carrying::is_event_live;
 const MAX_LAGGING_EVENT_COUNT: Sequence = 40;
 /// A voter that could create no event for this long cites flooders again. One may be honest, with a forged address.
 const AVOIDANCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a voter with an uncited chain lets the others wait for a block, per started
+/// [`EVENTS_PER_UNCITED_CHAIN_TIMEOUT`] beyond [`WINDOW_DEPTH`]. So a slow group does not make that chain grow for ever.
+const UNCITED_CHAIN_TIMEOUT: Duration = Duration::from_secs(1);
+const EVENTS_PER_UNCITED_CHAIN_TIMEOUT: Sequence = 16;
 
 #[derive(Default)]
 pub(super) struct Creator {
@@ -25,6 +30,10 @@ pub(super) struct Creator {
     /// Whether an input of the creation rule has changed since the rule was last evaluated.
     pub is_rule_stale: bool,
     is_active: bool,
+    /// The last result of [`Engine::check_chain_limit`].
+    is_chain_limited: bool,
+    /// The height at which other voters wait for a block without citing this voter's long chain, and since when.
+    awaited_since: Option<(Height, Instant)>,
     /// The first nonce that no event of `voter` holds, as far as this run knows.
     unsent_nonce: Nonce,
     pub budget: EntryBudget,
@@ -54,6 +63,9 @@ impl Engine {
         {
             return self.create_event(voter);
         }
+        let is_chain_limited = self.check_chain_limit();
+        self.creator.is_rule_stale |=
+            std::mem::replace(&mut self.creator.is_chain_limited, is_chain_limited) != is_chain_limited;
         // An active voter needs the rule only at its turn.
         let is_decision_due =
             if self.creator.is_active { self.gossip.is_turn_due(self.now) } else { self.creator.is_rule_stale };
@@ -66,6 +78,7 @@ impl Engine {
         let voter = self
             .get_signing_voter()
             .filter(|_| !self.ledger.is_closed() && !self.is_returning() && !self.contact.is_yielding)
+            .filter(|_| !is_chain_limited)
             .filter(|&voter| {
                 self.consensus.should_create_event(voter, has_payload)
                     || self.order.needs_blocks && self.consensus.can_advance_agreement(voter)
@@ -83,6 +96,27 @@ impl Engine {
         }
     }
 
+    /// Returns whether this voter must not extend its chain, because that fills the others' window and they do not cite it.
+    ///
+    /// A voter that hears the group without being heard would otherwise outgrow what any node admits, and could then never
+    /// complete a quorum. It continues once the others have waited for a block, since they may need it.
+    fn check_chain_limit(&mut self) -> bool {
+        let (height, awaited_since) = (self.ledger.height(), self.creator.awaited_since.take());
+        let Some(voter) = self.get_signing_voter() else { return false };
+        let excess_count = self.count_unordered_events(voter).checked_sub(WINDOW_DEPTH as Sequence);
+        let Some(excess_count) = excess_count.filter(|_| !self.consensus.is_chain_cited(voter)) else { return false };
+        if !self.order.needs_blocks && self.consensus.iter_payload_creators().all(|creator| creator == voter) {
+            return true;
+        }
+        let since = awaited_since.filter(|&(other, _)| other == height).map_or(self.now, |(_, since)| since);
+        self.creator.awaited_since = Some((height, since));
+        !self.check_timer(since + UNCITED_CHAIN_TIMEOUT * (1 + excess_count / EVENTS_PER_UNCITED_CHAIN_TIMEOUT))
+    }
+
+    fn count_unordered_events(&self, voter: VoterId) -> Sequence {
+        self.get_last_event_id(voter).sequence.saturating_sub(self.get_ordered_sequence(voter))
+    }
+
     /// Returns whether at most two unordered events hold entries. Otherwise skipped turns would make the chains uneven, which
     /// splits the votes.
     fn is_group_quiet(&self) -> bool {
@@ -94,8 +128,7 @@ impl Engine {
     /// old parents, because silence would get a present, honest voter suspended. In a stalled group such events would
     /// only add to the backlog.
     fn is_lagging_behind_quorum(&self, voter: VoterId) -> bool {
-        let unordered_count = self.get_last_event_id(voter).sequence.saturating_sub(self.get_ordered_sequence(voter));
-        unordered_count < MAX_LAGGING_EVENT_COUNT
+        self.count_unordered_events(voter) < MAX_LAGGING_EVENT_COUNT
             && self.gossip.is_lagging(self.now)
             && (self.order.needs_blocks || self.consensus.has_unordered_payload())
     }

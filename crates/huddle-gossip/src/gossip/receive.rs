@@ -92,7 +92,8 @@ impl Gossip {
             });
             self.cpu_load.record_request(now, voter, request);
         }
-        if flags.is_turn {
+        // No later turn would outdate a forged or replayed one at the only voter.
+        if flags.is_turn && self.own_voter.is_none_or(|voter| self.pool.table.get_voters() != [voter]) {
             self.neighborhood.record_turn_frame(
                 now,
                 peer,

@@ -19,7 +19,7 @@ const MIN_SAMPLE_WEIGHT: f64 = 0.3;
 const OUTLIER_SIGMAS: f64 = 3.0;
 const MIN_COMPRESSION_FACTOR: f64 = 2.0;
 /// The candidates for `overhead_bytes` are the squares up to this number's.
-const MAX_OVERHEAD_ROOT: u32 = 40;
+pub(super) const MAX_OVERHEAD_ROOT: u32 = 40;
 /// The standard deviation of the prior on the square root of `overhead_bytes`.
 const OVERHEAD_ROOT_SIGMA: f64 = 4.0;
 
@@ -65,6 +65,10 @@ impl SampleWindow {
         self.samples.drain(..self.samples.len().saturating_sub(sample_count));
     }
 
+    pub fn iter_senders(&self) -> impl Iterator<Item = PeerId> {
+        self.samples.iter().map(|&(_, peer, _)| peer)
+    }
+
     pub fn clear(&mut self) {
         self.samples.clear();
     }
@@ -105,14 +109,16 @@ impl SampleWindow {
     }
 }
 
-/// Removes the fastest observation if no other comes near it. An access point can deliver a whole train at once.
+/// Removes the fastest observation if neither another nor the initial model comes near it. An access point can deliver a
+/// whole train at once.
 fn remove_compressed_train(observations: &mut Vec<Observation>) {
     let overhead_bytes = AirtimeModel::INITIAL.overhead_bytes;
     let bounds = observations.iter().map(|observation| observation.compute_max_byte_time_s(overhead_bytes));
     let mut bounds = Vec::from_iter(bounds.enumerate());
     bounds.sort_by(|left, right| left.1.total_cmp(&right.1));
     if let [(index, fastest), (second_index, _), _, ..] = bounds[..]
-        && MIN_COMPRESSION_FACTOR * fastest < observations[second_index].compute_byte_time_s(overhead_bytes).0
+        && let (second_time_s, _) = observations[second_index].compute_byte_time_s(overhead_bytes)
+        && MIN_COMPRESSION_FACTOR * fastest < second_time_s.min(AirtimeModel::INITIAL.byte_time_s)
     {
         observations.remove(index);
     }

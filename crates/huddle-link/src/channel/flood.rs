@@ -89,6 +89,15 @@ impl FloodDetector {
             let is_flooding = (sender.flooding_until.max(now) - now).as_secs_f64() > SENDER_TIME_CONSTANT_S / 2.0;
             self.flooders.extend(is_flooding.then_some(peer));
         }
+        // Fewer than a third of the voters are dishonest. The others that exceed the limit answer or relay for them.
+        let max_count = voter_count.saturating_sub(1) / 3;
+        if self.flooders.len() > max_count {
+            let mut marked = Vec::from_iter(self.senders.iter().filter(|(peer, _)| self.flooders.contains(peer)));
+            marked.sort_by(|(_, left), (_, right)| {
+                right.flooding_until.cmp(&left.flooding_until).then(right.message_s.total_cmp(&left.message_s))
+            });
+            self.flooders.retain(|peer| marked[..max_count].iter().any(|(other, _)| other == peer));
+        }
         self.detect_saturation(elapsed_s);
     }
 
@@ -149,6 +158,11 @@ mod tests {
             let expected = (0.95 - (79 - count) as f64 * 0.008) / (count + 1) as f64;
             assert!((detector.compute_fair_share().unwrap() / expected - 1.0).abs() < 0.02);
         }
+    }
+
+    #[test]
+    fn fewer_than_a_third_of_the_voters_are_flooders() {
+        assert_eq!(run_detector(60, TrafficClass::Message, 0.007).flooders().len(), 26);
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod fit;
 mod flood;
 mod load;
 mod other_groups;
+mod recovery;
 mod report;
 mod topology;
 mod traffic;
@@ -23,10 +24,11 @@ use fit::SampleWindow;
 use flood::FloodDetector;
 pub use load::GUARANTEED_FRACTION;
 use load::{LoadMeter, Shares};
+use recovery::EstimateRecovery;
 pub(crate) use report::Report;
 use report::ReportHistory;
 pub(crate) use topology::Topology;
-use traffic::{AirtimeModel, RateMeter, Traffic};
+use traffic::{AirtimeModel, RateMeter, TYPICAL_FRAME, Traffic};
 pub(crate) use train::ProbeHeader;
 use train::{MAX_PROBE_COUNT, MIN_PROBE_COUNT, TrainReceiver, TrainSample};
 
@@ -55,13 +57,15 @@ const INITIAL_DELIVERY_RATIO: f64 = 0.8;
 const MIN_DELIVERY_RATIO: f64 = 0.25;
 /// A train that loses much more than other traffic may have skipped indices in order to look fast.
 const MIN_RELATIVE_TRAIN_DELIVERY: f64 = 0.7;
-/// How long the throughput of a saturated channel limits the fitted model.
-const SATURATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// A neighbor's reports and trains keep an estimate below its initial value for only this long after its last datagram.
+const SIGNAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The mean number of turns before a train that is due by time, so that two voters rarely send one at once.
+const TURNS_PER_DUE_TRAIN: u32 = 16;
 /// A saturated channel's throughput is measured with some error, so the fitted airtime may be this fraction of it.
 const SATURATION_TOLERANCE: f64 = 0.8;
 /// The most cross traffic per probe, in probes, that is inferred rather than heard. More makes the channel look faster.
 const MAX_UNHEARD_CROSS_TRAFFIC: f64 = 1.2;
-/// On unicast media, standing queues refute a model by which the utilization is lower than this.
+/// Standing queues refute a model by which the utilization is lower than this.
 const MIN_PLAUSIBLE_UTILIZATION: f64 = 0.3;
 /// The most that one saturation then lengthens the airtime by.
 const MAX_UNICAST_BACKOFF: f64 = 4.0;
@@ -95,8 +99,6 @@ const MIN_CHARGED_AIRTIME_S: f64 = 0.0015;
 const COLLISION_BACKOFF: f64 = 10.0;
 /// The recent loss exceeds its long-term mean by this much without any contention.
 const LOSS_TOLERANCE: f64 = 0.04;
-const INITIAL_GOSSIP_BYTES: f64 = 128.0;
-const TYPICAL_FRAME: Traffic = Traffic { frame_count: 1.0, bytes: INITIAL_GOSSIP_BYTES };
 const GOSSIP_BYTES_GAIN: f64 = 1.0 / 16.0;
 
 /// An instruction to send probes back to back.
@@ -141,11 +143,19 @@ pub(crate) struct ChannelEstimator {
     mean_gossip_bytes: f64,
     frames_since_report: u32,
     is_latest_report_delayed: bool,
-    /// When most neighbors last had a standing queue, and the model that the throughput then implied.
-    saturation: Option<(Instant, AirtimeModel)>,
-    /// Set from a saturation until a report arrives on time.
+    recovery: EstimateRecovery,
+    /// Set from a saturation until a report arrives on time, or the saturation times out.
     is_draining: bool,
+    initial_model: AirtimeModel,
+    /// The fit to `samples`.
+    fitted_model: Option<AirtimeModel>,
+    /// `fitted_model`, unless it is slow and the senders of its trains have fallen silent.
     local_model: Option<AirtimeModel>,
+    /// `local_model` at the last own report.
+    reported_model: Option<AirtimeModel>,
+    /// The latest median of the reported models and `local_model`.
+    median_model: AirtimeModel,
+    /// `median_model` within the limits of [`Self::apply_model_limits`].
     pooled_model: AirtimeModel,
     /// The least recent airtime of a typical frame.
     min_airtime_s: f64,
@@ -185,12 +195,16 @@ impl ChannelEstimator {
             // The ratio of their airtimes must be defined even if peers report no overhead.
             gossip_frames: Traffic::from_datagram(1),
             gossip_datagrams: Traffic::from_datagram(1),
-            mean_gossip_bytes: INITIAL_GOSSIP_BYTES,
+            mean_gossip_bytes: TYPICAL_FRAME.bytes,
             frames_since_report: 0,
             is_latest_report_delayed: false,
-            saturation: None,
+            recovery: EstimateRecovery::default(),
             is_draining: false,
+            initial_model: model,
+            fitted_model: None,
             local_model: None,
+            reported_model: None,
+            median_model: model,
             pooled_model: model,
             min_airtime_s: model.compute_airtime_s(TYPICAL_FRAME),
             slowdown: 1.0,
@@ -202,6 +216,10 @@ impl ChannelEstimator {
 
     pub fn set_relayed(&mut self, is_relayed: bool) {
         self.load.is_relayed = is_relayed;
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        self.load.is_relayed
     }
 
     pub fn set_voter_count(&mut self, voter_count: usize) {
@@ -330,6 +348,7 @@ impl ChannelEstimator {
     }
 
     pub fn handle_probe(&mut self, now: Instant, peer: PeerId, header: ProbeHeader, datagram_bytes: usize) {
+        self.recovery.record_probe(now, false);
         let train = &mut self.neighbors.get_or_insert(now, peer).train;
         let train = train.get_or_insert_with(|| TrainReceiver::new(header, datagram_bytes));
         train.record_probe(now, header, datagram_bytes, self.heard);
@@ -343,7 +362,10 @@ impl ChannelEstimator {
     /// Returns the report to attach to a gossip frame for `destination`, if one is due.
     pub fn poll_report(&mut self, now: Instant, destination: Destination) -> Option<Report> {
         self.frames_since_report += 1;
-        let interval = FRAMES_PER_REPORT[if self.is_latest_report_delayed { 0 } else { self.pooled_sample_count }];
+        let model = self.local_model.unwrap_or(self.initial_model);
+        let is_urgent = self.is_latest_report_delayed
+            || self.reported_model.is_some_and(|reported| reported.is_much_slower_than(model));
+        let interval = FRAMES_PER_REPORT[if is_urgent { 0 } else { self.pooled_sample_count }];
         let interval = if self.medium == Medium::SharedUnicast {
             interval.min(MAX_SHARED_UNICAST_REPORT_INTERVAL)
         } else {
@@ -358,7 +380,7 @@ impl ChannelEstimator {
             Destination::Broadcast if self.medium == Medium::Broadcast => 0,
             Destination::Broadcast => return None,
         };
-        self.frames_since_report = 0;
+        (self.frames_since_report, self.reported_model) = (0, self.local_model);
         Some(Report::new(
             now,
             self.broadcast_count.wrapping_add(unicast_count),
@@ -370,6 +392,7 @@ impl ChannelEstimator {
     /// Returns the train to send after a datagram of `class`, if one is due. So an idle group sends no probes.
     pub fn poll_train(
         &mut self,
+        now: Instant,
         destination: Destination,
         class: TrafficClass,
         max_datagram_bytes: usize,
@@ -377,8 +400,9 @@ impl ChannelEstimator {
         let may_overlap = self.medium == Medium::SharedUnicast
             && (self.pooled_sample_count > 0 || class != TrafficClass::Turn)
             || self.neighbors.values().any(|peer| peer.train.is_some());
-        let frames_per_train = FRAMES_PER_TRAIN[self.pooled_sample_count]
-            .max(u32::from(may_overlap) * OVERLAP_BACKOFF * FRAMES_PER_TRAIN[0]);
+        let is_due = self.recovery.is_train_due(now);
+        let frames_per_train = if is_due { TURNS_PER_DUE_TRAIN } else { FRAMES_PER_TRAIN[self.pooled_sample_count] };
+        let frames_per_train = frames_per_train.max(u32::from(may_overlap) * OVERLAP_BACKOFF * FRAMES_PER_TRAIN[0]);
         // Joiners pace their messages by the estimate before there is any gossip.
         let weight = match class {
             TrafficClass::Turn => 1,
@@ -405,6 +429,7 @@ impl ChannelEstimator {
         let datagram_bytes = datagram_bytes.min(max_datagram_bytes);
         let probe_count = self.compute_probe_count(Traffic::from_datagram(datagram_bytes));
         self.sent_train_count += 1;
+        self.recovery.record_probe(now, true);
         Some(TrainPlan { train_id: self.rng.random(), probe_count, datagram_bytes })
     }
 
@@ -414,11 +439,7 @@ impl ChannelEstimator {
         for meter in [&mut self.sent_meter, &mut self.received_meter] {
             meter.update_rate(elapsed.as_secs_f64(), OWN_TRAFFIC_TIME_CONSTANT_S);
         }
-        if let Some(ratio) =
-            compute_median(self.neighbors.values().filter_map(|peer| peer.reports.get_delivery_ratio()))
-        {
-            self.delivery_ratio = ratio.clamp(MIN_DELIVERY_RATIO, 1.0);
-        }
+        self.update_delivery_ratio(now);
         if self.gossip_frames.frame_count > EXPANSION_WINDOW_FRAMES {
             self.gossip_frames = self.gossip_frames * EXPANSION_DECAY;
             self.gossip_datagrams = self.gossip_datagrams * EXPANSION_DECAY;
@@ -429,17 +450,52 @@ impl ChannelEstimator {
         } else {
             self.detect_saturation(now);
         }
-        let expired_saturation = self.saturation.take_if(|(time, _)| now - *time >= SATURATION_TIMEOUT);
-        if self.collect_samples(now) || expired_saturation.is_some() {
+        self.is_draining &= self.recovery.has_recent_saturation(now);
+        if self.collect_samples(now) {
             self.fit_local_model();
         }
         self.neighbors.remove_expired(now);
+        let is_active = |peer| self.neighbors.get_use_time(peer).is_some_and(|time| now - time <= SIGNAL_TIMEOUT);
+        self.local_model = self.fitted_model.filter(|model| {
+            !model.is_much_slower_than(self.initial_model) || self.samples.iter_senders().any(is_active)
+        });
         self.pool_models();
+        self.recovery.set_slow(now, self.median_model.is_much_slower_than(self.initial_model));
+        self.apply_model_limits(now);
         if self.medium == Medium::SharedUnicast {
             self.limit_slowdown(elapsed);
         }
 
         self.update_shares(now);
+        tracing::trace!(model = ?self.pooled_model, shares = ?self.shares, self.delivery_ratio, flooders = ?self.flood.flooders(), "updated the estimate");
+    }
+
+    fn iter_active_reports(&self, now: Instant) -> impl Iterator<Item = &ReportHistory> {
+        self.neighbors.iter_used_since(now.saturating_sub(SIGNAL_TIMEOUT)).map(|neighbor| &neighbor.reports)
+    }
+
+    /// Takes the median of the neighbors' delivery ratios. Silent neighbors alone can at most halve the initial one.
+    fn update_delivery_ratio(&mut self, now: Instant) {
+        let ratios = self.neighbors.values().filter_map(|neighbor| neighbor.reports.get_delivery_ratio());
+        let median = compute_median(ratios).unwrap_or(self.delivery_ratio);
+        let active_ratios = self.iter_active_reports(now).filter_map(ReportHistory::get_delivery_ratio);
+        let lowest = active_ratios.fold(INITIAL_DELIVERY_RATIO, f64::min);
+        self.delivery_ratio = median.max(lowest / 2.0).clamp(MIN_DELIVERY_RATIO, 1.0);
+    }
+
+    /// Derives `pooled_model` from `median_model`. It is not much slower than the initial model or some active neighbor's,
+    /// unless a recent saturation limits it.
+    fn apply_model_limits(&mut self, now: Instant) {
+        let frame = self.get_mean_frame();
+        let get_airtime_s = |model: AirtimeModel| model.compute_airtime_s(frame);
+        let active_models = self.iter_active_reports(now).filter_map(|reports| reports.model).chain(self.local_model);
+        let slowest = active_models.fold(self.initial_model, |slowest, model| {
+            if get_airtime_s(model) > get_airtime_s(slowest) { model } else { slowest }
+        });
+        let model = if self.median_model.is_much_slower_than(slowest) { slowest } else { self.median_model };
+        let limit = self.recovery.compute_saturation_limit(now);
+        let limit = limit.filter(|&limit| get_airtime_s(model) < SATURATION_TOLERANCE * get_airtime_s(limit));
+        self.pooled_model = limit.unwrap_or(model);
     }
 
     fn update_shares(&mut self, now: Instant) {
@@ -594,12 +650,7 @@ impl ChannelEstimator {
                 (sample.cross_traffic * (hidden_factor - 1.0), 1.0)
             }
         };
-        let Some(model) = self.samples.fit_model(self.medium, get_unheard_traffic) else { return };
-        let frame = self.get_mean_frame();
-        let saturation = self.saturation.filter(|(_, limit)| {
-            model.compute_airtime_s(frame) < SATURATION_TOLERANCE * limit.compute_airtime_s(frame)
-        });
-        self.local_model = Some(saturation.map_or(model, |(_, limit)| limit));
+        self.fitted_model = self.samples.fit_model(self.medium, get_unheard_traffic);
     }
 
     /// When most neighbors have a standing queue the model is wrong, and the channel's throughput is its capacity.
@@ -608,29 +659,30 @@ impl ChannelEstimator {
         if states.map(|has_queue| if has_queue { 1 } else { -1 }).sum::<i32>() <= 0 {
             return;
         }
-        self.is_draining = true;
+        self.neighbors.iter_mut().for_each(|(_, neighbor)| neighbor.reports.clear_delay());
         let rate = self.load.get_total_rate();
+        // So little traffic would not fill even the slowest channel, so the delay is latency or a replay.
+        if AirtimeModel::SLOWEST.compute_airtime_s(rate) < MIN_PLAUSIBLE_UTILIZATION {
+            return;
+        }
+        self.is_draining = true;
         // On unicast media a node sees too little of the traffic to measure the throughput, and a burst of copies
         // queues although the model is right.
         let utilization = self.pooled_model.compute_airtime_s(rate);
         if self.medium != Medium::Broadcast && utilization > MIN_PLAUSIBLE_UTILIZATION {
-            return self.neighbors.iter_mut().for_each(|(_, neighbor)| neighbor.reports.clear_delay());
+            return self.recovery.record_saturation(now, self.pooled_model);
         }
         let model = if self.medium == Medium::Broadcast {
             AirtimeModel::from_airtime(rate, 1.0, self.pooled_model.overhead_bytes)
         } else {
             let backoff = (2.0 * MIN_PLAUSIBLE_UTILIZATION / utilization).min(MAX_UNICAST_BACKOFF);
-            let byte_time_s = (backoff * self.pooled_model.byte_time_s).min(AirtimeModel::MAX_BYTE_TIME_S);
-            AirtimeModel { byte_time_s, ..self.pooled_model }
+            AirtimeModel { byte_time_s: backoff * self.pooled_model.byte_time_s, ..self.pooled_model }.clamp_byte_time()
         };
-        self.saturation = Some((now, model));
-        self.local_model = Some(model);
+        self.recovery.record_saturation(now, model);
+        self.fitted_model = None;
         self.samples.clear();
         self.sent_train_count = 0;
-        for (_, neighbor) in self.neighbors.iter_mut() {
-            neighbor.reports.clear_delay();
-            neighbor.reports.model = None;
-        }
+        self.neighbors.iter_mut().for_each(|(_, neighbor)| neighbor.reports.model = None);
     }
 
     fn control_congestion(&mut self, now: Instant, elapsed: Duration) {
@@ -656,7 +708,7 @@ impl ChannelEstimator {
         if let Some(airtime_s) = compute_quantile(models().map(|model| model.compute_airtime_s(frame)), quantile)
             && let Some(overhead_bytes) = compute_median(models().map(|model| model.overhead_bytes))
         {
-            self.pooled_model = AirtimeModel::from_airtime(frame, airtime_s, overhead_bytes);
+            self.median_model = AirtimeModel::from_airtime(frame, airtime_s, overhead_bytes);
         }
         let reports =
             self.neighbors.values().map(|neighbor| &neighbor.reports).filter(|reports| reports.model.is_some());

@@ -5,6 +5,7 @@ use std::time::Duration;
 use huddle_types::Instant;
 use serde::{Deserialize, Serialize};
 
+use super::fit::MAX_OVERHEAD_ROOT;
 use super::traffic::AirtimeModel;
 
 /// `Report::byte_time` counts steps of this size on a logarithmic scale.
@@ -46,10 +47,11 @@ impl Report {
 
     fn decode_model(&self) -> Option<AirtimeModel> {
         let exponent = f64::from(u16::from_le_bytes(self.byte_time)) * BYTE_TIME_STEP;
-        (self.sample_count > 0).then(|| AirtimeModel {
+        let model = AirtimeModel {
             byte_time_s: AirtimeModel::MIN_BYTE_TIME_S * exponent.exp(),
             overhead_bytes: f64::from(self.overhead_root).powi(2),
-        })
+        };
+        (self.sample_count > 0 && u32::from(self.overhead_root) <= MAX_OVERHEAD_ROOT).then(|| model.clamp_byte_time())
     }
 }
 
@@ -71,6 +73,8 @@ pub(super) struct ReportHistory {
     base_delay_ms: u16,
     /// When the last report arrived, and how long it had waited in a queue.
     pub queue_delay: Option<(Instant, Duration)>,
+    /// The part of that wait which has already counted toward a saturation.
+    counted_delay_ms: i16,
     /// The first and last arrival of the current run of delayed reports.
     delayed_interval: Option<(Instant, Instant)>,
 }
@@ -82,9 +86,13 @@ impl ReportHistory {
 
     /// Returns whether `report` waited in a long queue.
     pub fn handle_report(&mut self, now: Instant, report: Report) -> bool {
+        let sent_count = u16::from_le_bytes(report.sent_count);
+        // A duplicate is late without having waited in a queue.
+        if self.previous_sent_count == Some(sent_count) {
+            return false;
+        }
         self.model = report.decode_model();
         self.sample_count = report.sample_count;
-        let sent_count = u16::from_le_bytes(report.sent_count);
         let delay_ms = get_wrapped_ms(now).wrapping_sub(u16::from_le_bytes(report.time_ms));
         let heard_count = std::mem::take(&mut self.heard_count);
         let gap_count = self.previous_sent_count.replace(sent_count).map(|previous| sent_count.wrapping_sub(previous));
@@ -101,8 +109,10 @@ impl ReportHistory {
         self.base_delay_ms = self.base_delay_ms.wrapping_add_signed(queue_delay_ms.min(1));
         self.queue_delay = Some((now, Duration::from_millis(queue_delay_ms.max(0) as u64)));
         let start_time = self.delayed_interval.map_or(now, |(start_time, _)| start_time);
-        self.delayed_interval = (queue_delay_ms > MAX_QUEUE_DELAY_MS).then_some((start_time, now));
-        self.delayed_interval.is_some()
+        self.counted_delay_ms = self.counted_delay_ms.min(queue_delay_ms.max(0));
+        let is_queued = queue_delay_ms.max(0) - self.counted_delay_ms > MAX_QUEUE_DELAY_MS;
+        self.delayed_interval = is_queued.then_some((start_time, now));
+        queue_delay_ms > MAX_QUEUE_DELAY_MS
     }
 
     pub fn get_delivery_ratio(&self) -> Option<f64> {
@@ -115,7 +125,11 @@ impl ReportHistory {
             .then(|| self.delayed_interval.is_some_and(|(start, end)| end - start >= MIN_DELAYED_DURATION))
     }
 
+    /// Ends the run of delayed reports, and counts half of its delay as latency until the delay falls. So a lasting rise in
+    /// latency stops passing for a queue.
     pub fn clear_delay(&mut self) {
-        self.delayed_interval = None;
+        if let (Some(_), Some((_, delay))) = (self.delayed_interval.take(), self.queue_delay) {
+            self.counted_delay_ms = self.counted_delay_ms.midpoint(delay.as_millis() as i16);
+        }
     }
 }

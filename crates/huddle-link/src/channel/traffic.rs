@@ -2,6 +2,10 @@
 
 use std::ops::{Add, AddAssign, Mul};
 
+pub(super) const TYPICAL_FRAME: Traffic = Traffic { frame_count: 1.0, bytes: 128.0 };
+/// Two measurements of an unchanged channel differ by less than this factor.
+const MAX_ERROR_FACTOR: f64 = 1.5;
+
 /// A number of datagrams and their total length, or a rate of both.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Traffic {
@@ -49,13 +53,26 @@ impl AirtimeModel {
     pub const INITIAL: Self = Self { byte_time_s: 8e-6, overhead_bytes: 100.0 };
     /// 200 Mbit/s.
     pub const MIN_BYTE_TIME_S: f64 = 4e-8;
-    /// 8 kbit/s.
-    pub const MAX_BYTE_TIME_S: f64 = 1e-3;
+    /// 64 kbit/s, at which a join and a purchase still take only seconds. No unsigned signal makes the estimate slower.
+    pub const SLOWEST: Self = Self { byte_time_s: 1.25e-4, ..Self::INITIAL };
 
     /// Returns the model with `overhead_bytes` in which `traffic` takes `airtime_s`.
     pub fn from_airtime(traffic: Traffic, airtime_s: f64, overhead_bytes: f64) -> Self {
         let byte_time_s = airtime_s / (traffic.bytes + traffic.frame_count * overhead_bytes).max(1.0);
-        Self { byte_time_s: byte_time_s.clamp(Self::MIN_BYTE_TIME_S, Self::MAX_BYTE_TIME_S), overhead_bytes }
+        Self { byte_time_s, overhead_bytes }.clamp_byte_time()
+    }
+
+    /// Returns the nearest model in which neither a byte nor a typical frame takes longer than in [`Self::SLOWEST`].
+    pub fn clamp_byte_time(self) -> Self {
+        let max_byte_time_s = (Self::SLOWEST.compute_airtime_s(TYPICAL_FRAME)
+            / (TYPICAL_FRAME.bytes + self.overhead_bytes))
+            .min(Self::SLOWEST.byte_time_s);
+        Self { byte_time_s: self.byte_time_s.clamp(Self::MIN_BYTE_TIME_S, max_byte_time_s), ..self }
+    }
+
+    /// Returns whether this model is slower than `other` by more than the error of a measurement.
+    pub fn is_much_slower_than(self, other: Self) -> bool {
+        self.compute_airtime_s(TYPICAL_FRAME) > MAX_ERROR_FACTOR * other.compute_airtime_s(TYPICAL_FRAME)
     }
 
     /// Returns the airtime of `traffic`, which for a rate is the fraction of the channel that it uses.

@@ -32,3 +32,18 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn forged_reports_have_a_bounded_effect_that_ends_with_their_senders_traffic() {
+    for (overhead_root, sender_count) in [(0, 1), (10, 1), (40, 1), (255, 1), (40, 20)] {
+        let mut link = create_link(1);
+        // `Header::Gossip` with a report of six samples and the longest byte time.
+        let datagram = link.cipher.seal_datagram(Content::Packet, &[0, 0, 1, 0, 0, 0, 0, 6, 255, 255, overhead_root]);
+        (0..sender_count).for_each(|peer| assert!(link.handle_datagram(Instant(0), PeerId(peer), &datagram)));
+        let now = Instant(0) + Duration::from_secs(1);
+        link.send_gossip(now, TrafficClass::Turn, Destination::Broadcast, &[0; 120]).unwrap();
+        assert!(link.get_grant_time(TrafficClass::Turn) < now + Duration::from_millis(50));
+        link.handle_timeout(now + Duration::from_secs(5));
+        assert_eq!(link.get_channel_estimate().bytes_per_s, create_link(1).get_channel_estimate().bytes_per_s);
+    }
+}

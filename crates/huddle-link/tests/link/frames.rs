@@ -91,3 +91,13 @@ proptest! {
         prop_assert_eq!(events, [LinkEvent::Gossip { peer: PeerId(0), frame }]);
     }
 }
+
+#[test]
+fn datagrams_of_release_0_2_0_and_of_this_build_are_not_interchangeable() {
+    // The gossip frame "frame" of group 0 in wire version 3. That release drops any other value of the first two bits.
+    let released = vec![234, 144, 57, 227, 249, 58, 40, 21, 244, 185, 170, 17, 133, 70, 99, 84, 193];
+    let (mut sender, mut receiver) = create_pair(1400);
+    assert_ne!(seal_frame(&mut sender, b"frame")[0][0] >> 6, released[0] >> 6);
+    assert_eq!(open_datagrams(&mut receiver, &[released]), []);
+    assert_eq!(receiver.get_statistics().drops.unknown_version, 1);
+}

@@ -5,3 +5,4 @@ mod estimation;
 mod frames;
 mod messages;
 mod network;
+mod recovery;
