@@ -136,17 +136,21 @@ fn churn_keeps_its_rates_and_the_size_of_the_group() {
     let churn = "churn={hourly_ratio=60,silent_ratio=0,asleep_ratio=0.2,sleep_mean_s=10}";
     let (_, history) = record_history(&["duration_s=240", "group.members=10", "load.transfers_per_s=0", churn], 1);
     let (mut member_count, mut change_count, mut sleep_count) = (10, 0, 0);
+    let mut notice_times_us = std::collections::BTreeMap::new();
     for record in history.iter().skip_while(|record| record.content != Content::LoadStart) {
         match record.content {
             Content::Join { .. } => (member_count, change_count) = (member_count + 1, change_count + 1),
+            Content::Phase { phase: huddle_engine::Phase::Leaving } => {
+                member_count -= i32::from(notice_times_us.insert(record.node, record.time_us).is_none())
+            }
             Content::Depart { is_permanent: true, .. } => {
-                (member_count, change_count) = (member_count - 1, change_count + 1)
+                assert!(record.time_us - notice_times_us[&record.node] < 30_000_000, "{record:?}");
+                change_count += 1;
             }
             Content::Return { .. } => sleep_count += 1,
             _ => {}
         }
-        // A departure is recorded some time after its notice.
-        assert!((8..=12).contains(&member_count));
+        assert!((9..=10).contains(&member_count), "{member_count} members have not given notice at {record:?}");
     }
     assert!((25..55).contains(&change_count), "expected about 40 joins and departures, found {change_count}");
     assert!((30..66).contains(&sleep_count), "expected about 48 sleeps, found {sleep_count}");
