@@ -55,7 +55,7 @@ signed funds of the accounts that are present.
 
 A checkpoint can skip the archiving of a payment's party, and so take away evidence that the node had. Until it has fetched that account,
 a receipt uses the replaced statement. One case remains: a till that slept sees the sales of that time before backfill brings their archived
-customers. Waiting for those would hide new sales for as long, so its statement is marked incomplete, and the other staff's complete it.
+customers. Waiting for those would hide new sales for as long, so its receipts omit those customers, its statement is marked incomplete, and the other staff's complete it.
 
 ## Two histories
 

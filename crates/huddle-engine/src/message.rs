@@ -29,6 +29,11 @@ pub enum Message {
     HandoverQuery(huddle_catchup::Inventory),
     /// The parts of a [`Message::HandoverQuery`] that the sender holds durably.
     HandoverReply(huddle_catchup::Inventory),
+    /// The sender lacks the certificate chain from genesis.
+    ChainMissing {
+        /// Whether it asks the voters that lack the chain too to say so.
+        is_waiting: bool,
+    },
     /// Part of the check of stores of format version 2, with the sender's signature.
     StoreReport(Box<StoreReport>, Signature),
     /// What the sender holds, where no voter gossips.

@@ -83,7 +83,8 @@ impl Engine {
         let (roster, certified) = (self.ledger.roster(), self.store.get_certified_state());
         // This node may also lack own records, which it cannot fetch later.
         let has_history = self.local.missed_ranges.is_empty();
-        if roster.voters.len() > MAX_SMALL_VOTER_COUNT && !self.is_handover_unconfirmed() && has_history {
+        let is_dispensable = roster.voters.len() > MAX_SMALL_VOTER_COUNT || self.is_customer();
+        if is_dispensable && !self.is_handover_unconfirmed() && has_history {
             return false;
         }
         let is_confirmed =

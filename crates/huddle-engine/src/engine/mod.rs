@@ -312,6 +312,7 @@ impl Engine {
             Ok(Message::ClockQuery(query)) => self.handle_clock_query(sender, &query),
             Ok(Message::ClockReply(reply)) => self.handle_clock_reply(sender.member, reply),
             Ok(Message::Branch(message)) => self.handle_branch_message(message)?,
+            Ok(Message::ChainMissing { is_waiting }) => self.handle_missing_chain(sender, is_waiting),
             Ok(Message::HandoverQuery(query)) => self.handle_handover_query(sender, query),
             Ok(Message::HandoverReply(held)) => self.handle_handover_reply(&held),
             Ok(Message::StoreReport(report, signature)) => self.handle_store_report(&report, &signature),

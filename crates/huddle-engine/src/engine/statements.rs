@@ -1,5 +1,7 @@
 //! Statements and receipts, and the checkpoints that they need.
 
+mod chain_wait;
+
 use huddle_ledger::{Clearing, Payment, Proof, Receipt, Statement, merkle};
 use huddle_store::{Direction, Result as StoreResult};
 use huddle_types::{AccountId, ArchivedAccount, Instant, Item, LogRecord, Position, RecordBody};
@@ -11,7 +13,7 @@ use crate::{AccountBalance, AccountLabel, Error, PageQuery, PaymentView, Result,
 pub(super) struct Certification {
     /// The log's length when this node last requested a checkpoint.
     requested_length: u64,
-    was_awaiting_chain: bool,
+    chain_wait: chain_wait::ChainWait,
 }
 
 impl Engine {
@@ -165,20 +167,6 @@ impl Engine {
             }
             false if position >= self.report.head.length => Err(Error::NotCaughtUp),
             _ => self.store.get_record(position)?.ok_or(Error::LogUnavailable { position }),
-        }
-    }
-
-    /// Returns whether this node cannot export a statement yet. It may lose contact as soon as it reports a payment as
-    /// final, so it reports none until then.
-    pub(super) fn awaits_certificate_chain(&self) -> bool {
-        self.store.lacks_genesis_chain()
-    }
-
-    /// Releases the results that waited for the chain.
-    pub(super) fn track_certificate_chain(&mut self) {
-        let is_awaiting = self.awaits_certificate_chain();
-        if std::mem::replace(&mut self.certification.was_awaiting_chain, is_awaiting) && !is_awaiting {
-            self.report.request_sync(self.now);
         }
     }
 

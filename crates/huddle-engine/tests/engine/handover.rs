@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use huddle_engine::{Engine, Phase, Request};
+use huddle_store::{MemoryDisk, Store, Table};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -50,6 +51,33 @@ fn newcomers_get_the_log_when_all_earlier_members_leave_at_once() {
 fn log_survives_a_turnover_at_any_roster_size_and_under_loss() {
     for (seed, member_count) in (0..).zip([2, 2, 3, 3, 5, 7, 10, 12]) {
         assert_log_survives_turnover(member_count, 0.2, seed);
+    }
+}
+
+#[test]
+fn members_and_newcomers_confirm_payments_after_the_group_has_lost_its_first_certificates() {
+    for is_upgrade in [true, false] {
+        let mut network = Network::form_group(5);
+        network.devices[0].engine.leave(network.now).unwrap();
+        network.wait_for_phase(0, Phase::Left);
+        network.run_for(Duration::from_secs(10));
+        for device in std::mem::take(&mut network.devices) {
+            let mut store = Store::open_memory(&device.disk.store).unwrap();
+            (0..10).for_each(|epoch| store.delete_row(&Table::<u32, ()>::new("store.certificates"), &epoch));
+            store.delete_row(&Table::<(), ()>::new("store.genesis_chain"), &());
+            if is_upgrade {
+                store.delete_row(&Table::<(), ()>::new("engine.is_chain_expected"), &());
+            }
+            store.commit().unwrap();
+            network.add_device(device.disk, Engine::open);
+        }
+        network.complete_transfer(1, "member", 2, 1);
+        let host = &mut network.devices[1].engine;
+        assert_eq!(host.export_statement(network.now).unwrap_err().get_code(), "chain_unavailable");
+
+        let invite = host.create_invite(network.now).unwrap();
+        network.add_device(MemoryDisk::new(), |config, store, now| Engine::join(config, store, &invite, "", now));
+        network.complete_transfer(5, "newcomer", 2, 1);
     }
 }
 
