@@ -1,8 +1,8 @@
 //! Requests that concern one group.
 
 use huddle_engine::{
-    Balance, EntryPage, Error as EngineError, EventView, ForkProofView, LogHead, MemberView, Metrics, PendingJoin,
-    Phase, Request, Status, SubmissionId, SubmissionState, SubmissionView,
+    AccountList, Balance, EntryPage, Error as EngineError, EventView, ForkProofView, LogHead, MemberView, Metrics,
+    PendingJoin, Phase, Request, Status, SubmissionId, SubmissionState, SubmissionView,
 };
 use huddle_types::GroupId;
 use reqwest::{Method, RequestBuilder};
@@ -68,6 +68,11 @@ impl GroupClient {
     /// Returns the accounts that are not archived.
     pub async fn list_members(&self) -> Result<Vec<MemberView>> {
         fetch_json(self.build_request(Method::GET, "/members")).await
+    }
+
+    /// Returns the accounts including the archived ones. The node starts to fetch those that it lacks.
+    pub async fn list_accounts(&self) -> Result<AccountList> {
+        fetch_json(self.build_request(Method::GET, "/accounts")).await
     }
 
     /// Signs a single-use invite.

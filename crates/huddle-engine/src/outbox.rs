@@ -6,7 +6,7 @@ use std::time::Duration;
 use huddle_store::{Direction, Result as StoreResult, Store};
 use huddle_types::{
     Account, Amount, Entries, EntryDigest, EntryRecord, EntryTag, Hash, Nonce, Operation, Payload, PublicKey,
-    TimestampMs, codec,
+    Rejection, TimestampMs, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,11 @@ impl ClientRequest {
     pub fn compute_exact_tag(&self) -> EntryTag {
         EntryTag(Hash::compute("huddle/submission", self).truncate())
     }
+}
+
+/// Returns whether `entry` was rejected only because it was signed against an older ledger. It is not its request's result.
+pub(crate) fn is_outdated_attempt(entry: &EntryRecord) -> bool {
+    matches!(entry.rejection, Some(Rejection::AccountArchived | Rejection::StaleRefund))
 }
 
 /// A point in an account's sequence of entries.
@@ -218,11 +223,11 @@ impl Outbox {
     }
 
     /// Records that `entry` executed, and returns the client request that this completes. A request that had its nonce
-    /// for another entry becomes unassigned again.
+    /// for another entry, or for an [outdated attempt](is_outdated_attempt), becomes unassigned again.
     pub fn complete_entry(&mut self, entry: &EntryRecord) -> Option<ClientRequest> {
         let index = *self.by_nonce.get(&entry.nonce)?;
         let assignment = self.submissions[&index].assignment.as_ref()?;
-        if (assignment.tag, &assignment.operation) == (entry.tag, &entry.operation) {
+        if (assignment.tag, &assignment.operation) == (entry.tag, &entry.operation) && !is_outdated_attempt(entry) {
             return self.remove_submission(index)?.client;
         }
         self.revoke_nonce(index);

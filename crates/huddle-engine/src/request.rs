@@ -158,11 +158,28 @@ pub enum Request {
         #[serde(default)]
         timeout_s: Option<u32>,
     },
+    /// A split in equal shares among every open account, including archived ones and all that joined before this request.
+    SplitAmongAll {
+        /// The expense. Leftover minor units go to the accounts that joined first.
+        total: u64,
+        /// Short text that every member can read; may be empty.
+        #[serde(default)]
+        reference: String,
+    },
 }
 
 impl Request {
     /// After how many seconds a payment from a ticket lapses, unless it says otherwise.
     pub const DEFAULT_PURCHASE_TIMEOUT_S: u32 = 60;
+
+    /// Returns whether this request, under the id of `earlier`, repeats it. The command line of release 0.2 submitted a
+    /// split among all with a list of the open accounts.
+    pub(crate) fn is_repetition_of(&self, earlier: &Self) -> bool {
+        self == earlier
+            || matches!(earlier, Self::Split { total, participants, reference }
+                if participants.iter().all(|participant| participant.weight == 1)
+                    && *self == Self::SplitAmongAll { total: *total, reference: reference.clone() })
+    }
 
     /// Returns a purchase as the transfer that it makes, and any other request unchanged.
     pub fn into_plain_form(self) -> Self {

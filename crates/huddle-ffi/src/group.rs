@@ -2,8 +2,9 @@
 
 use huddle_engine::bindings::parse_argument;
 use huddle_engine::{
-    Balance, Engine, EntryPage, EntryView, ForkProofView, LogHead, MemberView, Metrics, PageQuery, PaymentRequestView,
-    PendingJoin, Phase, PriceCodeView, Request, StatementView, Status, SubmissionId, SubmissionView,
+    AccountList, Balance, Engine, EntryPage, EntryView, ForkProofView, LogHead, MemberView, Metrics, PageQuery,
+    PaymentRequestView, PendingJoin, Phase, PriceCodeView, Request, StatementView, Status, SubmissionId,
+    SubmissionView,
 };
 use huddle_node::{Feed, Group, Subscription};
 use huddle_types::{GroupId, Instant};
@@ -40,7 +41,12 @@ impl HuddleGroup {
         self.read_engine(|engine| Ok(engine.list_members()))
     }
 
-    /// Lists the newcomers whose joins are not final here. To select a member by name, read these and then the members.
+    /// Lists the accounts including the archived ones, and starts to fetch those that the node lacks.
+    pub fn list_accounts(&self) -> Result<AccountList> {
+        self.update_engine(Engine::list_accounts)
+    }
+
+    /// Lists the newcomers whose joins are not final here. To select a member by name, read these and then the accounts.
     pub fn list_pending_joins(&self) -> Result<Vec<PendingJoin>> {
         self.read_engine(|engine| Ok(engine.list_pending_joins()))
     }

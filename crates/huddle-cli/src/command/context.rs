@@ -1,16 +1,19 @@
 //! The global options, and the node, group, members and amounts that arguments name.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use huddle_api::{Client, GroupClient, GroupList};
-use huddle_engine::{MemberView, PendingJoin, Phase, Status};
+use huddle_api::{Client, ErrorDetail, GroupClient, GroupList};
+use huddle_engine::{AccountList, MemberView, PendingJoin, Phase, Status};
 use huddle_types::{Currency, GroupId, PublicKey, are_names_confusable, fold_name};
 
 use super::format::format_account;
 use super::output::{Output, build_error};
+use super::submission::POLL_INTERVAL;
 
 const MIN_GROUP_PREFIX_LENGTH: usize = 4;
+const ACCOUNT_FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
@@ -99,19 +102,36 @@ impl GroupContext {
 
     /// Returns the key of the member that `selector` names: a key, `@` and an account id, or a unique name.
     pub async fn resolve_member(&self, selector: &str) -> Result<PublicKey> {
-        match selector.parse() {
-            Ok(key) => Ok(key),
-            Err(_) => {
-                let joins = self.client.list_pending_joins().await?;
-                find_member(&self.client.list_members().await?, &joins, selector)
+        if let Ok(key) = selector.parse() {
+            return Ok(key);
+        }
+        let (account_id, deadline) = (parse_account_id(selector), Instant::now() + ACCOUNT_FETCH_TIMEOUT);
+        loop {
+            let joins = self.client.list_pending_joins().await?;
+            let AccountList { accounts, missing_ids } = self.client.list_accounts().await?;
+            if account_id.map_or(missing_ids.is_empty(), |id| !missing_ids.contains(&id)) {
+                return find_member(&accounts, &joins, selector);
             }
+            if Instant::now() >= deadline {
+                let message = format!(
+                    "{selector:?} may be among {} archived accounts that this node has not fetched; pass the key, or retry",
+                    missing_ids.len()
+                );
+                let code = huddle_engine::Error::NotCaughtUp.get_code().into();
+                return Err(huddle_api::Error::from(ErrorDetail { code, message, retryable: true }).into());
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 }
 
+fn parse_account_id(selector: &str) -> Option<u32> {
+    selector.strip_prefix('@')?.parse().ok()
+}
+
 fn find_member(members: &[MemberView], joins: &[PendingJoin], selector: &str) -> Result<PublicKey> {
     // Members choose their own names, so a name must never shadow an account id.
-    let account_id = selector.strip_prefix('@').and_then(|digits| digits.parse::<u32>().ok());
+    let account_id = parse_account_id(selector);
     let name = fold_name(selector);
     // A look-alike makes a name ambiguous, but is never selected by itself.
     let is_known = members.iter().any(|member| fold_name(&member.name) == name);

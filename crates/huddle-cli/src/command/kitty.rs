@@ -1,7 +1,7 @@
 //! Commands for payment requests, split expenses and refunds.
 
 use anyhow::Result;
-use huddle_engine::{MemberState, Participant, PaymentRequestView, Request};
+use huddle_engine::{Participant, PaymentRequestView, Request};
 
 use super::context::{Context, GroupContext};
 use super::format::{format_code, format_label, format_table};
@@ -64,9 +64,11 @@ impl SplitCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
         let (total, participants) = (group.parse_amount(&self.total)?, self.resolve_participants(&group).await?);
-        let description =
-            format!("request to split {} among {}", group.currency.format_money(total), participants.len());
-        let request = Request::Split { total, participants, reference: self.options.memo };
+        let (request, among) = match (participants.len(), self.options.memo) {
+            (0, reference) => (Request::SplitAmongAll { total, reference }, "every open account".to_owned()),
+            (count, reference) => (Request::Split { total, participants, reference }, count.to_string()),
+        };
+        let description = format!("request to split {} among {among}", group.currency.format_money(total));
         self.options.submit.submit_request(&group, &request, &description).await
     }
 
@@ -78,16 +80,6 @@ impl SplitCommand {
         let mut keys = Vec::new();
         for selector in &self.members {
             keys.push(group.resolve_member(selector).await?);
-        }
-        if keys.is_empty() {
-            let members = group.client.list_members().await?.into_iter();
-            keys.extend(
-                members
-                    .filter(|member| {
-                        matches!(member.state, MemberState::Voter | MemberState::Suspended | MemberState::Customer)
-                    })
-                    .map(|member| member.key),
-            );
         }
         let weights = self.weights.iter().copied().chain(std::iter::repeat(1));
         Ok(keys.into_iter().zip(weights).map(|(account, weight)| Participant { account, weight }).collect())

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use huddle_engine::{
-    Error, MemberView, PaymentRequestView, Request, Status, SubmissionId, SubmissionState, SubmissionView,
+    Error, MemberView, PaymentRequestView, Request, Status, SubmissionId, SubmissionState, SubmissionView, WaitReason,
     format_order_number,
 };
 use huddle_types::{PublicKey, Rejection};
@@ -13,7 +13,7 @@ use super::context::{Context, GroupContext};
 use super::format::{describe_wait_reason, format_account, format_code, format_money, format_table};
 use super::output::Unsuccessful;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct WaitOptions {
@@ -76,7 +76,15 @@ impl WaitOptions {
     ) -> Result<()> {
         let id = submission.id.clone();
         let outcome = self.run_with_timeout(group.client.wait_for_outcome(&id)).await;
-        let submission = outcome.with_context(|| describe_unknown_outcome(&id))?.unwrap_or(submission);
+        let submission = match outcome.with_context(|| describe_unknown_outcome(&id))? {
+            Some(outcome) => outcome,
+            None if self.no_wait => submission,
+            None => group
+                .client
+                .get_submission(&id, Default::default())
+                .await
+                .with_context(|| describe_unknown_outcome(&id))?,
+        };
         match submission.state {
             SubmissionState::Applied => {
                 let position = submission.position.unwrap_or_default();
@@ -88,7 +96,11 @@ impl WaitOptions {
             }
             SubmissionState::Pending => {
                 let status = group.client.get_status().await.with_context(|| describe_unknown_outcome(&id))?;
-                let text = format!("Pending, not final: {description}. It may still complete; see `huddle wait {id}`.");
+                let mut text =
+                    format!("Pending, not final: {description}. It may still complete; see `huddle wait {id}`.");
+                text.extend(
+                    submission.waiting_for.map(|reason| format!("\nIt waits for {}.", describe_prerequisite(reason))),
+                );
                 self.report_pending(group, &submission, &status, text)
             }
             SubmissionState::Rejected | SubmissionState::Failed => {
@@ -182,9 +194,11 @@ pub async fn list_pending_submissions(context: &Context) -> Result<()> {
         return context.output.print_value(&submissions, "Nothing is pending.");
     }
     let (members, requests) = (group.client.list_members().await?, group.client.list_payment_requests().await?);
-    let rows = submissions
-        .iter()
-        .map(|view| [view.id.to_string(), describe_request(&group, &members, &requests, &view.request)]);
+    let rows = submissions.iter().map(|view| {
+        let mut description = describe_request(&group, &members, &requests, &view.request);
+        description.extend(view.waiting_for.map(|reason| format!(" (waits for {})", describe_prerequisite(reason))));
+        [view.id.to_string(), description]
+    });
     let mut lines = vec![format_table(&["ID", "REQUEST"], rows)];
     lines.extend(describe_wait_reason(&group.status));
     context.output.print_value(&submissions, lines.join("\n"))
@@ -197,6 +211,16 @@ pub async fn list_failed_submissions(context: &Context) -> Result<()> {
         [view.id.to_string(), describe_request(&group, &members, &[], &view.request), describe_reason(view)]
     });
     context.output.print_value(&submissions, format_table(&["ID", "REQUEST", "REASON"], rows))
+}
+
+fn describe_prerequisite(reason: WaitReason) -> &'static str {
+    match reason {
+        WaitReason::OwnHistory => "a member that holds this account's missed entries",
+        WaitReason::ArchivedAccount => "an archived account",
+        WaitReason::RefundedPayment => "the proof of the payment to refund",
+        WaitReason::EarlierRequest => "an earlier submission",
+        WaitReason::GroupResponse => "an answer from the group",
+    }
 }
 
 fn describe_reason(submission: &SubmissionView) -> String {
@@ -231,7 +255,9 @@ fn describe_request(
         Request::RequestPayment { payer, amount, .. } => {
             format!("ask {} for {}", format_key(payer), format_amount(amount))
         }
-        Request::Split { total, .. } => format!("split {}", format_amount(total)),
+        Request::Split { total, .. } | Request::SplitAmongAll { total, .. } => {
+            format!("split {}", format_amount(total))
+        }
         Request::PayRequest { position, .. } => {
             let mut shares = requests.iter().filter(|view| view.position == *position).flat_map(|view| &view.shares);
             let share = shares.find(|share| share.debtor.key == Some(group.status.key));

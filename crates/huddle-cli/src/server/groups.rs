@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use huddle_api::{DeletionQuery, InviteView};
-use huddle_engine::{Balance, Engine, EventView, ForkProofView, MemberView, PendingJoin, Status};
+use huddle_engine::{AccountList, Balance, Engine, EventView, ForkProofView, MemberView, PendingJoin, Status};
 use huddle_ledger::Proof;
 use huddle_node::Node;
 use huddle_types::PublicKey;
@@ -31,6 +31,7 @@ pub fn build_routes() -> OpenApiRouter<Node> {
         .routes(routes!(get_status, delete_group))
         .routes(routes!(get_balance))
         .routes(routes!(list_members))
+        .routes(routes!(list_accounts))
         .routes(routes!(list_pending_joins))
         .routes(routes!(list_fork_proofs))
         .routes(routes!(export_fork_proof))
@@ -60,6 +61,15 @@ async fn get_balance(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Bala
     responses((status = OK, body = Vec<MemberView>)))]
 async fn list_members(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec<MemberView>>> {
     Ok(Json(group.read(|engine, _| Ok(engine.list_members()))?))
+}
+
+/// List all accounts, including the archived ones
+///
+/// The node starts to fetch those in `missing_ids`. A name is unique only once that list is empty.
+#[utoipa::path(get, path = "/v1/groups/{group_id}/accounts", tag = "group", params(GroupPath),
+    responses((status = OK, body = AccountList)))]
+async fn list_accounts(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<AccountList>> {
+    Ok(Json(group.update(Engine::list_accounts)?))
 }
 
 /// List one proof for each key that signed conflicting events

@@ -14,8 +14,10 @@ impl Engine {
     /// Returns whether the group has something to order, and this node should ask for it if it does not come. An idle
     /// customer does so only if it still hears a voter after [`IDLE_BLOCK_TIMEOUT`], so it is silent out of range.
     pub(super) fn should_await_blocks(&mut self) -> bool {
-        let (height, is_due) =
-            (self.ledger.height(), self.order.needs_blocks || self.consensus.has_unordered_payload());
+        let (height, is_due) = (
+            self.ledger.height(),
+            self.order.needs_blocks || self.consensus.has_unordered_payload() || self.has_prerequisites(),
+        );
         self.creator.unordered_since.take_if(|(earlier_height, _)| !is_due || *earlier_height != height);
         if !is_due || !self.is_idle_customer() {
             return is_due;

@@ -120,9 +120,7 @@ impl Engine {
     pub(super) fn find_refunded_amount(&self, position: Position, record: &LogRecord) -> StoreResult<Option<Amount>> {
         let payment = record.as_applied_transfer().filter(|(_, transfer)| transfer.get_original().is_none());
         let Some((payer, _)) = payment else { return Ok(None) };
-        let archived = self.store.find_revival_proof(&self.ledger, payer)?;
-        let account = self.ledger.get_account(payer).or(archived.as_ref().map(|archived| &archived.account));
-        Ok(account.and_then(|account| get_refunded_total(account, position).ok()))
+        Ok(self.find_account_state(payer)?.and_then(|account| get_refunded_total(&account, position).ok()))
     }
 
     /// Returns the counterparty, amount and reference of `operation`.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_store::{Direction, Result as StoreResult};
-use huddle_types::{Event, ForkProof, Hash, Instant, Item, PublicKey};
+use huddle_types::{AccountId, AccountStatus, Event, ForkProof, Hash, Instant, Item, PublicKey};
 
 use super::Engine;
 use crate::ForkProofView;
@@ -32,13 +32,23 @@ pub(super) struct Evidence {
 impl Engine {
     /// Returns one fork proof for each key that this node knows to have forked.
     pub fn list_fork_proofs(&self) -> Vec<ForkProofView> {
-        let ordered = self.ledger.iter_fork_proofs().map(|(_, proof)| (&proof.key, proof));
-        let proofs: BTreeMap<_, _> = self.evidence.proofs.iter().chain(ordered).collect();
+        // An expulsion is permanent, so every archived record of one is current.
+        let archived_accounts = self
+            .store
+            .list_archived_accounts()
+            .inspect_err(|error| tracing::error!(%error, "cannot read the archived accounts"))
+            .unwrap_or_default();
+        let archived = archived_accounts.iter().filter_map(|archived| match &archived.account.status {
+            AccountStatus::Expelled(proof) => Some(&**proof),
+            _ => None,
+        });
+        let ordered = self.ledger.iter_fork_proofs().map(|(_, proof)| proof).chain(archived);
+        let proofs: BTreeMap<_, _> =
+            self.evidence.proofs.iter().chain(ordered.map(|proof| (&proof.key, proof))).collect();
         let build_view = |proof: &ForkProof| {
-            let account = self.ledger.find_account(&proof.key);
-            let name = account.map(|account| account.name.to_string()).unwrap_or_default();
-            // Only an account outside the roster is archived.
-            let is_expelled = account.is_none_or(|account| account.is_expelled());
+            let account = self.ledger.find_account_id(&proof.key).and_then(|id| self.find_account_state(id).ok()?);
+            let name = account.as_ref().map(|account| account.name.to_string()).unwrap_or_default();
+            let is_expelled = account.is_some_and(|account| account.is_expelled());
             ForkProofView { accused: proof.key, name, is_expelled, proof: proof.clone() }
         };
         proofs.into_values().map(build_view).collect()
@@ -75,6 +85,22 @@ impl Engine {
         }
     }
 
+    /// Returns the account of the accused `key`, if it is archived and may not be expelled yet.
+    fn find_archived_forker(&self, key: &PublicKey) -> Option<AccountId> {
+        let id = self.ledger.find_account_id(key).filter(|&id| self.ledger.is_archived(id))?;
+        self.find_account_state(id).ok()?.is_none_or(|account| !account.is_expelled()).then_some(id)
+    }
+
+    /// The ledger expels only an active account.
+    pub(super) fn revive_archived_forkers(&mut self) -> StoreResult<()> {
+        for id in Vec::from_iter(self.evidence.submit_at.keys().filter_map(|key| self.find_archived_forker(key))) {
+            if self.fetch_account_state(id)?.is_some() {
+                self.request_revival(id)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn submit_fork_proofs(&mut self) {
         self.watch_for_branches();
         while let Some(proof) = self.gossip.poll_fork_proof().or_else(|| self.consensus.poll_fork_proof()) {
@@ -89,11 +115,15 @@ impl Engine {
         for (key, mut submit_at) in std::mem::take(&mut self.evidence.submit_at) {
             if submit_at <= self.now {
                 let item = Item::Expel(Box::new(self.evidence.proofs[&key].clone()));
-                if !self.ledger.has_effect(&item) {
+                if self.ledger.has_effect(&item) {
+                    self.submit_item(item);
+                    submit_at = self.now + RESUBMISSION_INTERVAL;
+                } else if self.find_archived_forker(&key).is_some() {
+                    self.lifecycle.is_outbox_stale = true;
+                    submit_at = self.now + SUBMISSION_DELAY;
+                } else {
                     continue;
                 }
-                self.submit_item(item);
-                submit_at = self.now + RESUBMISSION_INTERVAL;
             }
             self.set_deadline(Some(submit_at));
             self.evidence.submit_at.insert(key, submit_at);

@@ -4,12 +4,13 @@
 //! request's tag. The new entry executes only directly after those, so no tag executes twice, however old the ledger is.
 
 use huddle_ledger::Ledger;
-use huddle_store::Result as StoreResult;
+use huddle_store::{Direction, Result as StoreResult};
 use huddle_types::{EntryRecord, EntryTag, LogRecord, Position};
 
 use super::Engine;
-use crate::outbox::{ChainHead, ClientRequest, SubmissionIndex};
+use crate::outbox::{ChainHead, ClientRequest, SubmissionIndex, is_outdated_attempt};
 use crate::tables::UNCLAIMED_ENTRIES;
+use crate::{PageQuery, Participant, Request};
 
 impl Engine {
     /// Records whether `ledger`, which is about to replace the present one, may have executed entries of this account
@@ -34,7 +35,7 @@ impl Engine {
 
     /// Remembers this account's `entry`, which completed no submission.
     pub(super) fn record_unclaimed_entry(&mut self, position: Position, entry: &EntryRecord) {
-        if entry.tag != EntryTag::NONE {
+        if entry.tag != EntryTag::NONE && !is_outdated_attempt(entry) {
             self.store.put_row(&UNCLAIMED_ENTRIES, &entry.tag.0, &position);
         }
     }
@@ -45,6 +46,7 @@ impl Engine {
             None if client.request.is_purchase() => {
                 self.store.get_row(&UNCLAIMED_ENTRIES, &client.compute_exact_tag().0)?
             }
+            None => self.find_listed_split(client)?,
             position => position,
         };
         let Some(position) = position else { return Ok(None) };
@@ -54,6 +56,36 @@ impl Engine {
             .restate_request(&entry.operation)?
             .is_some_and(|request| request != client.request.clone().into_plain_form());
         Ok((!is_collision).then(|| (position, entry.clone())))
+    }
+
+    /// Returns the position of the unclaimed entry of `client`, if that is a [`Request::SplitAmongAll`] which the command
+    /// line of release 0.2 submitted with a list of the open accounts.
+    fn find_listed_split(&self, client: &ClientRequest) -> StoreResult<Option<Position>> {
+        let Request::SplitAmongAll { total, reference } = &client.request else { return Ok(None) };
+        if self.store.read_rows(&UNCLAIMED_ENTRIES, .., Direction::Ascending, 1)?.is_empty() {
+            return Ok(None);
+        }
+        let mut cursor = 0;
+        while let page @ [.., (last_position, _)] =
+            &self.store.read_history(cursor, Direction::Ascending, PageQuery::MAX_LIMIT)?[..]
+        {
+            cursor = last_position + 1;
+            for entry in page.iter().filter_map(|(_, record)| record.as_entry()) {
+                let Some(split) = entry.operation.as_request() else { continue };
+                let mut ids = Vec::from_iter(split.shares.iter().map(|share| share.debtor).chain([entry.account]));
+                ids.sort_unstable();
+                let mut participants = Vec::new();
+                for id in ids {
+                    participants
+                        .extend(self.get_account_label(id)?.key.map(|account| Participant { account, weight: 1 }));
+                }
+                let request = Request::Split { total: *total, participants, reference: reference.clone() };
+                if (ClientRequest { id: client.id.clone(), request }).compute_tag() == entry.tag {
+                    return self.store.get_row(&UNCLAIMED_ENTRIES, &entry.tag.0);
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Completes submission `index` and returns true if a lost store executed its request.

@@ -1,17 +1,19 @@
 //! Joining, sleeping, resuming and leaving.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_types::{
-    AccountId, AccountStatus, Admission, ArchivedAccount, Credential, EventId, Height, Instant, Invite, InviteSecret,
-    Item, Join, KeySeed, MAX_VOTERS, Name, Operation, Rejection, RosterPin, Voter,
+    AccountId, AccountStatus, Admission, Credential, EventId, Height, Instant, Invite, InviteSecret, Item, Join,
+    KeySeed, MAX_VOTERS, Name, Nonce, Operation, Rejection, RosterPin, Voter,
 };
 use rand::RngExt;
 
 use super::Engine;
 use super::handover::Handover;
+use super::submissions::prerequisites::Prerequisites;
 use crate::outbox::SubmissionIndex;
-use crate::{Error, Notification, Phase, Result};
+use crate::{Error, Notification, Phase, Result, SubmissionId, WaitReason};
 
 /// How long a node that gave notice of sleep waits for its suspension.
 const SLEEP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,8 +31,14 @@ pub(super) struct Lifecycle {
     pub is_outbox_stale: bool,
     /// When to judge a request that this node was too far behind to refuse.
     pub outbox_retry_at: Option<Instant>,
-    /// The archived account that the next entry needs.
-    pub revival: Option<Box<ArchivedAccount>>,
+    /// What the group must order before requests get their nonces.
+    pub prerequisites: Prerequisites,
+    /// The archived account that a carrier is asked to revive.
+    pub revival: Option<Box<huddle_types::ArchivedAccount>>,
+    /// Why each request got no nonce in the last [`Engine::update_outbox`].
+    pub wait_reasons: BTreeMap<SubmissionId, WaitReason>,
+    /// The nonce of an own entry that is newer than the submissions up to this index.
+    pub entry_barrier: Option<(SubmissionIndex, Nonce)>,
     /// An own event that is newer than the submissions up to this index.
     pub barrier: Option<(SubmissionIndex, EventId)>,
     host_deadline: Option<Instant>,
@@ -52,6 +60,9 @@ impl Default for Lifecycle {
             phase: Phase::CatchingUp,
             is_outbox_stale: true,
             outbox_retry_at: None,
+            prerequisites: Prerequisites::default(),
+            wait_reasons: BTreeMap::new(),
+            entry_barrier: None,
             revival: None,
             barrier: None,
             host_deadline: None,
@@ -296,7 +307,9 @@ impl Engine {
             return;
         }
         // A request whose nonce an unknown entry consumed gets another once the history shows that.
-        let has_unassigned_requests = self.outbox.iter_unassigned().next().is_some() || self.has_unknown_entries();
+        let has_unassigned_requests = self.outbox.iter_unassigned().next().is_some()
+            || self.has_unknown_entries()
+            || self.has_pending_refund_before(SubmissionIndex::MAX);
         match (self.local.is_leaving, self.find_pending_membership_operation()) {
             (true, pending) if pending != Some(&Operation::Leave) && !has_unassigned_requests => self.queue_leave(),
             (false, Some(Operation::Resume { .. })) => self.queue_operation(Operation::Suspend),
@@ -406,7 +419,7 @@ impl Engine {
         if self.is_cancelled_join() || self.lifecycle.handover.log.is_some() {
             return Some(Phase::Left);
         }
-        let account = self.get_own_account()?;
+        let account = self.find_own_account_state()?;
         // A checkpoint that started before the `Leave` still adds the account, and the next quorum may need it.
         let is_voter = self.creator.voter.is_some() || self.ledger.get_membership(account.id).is_resuming;
         let is_open = |voter: &Voter| self.ledger.get_account(voter.account).is_some_and(|account| account.is_open());

@@ -1,5 +1,7 @@
 //! Read-only calls.
 
+mod accounts;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::Ledger;
@@ -72,10 +74,12 @@ impl Engine {
         let unreported = self.iter_unreported_results().map(|view| self.get_unreported_debit(view));
         let pending_outgoing = assigned.chain(unassigned).chain(unreported).fold(0, Amount::saturating_add);
         let available = self.ledger.genesis().credit_limit.saturating_add_signed(final_balance);
-        let can_pay = !self.is_account_closed() && !self.ledger.is_dissolved();
+        let is_unfetched = self.order.own_account.is_some() && self.find_own_account_state().is_none();
+        let can_pay = !is_unfetched && !self.is_account_closed() && !self.ledger.is_dissolved();
         let spendable = if can_pay { available.saturating_sub(pending_outgoing) } else { 0 };
         // A closed account can still be refunded, and a node whose radio is off does not hear of it.
-        let is_current = self.is_current() && (self.ledger.is_dissolved() || !self.is_account_closed());
+        let is_current =
+            self.is_current() && !is_unfetched && (self.ledger.is_dissolved() || !self.is_account_closed());
         let is_refreshing = self.lifecycle.phase == Phase::Left && self.is_radio_on();
         Balance { final_balance, pending_outgoing, spendable, is_current, is_refreshing }
     }

@@ -20,6 +20,7 @@ struct Staged {
     /// Present if the node had caught up when a commit started.
     position: Option<(LogHead, Height)>,
     roster: Option<Roster>,
+    account_count: u32,
     members: BTreeMap<AccountId, Option<MemberView>>,
     notifications: VecDeque<Notification>,
 }
@@ -30,6 +31,8 @@ pub(super) struct Report {
     pub height: Height,
     pub roster: Roster,
     pub members: BTreeMap<AccountId, MemberView>,
+    /// Includes the archived accounts, which `members` omits.
+    pub account_count: u32,
     /// Whether the engine is replaying the journal after a restart.
     pub is_restarting: bool,
     /// Whether the state above dates from after the node last caught up.
@@ -49,6 +52,7 @@ impl Report {
             height: ledger.height(),
             roster: ledger.roster().clone(),
             members: BTreeMap::new(),
+            account_count: 0,
             is_restarting: true,
             changed_accounts: BTreeSet::new(),
             withheld: VecDeque::new(),
@@ -126,6 +130,7 @@ impl Report {
         let head = if self.head.length == ledger.log().length() { self.head } else { compute_head(ledger) };
         self.staged.position = Some((head, ledger.height()));
         self.staged.roster = (self.roster.epoch != ledger.roster().epoch).then(|| ledger.roster().clone());
+        self.staged.account_count = ledger.get_account_count();
         self.staged.notifications.append(&mut self.withheld);
     }
 
@@ -140,6 +145,7 @@ impl Report {
             };
         }
         (self.height, self.is_current) = (height, true);
+        self.account_count = staged.account_count;
         notifications.append(&mut staged.notifications);
         if std::mem::replace(&mut self.head, head) != head {
             notifications.push_back(Notification::LogAdvanced { length: head.length });
@@ -155,10 +161,10 @@ fn compute_head(ledger: &Ledger) -> LogHead {
     LogHead { length: ledger.log().length(), root: ledger.log().compute_root() }
 }
 
-fn build_member_view(ledger: &Ledger, account: &Account) -> MemberView {
+pub(super) fn build_member_view(ledger: &Ledger, account: &Account) -> MemberView {
     let state = match account.status {
         AccountStatus::Open if ledger.get_membership(account.id).voter.is_some() => MemberState::Voter,
-        AccountStatus::Open if ledger.is_customer(account.id) => MemberState::Customer,
+        AccountStatus::Open if account.extension.is_customer && !ledger.is_host(account.id) => MemberState::Customer,
         AccountStatus::Open => MemberState::Suspended,
         AccountStatus::Left => MemberState::Left,
         AccountStatus::Expelled(_) => MemberState::Expelled,

@@ -15,10 +15,14 @@ const MIN_PURCHASE_TIMEOUT_S: u32 = 5;
 
 /// Why a request has no operation yet.
 pub(super) enum Unprepared {
-    /// The account must be revived first.
-    Archived(AccountId),
-    /// A checkpoint must first cover the refunded payment at this position.
+    /// These accounts must be revived first.
+    Archived(Vec<AccountId>),
+    /// The states of these archived accounts must be fetched first.
+    Unfetched(Vec<AccountId>),
+    /// The refunded payment at this position is missing, or has no proof in a checkpoint yet.
     Unproven(Position),
+    /// The amount depends on the result of an earlier refund.
+    EarlierRefund,
     /// A payment waits for the group's clock, an earlier purchase or returned ticket value.
     Waiting,
     /// The request is invalid in the ledger's present state.
@@ -34,7 +38,7 @@ impl From<Error> for Unprepared {
 impl From<PrepareError> for Unprepared {
     fn from(error: PrepareError) -> Self {
         match error {
-            PrepareError::Archived(account) => Self::Archived(account),
+            PrepareError::Archived(account) => Self::Archived(vec![account]),
             PrepareError::ProofNeeded(position) => Self::Unproven(position),
             error => Self::Invalid(error.into()),
         }
@@ -110,6 +114,7 @@ impl Engine {
             Request::Transfer { amount, reference, .. }
             | Request::Purchase { amount, reference, .. }
             | Request::RequestPayment { amount, reference, .. }
+            | Request::SplitAmongAll { total: amount, reference }
             | Request::Split { total: amount, reference, .. } => parse_memo(reference).and(check_amount(*amount)),
             Request::Deposit { .. } if self.ledger.genesis().issuer != self.key => {
                 Err(Error::PermissionDenied { role: "issuer" })
@@ -155,17 +160,13 @@ impl Engine {
             Request::Split { total, participants, reference } => {
                 self.prepare_split(*total, participants, parse_memo(reference)?)?
             }
+            Request::SplitAmongAll { total, reference } => {
+                self.prepare_split(*total, &self.list_open_participants()?, parse_memo(reference)?)?
+            }
             Request::PayRequest { position } => {
                 Operation::Transfer(self.ledger.prepare_share_payment(*position, self.get_own_id())?)
             }
-            Request::CancelRequest { position } => {
-                // The other parties' histories record the cancellation only while their accounts are active.
-                let shares = self.ledger.list_cancellable_shares(*position, self.get_own_id());
-                match shares.into_iter().find(|&(party, _)| self.ledger.is_archived(party)) {
-                    Some((party, _)) => return Err(Unprepared::Archived(party)),
-                    None => Operation::CancelRequest(*position),
-                }
-            }
+            Request::CancelRequest { position } => self.require_active_parties(Operation::CancelRequest(*position))?,
             Request::Refund { position, amount, reference } => {
                 self.prepare_refund(*position, *amount, parse_memo(reference)?)?
             }
@@ -173,9 +174,15 @@ impl Engine {
         })
     }
 
-    pub(super) fn resolve_account(&self, key: &PublicKey) -> Result<AccountId, Unprepared> {
+    /// Returns `operation` unless it names archived accounts.
+    pub(super) fn require_active_parties(&self, operation: Operation) -> Result<Operation, Unprepared> {
+        let accounts = self.ledger.list_archived_parties(self.get_own_id(), &operation);
+        if accounts.is_empty() { Ok(operation) } else { Err(Unprepared::Archived(accounts)) }
+    }
+
+    fn resolve_account(&self, key: &PublicKey) -> Result<AccountId, Unprepared> {
         let id = self.ledger.find_account_id(key).ok_or(Error::UnknownAccount(*key))?;
-        if self.ledger.is_archived(id) { Err(Unprepared::Archived(id)) } else { Ok(id) }
+        if self.ledger.is_archived(id) { Err(Unprepared::Archived(vec![id])) } else { Ok(id) }
     }
 
     /// Returns the request that gives `operation`, if the operation determines it.

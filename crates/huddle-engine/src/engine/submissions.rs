@@ -1,9 +1,10 @@
 //! Takes each submission from its client id to exactly one result.
 
-use std::time::Duration;
+mod assignment;
+pub(super) mod prerequisites;
 
 use huddle_store::{Direction, Result as StoreResult, StoreError};
-use huddle_types::{AccountId, EntryRecord, Instant, Item, LogRecord, MAX_VOTERS, Nonce, Position, Rejection};
+use huddle_types::{EntryRecord, Instant, LogRecord, Nonce, Position, Rejection};
 
 use super::Engine;
 use super::requests::Unprepared;
@@ -11,13 +12,18 @@ use crate::outbox::{ChainHead, ClientRequest, SubmissionIndex};
 use crate::tables::{OUTCOMES, Outcome};
 use crate::{Error, Request, Result, SubmissionId, SubmissionState, SubmissionView};
 
-/// A refund's proof may also await Merkle nodes from catch-up, whose arrival changes no block.
-const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
-
 impl ClientRequest {
     fn into_view(self, state: SubmissionState, position: Option<Position>, reason: Option<&str>) -> SubmissionView {
         let reason = reason.map(str::to_owned);
-        SubmissionView { id: self.id, request: self.request, state, position, reason, failed_at_ms: None }
+        SubmissionView {
+            id: self.id,
+            request: self.request,
+            state,
+            position,
+            reason,
+            failed_at_ms: None,
+            waiting_for: None,
+        }
     }
 
     fn into_failed_view(self, reason: &str, failed_at_ms: Option<u64>) -> SubmissionView {
@@ -83,7 +89,9 @@ impl Engine {
         // `Storage` would tell the client that the submission never executes.
         let to_unknown_outcome = |error| if matches!(error, Error::Storage(_)) { Error::NotSynced } else { error };
         match self.find_submission(id).map_err(to_unknown_outcome)? {
-            Some(existing) if existing.request != *request => Err(Error::SubmissionIdConflict(id.clone())),
+            Some(existing) if !request.is_repetition_of(&existing.request) => {
+                Err(Error::SubmissionIdConflict(id.clone()))
+            }
             existing => Ok(existing),
         }
     }
@@ -118,8 +126,12 @@ impl Engine {
         let clients = self.iter_unreported_results().map(to_client).chain(self.outbox.iter_requests().cloned());
         clients
             .filter(|client| !self.commits.queued.contains(&client.id))
-            .map(|client| client.to_pending_view())
+            .map(|client| self.build_pending_view(&client))
             .collect()
+    }
+
+    fn build_pending_view(&self, client: &ClientRequest) -> SubmissionView {
+        SubmissionView { waiting_for: self.find_wait_reason(&client.id), ..client.to_pending_view() }
     }
 
     /// Returns the submissions that were never executed, oldest first. Unlike rejected ones, they are not in the history.
@@ -146,7 +158,7 @@ impl Engine {
 
     fn find_submission(&self, id: &SubmissionId) -> Result<Option<SubmissionView>> {
         if let Some(client) = self.outbox.find_request(id) {
-            return Ok(Some(client.to_pending_view()));
+            return Ok(Some(self.build_pending_view(client)));
         }
         let to_client = |request| ClientRequest { id: id.clone(), request };
         let to_final_view = |client: ClientRequest, position, entry: &EntryRecord| {
@@ -193,7 +205,7 @@ impl Engine {
     }
 
     pub(super) fn is_account_closed(&self) -> bool {
-        self.local.join.is_none() && self.get_own_account().is_some_and(|account| !account.is_open())
+        self.local.join.is_none() && self.find_own_account_state().is_some_and(|account| !account.is_open())
     }
 
     /// Returns whether this node's ledger is recent enough to refuse a request, for example for its unknown payee.
@@ -224,7 +236,10 @@ impl Engine {
         if !can_sign || !(std::mem::take(&mut self.lifecycle.is_outbox_stale) || is_retry_due) {
             return Ok(());
         }
-        (self.lifecycle.revival, self.lifecycle.outbox_retry_at) = (None, None);
+        let earlier_prerequisites = std::mem::take(&mut self.lifecycle.prerequisites);
+        self.lifecycle.outbox_retry_at = None;
+        self.lifecycle.wait_reasons.clear();
+        self.lifecycle.revival = None;
         let archived_account = self.order.own_account.filter(|&account| self.ledger.is_archived(account));
         // The ledger does not hold the head of an archived account.
         if archived_account.is_none() && self.outbox.advance_to_head(self.get_chain_head()) {
@@ -234,8 +249,9 @@ impl Engine {
         if self.ledger.is_dissolved() {
             self.fail_unexecuted_submissions(&Error::Dissolved);
         } else if let Some(account) = archived_account {
-            // A stall archives idle customers within a minute.
-            if !self.is_idle_customer() {
+            if self.is_account_closed() {
+                self.fail_unexecuted_submissions(&Error::NotMember);
+            } else if self.find_own_account_state().is_some() && !self.is_idle_customer() {
                 self.request_revival(account)?;
             }
         } else {
@@ -245,81 +261,14 @@ impl Engine {
             }
             self.queue_resume();
             self.void_unknown_draws();
+            self.revive_archived_forkers()?;
             self.assign_nonces()?;
             self.queue_departure();
         }
+        self.creator.is_rule_stale |= self.lifecycle.prerequisites != earlier_prerequisites;
         if self.outbox.has_changes() {
             self.creator.is_rule_stale = true;
             self.report.request_shared_sync(self.now);
-        }
-        Ok(())
-    }
-
-    fn assign_nonces(&mut self) -> StoreResult<()> {
-        if self.has_unknown_entries() {
-            return Ok(());
-        }
-        loop {
-            let Some((index, client)) = self.outbox.iter_unassigned().next() else { return Ok(()) };
-            if self.find_unclaimed_entry(client)?.is_some() {
-                self.claim_entry(index)?;
-                continue;
-            }
-            if self.find_local_failure(index).is_some() {
-                if !self.has_complete_history() {
-                    return Ok(());
-                }
-                self.fail_cancelled_requests()?;
-                continue;
-            }
-            match self.prepare_operation(&client.request).and_then(|operation| self.attach_terms(index, operation)) {
-                Ok(operation) => self.outbox.assign_nonce(index, self.get_chain_head(), operation),
-                Err(Unprepared::Waiting) => return Ok(()),
-                Err(Unprepared::Archived(account)) => return self.request_revival(account),
-                Err(Unprepared::Unproven(position)) => {
-                    self.request_checkpoint(position);
-                    self.request_checkpoint_from_till(position);
-                    self.catch_up.request_inclusion_proof(self.now, position);
-                    self.lifecycle.outbox_retry_at = Some(self.now + PROOF_RETRY_INTERVAL);
-                    self.set_deadline(self.lifecycle.outbox_retry_at);
-                    return Ok(());
-                }
-                Err(Unprepared::Invalid(Error::LogUnavailable { .. })) if !self.local.missed_ranges.is_empty() => {
-                    return Ok(());
-                }
-                Err(Unprepared::Invalid(error)) if self.can_judge_requests() => {
-                    if matches!(error, Error::UnknownAccount(_)) && !self.check_submission_barrier(index) {
-                        return Ok(());
-                    }
-                    self.fail_submission(index, &error);
-                }
-                Err(Unprepared::Invalid(_)) => {
-                    let contact_time = self.progress.get_contact_time().filter(|&time| time > self.now);
-                    self.lifecycle.outbox_retry_at = contact_time.or(self.lifecycle.outbox_retry_at);
-                    self.set_deadline(self.lifecycle.outbox_retry_at);
-                    return Ok(());
-                }
-            }
-        }
-    }
-
-    /// Returns whether the ledger holds everything that was final anywhere before submission `index`.
-    fn check_submission_barrier(&mut self, index: SubmissionIndex) -> bool {
-        let Some(next_event) = self.create_barrier() else {
-            return self.ledger.roster().voters.len() == MAX_VOTERS || self.local.is_leaving;
-        };
-        if self.lifecycle.barrier.is_none_or(|(last, event)| index > last || event.voter != next_event.voter) {
-            self.lifecycle.barrier = self.outbox.list_indices().last().map(|&last| (last, next_event));
-        }
-        self.lifecycle.barrier.is_some_and(|(_, event)| self.check_barrier(event))
-    }
-
-    fn request_revival(&mut self, account: AccountId) -> StoreResult<()> {
-        self.lifecycle.revival = self.store.find_revival_proof(&self.ledger, account)?.map(Box::new);
-        match self.lifecycle.revival.clone() {
-            Some(archived) if self.creator.voter.is_some() => self.submit_item(Item::Revive(archived)),
-            Some(_) => {}
-            None => self.catch_up.request_revival_proof(self.now, account),
         }
         Ok(())
     }

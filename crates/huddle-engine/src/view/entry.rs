@@ -200,4 +200,37 @@ pub struct SubmissionView {
     /// This device's wall-clock time when the submission failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failed_at_ms: Option<u64>,
+    /// What a pending submission needs before the node can send it to be ordered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub waiting_for: Option<WaitReason>,
+}
+
+/// What a pending submission waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
+#[serde(rename_all = "snake_case")]
+pub enum WaitReason {
+    /// This account's missed entries, from a member that holds them. They may show that it has executed already.
+    OwnHistory,
+    /// The state or the revival of an archived account.
+    ArchivedAccount,
+    /// The payment to refund, with its proof in a checkpoint.
+    RefundedPayment,
+    /// An earlier submission of this node.
+    EarlierRequest,
+    /// The group's clock, or entries that the node may lack.
+    GroupResponse,
+}
+
+/// The accounts of a group, active or archived.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct AccountList {
+    /// By increasing id.
+    pub accounts: Vec<crate::MemberView>,
+    /// The ids of the archived accounts that the node has not fetched yet.
+    pub missing_ids: Vec<u32>,
 }

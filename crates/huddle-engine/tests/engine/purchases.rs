@@ -1,5 +1,6 @@
 //! Purchases from tickets while the stall is out of range, idle, or on another clock.
 
+mod archive;
 mod deadlines;
 mod faults;
 

@@ -1,0 +1,185 @@
+//! Gives requests their nonces in the order of submission, except that later ones pass a request that waits.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use huddle_store::Result as StoreResult;
+use huddle_types::{Amount, Operation, Position};
+use rand::RngExt;
+
+use crate::engine::Engine;
+use crate::engine::requests::Unprepared;
+use crate::outbox::SubmissionIndex;
+use crate::{Error, Request, SubmissionId, WaitReason};
+
+/// A request may await records or Merkle nodes from catch-up, whose arrival changes no block.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The result of one attempt to give a request its nonce.
+enum Attempt {
+    /// The request has a nonce or a result.
+    Finished,
+    /// The request waits, and later ones may pass it.
+    Deferred(WaitReason),
+    /// The request waits for the node's contact with the group, which later ones need too.
+    Stopped,
+}
+
+/// The requests that were deferred before the present one.
+#[derive(Default)]
+struct DeferredRequests {
+    request_count: usize,
+    total_debit: Amount,
+    refunded_positions: BTreeSet<Position>,
+    /// Whether one of them is [`Unprepared::Waiting`]. Draws on tickets keep their order.
+    has_waiting_payment: bool,
+}
+
+impl Engine {
+    pub(super) fn assign_nonces(&mut self) -> StoreResult<()> {
+        if self.has_unknown_entries() {
+            return Ok(());
+        }
+        let mut deferred = DeferredRequests::default();
+        for index in Vec::from_iter(self.outbox.iter_unassigned().map(|(index, _)| index)) {
+            self.claim_entry(index)?;
+            let Some(client) = self.outbox.get_request(index).cloned() else { continue };
+            match self.try_assign_nonce(index, &client.request, &mut deferred)? {
+                Attempt::Finished => {}
+                Attempt::Stopped => break,
+                Attempt::Deferred(reason) => {
+                    deferred.request_count += 1;
+                    deferred.total_debit = deferred.total_debit.saturating_add(self.estimate_debit(&client.request));
+                    if let Request::Refund { position, .. } = client.request {
+                        deferred.refunded_positions.insert(position);
+                    }
+                    self.lifecycle.wait_reasons.insert(client.id, reason);
+                    self.schedule_outbox_retry(RETRY_INTERVAL);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn try_assign_nonce(
+        &mut self,
+        index: SubmissionIndex,
+        request: &Request,
+        deferred: &mut DeferredRequests,
+    ) -> StoreResult<Attempt> {
+        if self.find_local_failure(index).is_some() {
+            if !self.has_complete_history() {
+                return Ok(Attempt::Stopped);
+            }
+            return self.fail_cancelled_requests().map(|()| Attempt::Finished);
+        }
+        if self.must_follow_deferred(index, request, deferred) {
+            return Ok(Attempt::Deferred(WaitReason::EarlierRequest));
+        }
+        if matches!(request, Request::Dissolve {}) && self.has_pending_refund_before(index) {
+            return Ok(Attempt::Stopped);
+        }
+        if matches!(request, Request::SplitAmongAll { .. }) && !self.check_submission_barrier(index) {
+            return Ok(Attempt::Deferred(WaitReason::GroupResponse));
+        }
+        match self.prepare_operation(request).and_then(|operation| self.attach_terms(index, operation)) {
+            Ok(operation) => self.outbox.assign_nonce(index, self.get_chain_head(), operation),
+            Err(Unprepared::Waiting) => {
+                deferred.has_waiting_payment = true;
+                return Ok(Attempt::Deferred(WaitReason::GroupResponse));
+            }
+            Err(Unprepared::EarlierRefund) => return Ok(Attempt::Deferred(WaitReason::EarlierRequest)),
+            Err(Unprepared::Archived(accounts)) => {
+                accounts.into_iter().try_for_each(|account| self.request_revival(account))?;
+                return Ok(Attempt::Deferred(WaitReason::ArchivedAccount));
+            }
+            Err(Unprepared::Unfetched(accounts)) => {
+                accounts.into_iter().for_each(|account| self.catch_up.request_revival_proof(self.now, account));
+                return Ok(Attempt::Deferred(WaitReason::ArchivedAccount));
+            }
+            Err(Unprepared::Unproven(position)) => {
+                self.request_refund_proof(position);
+                return Ok(Attempt::Deferred(WaitReason::RefundedPayment));
+            }
+            Err(Unprepared::Invalid(error)) if self.can_judge_requests() => {
+                if matches!(error, Error::UnknownAccount(_)) && !self.check_submission_barrier(index) {
+                    return Ok(Attempt::Deferred(WaitReason::GroupResponse));
+                }
+                self.fail_submission(index, &error);
+            }
+            Err(Unprepared::Invalid(_)) => {
+                if let Some(contact_time) = self.progress.get_contact_time().filter(|&time| time > self.now) {
+                    self.schedule_outbox_retry(contact_time - self.now);
+                }
+                return Ok(Attempt::Stopped);
+            }
+        }
+        Ok(Attempt::Finished)
+    }
+
+    /// Returns whether `request` could change the result of a `deferred` one by passing it.
+    fn must_follow_deferred(&self, index: SubmissionIndex, request: &Request, deferred: &DeferredRequests) -> bool {
+        match request {
+            _ if deferred.request_count == 0 => false,
+            Request::Dissolve {} => true,
+            Request::Refund { position, .. } if deferred.refunded_positions.contains(position) => true,
+            _ if deferred.has_waiting_payment && self.outbox.has_expiry(index) => true,
+            _ => {
+                let balance =
+                    self.ledger.predict_balance(&self.key, self.outbox.iter_operations(self.get_final_nonce()));
+                let surplus =
+                    balance + i128::from(self.ledger.genesis().credit_limit) - i128::from(deferred.total_debit);
+                deferred.total_debit > 0 && (0..self.estimate_debit(request).into()).contains(&surplus)
+            }
+        }
+    }
+
+    /// Returns whether a refund precedes submission `index`. Its proof can expire, and it then needs another nonce.
+    pub(in crate::engine) fn has_pending_refund_before(&self, index: SubmissionIndex) -> bool {
+        let earlier = self.outbox.list_indices().into_iter().take_while(|&earlier| earlier < index);
+        earlier
+            .filter_map(|earlier| self.outbox.get_request(earlier))
+            .any(|client| matches!(client.request, Request::Refund { .. }))
+    }
+
+    fn schedule_outbox_retry(&mut self, delay: Duration) {
+        self.lifecycle.outbox_retry_at = self.lifecycle.outbox_retry_at.into_iter().chain([self.now + delay]).min();
+        self.set_deadline(self.lifecycle.outbox_retry_at);
+    }
+
+    /// Returns why the pending submission `id` is not on its way to be ordered.
+    pub(super) fn find_wait_reason(&self, id: &SubmissionId) -> Option<WaitReason> {
+        if self.has_unknown_entries() {
+            Some(WaitReason::OwnHistory)
+        } else if self.order.own_account.is_some_and(|account| self.ledger.is_archived(account)) {
+            Some(WaitReason::ArchivedAccount)
+        } else {
+            self.lifecycle.wait_reasons.get(id).copied()
+        }
+    }
+
+    /// Returns whether the ledger holds everything that was final anywhere before submission `index`.
+    fn check_submission_barrier(&mut self, index: SubmissionIndex) -> bool {
+        let Some(next_event) = self.create_barrier() else { return self.check_entry_barrier(index) };
+        if self.lifecycle.barrier.is_none_or(|(last, event)| index > last || event.voter != next_event.voter) {
+            self.lifecycle.barrier = self.outbox.list_indices().last().map(|&last| (last, next_event));
+        }
+        self.lifecycle.barrier.is_some_and(|(_, event)| self.check_barrier(event))
+    }
+
+    /// Like [`Self::check_submission_barrier`], for a node that cannot sign events.
+    fn check_entry_barrier(&mut self, index: SubmissionIndex) -> bool {
+        // Until then, an older entry of a lost store can consume the nonce.
+        if !self.recovery.is_fresh || self.get_own_account().is_none() {
+            return false;
+        }
+        let final_nonce = self.get_final_nonce();
+        let next_nonce = final_nonce + self.outbox.iter_operations(final_nonce).count() as u64;
+        if self.lifecycle.entry_barrier.is_none_or(|(last, nonce)| index > last || nonce >= next_nonce) {
+            let salt = self.rng.random();
+            self.queue_operation(Operation::Barrier { salt });
+            self.lifecycle.entry_barrier = self.outbox.list_indices().last().map(|&last| (last, next_nonce));
+        }
+        self.lifecycle.entry_barrier.is_some_and(|(_, nonce)| nonce < final_nonce)
+    }
+}
