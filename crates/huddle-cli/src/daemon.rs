@@ -63,6 +63,7 @@ pub async fn serve_node(node: Node, data_directory: &Path, options: &DaemonOptio
         signals.run_until_signal(node.enter_background()).await;
     }
     node.close();
+    server.drain_connections().await;
     result.unwrap_or(Ok(())).context("cannot read standard input")
 }
 

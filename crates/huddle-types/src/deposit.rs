@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::text_form::define_text_form;
-use crate::{Amount, GroupId, Hash, PublicKey, SecretKey, Signature, Verifier};
+use crate::text_form::{TextFormError, decode_text, encode_text};
+use crate::{Amount, Currency, GroupId, Hash, PublicKey, SecretKey, Signature, Verifier};
 
 /// The issuer's signature over the running total of one series of deposits. The ledger keeps only the latest of each
 /// series, which both prevents replay and proves the sum.
@@ -45,20 +45,51 @@ pub struct Deposit {
 }
 
 /// A deposit issued offline. `Display` and `FromStr` use the text form `huddle-topup:...`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Eq, Serialize, Deserialize)]
 pub struct TopUp {
     /// The only group that accepts the deposit.
     pub group: GroupId,
     /// What to submit as [`crate::Operation::Deposit`].
     pub deposit: Deposit,
+    /// The currency in which the issuer typed the amount. Only the text form holds it, and release 0.2 wrote none.
+    #[serde(skip)]
+    pub currency: Option<Box<Currency>>,
 }
 
-define_text_form!(TopUp, "topup");
+/// Ignores `currency`, so that a repeated submission equals the stored one.
+impl PartialEq for TopUp {
+    fn eq(&self, other: &Self) -> bool {
+        (self.group, &self.deposit) == (other.group, &other.deposit)
+    }
+}
+
+impl std::fmt::Display for TopUp {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&match &self.currency {
+            Some(currency) => encode_text("topup", &(self, currency)),
+            None => encode_text("topup", self),
+        })
+    }
+}
+
+impl std::str::FromStr for TopUp {
+    type Err = TextFormError;
+
+    fn from_str(text: &str) -> Result<Self, TextFormError> {
+        let with_currency = decode_text("topup", text).map(|(top_up, currency)| Self::with_currency(top_up, currency));
+        with_currency.or_else(|_| decode_text("topup", text))
+    }
+}
 
 impl TopUp {
     /// Issues `amount` to `payee`. `series` must be nonzero and unique among that account's top-ups: draw it at random.
     pub fn issue(group: GroupId, payee: PublicKey, amount: Amount, series: u64, issuer: &SecretKey) -> Self {
         let signed_total = DepositTotal::sign(&group, &payee, series, amount, issuer);
-        Self { group, deposit: Deposit { payee, amount, signed_total } }
+        Self { group, deposit: Deposit { payee, amount, signed_total }, currency: None }
+    }
+
+    /// Makes a node refuse this top-up in a group with another `currency`.
+    pub fn with_currency(self, currency: Currency) -> Self {
+        Self { currency: Some(Box::new(currency)), ..self }
     }
 }

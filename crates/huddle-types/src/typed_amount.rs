@@ -53,10 +53,8 @@ impl Currency {
     fn strip_unit<'a>(&self, text: &'a str) -> &'a str {
         let strip = |unit: String| {
             let prefix = text.split_at_checked(unit.len()).filter(|(start, _)| start.eq_ignore_ascii_case(&unit));
-            // In `Rs.50`, the point belongs to the symbol.
-            let after_prefix = prefix
-                .map(|(_, rest)| rest)
-                .filter(|rest| !(rest.starts_with(DECIMAL_SEPARATORS) && unit.ends_with(char::is_alphabetic)));
+            // In `Rs.50` and `S/.50`, the point may belong to the symbol.
+            let after_prefix = prefix.map(|(_, rest)| rest).filter(|rest| !rest.starts_with(DECIMAL_SEPARATORS));
             after_prefix.or_else(|| {
                 let (rest, end) = text.split_at_checked(text.len().checked_sub(unit.len())?)?;
                 end.eq_ignore_ascii_case(&unit).then_some(rest)

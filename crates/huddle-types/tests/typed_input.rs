@@ -215,3 +215,12 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn refuses_a_separator_directly_after_a_currency_sign() {
+    for (code, sign) in [("PEN", "S/"), ("INR", "₹"), ("PKR", "₨")] {
+        let currency = Currency::from_code(code, None).unwrap();
+        assert_eq!(currency.parse_amount(&format!("{sign}50")).ok(), Some(5000));
+        assert!(currency.parse_amount(&format!("{sign}.50")).is_err(), "{sign}");
+    }
+}

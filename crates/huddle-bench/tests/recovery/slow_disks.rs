@@ -80,6 +80,8 @@ fn a_full_disk_refuses_a_queued_submission_only_if_it_never_executes() {
         group.0.backend.get_disk(NodeId(1)).set_full(true);
         group.wait_for_phase(1, Phase::Halted);
         let error = group.is_acknowledged(&id, &request).unwrap_err();
+        let is_listed = group.get_engine(1).list_pending_submissions().iter().any(|view| view.id.as_str() == id);
+        assert_eq!(is_listed, matches!(error, Error::NotSynced), "step {step}: {error}");
         group.0.backend.get_disk(NodeId(1)).set_full(false);
         group.wait_for_phase(1, Phase::Voting);
         group.run_for(5.0);

@@ -4,15 +4,15 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use huddle_api::{Client, ErrorDetail, GroupClient, GroupList};
-use huddle_engine::{AccountList, MemberView, PendingJoin, Phase, Status};
+use huddle_api::{Client, ErrorDetail, GroupClient};
+use huddle_engine::{AccountList, MemberView, PendingJoin, Status};
 use huddle_types::{Currency, GroupId, PublicKey, are_names_confusable, fold_name};
 
 use super::format::format_account;
+use super::group_selection::{is_selected_by_id, select_group};
 use super::output::{Output, build_error};
 use super::submission::POLL_INTERVAL;
 
-const MIN_GROUP_PREFIX_LENGTH: usize = 4;
 const ACCOUNT_FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -33,6 +33,8 @@ pub struct GroupContext {
     pub client: GroupClient,
     /// The status when the command started.
     pub status: Status,
+    /// The groups that the same command may have selected earlier. It is empty if `--group` is an id.
+    pub other_groups: Vec<(GroupId, GroupClient)>,
     pub currency: Currency,
     pub output: Output,
 }
@@ -55,44 +57,26 @@ impl Context {
 
     pub async fn connect_group(&self) -> Result<GroupContext> {
         let client = self.connect_node()?;
-        let status = select_group(client.list_groups().await?, self.group.as_deref())?;
-        GroupContext::new(self, &client, status)
-    }
-}
-
-fn select_group(GroupList { mut groups, unavailable }: GroupList, selector: Option<&str>) -> Result<Status> {
-    let is_active = |status: &Status| !matches!(status.phase, Phase::Left | Phase::Expelled | Phase::Dissolved);
-    match selector {
-        Some(selector) => {
-            let has_id = |status: &Status| {
-                selector.len() >= MIN_GROUP_PREFIX_LENGTH && status.group_id.to_string().starts_with(selector)
-            };
-            let is_known = groups.iter().any(|status| fold_name(&status.settings.name) == fold_name(selector));
-            groups.retain(|status| has_id(status) || is_known && are_names_confusable(&status.settings.name, selector));
+        let (list, selector) = (client.list_groups().await?, self.group.as_deref());
+        let mut group = GroupContext::new(self, &client, select_group(&list, selector)?.clone())?;
+        if !is_selected_by_id(group.status.group_id, selector) {
+            let other_ids = list.groups.iter().map(|status| status.group_id).filter(|&id| id != group.status.group_id);
+            group.other_groups = other_ids.map(|id| (id, client.select_group(id))).collect();
         }
-        None if groups.iter().any(is_active) => groups.retain(is_active),
-        None => {}
+        Ok(group)
     }
-    let replaced: Vec<_> = groups.iter().filter_map(|status| status.stall.as_ref()?.previous_group).collect();
-    groups.retain(|status| !replaced.contains(&status.group_id));
-    if groups.len() > 1 {
-        let choices: Vec<_> =
-            groups.iter().map(|status| format!("{:.8} ({})", status.group_id, status.settings.name)).collect();
-        return Err(build_error("ambiguous_group", format!("pass --group with one of {}", choices.join(", "))));
-    }
-    groups.pop().ok_or_else(|| match (unavailable.first(), selector) {
-        (Some(group), _) => build_error("group_unavailable", &group.message),
-        (None, Some(selector)) => {
-            build_error("unknown_group", format!("no group matches {selector:?}; see `huddle groups`"))
-        }
-        (None, None) => build_error("unknown_group", "this node is in no group; run `huddle create` or `huddle join`"),
-    })
 }
 
 impl GroupContext {
     pub fn new(context: &Context, client: &Client, status: Status) -> Result<Self> {
         let currency = status.settings.get_currency()?;
-        Ok(Self { client: client.select_group(status.group_id), status, currency, output: context.output })
+        Ok(Self {
+            client: client.select_group(status.group_id),
+            status,
+            other_groups: Vec::new(),
+            currency,
+            output: context.output,
+        })
     }
 
     /// Converts typed major units to minor units.

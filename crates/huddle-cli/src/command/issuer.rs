@@ -16,6 +16,27 @@ use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text};
 const AMOUNT_COLUMN: &str = "amount";
 const TOTAL_LABELS: [&str; 9] =
     ["total", "totals", "grand total", "subtotal", "sum", "summe", "gesamt", "totaal", "totale"];
+/// Parts of longer labels, such as `Total Result`. Names contain them too, so the row must also be a sum.
+const TOTAL_STEMS: [&str; 16] = [
+    "total",
+    "totaal",
+    "summ",
+    "suma",
+    "somme",
+    "gesamt",
+    "ergebnis",
+    "razem",
+    "celkem",
+    "toplam",
+    "итог",
+    "всего",
+    "合計",
+    "合计",
+    "总计",
+    "합계",
+];
+/// A last row that sums fewer rows, as in 10, 20 and 30, is too often an order.
+const MIN_UNLABELED_SUMMAND_COUNT: usize = 3;
 
 /// Make an issuer key, and issue tickets, vendor identities and top-ups offline
 #[derive(clap::Subcommand)]
@@ -141,8 +162,10 @@ impl<'a> Issuer<'a> {
 
     fn issue_top_ups(&self, account: Option<PublicKey>) -> Result<()> {
         // Series 0 is reserved, and JSON clients that use floating point must represent the series exactly.
-        let issue =
-            |group, account, amount| TopUp::issue(group, account, amount, rand::random_range(1..1 << 53), &self.key);
+        let issue = |group, account, amount| {
+            TopUp::issue(group, account, amount, rand::random_range(1..1 << 53), &self.key)
+                .with_currency(self.currency.clone())
+        };
         let Some((input_file, output_file)) = self.options.csv.as_ref().zip(self.options.output_file.as_ref()) else {
             let target = self.context.parse_group_id()?.zip(account);
             let (group, account) =
@@ -193,9 +216,9 @@ impl<'a> Issuer<'a> {
         }
         let amounts = sheet.parse_column(AMOUNT_COLUMN, |cell| self.parse_amount(cell))?;
         match find_total_row(sheet, &amounts) {
-            Some(row) => {
-                Err(row.build_error("it looks like a total of other rows; delete it, or fill in its other cells"))
-            }
+            Some(row) => Err(row.build_error(
+                "it looks like a total of other rows; delete it, or if it is an order, rename it or move it to the top",
+            )),
             None => Ok(amounts),
         }
     }
@@ -255,11 +278,31 @@ pub fn is_total_label(cell: &str) -> bool {
     TOTAL_LABELS.iter().any(|label| cell.trim_end_matches(':').eq_ignore_ascii_case(label))
 }
 
-/// Returns a row that is labeled as a total, or a last row that sums the others and has fewer filled cells than each.
+fn has_total_word(cell: &str) -> bool {
+    let text = cell.to_lowercase();
+    TOTAL_STEMS.iter().any(|stem| text.contains(stem))
+}
+
+/// Returns how many of the first `amounts`, which are positive, sum to `total`.
+fn count_summands<'a>(amounts: impl Iterator<Item = &'a Amount>, total: Amount) -> Option<usize> {
+    let mut remainders = amounts.scan(total, |remainder, &amount| {
+        *remainder = remainder.checked_sub(amount)?;
+        Some(*remainder)
+    });
+    remainders.position(|remainder| remainder == 0).map(|index| index + 1)
+}
+
+/// Returns a row that is labeled as a total, or that sums adjacent rows and has another sign of being one.
 fn find_total_row<'a>(sheet: &'a Sheet, amounts: &[Amount]) -> Option<&'a Row> {
     let count_filled = |row: &Row| row.cells.iter().filter(|cell| !cell.is_empty()).count();
-    let ((last_row, other_rows), (&last_amount, other_amounts)) = (sheet.rows.split_last()?, amounts.split_last()?);
-    let is_sum = other_amounts.iter().copied().fold(0, Amount::saturating_add) == last_amount
-        && other_rows.iter().all(|row| count_filled(row) > count_filled(last_row));
-    sheet.rows.iter().find(|row| row.cells.iter().any(|cell| is_total_label(cell))).or(is_sum.then_some(last_row))
+    let is_total = |&(index, row): &(usize, &Row)| {
+        let above_count = count_summands(amounts[..index].iter().rev(), amounts[index]);
+        let is_sum = above_count.max(count_summands(amounts[index + 1..].iter(), amounts[index])) > Some(1)
+            || above_count == Some(index);
+        let is_footer = index >= MIN_UNLABELED_SUMMAND_COUNT && index + 1 == amounts.len();
+        row.cells.iter().any(|cell| is_total_label(cell) || is_sum && has_total_word(cell))
+            || above_count == Some(index)
+                && (is_footer || sheet.rows[..index].iter().all(|other| count_filled(other) > count_filled(row)))
+    };
+    sheet.rows.iter().enumerate().find(is_total).map(|(_, row)| row)
 }

@@ -3,6 +3,7 @@
 mod context;
 mod files;
 mod format;
+mod group_selection;
 mod history;
 mod issuer;
 mod kitty;

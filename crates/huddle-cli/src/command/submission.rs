@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use huddle_api::GroupClient;
 use huddle_engine::{
     Error, MemberView, PaymentRequestView, Request, Status, SubmissionId, SubmissionState, SubmissionView, WaitReason,
     format_order_number,
@@ -11,9 +12,11 @@ use huddle_types::{PublicKey, Rejection};
 
 use super::context::{Context, GroupContext};
 use super::format::{describe_wait_reason, format_account, format_code, format_money, format_table};
-use super::output::Unsuccessful;
+use super::output::{Unsuccessful, build_error};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a command whose timeout has passed waits for the status that explains why.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct WaitOptions {
@@ -62,7 +65,7 @@ impl WaitOptions {
 
     /// Reports that a change of phase is not complete.
     pub async fn report_pending_status(self, group: &GroupContext) -> Result<()> {
-        let status = group.client.get_status().await?;
+        let status = read_latest_status(group).await;
         let text = format!("Pending: the phase is \"{}\". Follow it with `huddle status`.", format_code(&status.phase));
         self.report_pending(group, &status, &status, text)
     }
@@ -95,7 +98,7 @@ impl WaitOptions {
                 group.output.print_value(&submission, text)
             }
             SubmissionState::Pending => {
-                let status = group.client.get_status().await.with_context(|| describe_unknown_outcome(&id))?;
+                let status = read_latest_status(group).await;
                 let mut text =
                     format!("Pending, not final: {description}. It may still complete; see `huddle wait {id}`.");
                 text.extend(
@@ -112,7 +115,36 @@ impl WaitOptions {
     }
 }
 
-fn describe_unknown_outcome(id: &SubmissionId) -> String {
+/// Returns the status from the command's start if the node does not answer within [`STATUS_TIMEOUT`].
+async fn read_latest_status(group: &GroupContext) -> Status {
+    match tokio::time::timeout(STATUS_TIMEOUT, group.client.get_status()).await {
+        Ok(Ok(status)) => status,
+        _ => group.status.clone(),
+    }
+}
+
+async fn has_submission(client: &GroupClient, id: &SubmissionId) -> Result<bool> {
+    match client.get_submission(id, Default::default()).await {
+        Err(error) if error.get_code() == "unknown_submission" => Ok(false),
+        result => Ok(result.map(|_| true)?),
+    }
+}
+
+/// Refuses an `id` that only another group knows, because the command may have meant that group when it first ran.
+async fn check_id_in_other_groups(group: &GroupContext, id: &SubmissionId) -> Result<()> {
+    for (other_id, client) in &group.other_groups {
+        if has_submission(client, id).await? && !has_submission(&group.client, id).await? {
+            let message = format!(
+                "submission {id} was made in another group; pass `--group {other_id:.8}` for its result, or `--group {:.8}` to submit again",
+                group.status.group_id
+            );
+            return Err(build_error("ambiguous_group", message));
+        }
+    }
+    Ok(())
+}
+
+pub fn describe_unknown_outcome(id: &SubmissionId) -> String {
     format!("submission {id} may still complete, so retry only with `--id {id}`")
 }
 
@@ -128,6 +160,9 @@ pub struct SubmitOptions {
 impl SubmitOptions {
     /// Submits `request` and reports its outcome. `description` is a noun phrase, such as `5.00 EUR to Ben`.
     pub async fn submit_request(self, group: &GroupContext, request: &Request, description: &str) -> Result<()> {
+        if let Some(id) = &self.id {
+            check_id_in_other_groups(group, id).await?;
+        }
         let submission = self.send_with_id(async |id| group.client.submit(&id, request).await).await?;
         self.wait.report_outcome(group, submission, description).await
     }
@@ -136,7 +171,11 @@ impl SubmitOptions {
     pub async fn send_with_id<T>(&self, send: impl AsyncFnOnce(SubmissionId) -> huddle_api::Result<T>) -> Result<T> {
         let id = self.id.clone().map_or_else(|| hex::encode(rand::random::<[u8; 8]>()).parse(), Ok)?;
         match send(id.clone()).await {
-            Err(error @ huddle_api::Error::Refused(_)) => Err(error.into()),
+            Err(error @ huddle_api::Error::Refused(_))
+                if !matches!(error.get_code(), "not_synced" | "group_unavailable") =>
+            {
+                Err(error.into())
+            }
             result => result.with_context(|| describe_unknown_outcome(&id)),
         }
     }
@@ -268,5 +307,24 @@ fn describe_request(
         Request::Refund { position, .. } => format!("refund the payment at position {position}"),
         Request::TopUp { .. } => "redeem a top-up".into(),
         Request::Dissolve {} => "dissolve the group".into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_an_error_that_leaves_the_outcome_unknown_names_the_id() {
+        let options = SubmitOptions { id: None, wait: WaitOptions { timeout_s: 1, no_wait: false } };
+        for (code, is_unknown) in [("not_synced", true), ("group_unavailable", true), ("storage_failed", false)] {
+            let mut option = String::new();
+            let result = options.send_with_id::<()>(async |id| {
+                option = format!("--id {id}");
+                Err(huddle_api::ErrorDetail { code: code.into(), message: String::new(), retryable: true }.into())
+            });
+            let message = result.await.unwrap_err().to_string();
+            assert_eq!(message.contains(&option), is_unknown, "{code}");
+        }
     }
 }

@@ -12,7 +12,7 @@ use super::context::{Context, GroupContext};
 use super::files::{build_hashed_file_name, create_directory, read_file, read_secret_argument, write_file};
 use super::format::format_table;
 use super::output::build_error;
-use super::submission::{SubmitOptions, TimeoutOption};
+use super::submission::{SubmitOptions, TimeoutOption, describe_unknown_outcome};
 
 /// Store and list prepaid tickets, and handle proofs that one was spent twice
 #[derive(clap::Subcommand)]
@@ -221,6 +221,8 @@ async fn report_submission(
     accepted: GroupSubmission,
     description: &str,
 ) -> Result<()> {
-    let group = GroupContext::new(context, client, client.select_group(accepted.group_id).get_status().await?)?;
+    let status = client.select_group(accepted.group_id).get_status().await;
+    let status = anyhow::Context::with_context(status, || describe_unknown_outcome(&accepted.submission.id))?;
+    let group = GroupContext::new(context, client, status)?;
     options.wait.report_outcome(&group, accepted.submission, description).await
 }

@@ -15,6 +15,7 @@ pub struct Row {
     /// As a spreadsheet displays it: from 1, counting empty rows.
     pub number: usize,
     pub cells: Vec<String>,
+    has_unclosed_quote: bool,
 }
 
 impl Row {
@@ -42,12 +43,17 @@ fn split_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
         let offset = record.position().map_or(0, |position| position.byte() as usize);
         number += 1 + text.as_bytes()[offset..].iter().take_while(|&&byte| byte == b'\n').count();
         let cells: Vec<_> = record.iter().map(|cell| cell.trim().to_owned()).collect();
-        cells.iter().any(|cell| !cell.is_empty()).then_some(Row { number, cells })
+        // The reader accepts an unclosed quote, which turns the following rows into one cell.
+        let has_unclosed_quote = record
+            .iter()
+            .any(|cell| cell.contains('\n') && !text[offset..].contains(&format!("\"{}\"", cell.replace('"', "\"\""))));
+        cells.iter().any(|cell| !cell.is_empty()).then_some(Row { number, cells, has_unclosed_quote })
     })
 }
 
-/// Spreadsheets on Windows save CSV in the system's code page. A byte order mark takes precedence.
-fn decode_text(bytes: &[u8]) -> String {
+/// Spreadsheets on Windows save CSV in the system's code page. A byte order mark takes precedence. `country_code`
+/// favors that country's code page, because a currency sign alone is a letter in others.
+fn decode_text(bytes: &[u8], country_code: Option<&str>) -> String {
     // Damaged UTF-8 is refused later, because as a code page its intact characters would be garbled.
     let invalid_count = bytes.utf8_chunks().filter(|chunk| !chunk.invalid().is_empty()).count();
     let valid_count =
@@ -56,7 +62,7 @@ fn decode_text(bytes: &[u8]) -> String {
     if invalid_count > valid_count {
         let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
         detector.feed(bytes, true);
-        encoding = detector.guess(None, Utf8Detection::Deny);
+        encoding = detector.guess(country_code.map(str::as_bytes), Utf8Detection::Deny);
     }
     encoding.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n")
 }
@@ -76,9 +82,14 @@ fn is_column_title(title: &str, name: &str, units: &[String]) -> bool {
 
 impl Sheet {
     /// Parses `bytes`, in which the header is the first row with a cell named `required_column`.
-    /// That cell may also name one of `units`.
+    /// That cell may also name one of `units`, of which the first is the currency's code.
     pub fn parse(bytes: &[u8], required_column: &str, units: &[String]) -> Result<Self> {
-        let text = decode_text(bytes);
+        // An ISO 4217 code starts with its country's. The detector accepts only lower-case letters.
+        let country_code = units.first().and_then(|code| code.get(..2)).map(str::to_ascii_lowercase);
+        let text = decode_text(
+            bytes,
+            country_code.as_deref().filter(|code| code.bytes().all(|byte| byte.is_ascii_lowercase())),
+        );
         let is_required = |title: &str| is_column_title(title, required_column, units);
         let is_header = |row: &Row| row.cells.iter().any(|cell| is_required(cell));
         let find_header =
@@ -130,15 +141,11 @@ fn fit_row(mut row: Row, header: &Row, delimiter: u8) -> Result<Row> {
     };
     let is_misaligned =
         delimiter == b',' && row.cells.len() != header.cells.len() && row.cells.windows(2).any(may_split_number);
-    // An unclosed quote turns the following rows into one cell.
-    let holds_rows = |cell: &String| {
-        cell.lines().skip(1).any(|line| line.matches(char::from(delimiter)).count() >= last_named_index)
-    };
     let cause = if row.cells.iter().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
         "the text is not UTF-8; save the file as \"CSV UTF-8\""
     } else if has_surplus || is_misaligned {
         "the cells do not match the header's columns; put a value that contains the delimiter in double quotes"
-    } else if row.cells.iter().any(holds_rows) {
+    } else if row.has_unclosed_quote {
         "a quoted cell contains further rows; close its double quote"
     } else {
         row.cells.resize(header.cells.len(), String::new());
@@ -191,6 +198,37 @@ mod tests {
             let sheet =
                 Sheet::parse(&encoding.encode(&format!("name;amount\r\n{name};5\r\n")).0, "amount", &[]).unwrap();
             assert_eq!(sheet.rows[0].cells[0], name);
+        }
+    }
+
+    #[test]
+    fn a_currency_selects_the_code_page_only_of_text_that_has_several_readings() {
+        use encoding_rs::{SHIFT_JIS, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252};
+        for (encoding, code, row) in [
+            (WINDOWS_1252, "GBP", "Ann;£12.50"),
+            (WINDOWS_1252, "EUR", "Ann;12,50\u{a0}€"),
+            (WINDOWS_1252, "EUR", "Søren Åberg;€12,50"),
+            (WINDOWS_1250, "PLN", "Ann;12,50 zł"),
+            (WINDOWS_1250, "EUR", "Łukasz Wałęsa;5"),
+            (WINDOWS_1251, "EUR", "Иван Петров;5"),
+            (SHIFT_JIS, "EUR", "山田さくら;5"),
+        ] {
+            for row_count in [1, 100] {
+                let text = "name;amount\r\n".to_owned() + &format!("{row}\r\n").repeat(row_count);
+                let units = Currency::from_code(code, None).unwrap().list_units();
+                assert_eq!(
+                    Sheet::parse(&encoding.encode(&text).0, "amount", &units).unwrap().rows[0].cells.join(";"),
+                    row
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_cell_of_several_lines_needs_its_closing_quote() {
+        assert_eq!(read_amounts("amount,address\n5,\"12 \"\"High\"\" St\nLondon, UK\"\n").unwrap(), [500]);
+        for text in ["amount,name,note\n5,\"Ann\n6,Ben\n7,Cy\n", "amount,name,note\n5,\"Ann\n6,\"Ben\n7,Cy"] {
+            assert!(read_amounts(text).unwrap_err().to_string().contains("close its double quote"), "{text:?}");
         }
     }
 

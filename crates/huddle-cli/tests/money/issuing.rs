@@ -58,3 +58,22 @@ async fn equal_top_up_rows_get_distinct_series() {
     assert_eq!((top_ups[0].group.to_string(), deposit.payee.to_string(), deposit.amount), (group, account, 2000));
     assert_ne!(deposit.signed_total.series, top_ups[1].deposit.signed_total.series);
 }
+
+#[tokio::test]
+async fn a_total_row_is_refused_in_any_language_and_position() {
+    let operator = Operator::create().await;
+    let orders = "Ann,1,50\nBen,1,30\nCy,1,20\n";
+    for rows in [
+        format!("{orders}Total Result,3,100\n"),
+        format!("{orders}Yhteensä,3,100\n"),
+        format!("{orders},,100\n,Orders,3\n"),
+        format!("Gesamtergebnis,3,100\n{orders}"),
+        format!("Di,1,7\n{orders}Friday total,3,100\nEd,1,9\n"),
+    ] {
+        operator.write_file("orders.csv", format!("name,quantity,amount\n{rows}"));
+        let output = operator.run_command(ISSUE_TICKETS).await;
+        assert!(output.stderr.contains("total of other rows") && !operator.get_path("tickets.csv").exists(), "{rows}");
+    }
+    operator.write_file("orders.csv", "name,amount\nAnn,10\nBen,20\nCy,30\nDi Summers,30\n");
+    assert_eq!(operator.run_text(ISSUE_TICKETS).await, "Issued 90.00 EUR for 4 rows to tickets.csv.");
+}

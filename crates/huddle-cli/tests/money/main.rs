@@ -7,6 +7,7 @@ mod festival;
 mod full_disk;
 mod issuing;
 mod requests;
+mod retries;
 mod roles;
 mod settlement_files;
 mod support;

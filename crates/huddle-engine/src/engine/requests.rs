@@ -120,6 +120,16 @@ impl Engine {
                 Err(Error::PermissionDenied { role: "issuer" })
             }
             Request::Deposit { amount, .. } => check_amount(*amount),
+            Request::TopUp { top_up: TopUp { currency: Some(currency), .. } }
+                if **currency != self.ledger.genesis().currency =>
+            {
+                let expected = &self.ledger.genesis().currency;
+                Err(Error::for_parameter("top_up")(format!(
+                    "it is for another currency; the operator must issue it with --currency {} --decimal-places {}",
+                    expected.code(),
+                    expected.minor_digits()
+                )))
+            }
             Request::TopUp { top_up } if top_up.group != *self.ledger.group() => {
                 Err(Error::for_parameter("top_up")("it was issued for another group; redeem it there"))
             }
@@ -196,9 +206,9 @@ impl Engine {
             }));
         }
         Ok(match operation {
-            Operation::Deposit(deposit) if deposit.signed_total.series != 0 => {
-                Some(Request::TopUp { top_up: TopUp { group: *self.ledger.group(), deposit: (**deposit).clone() } })
-            }
+            Operation::Deposit(deposit) if deposit.signed_total.series != 0 => Some(Request::TopUp {
+                top_up: TopUp { group: *self.ledger.group(), deposit: (**deposit).clone(), currency: None },
+            }),
             Operation::Deposit(deposit) => Some(Request::Deposit { account: deposit.payee, amount: deposit.amount }),
             Operation::AppointHost(host) => {
                 self.get_account_label(*host)?.key.map(|account| Request::AppointHost { account })

@@ -115,17 +115,20 @@ impl Engine {
 
     /// Returns the submission with this `id`.
     pub fn get_submission(&self, id: &SubmissionId) -> Result<SubmissionView> {
+        if self.commits.queued.contains(id) && self.commits.error.is_some() {
+            return Err(Error::NotSynced);
+        }
         self.find_submission(id)?
             .filter(|_| !self.commits.queued.contains(id))
             .ok_or_else(|| Error::UnknownSubmission(id.clone()))
     }
 
-    /// Returns the pending submissions, oldest first.
+    /// Returns the pending submissions, oldest first. They include those whose sync has failed, which may still execute.
     pub fn list_pending_submissions(&self) -> Vec<SubmissionView> {
         let to_client = |view: &SubmissionView| ClientRequest { id: view.id.clone(), request: view.request.clone() };
         let clients = self.iter_unreported_results().map(to_client).chain(self.outbox.iter_requests().cloned());
         clients
-            .filter(|client| !self.commits.queued.contains(&client.id))
+            .filter(|client| !self.commits.queued.contains(&client.id) || self.commits.error.is_some())
             .map(|client| self.build_pending_view(&client))
             .collect()
     }

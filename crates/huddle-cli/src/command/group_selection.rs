@@ -1,0 +1,76 @@
+//! Selects the group that a command works on, or refuses if that is ambiguous.
+
+use anyhow::Result;
+use huddle_api::GroupList;
+use huddle_engine::{Phase, Status};
+use huddle_types::{GroupId, PublicKey, are_names_confusable, fold_name};
+
+use super::output::build_error;
+
+const MIN_GROUP_PREFIX_LENGTH: usize = 4;
+
+pub fn is_selected_by_id(group_id: GroupId, selector: Option<&str>) -> bool {
+    selector.is_some_and(|prefix| prefix.len() >= MIN_GROUP_PREFIX_LENGTH && group_id.to_string().starts_with(prefix))
+}
+
+fn get_vendor(status: &Status) -> Option<PublicKey> {
+    status.stall.as_ref()?.vendor
+}
+
+fn has_same_vendor(status: &Status, other: &Status) -> bool {
+    get_vendor(status).is_some() && get_vendor(status) == get_vendor(other)
+}
+
+/// Lists the `groups` that `selector` may mean. Only its id selects a stall that another has replaced.
+fn list_candidates<'a>(groups: &'a [Status], selector: Option<&str>) -> Vec<&'a Status> {
+    let is_replaced = |status: &Status| {
+        let mut stalls = groups.iter().filter(|other| has_same_vendor(status, other)).flat_map(|other| &other.stall);
+        stalls.any(|stall| stall.previous_group == Some(status.group_id))
+    };
+    let is_active = |status: &&Status| {
+        !matches!(status.phase, Phase::Left | Phase::Expelled | Phase::Dissolved) && !is_replaced(status)
+    };
+    let active = Vec::from_iter(groups.iter().filter(is_active));
+    let is_match = |status: &Status| match selector {
+        Some(name) => {
+            are_names_confusable(&status.settings.name, name)
+                && groups.iter().any(|other| fold_name(&other.settings.name) == fold_name(name))
+        }
+        // A stall whose till is lost never ends, so its staff may mean a later one that has.
+        None => {
+            active.is_empty()
+                || is_active(&status)
+                || !status.is_customer && active.iter().any(|other| has_same_vendor(status, other))
+        }
+    };
+    let is_candidate =
+        |status: &&Status| is_selected_by_id(status.group_id, selector) || is_match(status) && !is_replaced(status);
+    groups.iter().filter(is_candidate).collect()
+}
+
+pub fn select_group<'a>(list: &'a GroupList, selector: Option<&str>) -> Result<&'a Status> {
+    let candidates = list_candidates(&list.groups, selector);
+    // A store that does not open may hold the active group, or the stall that replaces a named one.
+    let is_explicit = |status: &&Status| {
+        is_selected_by_id(status.group_id, selector) || selector.is_some() && get_vendor(status).is_none()
+    };
+    let selected = list.unavailable.iter().find(|group| is_selected_by_id(group.group_id, selector));
+    if let Some(group) = selected.or(list.unavailable.first().filter(|_| !candidates.iter().any(is_explicit))) {
+        let advice = if candidates.is_empty() { "" } else { "; for another group, pass --group with its id" };
+        return Err(build_error("group_unavailable", format!("{}{advice}", group.message)));
+    }
+    match (&candidates[..], selector) {
+        ([status], _) => Ok(status),
+        ([], Some(selector)) => {
+            Err(build_error("unknown_group", format!("no group matches {selector:?}; see `huddle groups`")))
+        }
+        ([], None) => {
+            Err(build_error("unknown_group", "this node is in no group; run `huddle create` or `huddle join`"))
+        }
+        _ => {
+            let choices: Vec<_> =
+                candidates.iter().map(|status| format!("{:.8} ({})", status.group_id, status.settings.name)).collect();
+            Err(build_error("ambiguous_group", format!("pass --group with one of {}", choices.join(", "))))
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! A command means the same whenever it runs, and an unknown outcome shows its id.
+
+use std::net::TcpStream;
+
+use huddle_api::{Scope, StreamQuery};
+use huddle_engine::Phase;
+use huddle_types::TopUp;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::common::{Network, Phone, run_with_timeout, wait_until};
+use crate::support::{Operator, start_customer};
+
+fn send_signal(phone: &Phone, signal: Signal) {
+    kill(Pid::from_raw(phone.process.get_pid().unwrap().cast_signed()), signal).unwrap();
+}
+
+async fn replace_group(phone: &Phone) -> String {
+    phone.run_line("dissolve").await;
+    phone.wait_for_status(|status| status.phase == Phase::Dissolved).await;
+    phone.run_line("create Ride").await["group_id"].as_str().unwrap().to_owned()
+}
+
+#[tokio::test]
+async fn an_id_from_an_earlier_default_group_needs_the_id_of_a_group() {
+    let network = Network::start().await;
+    let [ann] = network.form_group(["Ann"]).await;
+    ann.run_line("deposit 20 --id cash").await;
+    let group_id = replace_group(&ann).await;
+    for line in ["deposit 20 --id cash", "deposit 20 --id cash --group Ride"] {
+        assert_eq!(ann.expect_rejection(line).await, "ambiguous_group");
+    }
+    ann.run_line(format!("deposit 20 --id cash --group {group_id}")).await;
+    ann.run_line("deposit 20 --id cash").await;
+    assert_eq!(ann.run_line("balance").await["final"], 2000);
+}
+
+#[tokio::test]
+async fn no_group_is_the_default_while_a_store_does_not_open() {
+    let network = Network::start().await;
+    let [mut ann] = network.form_group(["Ann"]).await;
+    let group_id = replace_group(&ann).await;
+    ann.process.kill().await.unwrap();
+    std::fs::write(ann.data_directory.join(format!("groups/{group_id}.redb")), [1; 4096]).unwrap();
+    let ann = network.start_phone("Ann").await;
+    ann.expect_error(&["balance"], "group_unavailable").await;
+    assert_eq!(ann.run_line("balance --group Camp").await["final"], 10_000);
+}
+
+#[tokio::test]
+async fn a_replaced_stall_does_not_become_the_default_when_its_replacement_closes() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let (till, staff) = (network.start_phone("Till").await, network.start_phone("Sam").await);
+    till.run_line(format!("stall open {}", operator.run_text("issuer vendor Tacos --key issuer.key").await)).await;
+    staff.run_line(format!("join {}", till.run_text(&["invite"]).await)).await;
+    drop(till);
+    let group_id = staff.run_line("stall reopen").await["group_id"].take();
+    staff.run_line("dissolve").await;
+    let status_line = format!("status --group {}", group_id.as_str().unwrap());
+    wait_until(async || staff.run_line(&status_line).await["phase"] == "dissolved").await;
+    assert_eq!(staff.run_line("status").await["group_id"], group_id);
+}
+
+#[tokio::test]
+async fn a_top_up_for_another_currency_is_refused() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let stall = operator.open_stall(&network, "Tacos", "Tia").await;
+    let ada = start_customer(&network, "Ada", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
+    stall.serve_customer(&ada, "1").await;
+    let key = stall.connect_member(&ada).get_status().await.unwrap().key;
+    let line = format!("issuer top-up 5 --group {} --account {key} --key issuer.key", stall.group_id);
+    let in_dinars = operator.run_text(format!("{line} --currency KWD")).await;
+    assert!(ada.expect_error(&["top-up", &in_dinars], "invalid_argument").await.contains("--currency EUR"));
+    let released_form = TopUp { currency: None, ..operator.run_text(&line).await.parse().unwrap() };
+    let in_euros = operator.run_text(&line).await;
+    for (text, id) in [(&in_euros, "new"), (&in_euros, "new"), (&released_form.to_string(), "old")] {
+        ada.run_line(format!("top-up {text} --id {id}")).await;
+    }
+    ada.wait_for_balance(1000).await;
+}
+
+#[tokio::test]
+async fn a_payment_on_a_node_that_pauses_is_pending_at_the_timeout() {
+    let network = Network::start().await;
+    let [ann, ben] = network.form_group(["Ann", "Ben"]).await;
+    drop(ben);
+    let pause_node = async {
+        let group = ann.connect_group().await;
+        wait_until(async || !group.list_pending_submissions().await.unwrap().is_empty()).await;
+        // The node has acknowledged the payment before it answers a later command.
+        ann.run_line("pending").await;
+        send_signal(&ann, Signal::SIGSTOP);
+    };
+    let (output, ()) = tokio::join!(ann.run_command(&["pay", "Ben", "1", "--timeout", "3"]), pause_node);
+    assert!(output.expect_text(4).contains("huddle wait"));
+}
+
+#[tokio::test]
+async fn a_stream_ends_with_an_error_when_the_node_stops() {
+    let network = Network::start().await;
+    let [ann] = network.form_group(["Ann"]).await;
+    let mut stream =
+        ann.connect_group().await.stream_updates(StreamQuery { scope: Scope::Own, cursor: 0 }).await.unwrap();
+    stream.read_update().await.unwrap();
+    // More connections without a token than the server holds displace neither the stream nor a new request.
+    let address = ann.process.client().endpoint().url.replace("http://", "");
+    let _connections = Vec::from_iter((0..600).map(|_| TcpStream::connect(&address).unwrap()));
+    ann.run_line("balance").await;
+
+    send_signal(&ann, Signal::SIGTERM);
+    let error = loop {
+        if let Err(error) = run_with_timeout(stream.read_update()).await {
+            break error;
+        }
+    };
+    assert_eq!(error.get_code(), "group_unavailable");
+}
