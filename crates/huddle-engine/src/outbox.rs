@@ -104,6 +104,8 @@ pub(crate) enum Cancellation {
     AlreadyPaid,
     /// It comes from a backup, and a later state of the store may have reported it as failed.
     StoreRestored,
+    /// A purchase at another stall of the same vendor has replaced it.
+    Superseded,
 }
 
 #[derive(Default)]

@@ -2,14 +2,14 @@
 
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use huddle_engine::{
     Engine, Notification, Phase, PriceCodeView, Request, Status, SubmissionId, SubmissionState, SubmissionView,
 };
-use huddle_types::{GroupId, Instant, Invite, PaymentCode};
+use huddle_types::{GroupId, Instant, Invite, PaymentCode, PublicKey};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
@@ -45,6 +45,24 @@ struct Shared {
     reclamation_count: AtomicUsize,
 }
 
+/// The device's stalls, each with its vendor's key.
+#[derive(Default)]
+pub(crate) struct Stalls(Mutex<Vec<(PublicKey, Weak<Shared>)>>);
+
+impl Stalls {
+    /// Prepares the other stalls of `vendor` for a new purchase at `group_id`, which they may refuse.
+    pub fn supersede_purchases(&self, vendor: PublicKey, group_id: GroupId) -> Result<()> {
+        let stalls = Vec::from_iter(
+            self.0.lock().iter().filter(|(key, _)| *key == vendor).filter_map(|(_, stall)| stall.upgrade()),
+        );
+        for stall in stalls.into_iter().filter(|stall| stall.id != group_id) {
+            // A group that is not running cannot be left, so it does not hold the purchase back.
+            Group(stall).drive_engine(Engine::supersede_purchases).unwrap_or(Ok(()))?;
+        }
+        Ok(())
+    }
+}
+
 impl Group {
     /// Returns a group that is not running yet.
     pub(crate) fn new(id: GroupId, runtime: Arc<Runtime>) -> Self {
@@ -67,6 +85,7 @@ impl Group {
         let runtime = &self.0.runtime;
         engine.set_ticket_store(runtime.tickets.clone());
         engine.delegate_commits();
+        runtime.stalls.0.lock().extend(engine.get_vendor_key().map(|vendor| (vendor, Arc::downgrade(&self.0))));
         *self.0.known_suspend.lock() = runtime.clock.measure_suspend(runtime.clock.read_monotonic());
         *self.0.engine.lock() = Ok(engine);
         if let Err(error) = self.add_addresses(&[]) {
@@ -114,6 +133,13 @@ impl Group {
     /// Like [`Self::submit`], without blocking the thread during the sync. Concurrent submissions share one sync.
     /// Cancelling the future does not cancel the submission.
     pub async fn submit_async(&self, id: SubmissionId, request: Request) -> Result<SubmissionView> {
+        let find_vendor =
+            |engine: &Engine, _| Ok(engine.get_vendor_key().filter(|_| engine.get_submission(&id).is_err()));
+        if matches!(request, Request::Purchase { .. })
+            && let Some(vendor) = self.read(find_vendor)?
+        {
+            self.0.runtime.stalls.supersede_purchases(vendor, self.0.id)?;
+        }
         self.update(|engine, now| engine.queue_submission(now, id.clone(), request.clone()))?;
         self.wait_until(|engine| engine.get_acknowledgement(&id, &request)).await
     }

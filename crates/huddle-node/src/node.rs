@@ -109,6 +109,7 @@ impl Node {
             directory,
             state_directory,
             tickets,
+            stalls: Default::default(),
             transport,
             clock: Clock::new(),
             timer,

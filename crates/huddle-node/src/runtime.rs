@@ -8,6 +8,7 @@ use huddle_types::{DirectVerifier, GroupId, SecretKey, Transmit};
 
 use crate::clock::Clock;
 use crate::directory::{DataDirectory, StateDirectory};
+use crate::group::Stalls;
 use crate::ticket_file::TicketFile;
 use crate::timer::Timer;
 use crate::transport::Transport;
@@ -45,6 +46,7 @@ pub(crate) struct Runtime {
     pub directory: DataDirectory,
     pub state_directory: StateDirectory,
     pub tickets: Arc<TicketFile>,
+    pub stalls: Stalls,
     pub transport: Arc<dyn Transport>,
     pub clock: Clock,
     pub timer: Timer,

@@ -1,5 +1,7 @@
 //! A stall with a vendor identity, from the operator's list of vendors to the payout.
 
+use huddle_engine::Request;
+
 use crate::common::{Network, wait_until};
 use crate::support::{Operator, start_customer};
 
@@ -71,4 +73,30 @@ async fn a_list_with_a_repeated_name_or_a_total_issues_nothing() {
         assert_eq!(operator.run_command(line).await.expect_json(1)["error"]["code"], "invalid_csv");
         assert!(!operator.get_path("out.csv").exists());
     }
+}
+
+#[tokio::test]
+async fn unsigned_purchase_holds_back_one_at_the_reopened_stall_and_is_superseded_after_a_leave() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let customer = start_customer(&network, "Ada", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
+    let (mut till, staff) = (network.start_phone("Till").await, network.start_phone("Sam").await);
+    let opened =
+        till.run_line(format!("stall open {}", operator.run_text("issuer vendor Tacos --key issuer.key").await)).await;
+    staff.run_line(format!("join {} --name Sam", till.run_text(&["invite"]).await)).await;
+    let (old_code, old_group) = (till.run_text(&["invite", "--stall"]).await, opened["group_id"].as_str().unwrap());
+    till.process.kill().await.unwrap();
+    customer.run_line(format!("buy {old_code} 10 --id order --lapse-after 600 --no-wait")).await;
+
+    let payee = staff.run_line("stall reopen").await["key"].as_str().unwrap().parse().unwrap();
+    let new_code = staff.run_text(&["invite", "--stall"]).await;
+    let new_group = customer.run_line(format!("join {new_code}")).await["group_id"].as_str().unwrap().parse().unwrap();
+    let client = huddle_api::Client::connect(&customer.data_directory).unwrap().select_group(new_group);
+    let request = Request::Purchase { payee, amount: 1000, reference: String::new(), ticket: None, timeout_s: None };
+    let refusal = client.submit(&"order".parse().unwrap(), &request).await.unwrap_err();
+    assert!(refusal.to_string().contains(&format!("{old_group} is pending")), "{refusal}");
+
+    customer.run_line(format!("leave --no-wait --group {old_group}")).await;
+    customer.run_line(format!("buy {new_code} 10 --id order")).await;
+    let result = customer.run_command(&["wait", "order", "--group", old_group, "--json"]).await;
+    assert_eq!(result.expect_json(3)["reason"], "superseded");
 }

@@ -9,7 +9,7 @@ use huddle_ledger::{CLOCK_TOLERANCE_S, PrepareError};
 use huddle_link::{MemberId, Recipient, Sender};
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    Genesis, Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, Ticket, TimestampMs, Voter,
+    Instant, Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, Ticket, TimestampMs, Voter,
 };
 use rand::RngExt;
 
@@ -83,24 +83,37 @@ impl Engine {
         if is_paid { Err(Error::AlreadyPaid) } else { Ok(()) }
     }
 
-    /// Refuses a purchase at the stall of `genesis`, if this is another stall of its vendor and has a pending one. No
-    /// order spans both, and this stall may never answer, so only the customer can decide to pay again: by leaving it.
-    pub fn check_purchase_elsewhere(&self, genesis: &Genesis) -> Result<()> {
-        let get_vendor = |genesis: &Genesis| genesis.extension.vendor.as_ref().map(|proof| proof.key);
-        let is_second_attempt = get_vendor(genesis)
-            .is_some_and(|vendor| Some(vendor) == get_vendor(self.ledger.genesis()))
-            && genesis != self.ledger.genesis()
-            && !self.has_ended()
-            && self.list_pending_submissions().iter().any(|view| view.request.is_purchase());
-        if is_second_attempt { Err(Error::PurchasePending(*self.ledger.group())) } else { Ok(()) }
+    /// Returns the key of this stall's vendor.
+    pub fn get_vendor_key(&self) -> Option<PublicKey> {
+        self.ledger.genesis().extension.vendor.as_ref().map(|proof| proof.key)
+    }
+
+    /// Prepares for a purchase at another stall of this vendor, and refuses it if this stall has a pending one. No order
+    /// spans both, and this stall may never answer, so only the customer can decide to pay again: by leaving it. A
+    /// purchase that is not signed by then never is.
+    pub fn supersede_purchases(&mut self, now: Instant) -> Result<()> {
+        if !self.has_ended() && self.list_pending_submissions().iter().any(|view| view.request.is_purchase()) {
+            return Err(Error::PurchasePending(*self.ledger.group()));
+        }
+        if !self.cancel_waiting_purchases(Cancellation::Superseded) || self.fault.is_some() {
+            return Ok(());
+        }
+        self.begin_call(now);
+        self.signer.record_purchase();
+        self.sync_for_client(|_| ())
     }
 
     /// Cancels the purchases that waited for one which has now been applied.
     pub(super) fn cancel_second_attempts(&mut self) {
+        self.cancel_waiting_purchases(Cancellation::AlreadyPaid);
+    }
+
+    /// Cancels the purchases that have no nonce, and returns whether there are any.
+    fn cancel_waiting_purchases(&mut self, cancellation: Cancellation) -> bool {
         let waiting = self.outbox.iter_unassigned().filter(|(_, client)| client.request.is_purchase());
-        for index in Vec::from_iter(waiting.map(|(index, _)| index)) {
-            self.outbox.cancel_request(index, Cancellation::AlreadyPaid);
-        }
+        let indices = Vec::from_iter(waiting.map(|(index, _)| index));
+        indices.iter().for_each(|&index| self.outbox.cancel_request(index, cancellation));
+        !indices.is_empty()
     }
 
     /// Returns the error that [`Self::attach_terms`] would give for `operation`, and changes nothing.
@@ -213,6 +226,7 @@ impl Engine {
         match self.outbox.get_cancellation(index) {
             Some(Cancellation::AlreadyPaid) => return Some(Error::AlreadyPaid),
             Some(Cancellation::StoreRestored) => return Some(Error::StoreRestored),
+            Some(Cancellation::Superseded) => return Some(Error::Superseded),
             None => {}
         }
         let remaining = self.outbox.get_expiry(index)?.get_remaining_time(self.get_wall_time_ms());

@@ -110,9 +110,8 @@ impl Node {
             let is_transfer = existing.request == request.clone().into_plain_form();
             return group.submit(id, if is_transfer { existing.request } else { request });
         }
-        for group in self.list_groups() {
-            // A group that is not running cannot be left, so it does not hold the purchase back.
-            group.read(|engine, _| Ok(engine.check_purchase_elsewhere(&code.genesis))).unwrap_or(Ok(()))?;
+        if let Some(vendor) = &code.genesis.extension.vendor {
+            self.device.runtime.stalls.supersede_purchases(vendor.key, code.genesis.compute_group_id())?;
         }
         self.join_group(code, name)?.update(|engine, now| {
             if matches!(engine.get_phase(), Phase::Suspending | Phase::Asleep) {
