@@ -15,6 +15,7 @@ the ticket's signed end, so it says nothing of earlier stores. A rollback clears
 counter, so no other store on the device has sent a draw while the row lasts.
 
 The void is a purchase of zero with an empty range. Version 3 already refuses the offsets below any rejected draw, so it works in
-existing stalls, and its signature is worth nothing. Its cost is one rejected row in the history.
+existing stalls, and its signature is worth nothing. Its cost is one rejected row in the history. The first version voided
+only for an open account, and lost the draw of a backup from before a leave.
 
 `verdicts_and_tickets_agree_with_the_log_under_random_faults` checks on 60 seeds that the value adds up and that no two groups hold one offset.

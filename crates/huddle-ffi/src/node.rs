@@ -112,7 +112,12 @@ impl HuddleNode {
         self.0.add_ticket_text(ticket).map(TicketView::from).map_err(convert_error)
     }
 
-    /// Lists this device's tickets, oldest first.
+    /// Fails with `tickets_unavailable` if a ticket file is damaged.
+    pub fn check_tickets(&self) -> Result<()> {
+        self.0.check_tickets().map_err(convert_error)
+    }
+
+    /// Lists this device's tickets, oldest first, or none while they are unavailable.
     pub fn list_tickets(&self) -> Vec<TicketView> {
         self.0.list_tickets().into_iter().map(TicketView::from).collect()
     }

@@ -264,9 +264,15 @@ fn describe_prerequisite(reason: WaitReason) -> &'static str {
 
 fn describe_reason(submission: &SubmissionView) -> String {
     let code = submission.reason.as_deref().unwrap_or_default();
-    let error = [Error::AlreadyPaid, Error::Superseded, Error::StoreRestored, Error::TicketUnconfirmed]
-        .into_iter()
-        .find(|error| error.get_code() == code);
+    let error = [
+        Error::AlreadyPaid,
+        Error::Superseded,
+        Error::StoreRestored,
+        Error::TicketUnconfirmed,
+        Error::ReturnedValueRefused,
+    ]
+    .into_iter()
+    .find(|error| error.get_code() == code);
     (serde_plain::from_str::<Rejection>(code).ok().map(|reason| reason.to_string()))
         .or(error.map(|error| error.to_string()))
         .unwrap_or_else(|| format_code(&code))
