@@ -88,6 +88,8 @@ pub struct CatchUpStatistics {
     pub request_count: u64,
     /// Those of them that were strict.
     pub strict_request_count: u64,
+    /// Backfill queries that no member answered.
+    pub failed_backfill_count: u64,
 }
 
 /// The state that all parts of catch-up share.

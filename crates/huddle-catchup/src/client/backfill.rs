@@ -206,6 +206,7 @@ impl BackfillClient {
         let pause = PAUSE.saturating_mul(2_u32.saturating_pow(self.failure_count));
         self.free_time = context.now + pause.min(MAX_PAUSE_PER_VOTER * voter_count as u32);
         self.failure_count += 1;
+        shared.statistics.failed_backfill_count += 1;
         let gaps = context.store.get_log_gaps();
         if !gaps.is_empty() {
             let gap = gaps[shared.rng.random_range(0..gaps.len())].clone();

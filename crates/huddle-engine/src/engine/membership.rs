@@ -399,7 +399,7 @@ impl Engine {
         match self.get_signing_voter() {
             _ if self.local.is_leaving => Phase::Leaving,
             _ if self.local.join.as_ref().is_some_and(|join| !is_admitted(join)) => Phase::Joining,
-            _ if !self.is_current() => Phase::CatchingUp,
+            _ if !self.is_current() || self.is_restoring_log() => Phase::CatchingUp,
             Some(_) => Phase::Voting,
             None if self.is_customer() || self.is_nonvoting_staff() => Phase::Following,
             None => Phase::Resuming,

@@ -79,6 +79,28 @@ fn backfill_of_a_dissolved_group_is_durable_when_it_is_shown() {
 }
 
 #[test]
+fn log_survives_restores_of_both_members_one_after_the_other() {
+    let mut network = Network::form_group(2);
+    network.run_for(Duration::from_secs(10));
+    let backups = Vec::from_iter(network.devices.iter().map(|device| device.disk.store.create_copy()));
+    network.complete_transfers(0, 1, 200);
+    // An export requests a checkpoint, which a restored store then installs.
+    network.devices[0].engine.export_statement(network.now).unwrap();
+    network.run_for(Duration::from_secs(30));
+    let expected = list_positions(&network.devices[0].engine, Engine::read_log, false).0;
+    for (index, store) in backups.into_iter().enumerate() {
+        let later_devices = network.devices.split_off(index + 1);
+        network.devices[index].disk.store = store;
+        network.reopen_last_device();
+        network.devices.extend(later_devices);
+        [index, 1 - index].into_iter().for_each(|each| network.wait_for_phase(each, Phase::Voting));
+        let positions = list_positions(&network.devices[index].engine, Engine::read_log, false).0;
+        assert!(positions.starts_with(&expected), "device {index} shows as voting with {} entries", positions.len());
+    }
+    network.complete_transfers(0, 1, 1);
+}
+
+#[test]
 fn descending_history_fails_at_a_gap() {
     let mut network = create_returning_member(SLEEPER, true);
     network.wait_until(SLEEPER, |engine| engine.find_history_gap().is_some());
