@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_ledger::{Cut, Ledger, Renewal, RenewalError, get_max_lost_count};
-use huddle_link::{Recipient, TrafficClass};
+use huddle_link::{MemberId, Recipient, TrafficClass};
 use huddle_store::Result as StoreResult;
 use huddle_types::{EventRef, GroupId, Hash, Height, Instant, LogRecord, Operation, PublicKey, Signature, Voter};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
 use super::Engine;
 use super::start::load_ledger;
@@ -27,6 +28,8 @@ const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(6);
 /// The interval between a voter's announcements, for each voter of the roster, and its minimum.
 const ANNOUNCEMENT_INTERVAL_PER_VOTER: Duration = Duration::from_millis(15);
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
+/// An unchanged state is repeated after a third of its age, up to this interval. That leaves airtime for missing events.
+const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(1200);
 /// On unicast media, the longest wait for the link's grant of the next copy.
 const MAX_COPY_INTERVAL: Duration = Duration::from_secs(1);
 /// Of the voters that hold the same tips or agreement, about this many send them in each interval.
@@ -59,6 +62,12 @@ pub(super) struct RenewalState {
     /// On unicast media, the voters that have yet to get a copy in this pass.
     recipients: Vec<PublicKey>,
     copy_due_at: Instant,
+    /// Each other voter's latest signed state, and the voter whose state it has asked for.
+    signed_states: BTreeMap<MemberId, (VoterState, Signature)>,
+    missing_voters: BTreeMap<PublicKey, MemberId>,
+    /// When the own state last changed, and when it was last announced.
+    changed_at: Instant,
+    announced_at: Instant,
     next_step_at: Instant,
 }
 
@@ -86,7 +95,14 @@ impl Engine {
     }
 
     pub(super) fn handle_announcement(&mut self, announcement: Announcement) {
-        let Announcement { state, signature, tips, agreement } = announcement;
+        let Announcement { state, signature, tips, agreement, missing_voter, forwarded } = announcement;
+        // A forwarded state can be older than the one that this voter holds.
+        if let Some((state, signature)) = forwarded
+            && self.is_voter_missing(&state.key)
+            && (self.matches_own_state(&state) || self.find_voter_state(&state.key).is_none())
+        {
+            self.handle_announcement(Announcement::new(state, signature));
+        }
         let LocalView { group, keys, height, .. } = build_view(&self.ledger, self.key, None);
         let verify = |key, digest, signature| self.verifier.verify(key, &digest, signature);
         let is_valid_state = || {
@@ -119,8 +135,26 @@ impl Engine {
             self.renewal.has_request |= matches!(state.stage, Stage::Stopped | Stage::Signed);
             self.request_tips(&tips);
         }
+        self.renewal.signed_states.insert((&state.key).into(), (state.clone(), signature));
+        self.renewal.missing_voters.extend(missing_voter.map(|missing| (state.key, missing)));
         let presence_cutoff = self.now.saturating_sub(BLOCK_TIMEOUT);
         self.renewal.negotiation.record_state(state, agreement, self.now, presence_cutoff);
+    }
+
+    fn find_voter_state(&self, key: &PublicKey) -> Option<&VoterState> {
+        self.renewal.negotiation.iter_states(self.ledger.height()).find(|state| state.key == *key)
+    }
+
+    /// Returns whether `state` endorses the own cut, and has signatures if the own state has.
+    fn matches_own_state(&self, state: &VoterState) -> bool {
+        let get_proposal = |state: &VoterState| (state.ballot, state.endorsement.map(|(hash, _)| hash));
+        self.renewal.announcement.as_ref().is_some_and(|Announcement { state: own, .. }| {
+            get_proposal(state) == get_proposal(own) && state.signatures.len() >= own.signatures.len()
+        })
+    }
+
+    fn is_voter_missing(&self, key: &PublicKey) -> bool {
+        *key != self.key && !self.find_voter_state(key).is_some_and(|state| self.matches_own_state(state))
     }
 
     fn record_renewal_signatures(&mut self, VoterState { key, signatures, .. }: &VoterState) {
@@ -172,6 +206,12 @@ impl Engine {
         let (state, agreement) = negotiation.run_step(&view, &mut self.signer, held, |each| self.secret_key.sign(each));
         let need = negotiation.assess_need(&view, &self.signer);
         self.renewal.blocked_height = (need == Need::Renewal).then_some(view.height);
+        tracing::debug!(
+            ?need, ?state.stage, state.ballot, state.height, cut = ?state.endorsement.map(|(hash, _)| hash), ?state.tips_tag,
+            heard_count = negotiation.iter_states(view.height).count(),
+            signer_count = self.renewal.signing.as_ref().map(|signing| signing.signatures.len()),
+            "negotiating a renewal"
+        );
         // Only a voter that has endorsed a cut depends on the answer of one that still signs events.
         let is_awaited = |other: &VoterState| other.stage == Stage::Stopped && other.resume.is_none();
         let is_due =
@@ -303,8 +343,14 @@ impl Engine {
             }
         }
         let signature = self.secret_key.sign(&hash_state(self.ledger.group(), &state));
-        self.renewal.announcement = Some(Announcement { state, signature, tips, agreement });
-        self.renewal.is_announcement_due = true;
+        let renewal = &mut self.renewal;
+        if renewal.announcement.as_ref().is_none_or(|previous| previous.state != state) {
+            renewal.changed_at = self.now;
+        }
+        renewal.announcement = Some(Announcement { tips, agreement, ..Announcement::new(state, signature) });
+        if self.now - renewal.announced_at >= MAX_REPEAT_INTERVAL.min((self.now - renewal.changed_at) / 3) {
+            (renewal.is_announcement_due, renewal.announced_at) = (true, self.now);
+        }
     }
 
     /// Applies the renewal once every voter has signed it.
@@ -383,6 +429,14 @@ impl Engine {
         let signers = self.renewal.signing.as_ref().map(|signing| &signing.signatures);
         if !should_send(&|state| signers.is_some_and(|signers| signers.contains_key(&state.key))) {
             announcement.agreement = None;
+        }
+        if let Some(recipient) = recipient {
+            let missing = Vec::from_iter(keys.iter().filter(|&key| *key != recipient && self.is_voter_missing(key)));
+            announcement.missing_voter = missing.choose(&mut self.rng).map(|&key| key.into());
+            let requested = self.renewal.missing_voters.remove(&recipient);
+            let signed_state = requested.and_then(|voter| self.renewal.signed_states.get(&voter));
+            announcement.forwarded =
+                signed_state.filter(|(state, _)| state.resume.is_some() || self.matches_own_state(state)).cloned();
         }
         let recipient = recipient.map_or(Recipient::All, |key| Recipient::Member((&key).into()));
         self.send_message(recipient, &Message::Renewal(Box::new(announcement)));

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::{Cut, get_max_lost_count};
+use huddle_link::MemberId;
 use huddle_types::{EventId, EventRef, GroupId, Hash, Height, Instant, Operation, PublicKey, Roster, Signature, codec};
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +75,17 @@ pub struct Announcement {
     pub tips: Vec<EventRef>,
     /// The agreement behind [`Stage::Signed`], under the same condition.
     pub agreement: Option<(Ballot, Agreement)>,
+    /// On unicast media, a voter whose endorsement or signatures the sender lacks. The two may have no link.
+    pub missing_voter: Option<MemberId>,
+    /// The signed state of the recipient's `missing_voter`.
+    pub forwarded: Option<(VoterState, Signature)>,
+}
+
+impl Announcement {
+    /// Returns an announcement of `state` alone.
+    pub fn new(state: VoterState, signature: Signature) -> Self {
+        Self { state, signature, tips: Vec::new(), agreement: None, missing_voter: None, forwarded: None }
+    }
 }
 
 /// Returns the digest that an endorsement signs. Pledges in stores of format version 3 have ballot 0.

@@ -3,16 +3,12 @@
 use std::time::Duration;
 
 use huddle_engine::{Engine, Phase, Request, SubmissionState};
-use huddle_store::MemoryDisk;
-use huddle_types::RosterPin;
+use huddle_store::{MemoryDisk, Store, Table};
+use huddle_types::{Invite, RosterPin};
 
 use crate::network::{Disk, Network, derive_key};
 
 const STEP: Duration = Duration::from_millis(10);
-
-fn get_seconds(count: u64) -> Duration {
-    Duration::from_secs(count)
-}
 
 impl Network {
     /// Returns a copy of the store of device `index`, on a new device.
@@ -56,14 +52,14 @@ impl Network {
     fn deposit_alone(&mut self, id: &str) -> SubmissionState {
         let request = Request::Deposit { account: derive_key(0).get_public_key(), amount: 1 };
         let id = self.devices[0].engine.submit(self.now, id.parse().unwrap(), request).unwrap().id;
-        self.run_with_filter(get_seconds(10), |_, _| false);
+        self.run_with_filter(Duration::from_secs(10), |_, _| false);
         self.devices[0].engine.get_submission(&id).unwrap().state
     }
 
     #[track_caller]
     fn assert_stopped(&mut self) {
         let id = self.submit_transfer(0, "after-stop", 1, 1);
-        self.run_for(get_seconds(30));
+        self.run_for(Duration::from_secs(30));
         assert_eq!(self.devices[0].engine.get_submission(&id).unwrap().state, SubmissionState::Pending);
         for index in 0..self.devices.len() {
             assert_eq!(self.get_notice_code(index).as_deref(), Some("too_few_intact_voters"), "device {index}");
@@ -75,7 +71,7 @@ impl Network {
 fn form_idle_group(member_count: usize) -> Network {
     let mut network = Network::form_group(member_count);
     network.complete_transfer(0, "first", 1, 1);
-    network.run_for(get_seconds(3));
+    network.run_for(Duration::from_secs(3));
     network
 }
 
@@ -159,12 +155,12 @@ fn old_device_that_signs_the_renewal_of_its_replacement_does_not_take_the_new_id
         while network.get_notice_code(1).is_none() {
             network.run_for(STEP);
         }
-        network.run_with_filter(get_seconds(2), |source, _| source == 1);
+        network.run_with_filter(Duration::from_secs(2), |source, _| source == 1);
         assert_eq!([0, 1].map(|index| network.count_renewals(index)), [1, 0]);
 
         let new_device = network.replace_device(0, old_device);
         network.run_for(STEP * outage_step_count);
-        network.run_with_filter(get_seconds(1), |source, _| source == 0);
+        network.run_with_filter(Duration::from_secs(1), |source, _| source == 0);
         network.replace_device(1, network.devices[1].disk.clone());
         network.wait_for_phase(0, Phase::Voting);
         network.complete_transfer(0, "on-old-device", 1, 1);
@@ -177,14 +173,35 @@ fn old_device_that_signs_the_renewal_of_its_replacement_does_not_take_the_new_id
 }
 
 #[test]
+fn old_device_follows_while_its_replacement_votes_and_takes_over_when_that_stops() {
+    for member_count in [2, 3, 4, 5] {
+        let (mut network, index) = (form_idle_group(member_count), member_count - 1);
+        let old_device = network.replace_device(index, network.copy_store(index));
+        network.wait_for_phase(index, Phase::Voting);
+        network.run_for(Duration::from_secs(3));
+        let expected_epoch = network.devices[0].engine.get_status(network.now).epoch;
+        let old_index = network.add_second_device(index, old_device);
+        network.wait_for_phase(old_index, Phase::Following);
+        network.complete_transfer(old_index, "on-old-device", 0, 1);
+        network.run_for(Duration::from_secs(40));
+        assert_eq!(network.get_notice_code(old_index).as_deref(), Some("store_replaced"));
+        assert_eq!(network.devices[0].engine.get_status(network.now).epoch, expected_epoch);
+
+        network.devices.remove(index);
+        network.complete_transfer(0, "after-stop", 1, 1);
+        network.wait_for_phase(index, Phase::Voting);
+    }
+}
+
+#[test]
 fn renewal_ends_with_either_of_two_devices_that_the_voters_heard_in_opposite_order() {
     for stopped_index in [2, 3] {
         let mut network = form_idle_group(3);
         network.add_second_device(2, network.copy_store(2));
         network.replace_device(2, network.copy_store(2));
-        network.run_with_filter(get_seconds(3), |source, destination| source < 2 && destination < 2);
+        network.run_with_filter(Duration::from_secs(3), |source, destination| source < 2 && destination < 2);
         for links in [[(2, 1), (3, 0)], [(0, 1), (1, 0)], [(2, 0), (3, 1)]] {
-            network.run_with_filter(get_seconds(3), |source, destination| links.contains(&(source, destination)));
+            network.run_with_filter(Duration::from_secs(3), |source, destination| links.contains(&(source, destination)));
         }
         network.devices.remove(stopped_index);
         network.complete_transfer(0, "second", 1, 1);
@@ -196,7 +213,7 @@ fn intact_quorum_cancels_a_renewal_that_waits_for_an_absent_voter() {
     let mut network = form_idle_group(5);
     network.devices.pop();
     let old_devices = [0, 1].map(|index| (index, network.replace_device(index, network.copy_store(index))));
-    network.run_for(get_seconds(8));
+    network.run_for(Duration::from_secs(8));
     assert_eq!(network.get_notice_code(2).as_deref(), Some("renewal_needs_all_voters"));
     for (index, disk) in old_devices {
         network.replace_device(index, disk);
@@ -227,7 +244,7 @@ fn store_loss_at_any_time_of_a_leave_ends_in_a_recovery_or_its_refusal() {
         network.devices[1].engine.leave(network.now).unwrap();
         network.run_for(STEP * step_count);
         network.replace_device(0, network.copy_store(0));
-        network.run_for(get_seconds(20));
+        network.run_for(Duration::from_secs(20));
         let status = network.devices[0].engine.get_status(network.now);
         if status.phase != Phase::Voting {
             let notice = status.store_notice.unwrap();
@@ -238,21 +255,87 @@ fn store_loss_at_any_time_of_a_leave_ends_in_a_recovery_or_its_refusal() {
     assert!(refusal_count > 0);
 }
 
+impl Network {
+    /// Starts the last device again on an empty store, and returns whether it votes within 30 s.
+    fn join_after_store_loss(&mut self, invite: &Invite, has_counter: bool) -> bool {
+        let counter = Some(self.devices.pop().unwrap().disk.counter).filter(|_| has_counter).unwrap_or_default();
+        let disk = Disk { store: MemoryDisk::new(), counter };
+        self.add_device(disk, |config, store, now| Engine::join(config, store, invite, "", now));
+        self.run_for(Duration::from_secs(30));
+        self.devices.last().unwrap().engine.get_phase() == Phase::Voting
+    }
+}
+
 #[test]
-fn lost_store_recovers_with_an_invite_that_pins_the_present_roster_or_an_earlier_one() {
-    for (member_count, is_present_roster) in [(2, false), (3, false)] {
+fn lost_store_recovers_with_a_new_invite_of_a_young_group() {
+    for member_count in [2, 3] {
         let mut network = Network::form_group(member_count);
         network.complete_transfer(0, "first", 1, 1);
-        let mut invite = network.devices[0].engine.create_invite(network.now).unwrap();
-        if is_present_roster {
-            // As in the invites of release 0.2.0.
-            let store = huddle_store::Store::open_memory(&network.copy_store(0).store).unwrap();
-            invite.pin = RosterPin::new(&store.get_certified_state().unwrap().certificate.checkpoint.get_next_roster());
-        }
-        let disk = Disk { store: MemoryDisk::new(), ..network.devices.pop().unwrap().disk };
-        network.add_device(disk, |config, store, now| Engine::join(config, store, &invite, "", now));
-        network.wait_for_phase(member_count - 1, Phase::Voting);
+        let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+        assert!(network.join_after_store_loss(&invite, true), "{member_count} members");
     }
+}
+
+/// The invites of release 0.2.0 pin the present roster.
+#[test]
+#[should_panic(expected = "bug 408")]
+fn lost_store_recovers_with_an_invite_whose_roster_has_signed_no_checkpoint() {
+    for member_count in [2, 3] {
+        let mut network = Network::form_group(member_count);
+        network.complete_transfer(0, "first", 1, 1);
+        let store = Store::open_memory(&network.copy_store(0).store).unwrap();
+        let pin = RosterPin::new(&store.get_certified_state().unwrap().certificate.checkpoint.get_next_roster());
+        let invite = Invite { pin, ..network.devices[0].engine.create_invite(network.now).unwrap() };
+        assert!(network.join_after_store_loss(&invite, true), "bug 408");
+    }
+}
+
+#[test]
+fn wiped_member_does_not_sign_under_its_former_id_on_the_branch_of_a_dishonest_inviter() {
+    let mut network = Network::form_group(1);
+    let clone = network.devices[0].disk.create_copy();
+    network.add_member();
+    network.complete_transfer(1, "first", 0, 1);
+    network.replace_device(0, clone);
+    let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+    network.join_after_store_loss(&invite, true);
+    assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 2);
+    assert_eq!(network.devices[1].engine.get_metrics().counters["gossip_sent_events"], 0);
+}
+
+#[test]
+fn only_voter_with_a_store_of_version_2_confirms_nothing_until_its_user_confirms_the_upgrade() {
+    let mut network = Network::form_group(1);
+    network.deposit_alone("first");
+    let disk = network.copy_store(0);
+    let mut store = Store::open_memory(&disk.store).unwrap();
+    store.delete_row(&Table::<(), ()>::new("engine.signer"), &());
+    store.commit().unwrap();
+    drop(store);
+    for id in ["second", "after-restart"] {
+        network.replace_device(0, disk.clone());
+        assert_eq!(network.deposit_alone(id), SubmissionState::Pending);
+        assert_eq!(network.get_notice_code(0).as_deref(), Some("upgrade_unconfirmed"));
+    }
+    network.devices[0].engine.confirm_upgrade(network.now).unwrap();
+    assert_eq!(network.deposit_alone("second"), SubmissionState::Applied);
+    network.replace_device(0, disk);
+    assert_eq!(network.deposit_alone("third"), SubmissionState::Applied);
+}
+
+#[test]
+fn renewal_with_an_unordered_fork_is_refused_and_says_so() {
+    let mut network = form_idle_group(5);
+    let clone_index = network.add_second_device(2, network.devices[2].disk.create_copy());
+    for index in [2, clone_index] {
+        network.submit_transfer(index, "fork", 0, index as u64);
+    }
+    network.run_with_filter(Duration::from_secs(2), |source, destination| [(2, 0), (clone_index, 1)].contains(&(source, destination)));
+    network.devices.pop();
+    for index in [3, 4] {
+        network.replace_device(index, network.copy_store(index));
+    }
+    network.assert_stopped();
 }
 
 #[test]
@@ -260,9 +343,42 @@ fn moved_voter_serves_the_checkpoint_that_admitted_a_newcomer() {
     let mut network = Network::form_group(1);
     network.start_member();
     network.wait_until(0, |engine| engine.list_members().len() == 2);
-    network.run_with_filter(get_seconds(10), |_, _| false);
+    network.run_with_filter(Duration::from_secs(10), |_, _| false);
     assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 2);
     network.replace_device(0, network.copy_store(0));
     network.replace_device(1, network.devices[1].disk.clone());
     network.complete_transfer(0, "first", 1, 1);
+}
+
+#[test]
+fn leaver_that_loses_its_store_at_any_time_of_its_leave_does_not_stop_the_others() {
+    for step_count in (0..100).step_by(4) {
+        let mut network = form_idle_group(3);
+        network.devices[2].engine.leave(network.now).unwrap();
+        network.run_for(STEP * step_count);
+        network.replace_device(2, network.copy_store(2));
+        network.complete_transfer(0, "second", 1, 1);
+        network.complete_transfer(0, "third", 1, 1);
+        assert!(network.count_renewals(0) <= 1, "after {step_count} steps");
+    }
+}
+
+#[test]
+fn backup_from_between_a_leave_and_a_rejoin_returns_to_the_roster() {
+    for outage_s in [0, 100] {
+        let mut network = form_idle_group(3);
+        network.devices[2].engine.leave(network.now).unwrap();
+        network.wait_for_phase(2, Phase::Left);
+        let backup = network.copy_store(2);
+        let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+        let (group, key) = (invite.genesis.compute_group_id(), derive_key(2).get_public_key());
+        let admission = huddle_types::Admission::from_invite(&group, &key, &invite.secret.unwrap());
+        network.devices[2].engine.rejoin(network.now, "", admission).unwrap();
+        network.wait_for_phase(2, Phase::Voting);
+        network.complete_transfer(2, "second", 0, 1);
+        network.restore_store(2, backup.store);
+        network.run_with_filter(Duration::from_secs(outage_s), |_, _| false);
+        network.complete_transfer(0, "third", 1, 1);
+        network.wait_for_phase(2, Phase::Voting);
+    }
 }
