@@ -118,11 +118,18 @@ impl Engine {
             !cut.is_superseded(&self.ledger)
                 && keys.iter().chain(endorsements.keys()).collect::<BTreeSet<_>>().into_iter().all(is_endorser)
         };
+        let is_known = self.renewal.signed_states.contains_key(&(&state.key).into());
+        self.renewal.missing_voters.extend(missing_voter.filter(|_| is_known).map(|missing| (state.key, missing)));
         // The renewal may have removed the sender from the roster.
         if let Some(own) = self.renewal.announcement.as_ref().filter(|own| own.state.stage == Stage::Complete)
             && state.height <= own.state.height
         {
-            self.renewal.is_announcement_due |= state.stage != Stage::Complete;
+            match state.stage {
+                Stage::Complete => {}
+                _ if self.link.is_broadcast() => self.renewal.is_announcement_due = true,
+                _ if is_known && !self.renewal.recipients.contains(&state.key) => self.renewal.recipients.push(state.key),
+                _ => {}
+            }
             return;
         }
         if state.key == self.key || !keys.contains(&state.key) || !keys.contains(&self.key) || !is_valid_state() {
@@ -136,7 +143,6 @@ impl Engine {
             self.request_tips(&tips);
         }
         self.renewal.signed_states.insert((&state.key).into(), (state.clone(), signature));
-        self.renewal.missing_voters.extend(missing_voter.map(|missing| (state.key, missing)));
         let presence_cutoff = self.now.saturating_sub(BLOCK_TIMEOUT);
         self.renewal.negotiation.record_state(state, agreement, self.now, presence_cutoff);
     }
