@@ -1,0 +1,13 @@
+# A replaced device vouched in a renewal
+
+Found by the ordering tester, a model. A member moved, paid, and went back to the first device. The other member restored a backup from before the move, and their renewal reversed the payment.
+
+**Cause.** A counter vouches only for its own device, so the first device counted as intact.
+
+**Fix.** The counter holds the head of the log at the device's last event, and a voter refuses a renewal whose log lacks it. `huddle retire-device` makes the old device give up its ids, which covers a restored member on a new device.
+
+Without that step no fix exists. The two devices then hold the same bytes as when the first was only switched off and the second member moved, and that case must recover.
+
+**Test.** `restored_member_refuses_a_renewal_with_an_old_device_that_lacks_what_its_counter_holds`, and the two tests after it. The last compares those bytes.
+
+**Costs and dropped attempts.** The group stops with `too_few_intact_voters`. Comparing lengths alone would refuse valid renewals, because a lost store may have decided entries beyond the cut. Asking the user before any restarted voter vouches would end automatic recovery after a power loss.

@@ -1,0 +1,9 @@
+# A renewal that could not happen was reported as running
+
+Found by the ordering tester, a model. The notice said "All have answered" for good, or two restored voters called each other missing.
+
+**Cause.** The refusal of a cut was only logged. Restored stores did not serve each other, so they stayed at different heights.
+
+**Fix.** A voter announces its refusal, and every voter reports `too_few_intact_voters`. A restored store serves members that are behind it.
+
+**Test.** `store_loss_at_any_time_of_a_leave_ends_in_a_recovery_or_its_refusal` and `restored_voters_at_different_heights_report_that_too_few_are_intact`.
