@@ -44,7 +44,7 @@ pub enum Phase {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Fault {
-    /// `join_rejected`, `storage_failed` or `conflicting_certificates`.
+    /// `join_rejected`, `storage_failed`, `conflicting_certificates`, `state_mismatch` or `device_retired`.
     pub code: String,
     /// The cause, for people.
     pub message: String,
@@ -56,7 +56,8 @@ pub struct Fault {
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct StoreNotice {
     /// `store_unverified` until a quorum has vouched for the store, `renewal_needs_all_voters` if the quorum needs the
-    /// store's voter, or `too_few_intact_voters` if no recovery is safe.
+    /// store's voter, or `too_few_intact_voters` if no recovery is safe. `store_replaced` if another device of this
+    /// member votes, and `upgrade_unconfirmed` until someone has vouched for a store from release 0.1.
     pub code: String,
     /// The cause and the remedy, for people.
     pub message: String,
