@@ -215,7 +215,8 @@ impl Ledger {
         self.state.ordering.frontier.get(&voter.id).is_none_or(|&sequence| sequence == 0)
     }
 
-    fn is_silent(&self, voter: &Voter) -> bool {
+    /// Returns whether the order has lacked the events of `voter` for long enough to suspend it.
+    pub fn is_silent(&self, voter: &Voter) -> bool {
         let threshold = if self.is_newcomer(voter) { NEWCOMER_SUSPENSION } else { SUSPENSION };
         self.state.planner.get_silence(voter.id).has_reached(threshold)
     }

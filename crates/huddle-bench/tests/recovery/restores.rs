@@ -327,7 +327,9 @@ fn a_node_whose_state_differs_from_the_checkpoint_of_a_quorum_confirms_nothing_m
 
 #[test]
 fn a_renewal_of_many_voters_ends_within_its_stated_time() {
-    for (medium, member_count, lost_count, max_stall_ms, seed_count) in [("broadcast", 35, 12, 15_000.0, 2), ("shared_unicast", 12, 4, 60_000.0, 6)] {
+    for (medium, member_count, lost_count, max_stall_ms, seed_count) in
+        [("broadcast", 35, 12, 15_000.0, 2), ("shared_unicast", 12, 4, 60_000.0, 6)]
+    {
         for seed in 0..seed_count {
             let text = format!(
                 "name = 'test'\nseed = {seed}\nduration_s = 20\ngroup.members = {member_count}\nload.transfers_per_s = 2\n\

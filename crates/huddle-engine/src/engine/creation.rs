@@ -183,7 +183,7 @@ impl Engine {
 
     fn get_unsigned_checkpoint(&self) -> Option<Height> {
         let height = self.ledger.get_pending_checkpoint()?.height;
-        (self.creator.signed_checkpoint != Some(height)).then_some(height)
+        (self.creator.signed_checkpoint != Some(height) && !self.should_withhold_signature()).then_some(height)
     }
 
     fn build_payload(&mut self) -> Payload {

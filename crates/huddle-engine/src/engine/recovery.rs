@@ -66,8 +66,11 @@ impl Engine {
 
     /// Returns the voter id under which this node may sign now.
     pub(super) fn get_signing_voter(&self) -> Option<VoterId> {
+        // An inviter can pin an invented roster that assigns an id under which this key has signed in the real group.
+        let is_roster_proven = self.local.last_event.is_some() || !self.awaits_certificate_chain();
         self.creator
             .voter
+            .filter(|_| is_roster_proven)
             .filter(|_| self.recovery.is_ready && self.signer.get_pledge().is_none() && !self.signer.is_unconfirmed())
     }
 

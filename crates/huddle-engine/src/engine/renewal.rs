@@ -78,7 +78,7 @@ fn hash_state(group: &GroupId, state: &VoterState) -> Hash {
 fn build_view(ledger: &Ledger, key: PublicKey, resume: Option<Operation>) -> LocalView<'_> {
     let (group, roster, height) = (ledger.group(), ledger.roster(), ledger.height());
     let keys = ledger.iter_renewal_voters().map(|voter| voter.key).collect();
-    LocalView { group, key, roster, keys, height, resume, last_event: None }
+    LocalView { group, key, roster, keys, height, can_vote: false, resume, last_event: None }
 }
 
 impl Engine {
@@ -91,7 +91,7 @@ impl Engine {
     /// Returns this voter's view for an assessment, which needs neither its last event nor its salt.
     fn build_own_view(&self) -> LocalView<'_> {
         let resume = self.has_lost_voter_id().then(|| self.ledger.prepare_resume(Default::default()));
-        build_view(&self.ledger, self.key, resume)
+        LocalView { can_vote: self.creator.voter.is_some(), ..build_view(&self.ledger, self.key, resume) }
     }
 
     pub(super) fn handle_announcement(&mut self, announcement: Announcement) {
@@ -127,7 +127,9 @@ impl Engine {
             match state.stage {
                 Stage::Complete => {}
                 _ if self.link.is_broadcast() => self.renewal.is_announcement_due = true,
-                _ if is_known && !self.renewal.recipients.contains(&state.key) => self.renewal.recipients.push(state.key),
+                _ if is_known && !self.renewal.recipients.contains(&state.key) => {
+                    self.renewal.recipients.push(state.key)
+                }
                 _ => {}
             }
             return;
@@ -206,7 +208,11 @@ impl Engine {
 
         let resume = is_lost.then(|| self.select_renewal_resume());
         let last_event = self.local.last_event.map(|event| event.id).filter(|id| self.signer.owns_voter_id(id.voter));
-        let view = LocalView { last_event, ..build_view(&self.ledger, self.key, resume) };
+        let view = LocalView {
+            can_vote: self.creator.voter.is_some(),
+            last_event,
+            ..build_view(&self.ledger, self.key, resume)
+        };
         let held = Cut::new(&self.ledger, &self.consensus);
         let (negotiation, tips) = (&self.renewal.negotiation, held.tips.clone());
         let (state, agreement) = negotiation.run_step(&view, &mut self.signer, held, |each| self.secret_key.sign(each));

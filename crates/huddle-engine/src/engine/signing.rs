@@ -187,7 +187,27 @@ impl Engine {
     /// Returns whether another device of this member has taken over the vote, and has not fallen silent since. This one
     /// then follows the order without a vote, or each would take it back from the other without end.
     pub(super) fn is_replaced_device(&self) -> bool {
-        self.signer.is_replaced() && self.creator.voter.is_none() && self.has_voter_claim()
+        let Some(account) = self.order.own_account.filter(|_| self.signer.is_replaced()) else { return false };
+        if self.creator.voter.is_some() {
+            // If the other device is gone too, no renewal could give the id back. So this one keeps the vote.
+            let is_needed = self.recovery.is_fresh && self.has_missing_voter();
+            return self.ledger.get_membership(account).is_resuming && !is_needed;
+        }
+        self.has_voter_claim()
+            && !self.ledger.roster().find_voter_by_key(&self.key).is_some_and(|voter| self.ledger.is_silent(voter))
+    }
+
+    /// Returns whether the pending checkpoint passes the vote to another device, and this one's `Resume` may have to
+    /// precede its certificate.
+    pub(super) fn should_withhold_signature(&self) -> bool {
+        self.signer.is_replaced()
+            && !self.local.is_leaving
+            && self.has_lost_voter_id()
+            && (!self.recovery.is_fresh || self.has_missing_voter())
+    }
+
+    fn has_missing_voter(&self) -> bool {
+        !self.list_missing_voters(self.now).is_empty()
     }
 
     /// Gives up this device's voter ids and halts, because its member moves to another device. If it starts again, it

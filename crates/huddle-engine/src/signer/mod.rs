@@ -327,7 +327,12 @@ impl Signer {
 
     /// Gives up every id, because this store may lack events that the key has released.
     pub fn abandon_voter_ids(&mut self) {
-        *self = Self { first_voter: self.first_voter, is_restored: true, change: Change::State, ..Self::new(self.generation, None) };
+        *self = Self {
+            first_voter: self.first_voter,
+            is_restored: true,
+            change: Change::State,
+            ..Self::new(self.generation, None)
+        };
     }
 
     /// Gives up every id, because another device of this key takes over.

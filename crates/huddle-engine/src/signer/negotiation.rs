@@ -52,7 +52,9 @@ pub struct VoterState {
     pub ballot: Ballot,
     /// How far it has got.
     pub stage: Stage,
-    /// A salted `Resume`, if it cannot use its id.
+    /// Whether it can use its id in the roster.
+    pub can_vote: bool,
+    /// A salted `Resume`, if it cannot use that id or the one that the pending checkpoint gives it.
     pub resume: Option<Operation>,
     /// A short hash of [`Cut::tips`] of the events that it holds.
     pub tips_tag: [u8; 4],
@@ -119,7 +121,8 @@ pub(crate) struct LocalView<'a> {
     /// The voters whose endorsements a renewal needs.
     pub keys: BTreeSet<PublicKey>,
     pub height: Height,
-    /// Present if it cannot use its id.
+    /// As in [`VoterState`], like `resume`.
+    pub can_vote: bool,
     pub resume: Option<Operation>,
     /// Its last event under an id that it can use.
     pub last_event: Option<EventId>,
@@ -195,13 +198,10 @@ impl Negotiation {
 
     /// Returns whether a quorum has intact stores and had signed no cut when it reached `min_ballot`.
     fn has_unsigned_quorum(&self, view: &LocalView, signer: &Signer, min_ballot: Ballot) -> bool {
-        let others = self.iter_states(view.height).map(|state| (state.key, &state.resume, state.stage, state.ballot));
-        let own = (view.key, &view.resume, view.get_stage(signer), signer.get_ballot());
-        let unsigned = others.chain([own]).filter(|&(key, resume, stage, ballot)| {
-            resume.is_none()
-                && stage < Stage::Signed
-                && ballot >= min_ballot
-                && view.roster.find_voter_by_key(&key).is_some()
+        let others = self.iter_states(view.height).map(|state| (state.key, state.can_vote, state.stage, state.ballot));
+        let own = (view.key, view.can_vote, view.get_stage(signer), signer.get_ballot());
+        let unsigned = others.chain([own]).filter(|&(key, can_vote, stage, ballot)| {
+            can_vote && stage < Stage::Signed && ballot >= min_ballot && view.roster.find_voter_by_key(&key).is_some()
         });
         unsigned.count() >= view.roster.get_quorum()
     }
@@ -272,6 +272,7 @@ impl Negotiation {
             height: view.height,
             ballot: signer.get_ballot(),
             stage: view.get_stage(signer),
+            can_vote: view.can_vote,
             resume: view.resume.clone(),
             tips_tag,
             endorsement,

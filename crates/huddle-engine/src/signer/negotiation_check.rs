@@ -90,6 +90,7 @@ impl NegotiationModel {
             roster: &self.roster,
             keys: self.roster.voters.iter().map(|voter| voter.key).collect(),
             height: 0,
+            can_vote: signer.owns_voter_id(id),
             resume: (!signer.owns_voter_id(id)).then_some(resume),
             last_event: signer.owns_voter_id(id).then(|| EventId { voter: id, sequence: tips[usize::from(*voter)] }),
         };
