@@ -370,7 +370,9 @@ impl Engine {
         }
         if self.lifecycle.phase == Phase::Left && !self.ledger.is_closed() {
             let is_reported = self.is_current() && self.report.head.length == self.ledger.log().length();
-            if is_reported && self.local.missed_ranges.is_empty() || self.check_timer(self.lifecycle.refresh_deadline) {
+            if is_reported && self.local.missed_ranges.is_empty() && !self.is_return_pending()
+                || self.check_timer(self.lifecycle.refresh_deadline)
+            {
                 self.notifications.extend(self.lifecycle.refresh_deadline.take().map(|_| Notification::StatusChanged));
             }
             return Phase::Left;

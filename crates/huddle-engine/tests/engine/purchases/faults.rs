@@ -279,7 +279,7 @@ fn verdicts_and_tickets_agree_with_the_log_under_random_faults() {
         let mut other_ranges = Vec::new();
         for step in 0..40 {
             let id = format!("order-{step}");
-            match rng.random_range(0..12) {
+            match rng.random_range(0..13) {
                 0..=2 => _ = stall.try_purchase(&id, PRICE),
                 3 | 4 if step > 0 => {
                     let id: &String = ids.choose(&mut rng).unwrap();
@@ -299,6 +299,7 @@ fn verdicts_and_tickets_agree_with_the_log_under_random_faults() {
                 7 => stall.restart_customer(),
                 8 => stall.restore_customer(backups.choose(&mut rng).unwrap()),
                 9 => stall.wipe_customer(),
+                10 => _ = stall.network.devices[1].engine.leave(stall.network.now),
                 _ => {
                     let held = &mut stall.wallet.tickets.lock().unwrap()[0];
                     let range = held.get_signed_end()..held.get_signed_end() + PRICE;
