@@ -1,6 +1,8 @@
 //! The control messages that engines exchange over the link layer.
 
-use huddle_types::{Certificate, Epoch, EventId, Item, PublicKey, Signature, VoterId};
+use std::collections::BTreeSet;
+
+use huddle_types::{AccountId, Certificate, Epoch, EventId, Height, Item, Position, PublicKey, Signature, VoterId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::signer::negotiation::{Agreement, Announcement, Ballot, Stage, VoterState};
@@ -38,6 +40,8 @@ pub enum Message {
     StoreReport(Box<StoreReport>, Signature),
     /// What the sender holds, where no voter gossips.
     Beacon(Beacon),
+    /// A [`Message::Carry`] that also asks for what the sender's next entries need.
+    CarryWithPrerequisites(CarryRequest, Box<PrerequisiteRequest>),
 }
 
 /// How far a node's ledger is. A greater value is further ahead.
@@ -82,11 +86,33 @@ pub enum BranchMessage {
 pub struct CarryRequest {
     /// The first carrier's index in the roster, modulo its size. `None` if the recipient is the only carrier.
     pub carrier_index: Option<u8>,
-    /// An archived account to revive, a proof, and the sender's pending entries. Each is optional.
+    /// A proof, and the sender's pending entries. Each is optional.
     pub items: Vec<Item>,
 }
 
 impl CarryRequest {
     /// A voter ignores the items beyond this count.
     pub const MAX_ITEMS: usize = 3;
+}
+
+/// What the group must order before a node can sign some of its requests.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prerequisites {
+    /// The archived accounts to revive.
+    pub accounts: BTreeSet<AccountId>,
+    /// The position of a payment to refund that no checkpoint covers yet.
+    pub uncovered_position: Option<Position>,
+}
+
+/// [`Prerequisites`] under the signature of an account. Once they are ordered, a replay has no effect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PrerequisiteRequest {
+    /// The account's key.
+    pub key: PublicKey,
+    /// The height of the sender's ledger. An account that was active since then is not revived.
+    pub height: Height,
+    /// The signed content, with `height` and the group id.
+    pub prerequisites: Prerequisites,
+    /// The signature by `key`.
+    pub signature: Signature,
 }

@@ -1,5 +1,6 @@
 //! Tickets, kitties, dissolution and settlement, through the `huddle` binary.
 
+mod archive;
 #[path = "../common/mod.rs"]
 mod common;
 mod dissolution;

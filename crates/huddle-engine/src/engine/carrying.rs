@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use huddle_ledger::Ledger;
 use huddle_link::{MemberId, Recipient};
-use huddle_types::{AccountId, Event, EventId, Instant, Item, RunSender, SignedEntries, Voter, codec};
+use huddle_store::Result as StoreResult;
+use huddle_types::{AccountId, Event, EventId, Height, Instant, Item, RunSender, SignedEntries, Voter, codec};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::Engine;
 use crate::carry::{Backlog, HeldItem};
-use crate::message::{CarryRequest, Message};
+use crate::message::{CarryRequest, Message, PrerequisiteRequest};
 use crate::outbox::ChainHead;
 
 /// The first carrier and its backups.
@@ -54,14 +55,14 @@ impl Engine {
             return;
         }
         let proof = self.items.find_proof(|item| self.ledger.has_effect(item));
-        let mut items = Vec::from_iter(self.lifecycle.revival.clone().map(Item::Revive).into_iter().chain(proof));
+        let mut items = Vec::from_iter(proof);
         let is_archived = self.order.own_account.is_some_and(|account| self.ledger.is_archived(account));
         // A voter that is not heard retries sooner with a short request, and so notices when it is heard again.
         let is_unheard = self.watchdog.is_chain_broken && self.carry_schedule.get_attempt_count() >= BROADCAST_COUNT;
         let max_bytes = if is_following && !is_unheard { MAX_ENTRY_BYTES } else { MAX_SYNCING_ENTRY_BYTES };
         let final_nonce = self.get_final_nonce();
         let pending_count = if is_archived { 0 } else { self.outbox.iter_operations(final_nonce).count() };
-        if pending_count == 0 && items.is_empty() {
+        if pending_count == 0 && items.is_empty() && !self.has_prerequisites() {
             return;
         }
         let voter_count = self.ledger.roster().voters.len();
@@ -128,7 +129,11 @@ impl Engine {
         };
         // Without backups, a second copy is cheaper than the timeout that a lost request costs.
         let lacks_backups = is_routed || self.is_customer() && self.ledger.roster().voters.len() == 1;
-        let message = Message::Carry(CarryRequest { carrier_index, items });
+        let request = CarryRequest { carrier_index, items };
+        let message = match self.has_prerequisites() {
+            true => Message::CarryWithPrerequisites(request, Box::new(self.sign_prerequisites())),
+            false => Message::Carry(request),
+        };
         let is_cheap = self.get_byte_interval() * codec::get_encoded_size(&message) as u32 <= MAX_COPY_DURATION;
         self.increment_counter("sent_carry_requests");
         (0..1 + u32::from(lacks_backups && is_cheap)).for_each(|_| self.send_message(recipient, &message));
@@ -171,22 +176,33 @@ impl Engine {
     }
 
     /// Queues the items that are authentic. No limit precedes that check, because a source address can be forged.
-    pub(super) fn handle_carry_request(&mut self, request: CarryRequest) {
+    pub(super) fn handle_carry_request(
+        &mut self,
+        request: CarryRequest,
+        prerequisites: Option<&PrerequisiteRequest>,
+    ) -> StoreResult<()> {
         let roster = self.ledger.roster();
-        let Some(own_index) = self.creator.voter.and_then(|voter| roster.find_index(voter)) else { return };
+        let Some(own_index) = self.creator.voter.and_then(|voter| roster.find_index(voter)) else { return Ok(()) };
         let voter_count = roster.voters.len();
         let first_index = request.carrier_index.map_or(own_index, |index| usize::from(index) % voter_count);
         let rank = (own_index + voter_count - first_index) % voter_count;
         if rank >= CARRIER_COUNT {
-            return;
+            return Ok(());
         }
         let carriers = Vec::from_iter((0..rank).rev().map(|rank| roster.voters[(first_index + rank) % voter_count].id));
-        for item in request.items.into_iter().take(CarryRequest::MAX_ITEMS) {
-            let item = self.find_revival(&item).unwrap_or(item);
-            let is_carriable = item.get_carried_run().is_some() || item.is_proof() || matches!(item, Item::Revive(_));
+        let mut items =
+            prerequisites.map(|request| self.accept_prerequisites(request)).transpose()?.unwrap_or_default();
+        let requested = request.items.into_iter().take(CarryRequest::MAX_ITEMS);
+        for item in requested.filter(|item| item.get_carried_run().is_some() || item.is_proof()) {
+            for account in self.list_required_revivals(&item)? {
+                items.extend(self.prepare_revival(account, Height::MAX)?);
+            }
+            items.push(item);
+        }
+        for item in items {
             if self.items.is_full() {
                 self.increment_counter("refused_carry_requests");
-            } else if is_carriable && self.ledger.can_carry(&item) {
+            } else if self.ledger.can_carry(&item) {
                 self.items.hold_item(HeldItem {
                     item,
                     carriers: carriers.clone(),
@@ -199,13 +215,13 @@ impl Engine {
                 self.gossip.resend_events(self.now, latest.map(|event| event.to_ref()));
             }
         }
+        Ok(())
     }
 
-    /// Returns the item that revives the sender of `item`, which may not know that it is archived. Its retry succeeds.
-    fn find_revival(&self, item: &Item) -> Option<Item> {
-        let account = find_sender(&self.ledger, item);
-        let archived = self.store.find_revival_proof(&self.ledger, account.filter(|&id| self.ledger.is_archived(id))?);
-        Some(Item::Revive(Box::new(archived.ok()??)))
+    /// Returns the accounts that the sender of `item` may not know to be archived. If it is one of them, its retry succeeds.
+    fn list_required_revivals(&mut self, item: &Item) -> StoreResult<Vec<AccountId>> {
+        let sender = find_sender(&self.ledger, item).map(|id| self.fetch_account_state(id)).transpose()?.flatten();
+        Ok(sender.map(|sender| self.ledger.list_required_revivals(&sender, item)).unwrap_or_default())
     }
 
     /// Takes over the items that their first carrier has not put into an event.

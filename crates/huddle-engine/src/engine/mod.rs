@@ -306,7 +306,10 @@ impl Engine {
             Ok(Message::CatchUp(message)) => {
                 self.call_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message))
             }
-            Ok(Message::Carry(request)) => self.handle_carry_request(request),
+            Ok(Message::Carry(request)) => self.handle_carry_request(request, None)?,
+            Ok(Message::CarryWithPrerequisites(request, signed)) => {
+                self.handle_carry_request(request, Some(&signed))?
+            }
             Ok(Message::Renewal(announcement)) => self.handle_announcement(*announcement),
             Ok(Message::Ping(voter)) => self.handle_ping(sender, voter),
             Ok(Message::ClockQuery(query)) => self.handle_clock_query(sender, &query),

@@ -1,6 +1,6 @@
 //! A stall's sales, price codes and vendor identity.
 
-use huddle_types::{Amount, Instant, Item, KeySeed, Operation, Position, Price, RecordBody, VendorIdentity};
+use huddle_types::{Amount, Instant, KeySeed, Price, RecordBody, VendorIdentity};
 use rand::RngExt;
 
 use super::Engine;
@@ -20,18 +20,6 @@ impl Engine {
         let ([voter], Some(_)) = (&ledger.roster().voters[..], &genesis.extension.vendor) else { return false };
         let staff = ledger.iter_accounts().filter(|account| account.is_open() && ledger.is_host(account.id));
         voter.key != self.key && staff.count() < genesis.min_voters.into()
-    }
-
-    /// Has the till start the checkpoint that a refund of the sale at `position` needs, if this device has no vote.
-    pub(super) fn request_checkpoint_from_till(&mut self, position: Position) {
-        let is_needed = self.is_nonvoting_staff()
-            && position >= self.ledger.get_checkpointed_length()
-            && self.ledger.has_effect(&Item::RequestCheckpoint)
-            && self.outbox.iter_operations(self.get_final_nonce()).next().is_none();
-        if is_needed {
-            let salt = self.rng.random();
-            self.queue_operation(Operation::Barrier { salt });
-        }
     }
 
     /// Returns whether this device can submit nothing more. After a dissolution that is so before the phase shows it.

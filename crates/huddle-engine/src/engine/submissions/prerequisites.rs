@@ -2,22 +2,14 @@
 
 use huddle_ledger::Ledger;
 use huddle_store::Result as StoreResult;
-use huddle_types::{AccountId, Height, Item, MAX_VOTERS, Position};
+use huddle_types::{AccountId, Hash, Height, Item, MAX_VOTERS, Position};
 
 use crate::engine::Engine;
-
-/// What the group must order before this node can sign some of its requests.
-#[derive(Default, PartialEq, Eq)]
-pub struct Prerequisites {
-    accounts: std::collections::BTreeSet<AccountId>,
-    uncovered_position: Option<Position>,
-}
+use crate::message::PrerequisiteRequest;
+pub use crate::message::Prerequisites;
 
 impl Engine {
     pub(in crate::engine) fn request_revival(&mut self, account: AccountId) -> StoreResult<()> {
-        if self.lifecycle.revival.is_none() && self.fetch_account_state(account)?.is_some() {
-            self.lifecycle.revival = self.store.get_archived_account(account)?.map(Box::new);
-        }
         let accounts = &mut self.lifecycle.prerequisites.accounts;
         if accounts.len() < MAX_VOTERS && accounts.insert(account) && self.creator.voter.is_some() {
             self.prepare_revival(account, Height::MAX)?.into_iter().for_each(|item| self.submit_item(item));
@@ -30,7 +22,6 @@ impl Engine {
         if position >= self.ledger.get_checkpointed_length() {
             self.lifecycle.prerequisites.uncovered_position = Some(position);
             self.request_checkpoint(position);
-            self.request_checkpoint_from_till(position);
         }
         self.catch_up.request_inclusion_proof(self.now, position);
     }
@@ -51,5 +42,34 @@ impl Engine {
 
     pub(in crate::engine) fn has_prerequisites(&self) -> bool {
         self.lifecycle.prerequisites != Prerequisites::default()
+    }
+
+    fn hash_prerequisites(&self, height: Height, prerequisites: &Prerequisites) -> Hash {
+        Hash::compute("huddle/prerequisites", &(self.ledger.group(), height, prerequisites))
+    }
+
+    pub(in crate::engine) fn sign_prerequisites(&self) -> PrerequisiteRequest {
+        let (height, prerequisites) = (self.ledger.height(), self.lifecycle.prerequisites.clone());
+        let signature = self.secret_key.sign(&self.hash_prerequisites(height, &prerequisites));
+        PrerequisiteRequest { key: self.key, height, prerequisites, signature }
+    }
+
+    /// Requests the checkpoint of `request` and returns the items of its revivals, if an account of the group signed it.
+    pub(in crate::engine) fn accept_prerequisites(&mut self, request: &PrerequisiteRequest) -> StoreResult<Vec<Item>> {
+        let PrerequisiteRequest { key, height, prerequisites, signature } = request;
+        let mut items = Vec::new();
+        if let Some(sender) = self.ledger.find_account_id(key)
+            && *height <= self.ledger.height()
+            && self.verifier.verify(key, &self.hash_prerequisites(*height, prerequisites), signature)
+            && self.fetch_account_state(sender)?.is_some_and(|account| account.key == *key && !account.is_expelled())
+        {
+            if let Some(position) = prerequisites.uncovered_position.filter(|&each| each < self.ledger.log().length()) {
+                self.request_checkpoint(position);
+            }
+            for &account in prerequisites.accounts.iter().take(MAX_VOTERS) {
+                items.extend(self.prepare_revival(account, *height)?);
+            }
+        }
+        Ok(items)
     }
 }

@@ -3,16 +3,16 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use huddle_engine::message::{CarryRequest, Message};
+use huddle_engine::message::{CarryRequest, Message, PrerequisiteRequest, Prerequisites};
 use huddle_engine::{
-    Engine, NewGroup, PageQuery, Participant, Phase, Request, SubmissionState, SubmissionView, WaitReason,
+    Engine, MemberState, NewGroup, PageQuery, Participant, Phase, Request, SubmissionState, SubmissionView, WaitReason,
 };
 use huddle_ledger::testing::{self, FOUNDER, derive_seed, issue_ticket};
 use huddle_link::{Link, LinkConfig, Recipient};
-use huddle_store::MemoryDisk;
+use huddle_store::{MemoryDisk, Store, Table};
 use huddle_types::{
-    Admission, BearerTicket, Currency, Entries, Event, EventBody, EventId, ForkProof, Hash, Item, Join, KeySeed,
-    Medium, Operation, Payload, PeerId, PublicKey, SecretKey, SignedEntries, VendorIdentity, VoterId, codec,
+    AccountId, Admission, BearerTicket, Currency, Entries, Event, EventBody, EventId, ForkProof, Hash, Item, Join,
+    KeySeed, Medium, Operation, Payload, PeerId, PublicKey, SecretKey, SignedEntries, VendorIdentity, VoterId, codec,
 };
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
@@ -184,6 +184,20 @@ fn customer_that_was_archived_while_away_pays_twice_and_has_its_history() {
 }
 
 #[test]
+fn account_that_exceeds_a_payload_is_revived_for_refunds_and_purchases() {
+    let mut stall = open_vendor_stall(&[100; 16]);
+    let positions = Vec::from_iter((0..15).map(|index| stall.record_sale(&format!("sale-{index}"), 100)));
+    for refunder in [0, STAFF] {
+        stall.network.archive_accounts(CUSTOMER..CUSTOMER + 1, &[]);
+        stall.network.start_request(refunder, "refund", build_refund(positions[refunder], None));
+        stall.network.expect_applied(refunder, "refund");
+    }
+    stall.network.archive_accounts(CUSTOMER..CUSTOMER + 1, &[]);
+    stall.record_sale("last", 300);
+    assert_eq!(stall.get_takings(), 1600);
+}
+
+#[test]
 fn split_among_all_includes_archived_accounts_and_joins_that_its_node_missed() {
     let mut network = Network::form_group(6);
     network.suspend_device(5);
@@ -257,6 +271,18 @@ fn refund_that_was_signed_before_an_outage_is_applied_before_a_later_leave_or_di
 }
 
 #[test]
+fn carrier_revives_the_payee_of_a_payment_that_was_signed_against_an_old_ledger() {
+    let mut network = Network::form_group(6);
+    network.suspend_device(5);
+    network.suspend_device(4);
+    network.archive_accounts(5..6, &[]);
+    network.devices[4].engine.wake(network.now).unwrap();
+    network.start_request(4, "payment", build_transfer(5, 70));
+    network.devices[4].engine.leave(network.now).unwrap();
+    network.expect_applied(4, "payment");
+}
+
+#[test]
 fn staff_refunds_a_sale_that_it_has_not_fetched() {
     let mut stall = open_vendor_stall(&[5000]);
     stall.network.suspend_device(STAFF);
@@ -283,19 +309,64 @@ fn refund_of_the_rest_includes_an_earlier_refund_that_is_rejected() {
 }
 
 #[test]
-fn fork_proof_stays_listed_after_its_account_is_archived() {
+fn fork_proof_expels_an_archived_account_and_stays_listed_once_it_is_archived_again() {
     let mut network = Network::form_group(5);
     network.suspend_device(4);
+    network.archive_accounts(4..5, &[]);
     let group = network.devices[0].engine.get_group_id();
     let headers = [false, true].map(|coin| {
         let id = EventId { voter: VoterId(4), sequence: 1 };
         let body = EventBody { id, timestamp_ms: 0, coin, parents: Vec::new(), payload: Payload::default() };
         *Event::sign(&group, body, &derive_key(4)).signed_header()
     });
-    network.inject_item(Item::Expel(Box::new(ForkProof::new(group, get_key(4), headers))));
+    // Device 0 alone has found the proof.
+    let disk = network.devices[0].disk.create_copy();
+    let mut store = Store::open_memory(&disk.store).unwrap();
+    store.put_row(&Table::new("engine.fork_proofs"), &get_key(4), &ForkProof::new(group, get_key(4), headers));
+    store.commit().unwrap();
+    drop(store);
+    network.replace_device(0, disk);
+    network.wait_until(0, |engine| engine.list_members().iter().any(|member| member.state == MemberState::Expelled));
     network.archive_accounts(4..5, &[]);
     let proofs = network.devices[1].engine.list_fork_proofs();
     assert_eq!(Vec::from_iter(proofs.iter().map(|view| (view.accused, view.is_expelled))), [(get_key(4), true)]);
+}
+
+#[test]
+fn only_a_signed_request_that_is_not_a_replay_revives_an_account() {
+    let mut stall = Stall::open("Tacos", &[0, 0], &Wallet::create(&[5000]));
+    stall.record_sale("sale", 100);
+    let network = &mut stall.network;
+    let build_request = |network: &Network, sender: usize, signer: usize| {
+        let status = network.devices[0].engine.get_status(network.now);
+        let prerequisites = Prerequisites { accounts: [AccountId(1)].into(), uncovered_position: None };
+        let digest = Hash::compute("huddle/prerequisites", &(status.group_id, status.height, &prerequisites));
+        let signature = derive_key(signer).sign(&digest);
+        let request = PrerequisiteRequest { key: get_key(sender), height: status.height, prerequisites, signature };
+        Message::CarryWithPrerequisites(CarryRequest { carrier_index: None, items: Vec::new() }, Box::new(request))
+    };
+    network.archive_accounts(1..2, &[1]);
+    let store = Store::open_memory(&network.devices[0].disk.store.create_copy()).unwrap();
+    let archived = store.get_archived_account(AccountId(1)).unwrap().unwrap();
+    let mut forged = network.sign_run(&derive_key(7), archived.account.next_nonce, vec![Operation::Suspend]);
+    forged.key = get_key(1);
+    let executed = network.sign_run(&derive_key(1), 0, vec![Operation::Suspend]);
+    [Item::Carried(forged), Item::Carried(executed), Item::Revive(archived.into())]
+        .into_iter()
+        .for_each(|item| network.inject_item(item));
+    [(1, 7), (7, 7)]
+        .into_iter()
+        .for_each(|(sender, signer)| network.inject_message(&build_request(network, sender, signer)));
+    network.run_except(&[1], 3000);
+    assert!(network.is_archived(1));
+
+    let request = build_request(network, 1, 1);
+    for is_replay in [false, true] {
+        network.archive_accounts(1..2, &[1]);
+        network.inject_message(&request);
+        network.run_except(&[1], 3000);
+        assert_eq!(network.is_archived(1), is_replay);
+    }
 }
 
 #[test]
@@ -308,6 +379,21 @@ fn unknown_payee_fails_on_a_device_without_a_vote_and_blocks_no_refund() {
     stall.network.expect_applied(STAFF, "refund");
     stall.network.wait_until(STAFF, |engine| engine.list_pending_submissions().is_empty());
     assert_eq!(stall.network.read_submission(STAFF, "unknown").reason.as_deref(), Some("unknown_account"));
+}
+
+#[test]
+fn customer_gets_the_checkpoint_for_its_refund() {
+    for staff_count in [1, 4] {
+        let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
+        stall.record_sale("sale", 1000);
+        let network = &mut stall.network;
+        network.start_request(0, "change", build_transfer(staff_count, 300));
+        let position = network.expect_applied(0, "change");
+        network.run_except(&[], 3000);
+        network.start_request(staff_count, "refund", build_refund(position, None));
+        assert_eq!(network.read_submission(staff_count, "refund").waiting_for, Some(WaitReason::RefundedPayment));
+        network.expect_applied(staff_count, "refund");
+    }
 }
 
 #[test]
