@@ -22,6 +22,10 @@ impl Group {
             self.add_newcomer();
             return self.plan_membership_change(false);
         }
+        // The last newcomer has yet to join if every host is away.
+        if self.joining.waiting_count > 0 {
+            return self.plan_membership_change(false);
+        }
         let node = self.exclude_residents(self.list_active_nodes()).choose(&mut self.churn_rng).copied();
         if let Some(node) = node {
             self.start_absence(node, FaultKind::Kill, FaultKind::Leave, None);

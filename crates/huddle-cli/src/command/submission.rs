@@ -15,8 +15,8 @@ use super::format::{describe_wait_reason, format_account, format_code, format_mo
 use super::output::{Unsuccessful, build_error};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// How long a command whose timeout has passed waits for the status that explains why.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a command whose timeout has passed waits for each answer that explains why.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct WaitOptions {
@@ -82,11 +82,7 @@ impl WaitOptions {
         let submission = match outcome.with_context(|| describe_unknown_outcome(&id))? {
             Some(outcome) => outcome,
             None if self.no_wait => submission,
-            None => group
-                .client
-                .get_submission(&id, Default::default())
-                .await
-                .with_context(|| describe_unknown_outcome(&id))?,
+            None => try_refresh(group.client.get_submission(&id, Default::default())).await.unwrap_or(submission),
         };
         match submission.state {
             SubmissionState::Applied => {
@@ -115,12 +111,13 @@ impl WaitOptions {
     }
 }
 
-/// Returns the status from the command's start if the node does not answer within [`STATUS_TIMEOUT`].
+/// Returns `None` unless the node answers `request` within [`REFRESH_TIMEOUT`].
+async fn try_refresh<T>(request: impl Future<Output = huddle_api::Result<T>>) -> Option<T> {
+    tokio::time::timeout(REFRESH_TIMEOUT, request).await.ok()?.ok()
+}
+
 async fn read_latest_status(group: &GroupContext) -> Status {
-    match tokio::time::timeout(STATUS_TIMEOUT, group.client.get_status()).await {
-        Ok(Ok(status)) => status,
-        _ => group.status.clone(),
-    }
+    try_refresh(group.client.get_status()).await.unwrap_or_else(|| group.status.clone())
 }
 
 async fn has_submission(client: &GroupClient, id: &SubmissionId) -> Result<bool> {

@@ -52,7 +52,7 @@ fn split_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
 }
 
 /// Spreadsheets on Windows save CSV in the system's code page. A byte order mark takes precedence. `country_code`
-/// favors that country's code page, because a currency sign alone is a letter in others.
+/// favors that country's code page.
 fn decode_text(bytes: &[u8], country_code: Option<&str>) -> String {
     // Damaged UTF-8 is refused later, because as a code page its intact characters would be garbled.
     let invalid_count = bytes.utf8_chunks().filter(|chunk| !chunk.invalid().is_empty()).count();
@@ -61,7 +61,9 @@ fn decode_text(bytes: &[u8], country_code: Option<&str>) -> String {
     let mut encoding = encoding_rs::UTF_8;
     if invalid_count > valid_count {
         let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
-        detector.feed(bytes, true);
+        // The currency sign of an amount is a letter in other code pages, and would mislead the detector.
+        let cells = bytes.split_inclusive(|byte| DELIMITERS.contains(byte) || byte.is_ascii_control());
+        detector.feed(&Vec::from_iter(cells.filter(|cell| !cell.iter().any(u8::is_ascii_digit))).concat(), true);
         encoding = detector.guess(country_code.map(str::as_bytes), Utf8Detection::Deny);
     }
     encoding.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n")
