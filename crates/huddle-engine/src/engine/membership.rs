@@ -49,6 +49,8 @@ pub(super) struct Lifecycle {
     pub refresh_deadline: Option<Instant>,
     /// Whether this node was allowed to submit entries when it fell asleep.
     was_ready: bool,
+    /// Whether the ledger has shown the account as closed since the last join.
+    was_closed: bool,
     pub handover: Handover,
     /// The number of missing voters, while ordering is stalled.
     missing_count: Option<usize>,
@@ -70,6 +72,7 @@ impl Default for Lifecycle {
             leave_height: None,
             refresh_deadline: None,
             was_ready: false,
+            was_closed: false,
             handover: Handover::default(),
             missing_count: None,
         }
@@ -258,7 +261,7 @@ impl Engine {
 
     /// Queues a `Resume` if this node is awake and neither has nor is about to get a voter id that it can use.
     pub(super) fn queue_resume(&mut self) {
-        if self.is_customer() || self.is_nonvoting_staff() || !self.has_ledger() {
+        if self.is_customer() || self.is_nonvoting_staff() || self.is_replaced_device() || !self.has_ledger() {
             return self.queue_barrier();
         }
         // A `Leave` waits for earlier requests, and only a current node can fail one.
@@ -336,6 +339,7 @@ impl Engine {
     fn needs_notice(&self) -> bool {
         let membership = self.get_own_account().map(|account| self.ledger.get_membership(account.id));
         membership
+            .filter(|_| !self.is_replaced_device())
             .is_some_and(|membership| (membership.voter.is_some() || membership.is_resuming) && !membership.is_retiring)
     }
 
@@ -350,7 +354,19 @@ impl Engine {
         self.outbox.assign_nonce(index, self.get_chain_head(), operation);
     }
 
+    /// Ends a leave if the ledger shows that a later store of this key has joined again.
+    fn detect_foreign_rejoin(&mut self) {
+        self.lifecycle.was_closed |= self.is_account_closed();
+        if self.lifecycle.was_closed && self.get_own_account().is_some_and(|account| account.is_open()) {
+            (self.local.is_leaving, self.lifecycle) = Default::default();
+            self.save_local_state();
+            self.start_recovery();
+            self.has_input = true;
+        }
+    }
+
     pub(super) fn update_phase(&mut self) {
+        self.detect_foreign_rejoin();
         let phase = self.compute_phase();
         let is_stalled = !self.ledger.is_closed() && self.check_timer(self.progress.get_stall_time());
         let missing_count = is_stalled.then(|| self.list_missing_voters(self.now).len());
@@ -368,8 +384,12 @@ impl Engine {
         if self.fault.is_some() {
             return Phase::Halted;
         }
+        let is_needed = self.is_account_closed() && self.may_have_lost_vote();
+        if is_needed {
+            self.lifecycle.refresh_deadline = Some(self.now + REFRESH_TIMEOUT);
+        }
         if self.lifecycle.phase == Phase::Left && !self.ledger.is_closed() {
-            let is_reported = self.is_current() && self.report.head.length == self.ledger.log().length();
+            let is_reported = !is_needed && self.is_current() && self.report.head.length == self.ledger.log().length();
             if is_reported && self.local.missed_ranges.is_empty() && !self.is_return_pending()
                 || self.check_timer(self.lifecycle.refresh_deadline)
             {
@@ -403,7 +423,7 @@ impl Engine {
             _ if self.local.join.as_ref().is_some_and(|join| !is_admitted(join)) => Phase::Joining,
             _ if !self.is_current() || self.is_restoring_log() => Phase::CatchingUp,
             Some(_) => Phase::Voting,
-            None if self.is_customer() || self.is_nonvoting_staff() => Phase::Following,
+            None if self.is_customer() || self.is_nonvoting_staff() || self.is_replaced_device() => Phase::Following,
             None => Phase::Resuming,
         }
     }

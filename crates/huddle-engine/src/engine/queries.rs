@@ -80,7 +80,7 @@ impl Engine {
         // A closed account can still be refunded, and a node whose radio is off does not hear of it.
         let is_current =
             self.is_current() && !is_unfetched && (self.ledger.is_dissolved() || !self.is_account_closed());
-        let is_refreshing = self.lifecycle.phase == Phase::Left && self.is_radio_on();
+        let is_refreshing = self.lifecycle.phase == Phase::Left && self.is_radio_on() && !self.may_have_lost_vote();
         Balance { final_balance, pending_outgoing, spendable, is_current, is_refreshing }
     }
 

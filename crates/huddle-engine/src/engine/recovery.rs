@@ -59,6 +59,13 @@ impl Engine {
         self.recovery.is_ready && self.recovery.is_fresh && !self.awaits_certificate_chain()
     }
 
+    /// Returns whether the roster may hold this key, although its restored store shows that it has left.
+    pub(super) fn may_have_lost_vote(&self) -> bool {
+        let is_unsynced =
+            self.signer.is_restored && !self.signer.is_verified() && self.recovery.target_length.is_none();
+        is_unsynced && !self.is_customer() || self.has_lost_voter_id()
+    }
+
     /// Sets the prefix to reach from what neighbors claim.
     pub(super) fn set_claimed_length(&mut self, log_length: u64) {
         self.recovery.target_length = Some(log_length);

@@ -173,6 +173,31 @@ fn old_device_that_signs_the_renewal_of_its_replacement_does_not_take_the_new_id
 }
 
 #[test]
+fn old_device_follows_while_its_replacement_votes_and_takes_over_when_that_stops() {
+    for member_count in [2, 3, 4, 5] {
+        let (mut network, index) = (form_idle_group(member_count), member_count - 1);
+        let old_device = network.replace_device(index, network.copy_store(index));
+        network.wait_for_phase(index, Phase::Voting);
+        network.run_for(Duration::from_secs(3));
+        let expected_epoch = network.devices[0].engine.get_status(network.now).epoch;
+        let old_index = network.add_second_device(index, old_device);
+        network.wait_for_phase(old_index, Phase::Following);
+        network.complete_transfer(old_index, "on-old-device", 0, 1);
+        network.run_for(Duration::from_secs(40));
+        assert_eq!(network.get_notice_code(old_index).as_deref(), Some("store_replaced"));
+        assert_eq!(network.devices[0].engine.get_status(network.now).epoch, expected_epoch);
+
+        network.devices.remove(index);
+        // Silence is measured in blocks.
+        for number in 0..5 {
+            network.complete_transfer(0, &format!("after-stop-{number}"), 1, 1);
+            network.run_for(Duration::from_secs(1));
+        }
+        network.wait_for_phase(index, Phase::Voting);
+    }
+}
+
+#[test]
 fn renewal_ends_with_either_of_two_devices_that_the_voters_heard_in_opposite_order() {
     for stopped_index in [2, 3] {
         let mut network = form_idle_group(3);
@@ -330,4 +355,37 @@ fn moved_voter_serves_the_checkpoint_that_admitted_a_newcomer() {
     network.replace_device(0, network.copy_store(0));
     network.replace_device(1, network.devices[1].disk.clone());
     network.complete_transfer(0, "first", 1, 1);
+}
+
+#[test]
+fn leaver_that_loses_its_store_at_any_time_of_its_leave_does_not_stop_the_others() {
+    for step_count in (0..100).step_by(4) {
+        let mut network = form_idle_group(3);
+        network.devices[2].engine.leave(network.now).unwrap();
+        network.run_for(STEP * step_count);
+        network.replace_device(2, network.copy_store(2));
+        network.complete_transfer(0, "second", 1, 1);
+        network.complete_transfer(0, "third", 1, 1);
+        assert!(network.count_renewals(0) <= 1, "after {step_count} steps");
+    }
+}
+
+#[test]
+fn backup_from_between_a_leave_and_a_rejoin_returns_to_the_roster() {
+    for outage_s in [0, 100] {
+        let mut network = form_idle_group(3);
+        network.devices[2].engine.leave(network.now).unwrap();
+        network.wait_for_phase(2, Phase::Left);
+        let backup = network.copy_store(2);
+        let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+        let (group, key) = (invite.genesis.compute_group_id(), derive_key(2).get_public_key());
+        let admission = huddle_types::Admission::from_invite(&group, &key, &invite.secret.unwrap());
+        network.devices[2].engine.rejoin(network.now, "", admission).unwrap();
+        network.wait_for_phase(2, Phase::Voting);
+        network.complete_transfer(2, "second", 0, 1);
+        network.restore_store(2, backup.store);
+        network.run_with_filter(Duration::from_secs(outage_s), |_, _| false);
+        network.complete_transfer(0, "third", 1, 1);
+        network.wait_for_phase(2, Phase::Voting);
+    }
 }
