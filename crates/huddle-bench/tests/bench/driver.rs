@@ -13,10 +13,18 @@ use huddle_bench::sim::{Simulation, create_driver};
 use crate::{assert_clean, parse_scenario, simulate_scenario};
 
 fn record_history(overrides: &[&str], thread_count: usize) -> (Report, Vec<Record>) {
+    record_run(overrides, thread_count, |mut driver| driver.run_scenario().unwrap())
+}
+
+fn record_run(
+    overrides: &[&str],
+    thread_count: usize,
+    run: impl FnOnce(Driver<Simulation>) -> Report,
+) -> (Report, Vec<Record>) {
     let (scenario, file) = (parse_scenario(overrides).unwrap(), tempfile::NamedTempFile::new().unwrap());
     let mut driver = Driver::new(&scenario, Simulation::new(&scenario, thread_count).unwrap());
     driver.set_history_writer(File::create(&file).unwrap());
-    let report = driver.run_scenario().unwrap();
+    let report = run(driver);
     assert_clean(&report);
     (report, std::fs::read_to_string(&file).unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect())
 }
@@ -121,8 +129,15 @@ fn skewed_clocks_suspend_nobody() {
 
 #[test]
 fn newcomers_join_after_the_founder_has_left() {
-    let faults = "fault=[{kind='join',at_s=1,count=12,spread_s=48},{kind='leave',at_s=4,count=11,spread_s=44}]";
-    let (report, history) = record_history(&["duration_s=52", "group.members=3", "load.transfers_per_s=2", faults], 1);
+    let faults = "fault=[{kind='join',at_s=1,count=12,spread_s=48},{kind='leave',at_s=8,count=10,spread_s=40}]";
+    let (report, history) =
+        record_run(&["duration_s=52", "group.members=3", "load.transfers_per_s=2", faults], 1, |mut driver| {
+            driver.form_groups().unwrap();
+            driver.run_for(Duration::from_secs(4)).unwrap();
+            driver.groups_mut()[0].start_fault(Fault { kind: FaultKind::Leave, ..Fault::default() }, &[NodeId(0)]);
+            driver.run_for(Duration::from_secs(48)).unwrap();
+            driver.finish_run().unwrap()
+        });
     let join_count = history.iter().filter(|record| matches!(record.content, Content::Join { .. })).count();
     let departure = Content::Depart { cause: FaultKind::Leave, is_permanent: true };
     let departed =
