@@ -12,3 +12,4 @@
 - **Cost.** A closed stall's staff send one small frame about every 6 s. Two idle customers that meet still tell each other nothing.
 - **Tests.** `members_that_were_out_of_range_learn_of_the_dissolution_and_the_group_falls_silent`,
   `silent_customer_learns_that_the_stall_has_closed` and `follower_fetches_missed_entries_from_other_staff_once_the_till_is_gone`.
+- **Wallet.** `updates.test.js` has a customer that is away during a refund, and one that is away at the closing.

@@ -6,3 +6,4 @@
 - **Fix.** It also holds a hash of the content. `conflict.json` had the same fault, so a proof whose name another proof has gets
   such a suffix.
 - **Test.** `evidence_of_two_holders_shares_a_directory`.
+- **Wallet.** Its `refunds-ID.json` download has such a hash too (`funds.test.js`).

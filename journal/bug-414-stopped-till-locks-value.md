@@ -10,3 +10,4 @@
 - **Limit.** A draw that was sent to a till which is then lost stays held until settlement, because that till may have applied it.
 - **Tests.** `no_draw_is_signed_for_a_till_that_has_stopped_after_a_restore` and `expelled_sole_till_closes_its_stall` in
   `huddle-engine/tests/engine/purchases/deadlines.rs`.
+- **Wallet.** Home and the purchase card say that the value is held (`updates.test.js`).

@@ -104,9 +104,17 @@ impl HeldTicket {
 
     /// Returns the end of the offsets that the holder can sign without spending more than the ticket's value.
     pub(crate) fn get_spendable_end(&self) -> Amount {
-        let ticket = &self.bearer.ticket;
-        let end = self.usage.groups.values().map(|used| used.returned).fold(ticket.value, Amount::saturating_add);
-        if self.is_unverified || self.is_blocked { 0 } else { end.min(ticket.get_offset_limit()) }
+        let end = self.sum_value_and_returns().min(self.bearer.ticket.get_offset_limit());
+        if self.is_unverified || self.is_blocked { 0 } else { end }
+    }
+
+    /// Returns the returned value that exceeds the ticket's offset limit.
+    pub(crate) fn get_excess_returns(&self) -> Amount {
+        self.sum_value_and_returns().saturating_sub(self.bearer.ticket.get_offset_limit())
+    }
+
+    fn sum_value_and_returns(&self) -> Amount {
+        self.usage.groups.values().map(|used| used.returned).fold(self.bearer.ticket.value, Amount::saturating_add)
     }
 
     /// Returns the lowest offset from which nothing is signed for a group other than `group`. Signing an offset again for

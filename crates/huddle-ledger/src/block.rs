@@ -171,9 +171,12 @@ impl Ledger {
             self.state.planner.next_voter_id = VoterId(voter.id.0.saturating_add(1));
             self.append_record(RecordBody::VoterAdded { epoch, voter: voter.id, account: voter.account });
         }
-        for accounts in [&mut self.state.planner.suspending, &mut self.state.dissolve_votes] {
-            accounts.retain(|&account| self.roster.voters.iter().any(|voter| voter.account == account));
-        }
+        self.state
+            .planner
+            .suspending
+            .retain(|&account| self.roster.voters.iter().any(|voter| voter.account == account));
+        let votes = std::mem::take(&mut self.state.dissolve_votes);
+        self.state.dissolve_votes = votes.into_iter().filter(|&account| self.can_vote_to_dissolve(account)).collect();
     }
 
     fn is_checkpoint_due(&self) -> bool {

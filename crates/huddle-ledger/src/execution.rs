@@ -187,7 +187,7 @@ impl Ledger {
                 is_open.and(self.state.requests.check_cancellation(*position, sender))
             }
             Operation::Dissolve => {
-                is_open.and(ensure(self.is_host(sender) || self.is_voter(sender), Rejection::NotHost))
+                is_open.and(ensure(self.is_host(sender) || self.can_vote_to_dissolve(sender), Rejection::NotHost))
             }
         }
     }

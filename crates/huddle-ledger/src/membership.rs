@@ -1,6 +1,8 @@
 //! The entries that take an account into or out of the roster, or end the group.
 
-use huddle_types::{AccountId, AccountStatus, Fingerprint, ForkProof, RecordBody, Rejection, RosterChange, VoterId};
+use huddle_types::{
+    Account, AccountId, AccountStatus, Fingerprint, ForkProof, RecordBody, Rejection, RosterChange, VoterId,
+};
 
 use crate::Ledger;
 use crate::execution::ensure;
@@ -32,6 +34,11 @@ impl Ledger {
             is_retiring: planner.suspending.contains(&account)
                 || voter.is_some_and(|id| change.removed.contains_key(&id)),
         }
+    }
+
+    /// Returns whether `account` has given notice of sleep, and no checkpoint has removed its voter since.
+    pub fn has_sleep_notice(&self, account: AccountId) -> bool {
+        self.state.planner.suspending.contains(&account)
     }
 
     pub(crate) fn is_voter(&self, account: AccountId) -> bool {
@@ -88,7 +95,13 @@ impl Ledger {
         self.drop_v2_requests(account);
     }
 
-    /// `dissolve_votes` holds only accounts of the current roster.
+    /// Returns whether `account` can cast and keep a vote to dissolve. From version 4 on a suspended member can, because a
+    /// restart or an outage suspends it.
+    pub(crate) fn can_vote_to_dissolve(&self, account: AccountId) -> bool {
+        let is_member = self.get_account(account).is_some_and(Account::is_open) && !self.is_customer(account);
+        self.is_voter(account) || self.genesis.is_v4() && is_member
+    }
+
     pub(crate) fn count_dissolve_vote(&mut self, account: AccountId) {
         if !self.is_host(account) {
             self.state.dissolve_votes.insert(account);
@@ -98,13 +111,13 @@ impl Ledger {
         }
     }
 
-    /// Returns whether the vote of `account` to dissolve the group counts.
+    /// Returns whether the vote of `account` to dissolve the group counts, which it does only in the roster.
     pub fn has_dissolve_vote(&self, account: AccountId) -> bool {
-        self.state.dissolve_votes.contains(&account)
+        self.state.dissolve_votes.contains(&account) && self.is_voter(account)
     }
 
     pub(crate) fn has_dissolve_quorum(&self) -> bool {
-        self.state.dissolve_votes.len() >= self.roster.get_quorum()
+        self.state.dissolve_votes.iter().filter(|&&account| self.is_voter(account)).count() >= self.roster.get_quorum()
     }
 
     pub(crate) fn dissolve_group(&mut self) {

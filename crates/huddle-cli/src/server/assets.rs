@@ -23,6 +23,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "demo/index.html",
     "demo/main.js",
     "wallet/activity.js",
+    "wallet/attempts.js",
     "wallet/codes.js",
     "wallet/components.js",
     "wallet/dialog.js",
@@ -44,6 +45,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "wallet/stall.js",
     "wallet/statement.js",
     "wallet/states.js",
+    "wallet/tickets.js",
     "wallet/top-up.js",
     "wallet/wallet.css",
 ];

@@ -64,14 +64,14 @@ export function getElement(id) {
 }
 
 /**
- * Replaces the children of the element `id`. Unchanged children stay, and so keep their focus and their listeners:
+ * Replaces the children of `target`. Unchanged children stay, and so keep their focus and their listeners:
  * whatever a listener captures must show in the child's text or attributes.
- * @param {string} id
+ * @param {string | Element} target An element or its id.
  * @param {(Element | false | null | undefined)[]} elements
  * @returns {void}
  */
-export function updateChildren(id, elements) {
-  const parent = getElement(id);
+export function updateChildren(target, elements) {
+  const parent = typeof target === "string" ? getElement(target) : target;
   const obsolete = new Set(parent.children);
   const children = elements.flatMap((element) => {
     if (!element) return [];

@@ -5,20 +5,22 @@
 
 const TOKEN_KEY = "huddle-token";
 const RETRY_DELAY_MS = 500;
+const ABSENCE_CODES = ["unknown_group", "unknown_submission", "log_unavailable"];
 
 /**
  * Moves the token from the link's fragment to this tab's storage, which keeps it out of the address bar.
- * @returns {void}
+ * @returns {boolean} Whether the link had a token.
  */
 function storeToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token === null) return;
+  if (token === null) return false;
   sessionStorage.setItem(TOKEN_KEY, token);
   history.replaceState(null, "", location.pathname);
+  return true;
 }
 
 storeToken();
-addEventListener("hashchange", storeToken);
+addEventListener("hashchange", () => storeToken() && location.reload());
 
 /** A refusal by the server. */
 export class ApiError extends Error {
@@ -26,6 +28,7 @@ export class ApiError extends Error {
   constructor(detail) {
     super(detail.message);
     this.code = detail.code;
+    this.isRetryable = detail.retryable;
   }
 }
 
@@ -60,6 +63,17 @@ export async function fetchJson(method, path, body) {
   const headers = { "Content-Type": "application/json" };
   const signal = AbortSignal.timeout(10_000);
   return (await sendRequest(path, { method, headers, signal, body: JSON.stringify(body) })).json();
+}
+
+/**
+ * @template T
+ * @param {string} path
+ * @returns {Promise<T | undefined>} Nothing if the node does not hold the resource.
+ */
+export function fetchOptionalJson(path) {
+  return fetchJson("GET", path).catch((error) => {
+    if (!(error instanceof ApiError && ABSENCE_CODES.includes(error.code))) throw error;
+  });
 }
 
 /**

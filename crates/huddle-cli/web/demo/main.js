@@ -78,6 +78,9 @@ function renderCondition({ phase, quorum, voter_count, needed_voter_count, toler
   const roster = `A payment needs ${quorum} of ${formatCount(voter_count, "voter")}`;
   if (phase === "dissolved") {
     showCondition("neutral", "The group is dissolved.");
+  } else if (members.every((member) => ["asleep", "left", "expelled", "halted"].includes(member.phase))) {
+    // The observer's radio is off too, so it reports no missing voter.
+    showCondition("pending", `No quorum: no phone is awake. ${roster}, so payments stay pending.`);
   } else if (needed_voter_count > 0) {
     showCondition(
       "pending",

@@ -18,7 +18,7 @@ const PHONE_VIEWPORT = { width: 390, height: 800 };
 const MIN_TARGET_PIXELS = 44;
 const DEFAULT_FONT_PIXELS = 16;
 /** Bounds every wait, so that a hang fails the test. It is not a speed target. */
-const TIMEOUT_MS = 60_000;
+export const TIMEOUT_MS = 60_000;
 
 export const directory = await mkdtemp(join(tmpdir(), "huddle-browser-"));
 /** What the camera shows to a page that has the permission to use it. */
@@ -76,7 +76,7 @@ export async function runCommand(...commandArguments) {
  * @returns {Promise<Page>}
  */
 export async function openPage(url, options = {}) {
-  const page = await browser.newPage({ viewport: PHONE_VIEWPORT, ...options });
+  const page = await (await browser.newContext({ viewport: PHONE_VIEWPORT, ...options })).newPage();
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => pageErrors.push(error.stack ?? error.message));
   page.on("request", (request) => {

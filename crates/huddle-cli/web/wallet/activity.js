@@ -1,9 +1,10 @@
 // The lists of pending submissions and final entries: this account's, and a stall's sales.
 
 import { createButton, createElement } from "../common/dom.js";
-import { formatCode, formatTime, quoteMemo } from "../common/format.js";
+import { formatCode, formatList, formatTime, quoteMemo } from "../common/format.js";
 import { createBadge, createDescriptionList, createRow } from "./components.js";
-import { openDialog, runAction } from "./dialog.js";
+import { openLiveDialog, runAction } from "./dialog.js";
+import { getAnsweredPosition, isOriginalPayment } from "./group.js";
 import { describeCondition } from "./notices.js";
 import { getPayment } from "./payments.js";
 import { openRefundForm, openRequestDialog } from "./requests.js";
@@ -17,6 +18,15 @@ import { createStateBadge, describeReason } from "./states.js";
 
 /** The memo that a price code sets, which means nothing to people. */
 const PRICE_REFERENCE = /^price:[0-9a-f]{8}$/;
+const MAX_LISTED_NAMES = 3;
+
+/** @type {Partial<Record<Schemas["WaitReason"], string>>} */
+const WAIT_TEXTS = {
+  own_history: "your missed entries",
+  archived_account: "the account of a member who has been away for long",
+  refunded_payment: "the proof of the refunded payment",
+  earlier_request: "your earlier payment or request",
+};
 
 /** @type {Partial<Record<Schemas["EntryKind"], string>>} */
 const ENTRY_TITLES = {
@@ -26,7 +36,6 @@ const ENTRY_TITLES = {
   left: "Left the group",
   expel: "Expelled",
   host_appointed: "You are now a host",
-  cancel_request: "Request withdrawn or declined",
   dissolve: "Asked to dissolve the group",
 };
 
@@ -69,8 +78,8 @@ function createFeedRows(group, feed, entries, emptyText) {
   rows.push(...takeSubmissionRows(feed.hasOlderEntries ? Number.MAX_VALUE : 0));
   const note = feed.hasOlderEntries
     ? createButton("Show older", () => feed.loadOlderEntries(), "compact")
-    : feed.isIncomplete
-      ? "This device is still fetching older entries."
+    : feed.gapError
+      ? `This device ${feed.gapError.isRetryable ? "is still fetching" : "has discarded its"} older entries.`
       : rows.length === 0 && emptyText;
   return [...rows, note !== false && createElement("li", { class: "note" }, note)];
 }
@@ -83,10 +92,7 @@ function createFeedRows(group, feed, entries, emptyText) {
 function isListed(group, { kind, result, counterparty }) {
   if (group.status.is_customer) return kind === "transfer" || kind === "deposit";
   const isOwnDeposit = kind === "deposit" && counterparty?.key === group.status.key;
-  return (
-    result !== "applied" ||
-    !(isOwnDeposit || ["resume", "barrier", "suspend", "leave", "cancel_request"].includes(kind))
-  );
+  return result !== "applied" || !(isOwnDeposit || ["resume", "barrier", "suspend", "leave"].includes(kind));
 }
 
 /**
@@ -94,11 +100,12 @@ function isListed(group, { kind, result, counterparty }) {
  * @param {Schemas["SubmissionView"]} submission
  * @returns {Element}
  */
-function createSubmissionRow(group, { id, request, state, reason, failed_at_ms: failedAtMs }) {
+function createSubmissionRow(group, { id, request, state, reason, failed_at_ms: failedAtMs, waiting_for: waitReason }) {
   const { title, amount, memo } = summarizeRequest(group, request);
-  const cause = group.status.is_customer
-    ? "Waiting for the stall"
-    : (describeCondition(group)?.title ?? "Waiting for the group");
+  const { is_customer: isCustomer } = group.status;
+  const cause =
+    (!isCustomer && describeCondition(group)?.title) ||
+    `Waiting for ${(waitReason && WAIT_TEXTS[waitReason]) ?? (isCustomer ? "the stall" : "the group")}`;
   return createRow({
     key: id,
     title,
@@ -176,26 +183,73 @@ function summarizeRequest(group, request) {
   const payment = getPayment(request);
   if (payment) {
     const { payee, amount, reference } = payment;
-    return { title: `To ${group.formatKey(payee)}`, amount: group.formatMoney(-amount), memo: formatMemo(reference) };
+    return {
+      title: `To ${group.formatKey(payee)}`,
+      amount: group.formatMoney(-amount),
+      memo: formatMemo(group, reference),
+    };
   }
   if ("deposit" in request) {
     const { account, amount } = request.deposit;
     return { title: `Deposit for ${group.formatKey(account)}`, amount: group.formatMoney(amount) };
   }
-  if ("pay_request" in request) {
-    const { payee, shares, reference } =
-      group.requests.find(({ position }) => position === request.pay_request.position) ?? {};
-    const share = shares?.find(({ debtor }) => debtor.key === group.status.key);
-    if (share)
-      return {
-        title: `To ${group.formatAccount(payee)}`,
-        amount: group.formatMoney(-share.amount),
-        memo: quoteMemo(reference),
-      };
+  if ("refund" in request) {
+    const { position, amount, reference } = request.refund;
+    const payment = group.refundedPayments.get(position);
+    const subject = payment?.order_number
+      ? `of order ${payment.order_number}`
+      : `to ${group.formatAccount(payment?.account)}`;
+    return {
+      title: payment ? `Refund ${subject}` : "Refund",
+      amount: amount ? group.formatMoney(-amount) : "The rest",
+      memo: quoteMemo(reference),
+    };
   }
-  if ("refund" in request && request.refund.amount)
-    return { title: "Refund", amount: group.formatMoney(-request.refund.amount) };
+  if ("request_payment" in request) {
+    const { payer, amount, reference } = request.request_payment;
+    return {
+      title: `Request to ${group.formatKey(payer)}`,
+      amount: group.formatMoney(amount),
+      memo: quoteMemo(reference),
+    };
+  }
+  if ("split" in request) {
+    const { participants, total, reference } = request.split;
+    const names = participants
+      .filter(({ account }) => account !== group.status.key)
+      .map(({ account }) => group.formatKey(account));
+    return {
+      title: `Split with ${formatList(names, MAX_LISTED_NAMES)}`,
+      amount: group.formatMoney(total),
+      memo: quoteMemo(reference),
+    };
+  }
+  if ("split_among_all" in request) {
+    const { total, reference } = request.split_among_all;
+    return { title: "Split with everyone", amount: group.formatMoney(total), memo: quoteMemo(reference) };
+  }
+  if ("appoint_host" in request) return { title: `Make ${group.formatKey(request.appoint_host.account)} a host` };
+  const position = getAnsweredPosition(request);
+  if (position !== undefined) return summarizeAnswer(group, position, "pay_request" in request);
   return { title: formatCode(Object.keys(request).join()) };
+}
+
+/**
+ * @param {Group} group
+ * @param {number} position Of the payment request that this account answers.
+ * @param {boolean} isPayment False if it declines its share or withdraws the request.
+ * @returns {Summary}
+ */
+function summarizeAnswer(group, position, isPayment) {
+  const request = group.answeredRequests.get(position);
+  const memo = quoteMemo(request?.reference);
+  if (!isPayment && request?.payee.key === group.status.key) return { title: "You withdrew a request", memo };
+  const share = request?.shares.find(({ debtor }) => debtor.key === group.status.key);
+  if (!share) return { title: isPayment ? "Share of a request" : "Request withdrawn or declined", memo };
+  const payee = group.formatAccount(request?.payee);
+  return isPayment
+    ? { title: `To ${payee}`, amount: group.formatMoney(-share.amount), memo }
+    : { title: `You declined a request by ${payee}`, amount: group.formatMoney(share.amount), memo };
 }
 
 /**
@@ -206,12 +260,14 @@ function summarizeRequest(group, request) {
 function summarizeEntry(group, entry) {
   const { kind, account, counterparty, amount, reference, order_number: orderNumber } = entry;
   const money = typeof amount === "number" ? group.formatMoney(amount) : "";
-  const memo = formatMemo(reference);
+  const memo = formatMemo(group, reference);
   const isOwn = account?.key === group.status.key;
   if (kind === "deposit") {
-    const isTopUp = group.status.is_customer;
-    return { title: isTopUp ? "Top-up" : `Deposit for ${group.formatAccount(counterparty)}`, amount: money };
+    const noun = group.status.is_customer ? "Top-up" : "Deposit";
+    const isOwnTopUp = group.status.is_customer && counterparty?.key === group.status.key;
+    return { title: isOwnTopUp ? noun : `${noun} for ${group.formatAccount(counterparty)}`, amount: money };
   }
+  if (kind === "cancel_request") return summarizeAnswer(group, entry.request_position ?? 0, false);
   // The entry's amount is the sum of all shares, not what this account owes.
   if (kind === "request")
     return { title: isOwn ? `You requested ${money}` : `Request by ${group.formatAccount(account)}`, memo };
@@ -243,19 +299,31 @@ function summarizeEntry(group, entry) {
 }
 
 /**
+ * @param {Group} group
  * @param {string | undefined} reference
  * @returns {string | undefined}
  */
-function formatMemo(reference) {
-  return PRICE_REFERENCE.test(reference ?? "") ? undefined : quoteMemo(reference);
+function formatMemo(group, reference) {
+  return group.status.stall && PRICE_REFERENCE.test(reference ?? "") ? undefined : quoteMemo(reference);
 }
 
 /**
  * @param {Group} group
  * @param {Schemas["EntryView"]} entry
- * @returns {void}
+ * @returns {Promise<void>}
  */
 function openEntryDialog(group, entry) {
+  return openLiveDialog(summarizeEntry(group, entry).title, group, async () =>
+    createEntryDetails(group, (await group.fetchEntry(entry.position)) ?? entry),
+  );
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["EntryView"]} entry
+ * @returns {(Element | false)[]}
+ */
+function createEntryDetails(group, entry) {
   const { title, amount, memo, customer } = summarizeEntry(group, entry);
   const { refunded_position: refundedPosition, request_position: requestPosition } = entry;
   const values = {
@@ -270,10 +338,10 @@ function openEntryDialog(group, entry) {
   };
   const isPayment = entry.kind === "transfer" && entry.result === "applied";
   const isReceived = entry.counterparty?.key === group.status.key || (Boolean(entry.order_number) && group.isHost());
-  const isRefundable =
-    isPayment && isReceived && typeof refundedPosition !== "number" && entry.refunded_amount !== entry.amount;
-  openDialog(
-    title,
+  const isRefundable = isOriginalPayment(entry) && isReceived && entry.refunded_amount !== entry.amount;
+  const refundButton = createButton("Refund", () => openRefundForm(group, entry));
+  refundButton.dataset.key = String(entry.refunded_amount);
+  return [
     createDescriptionList(values),
     typeof refundedPosition === "number" &&
       createButton("Show the refunded payment", () =>
@@ -281,9 +349,9 @@ function openEntryDialog(group, entry) {
       ),
     typeof requestPosition === "number" &&
       createButton("Show the request", () => openRequestDialog(group, requestPosition)),
-    isRefundable && group.isOpen() && createButton("Refund", () => openRefundForm(group, entry)),
+    isRefundable && group.isOpen() && refundButton,
     isPayment && createButton("Receipt", () => openReceiptForm(group, entry.position)),
-  );
+  ];
 }
 
 /**

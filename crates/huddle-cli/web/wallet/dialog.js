@@ -1,9 +1,20 @@
 // Modal dialogs and their form fields.
 
-import { createButton, createElement } from "../common/dom.js";
+import { createButton, createElement, updateChildren } from "../common/dom.js";
 import { formatError } from "../common/format.js";
 
 /** @import { Child } from "../common/dom.js" */
+/** @typedef {Parameters<typeof updateChildren>[1]} Content */
+
+const DOUBLE_TAP_INTERVAL_MS = 500;
+
+/**
+ * Keeps the second tap of a double tap from reaching whatever the first one put under the finger.
+ * @returns {void}
+ */
+function suspendPointerEvents() {
+  document.body.animate({ pointerEvents: ["none", "none"] }, DOUBLE_TAP_INTERVAL_MS);
+}
 
 /**
  * @param {string} title
@@ -13,13 +24,41 @@ import { formatError } from "../common/format.js";
 export function openDialog(title, ...children) {
   document.querySelector("dialog")?.close();
   const dialog = createElement("dialog", { "aria-label": title });
-  const closeButton = createButton("Close", () => dialog.close(), "compact");
+  const closeButton = createButton("Close", () => closeDialog(dialog), "compact");
   const header = createElement("header", {}, createElement("h2", {}, title), closeButton);
   dialog.append(createElement("div", { class: "stack" }, header, ...children));
   dialog.addEventListener("close", () => dialog.remove());
   document.body.append(dialog);
   dialog.showModal();
+  suspendPointerEvents();
   return dialog;
+}
+
+/**
+ * @param {HTMLDialogElement} dialog
+ * @returns {void}
+ */
+function closeDialog(dialog) {
+  suspendPointerEvents();
+  dialog.close();
+}
+
+/**
+ * Like `loadDialog`, and loads the content again at each `change` event of `source`.
+ * @param {string} title
+ * @param {EventTarget} source
+ * @param {() => Promise<Content>} loadContent
+ * @returns {Promise<void>}
+ */
+export async function openLiveDialog(title, source, loadContent) {
+  const content = createElement("div", { class: "stack", "aria-live": "polite" });
+  const updateContent = async () =>
+    updateChildren(content, await loadContent().catch((error) => [createAlert(formatError(error))]));
+  let lastUpdate = updateContent();
+  await lastUpdate;
+  const queueUpdate = () => (lastUpdate = lastUpdate.then(updateContent));
+  source.addEventListener("change", queueUpdate);
+  openDialog(title, content).addEventListener("close", () => source.removeEventListener("change", queueUpdate));
 }
 
 /**
@@ -47,8 +86,9 @@ export function openForm({ title, fields, submitLabel, submit }) {
     if (button.disabled) return;
     button.disabled = true;
     submit().then(
-      () => dialog.close(),
+      () => closeDialog(dialog),
       (error) => {
+        suspendPointerEvents();
         alert.textContent = formatError(error);
         button.disabled = false;
         button.scrollIntoView({ block: "nearest" });

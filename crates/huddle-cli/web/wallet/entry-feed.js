@@ -6,12 +6,24 @@ import { ApiError, fetchJson } from "../common/http.js";
 
 const PAGE_SIZE = 30;
 
+/**
+ * Sets the `refunded_amount` that the node omits once the payer has had many later payments refunded.
+ * @param {Schemas["EntryView"]} entry
+ * @param {Schemas["EntryView"][]} entries They include every refund of `entry`.
+ * @returns {void}
+ */
+export function completeRefundedAmount(entry, entries) {
+  entry.refunded_amount ??= entries
+    .filter((each) => each.refunded_position === entry.position && each.result === "applied")
+    .reduce((sum, refund) => sum + (refund.amount ?? 0), 0);
+}
+
 export class EntryFeed {
   /** @type {Schemas["EntryView"][]} Newest first. */
   entries = [];
   hasOlderEntries = false;
-  /** Whether the node has yet to fetch the entries that precede `entries`. */
-  isIncomplete = false;
+  /** @type {ApiError | undefined} Why the node lacks the entries that precede `entries`. */
+  gapError;
 
   #pageCount = 1;
   #path;
@@ -32,7 +44,8 @@ export class EntryFeed {
   /** @returns {Promise<void>} */
   async loadEntries() {
     const entries = [];
-    let [cursor, isIncomplete] = [Number.MAX_SAFE_INTEGER, false];
+    let cursor = Number.MAX_SAFE_INTEGER;
+    let gapError;
     try {
       for (let pageIndex = 0; pageIndex < this.#pageCount && cursor > 0; pageIndex++) {
         /** @type {Schemas["EntryPage"]} */
@@ -43,10 +56,11 @@ export class EntryFeed {
         cursor = page.next_cursor === cursor ? 0 : page.next_cursor;
       }
     } catch (error) {
-      isIncomplete = error instanceof ApiError && error.code === "log_unavailable";
-      if (!isIncomplete) throw error;
+      if (!(error instanceof ApiError && error.code === "log_unavailable")) throw error;
+      gapError = error;
     }
-    Object.assign(this, { entries, isIncomplete, hasOlderEntries: cursor > 0 && !isIncomplete });
+    for (const entry of entries) completeRefundedAmount(entry, entries);
+    Object.assign(this, { entries, gapError, hasOlderEntries: cursor > 0 && !gapError });
   }
 
   /** @returns {void} */

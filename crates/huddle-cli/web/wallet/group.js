@@ -1,15 +1,19 @@
 // One group's live state, and the requests that change it.
 
 import { formatMoney } from "../common/format.js";
-import { ApiError, fetchJson, sendRequest, waitForDelay } from "../common/http.js";
-import { EntryFeed } from "./entry-feed.js";
+import { fetchJson, fetchOptionalJson, sendRequest, waitForDelay } from "../common/http.js";
+import { completeRefundedAmount, EntryFeed } from "./entry-feed.js";
 import { renderQrCode } from "./qr-code.js";
+import { fetchTickets, sumRemainders } from "./tickets.js";
 
 /** @import { Schemas } from "../common/http.js" */
+/** @import { TicketList } from "./tickets.js" */
 
 /** Other members' balances and the list of missing voters change with no line on the stream. */
 export const POLL_INTERVAL_MS = 2000;
 const MIN_REFRESH_INTERVAL_MS = 100;
+const MAX_PAGE_SIZE = 1000;
+const STREAM_LOCK = "huddle-stream";
 
 /**
  * @param {Schemas["Status"][]} groups
@@ -28,14 +32,32 @@ export function isOpenMember({ state }) {
   return state !== "left" && state !== "expelled";
 }
 
+/**
+ * @param {Schemas["EntryView"]} entry
+ * @returns {boolean} Whether `entry` is an applied payment that is not a refund.
+ */
+export function isOriginalPayment({ kind, result, refunded_position: refundedPosition }) {
+  return kind === "transfer" && result === "applied" && typeof refundedPosition !== "number";
+}
+
+/**
+ * @param {Schemas["Request"]} request
+ * @returns {number | undefined} The position of the payment request that `request` pays or cancels.
+ */
+export function getAnsweredPosition(request) {
+  if ("pay_request" in request) return request.pay_request.position;
+  return "cancel_request" in request ? request.cancel_request.position : undefined;
+}
+
 /** Dispatches `change` after each refresh. */
 export class Group extends EventTarget {
   /** @type {Schemas["Balance"]} */
   balance = { final: 0, pending_outgoing: 0, spendable: 0, is_current: false };
   /** @type {Schemas["MemberView"][]} */
   members = [];
-  /** @type {Schemas["TicketView"][]} This device's tickets that the group accepts. */
-  tickets = [];
+  hasAllMembers = false;
+  /** @type {TicketList} This device's tickets that the group accepts. */
+  ticketList = { tickets: [] };
   /** @type {{text: string, imageUrl: string, epoch: number} | undefined} The code that a stall's hosts show. */
   stallCode;
   /** @type {Schemas["Status"] | undefined} The stall on this device that replaces this one. */
@@ -46,6 +68,10 @@ export class Group extends EventTarget {
   forkProofs = [];
   /** @type {Schemas["PaymentRequestView"][]} */
   requests = [];
+  /** @type {Map<number, Schemas["PaymentRequestView"] | undefined>} The requests that rows answer, as first fetched. */
+  answeredRequests = new Map();
+  /** @type {Map<number, Schemas["EntryView"] | undefined>} The payments that `submissions` refund, as first fetched. */
+  refundedPayments = new Map();
 
   #requestRefresh = () => {};
 
@@ -69,7 +95,7 @@ export class Group extends EventTarget {
    * @returns {Promise<void>}
    */
   async followUpdates(signal, onError) {
-    void this.#followStream(signal);
+    void this.#shareStream(signal);
     // A member that has left fetches later refunds only on request.
     if (this.status.phase === "left") await this.sendCommand("wake").catch(onError);
     while (!signal.aborted) {
@@ -80,6 +106,21 @@ export class Group extends EventTarget {
       );
       await waitForDelay(MIN_REFRESH_INTERVAL_MS);
       await Promise.race([refreshRequest, waitForDelay(POLL_INTERVAL_MS)]);
+    }
+  }
+
+  /**
+   * A browser has six connections to the node for all tabs, so only the newest screen holds a stream. The others poll.
+   * @param {AbortSignal} signal
+   * @returns {Promise<void>}
+   */
+  async #shareStream(signal) {
+    for (let isNewest = true; !signal.aborted; isNewest = false) {
+      const lockLoss = new AbortController();
+      const followStream = () => this.#followStream(AbortSignal.any([signal, lockLoss.signal]));
+      await navigator.locks
+        .request(STREAM_LOCK, isNewest ? { steal: true } : { signal }, followStream)
+        .catch(() => lockLoss.abort());
     }
   }
 
@@ -109,14 +150,51 @@ export class Group extends EventTarget {
     for (const entry of this.history.entries) this.submissions.delete(entry.submission_id ?? "");
     this.status = await fetchJson("GET", this.path);
     this.balance = await fetchJson("GET", `${this.path}/balance`);
-    this.members = await fetchJson("GET", `${this.path}/members`);
+    await this.#loadMembers();
     this.requests = await fetchJson("GET", `${this.path}/requests`);
     this.forkProofs = await fetchJson("GET", `${this.path}/fork-proofs`);
-    /** @type {Schemas["TicketView"][]} */
-    const tickets = await fetchJson("GET", "/v1/tickets");
-    const { issuer, currency } = this.status.settings;
-    this.tickets = tickets.filter((ticket) => ticket.issuer === issuer && ticket.currency === currency);
+    this.ticketList = await fetchTickets(this.status.settings);
+    await this.#loadReferences();
     if (this.isStaff()) await this.#loadStall();
+  }
+
+  /**
+   * A stall's archived accounts are its past customers, whom no screen lists.
+   * @returns {Promise<void>}
+   */
+  async #loadMembers() {
+    /** @type {Schemas["AccountList"]} */
+    const list = this.status.stall
+      ? { accounts: await fetchJson("GET", `${this.path}/members`), missing_ids: [] }
+      : await fetchJson("GET", `${this.path}/accounts`);
+    this.members = list.accounts;
+    this.hasAllMembers = list.missing_ids.length === 0 && this.status.is_current;
+  }
+
+  /**
+   * Another client may have submitted any position, so a failed read only leaves a row without its details.
+   * @returns {Promise<void>}
+   */
+  async #loadReferences() {
+    const requests = [...this.submissions.values()].map(({ request }) => request);
+    const cancellations = this.history.entries.filter(({ kind }) => kind === "cancel_request");
+    for (const position of [
+      ...requests.map(getAnsweredPosition),
+      ...cancellations.map((each) => each.request_position),
+    ]) {
+      if (typeof position === "number" && !this.answeredRequests.get(position))
+        this.answeredRequests.set(
+          position,
+          await fetchJson("GET", `${this.path}/requests/${position}`).catch(() => undefined),
+        );
+    }
+    for (const request of requests) {
+      if ("refund" in request && !this.refundedPayments.get(request.refund.position))
+        this.refundedPayments.set(
+          request.refund.position,
+          await this.fetchEntry(request.refund.position).catch(() => undefined),
+        );
+    }
   }
 
   /** @returns {Promise<void>} */
@@ -145,15 +223,21 @@ export class Group extends EventTarget {
 
   /**
    * @param {number} position Of an entry of this account, or of any entry if this device is of the staff.
-   * @returns {Promise<Schemas["EntryView"] | undefined>} Nothing if the node has yet to fetch the entry.
+   * @returns {Promise<Schemas["EntryView"] | undefined>} Nothing if the node has yet to fetch the entry or its refunds.
    */
   async fetchEntry(position) {
-    const query = `scope=${this.isStaff() ? "all" : "own"}&cursor=${position}&limit=1`;
+    const path = `${this.path}/entries?scope=${this.isStaff() ? "all" : "own"}`;
     /** @type {Schemas["EntryPage"] | undefined} */
-    const page = await fetchJson("GET", `${this.path}/entries?${query}`).catch((error) => {
-      if (!(error instanceof ApiError && error.code === "log_unavailable")) throw error;
-    });
-    return page?.entries.find((entry) => entry.position === position);
+    let page = await fetchOptionalJson(`${path}&cursor=${position}&limit=1`);
+    const entry = page?.entries.find((each) => each.position === position);
+    if (!entry || !isOriginalPayment(entry) || typeof entry.refunded_amount === "number") return entry;
+    const laterEntries = [];
+    while (page && page.entries.length > 0) {
+      laterEntries.push(...page.entries);
+      page = await fetchOptionalJson(`${path}&cursor=${page.next_cursor}&limit=${MAX_PAGE_SIZE}`);
+    }
+    completeRefundedAmount(entry, laterEntries);
+    return page && entry;
   }
 
   /**
@@ -197,7 +281,7 @@ export class Group extends EventTarget {
 
   /** @returns {number} What this device has left on the tickets that the group accepts. */
   getTicketRemainder() {
-    return this.tickets.reduce((sum, ticket) => sum + ticket.remaining, 0);
+    return sumRemainders(this.ticketList.tickets);
   }
 
   /** @returns {number} The most that a new payment can be. */
@@ -213,6 +297,15 @@ export class Group extends EventTarget {
   /** @returns {Schemas["MemberView"][]} The other members that can pay and be paid. */
   listOtherMembers() {
     return this.listOpenMembers().filter((member) => member.key !== this.status.key);
+  }
+
+  /** @returns {boolean} Whether the other voters that are present form no quorum of the roster that a sleep leaves. */
+  isNeededForQuorum() {
+    const { key, voters, missing_voters: missingVoters, settings } = this.status;
+    const absentKeys = [...missingVoters, ...this.members.filter((member) => member.is_asleep)].map((each) => each.key);
+    const presentCount = voters.filter((voter) => voter !== key && !absentKeys.includes(voter)).length;
+    const retainedCount = Math.min(voters.length, settings.min_voters ?? 0);
+    return voters.includes(key) && 3 * presentCount <= 2 * retainedCount;
   }
 
   /** @returns {boolean} Whether this account has joined and can still submit. */

@@ -4,27 +4,34 @@ import { createButton, createElement, updateChildren } from "../common/dom.js";
 import { formatCode, formatMoney } from "../common/format.js";
 import { fetchJson } from "../common/http.js";
 import { scanCode } from "./codes.js";
-import { createBadge, createRow, saveFile } from "./components.js";
+import { createBadge, createNotice, createRow, saveFile } from "./components.js";
 import { loadDialog } from "./dialog.js";
 import { findReplacement } from "./group.js";
 import { openDeleteForm } from "./membership.js";
 import { showGroup } from "./navigation.js";
+import { HELD_VALUE_TEXT } from "./purchase.js";
+import { createTicketNotices, describeRestriction, sumRemainders } from "./tickets.js";
 
 /** @import { Schemas } from "../common/http.js" */
+/** @import { TicketList } from "./tickets.js" */
 
 /**
  * @param {Schemas["GroupList"]} list
- * @param {Schemas["TicketView"][]} tickets
+ * @param {TicketList} ticketList
  * @param {boolean} hasEvidence Whether a stall has given value back to a ticket.
  * @returns {void}
  */
-export function renderHome({ groups, unavailable }, tickets, hasEvidence) {
+export function renderHome({ groups, unavailable }, { tickets, error }, hasEvidence) {
   document.title = "Huddle wallet";
   updateChildren("title", [createElement("h1", {}, "Huddle")]);
   updateChildren("welcome", tickets.length > 0 ? createRemainders(tickets) : createWelcome());
+  updateChildren("home-notices", [
+    ...createTicketNotices({ tickets: [], error }),
+    ...groups.filter((status) => status.is_customer && status.pending_count > 0).map(createPendingNotice),
+  ]);
   updateChildren(
     "ticket-list",
-    tickets.filter((ticket) => tickets.length > 1 || ticket.is_unverified).map(createTicketRow),
+    tickets.filter((ticket) => tickets.length > 1 || describeRestriction(ticket)).map(createTicketRow),
   );
   updateChildren("ticket-evidence", [hasEvidence && createButton("Proofs of refunds", openEvidenceDialog)]);
   updateChildren("group-list", [
@@ -49,6 +56,15 @@ export function renderHome({ groups, unavailable }, tickets, hasEvidence) {
   ]);
 }
 
+/**
+ * @param {Schemas["Status"]} status Of a stall in which this customer has a pending submission.
+ * @returns {Element}
+ */
+function createPendingNotice({ settings }) {
+  const title = `A payment at “${settings.name}” is pending`;
+  return createNotice({ tone: "pending", icon: "clock", title, text: HELD_VALUE_TEXT });
+}
+
 /** @returns {Element[]} */
 function createWelcome() {
   return [
@@ -62,10 +78,9 @@ function createWelcome() {
  * @returns {Element[]} The sum in each currency.
  */
 function createRemainders(tickets) {
-  const sums = [...Map.groupBy(tickets, (ticket) => ticket.currency).values()].map((each) => {
-    const sum = each.reduce((total, ticket) => total + ticket.remaining, 0);
-    return createElement("strong", {}, formatMoney(sum, each[0] ?? {}));
-  });
+  const sums = [...Map.groupBy(tickets, (ticket) => ticket.currency).values()].map((each) =>
+    createElement("strong", {}, formatMoney(sumRemainders(each), each[0] ?? {})),
+  );
   const label = createElement("small", {}, tickets.length > 1 ? "Left on your tickets" : "Left on your ticket");
   return [label, ...sums, createButton("Pay a stall", () => scanCode("stall"))];
 }
@@ -79,11 +94,12 @@ function createTicketRow(ticket) {
     key: ticket.key,
     title: `Ticket ${ticket.key.slice(0, 8)}`,
     details: [
-      ticket.is_unverified
-        ? "It came from a backup, so this device cannot know what is left. Ask the operator to replace it."
-        : `${formatMoney(ticket.remaining, ticket)} left of ${formatMoney(ticket.value, ticket)}`,
+      !ticket.is_unverified &&
+        !ticket.is_blocked &&
+        `${formatMoney(ticket.remaining, ticket)} left of ${formatMoney(ticket.value, ticket)}`,
+      describeRestriction(ticket),
     ],
-    aside: [ticket.remaining > 0 && createButton("Pay with it", () => scanCode("stall", ticket.key), "compact")],
+    aside: [sumRemainders([ticket]) > 0 && createButton("Pay with it", () => scanCode("stall", ticket.key), "compact")],
   });
 }
 
@@ -99,6 +115,17 @@ function describeRole(status, groups) {
   return status.is_customer ? "Customer" : "Your stall";
 }
 
+/**
+ * The name has a hash of `file`, because the operator collects many holders' files for one stall in one directory.
+ * @param {string} groupId
+ * @param {string} file
+ * @returns {Promise<void>}
+ */
+async function saveEvidence(groupId, file) {
+  const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(file));
+  saveFile(`refunds-${groupId.slice(0, 8)}-${new DataView(digest).getBigUint64(0).toString(16)}.json`, file);
+}
+
 /** @returns {Promise<void>} */
 function openEvidenceDialog() {
   const text =
@@ -107,7 +134,7 @@ function openEvidenceDialog() {
     /** @type {Schemas["TicketEvidence"][]} */
     const evidence = await fetchJson("GET", "/v1/ticket-evidence");
     const buttons = evidence.map(({ group_id: id, file }) =>
-      createButton(`Save for stall ${id.slice(0, 8)}`, () => saveFile(`refunds-${id.slice(0, 8)}.json`, file)),
+      createButton(`Save for stall ${id.slice(0, 8)}`, () => saveEvidence(id, file)),
     );
     return [createElement("p", {}, text), ...buttons];
   });

@@ -10,6 +10,7 @@ import { renderHome } from "./home.js";
 import { openCreateForm } from "./membership.js";
 import { setNavigationListener, showGroup, showHome } from "./navigation.js";
 import { renderGroup } from "./overview.js";
+import { fetchTickets } from "./tickets.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { GroupTarget } from "./navigation.js" */
@@ -69,9 +70,10 @@ async function selectHome(signal) {
   let evidence = [];
   for (let previousTickets = ""; !signal.aborted; await waitForDelay(POLL_INTERVAL_MS)) {
     try {
-      const [list, tickets] = [await fetchJson("GET", "/v1/groups"), await fetchJson("GET", "/v1/tickets")];
+      const [list, tickets] = [await fetchJson("GET", "/v1/groups"), await fetchTickets()];
       // The evidence is large, and changes only with the tickets.
-      if (JSON.stringify(tickets) !== previousTickets) evidence = await fetchJson("GET", "/v1/ticket-evidence");
+      if (JSON.stringify(tickets) !== previousTickets)
+        evidence = tickets.error ? [] : await fetchJson("GET", "/v1/ticket-evidence");
       previousTickets = JSON.stringify(tickets);
       if (signal.aborted) return;
       renderHome(list, tickets, evidence.length > 0);

@@ -47,12 +47,12 @@ function createMemberRow(group, member) {
     member.has_dissolve_vote && "Voted to dissolve",
     `Key ${member.key.slice(0, 8)}`,
   ];
-  const isMissing = status.missing_voters.some((voter) => voter.id === member.id);
+  const isMissing = !member.is_asleep && status.missing_voters.some((voter) => voter.id === member.id);
   // Staff devices beyond the till do not vote until there are enough of them.
   const isFollower = isVendorStaff && member.state === "suspended";
   const stateBadge = isFollower
     ? { text: "Not voting", tone: /** @type {const} */ ("neutral") }
-    : MEMBER_BADGES[member.state];
+    : MEMBER_BADGES[member.is_asleep ? "suspended" : member.state];
   const badge = createBadge(isMissing ? { text: "Out of range", tone: "pending" } : stateBadge);
   const canAppoint = group.isOpen() && group.isHost() && !member.is_host && isOpenMember(member);
   const button = createButton("Make a host", () => openAppointForm(group, member), "compact");

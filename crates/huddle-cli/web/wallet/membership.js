@@ -74,12 +74,9 @@ export function openInviteDialog(group) {
  * @returns {void}
  */
 export function openSleepForm(group) {
-  const { status } = group;
-  const isRetained = status.voters.includes(status.key) && status.voter_count <= (status.settings.min_voters ?? 0);
-  const text =
-    isRetained && status.voter_count === status.quorum
-      ? "The group is too small to go on without this device. Every payment waits until you wake up."
-      : "This device stops voting and saves power. You keep your money and can still be paid.";
+  const text = group.isNeededForQuorum()
+    ? "The group is too small to go on without this device. Every payment waits until you wake up."
+    : "This device stops voting and saves power. You keep your money and can still be paid.";
   openForm({
     title: "Go to sleep",
     fields: [createElement("p", {}, text)],
@@ -99,10 +96,12 @@ export function openLeaveForm(group) {
   const mustHandOver = group.isHost() && others.length > 0 && !others.some((member) => member.is_host);
   const successor = createMemberSelect(group, others);
   const hint = "You are the last host. Choose who invites members from now on.";
+  const warning =
+    group.requests.length > 0 && createElement("p", {}, "Unpaid requests to or from you can no longer be paid here.");
   const id = crypto.randomUUID();
   openForm({
     title: "Leave the group",
-    fields: [createElement("p", {}, text), mustHandOver && createField("New host", successor, hint)],
+    fields: [createElement("p", {}, text), warning, mustHandOver && createField("New host", successor, hint)],
     submitLabel: "Leave",
     submit: async () => {
       if (mustHandOver) await group.submitRequest(id, { appoint_host: { account: successor.value } });

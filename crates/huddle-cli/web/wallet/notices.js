@@ -9,12 +9,19 @@ import { openCancelJoinForm } from "./membership.js";
 import { showGroup } from "./navigation.js";
 import { openReopenForm } from "./stall.js";
 import { openStatementDialog } from "./statement.js";
+import { createTicketNotices } from "./tickets.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
 /** @typedef {Parameters<typeof createNotice>[0]} Notice */
 
 const MAX_LISTED_NAMES = 8;
+
+/** @type {Record<string, string>} */
+const STORE_NOTICE_TITLES = {
+  upgrade_unconfirmed: "Upgrade not confirmed",
+  store_replaced: "Another device votes for you",
+};
 
 /** @type {Partial<Record<Schemas["Phase"], Notice>>} */
 const PHASE_NOTICES = {
@@ -40,13 +47,13 @@ const PHASE_NOTICES = {
     tone: "neutral",
     icon: "moon",
     title: "Asleep",
-    text: "You can still be paid. Your own payments wait until you wake up.",
+    text: "You can be paid while enough other members are in range. Your own payments wait until you wake up.",
   },
   leaving: {
     tone: "pending",
     icon: "clock",
     title: "Leaving",
-    text: "Stay in range until the group has recorded your departure.",
+    text: "Stay in range until the group has recorded your departure and no longer needs your vote or your records.",
   },
   left: {
     tone: "neutral",
@@ -88,7 +95,7 @@ export function describeCondition(group) {
     return {
       tone: "pending",
       icon: "warning",
-      title: "Lost or restored data",
+      title: STORE_NOTICE_TITLES[storeNotice.code] ?? "Lost or restored data",
       text: capitalizeText(storeNotice.message),
     };
   if (phase === "dissolved" && group.status.stall) {
@@ -97,15 +104,18 @@ export function describeCondition(group) {
       : "It takes no more payments.";
     return { tone: "neutral", icon: "lock", title: "This stall is closed", text };
   }
-  if (
-    phase === "asleep" &&
-    group.status.voters.includes(group.status.key) &&
-    group.status.voter_count === group.status.quorum
-  ) {
+  if (phase === "asleep" && group.isNeededForQuorum()) {
     const text = "The group is too small to go on without this device. Every payment waits until you wake up.";
     return { tone: "pending", icon: "moon", title: "Asleep", text };
   }
-  if (neededCount === 0 || !["voting", "following", "resuming", "leaving"].includes(phase)) return PHASE_NOTICES[phase];
+  if (neededCount === 0 || !["voting", "following", "resuming", "leaving", "catching_up"].includes(phase))
+    return PHASE_NOTICES[phase];
+  const names = formatList(
+    missingVoters.map((voter) => group.formatAccount(voter)),
+    MAX_LISTED_NAMES,
+  );
+  const title = `${formatCount(neededCount, "more member")} needed`;
+  const text = `Out of range: ${names}. No payment becomes final until enough of them are back.`;
   if (group.isVendorStaff() && group.status.voter_count === 1)
     return {
       tone: "pending",
@@ -113,13 +123,9 @@ export function describeCondition(group) {
       title: "The till is out of range",
       text: "No sale or refund completes until it is back.",
     };
-  const names = missingVoters.map((voter) => group.formatAccount(voter));
-  return {
-    tone: "pending",
-    icon: "clock",
-    title: `${formatCount(neededCount, "more member")} needed`,
-    text: `Out of range: ${formatList(names, MAX_LISTED_NAMES)}. No payment becomes final until enough of them are back.`,
-  };
+  const phaseNotice = PHASE_NOTICES[phase];
+  if (phaseNotice) return { ...phaseNotice, tone: "pending", text: `${title}. ${text} ${phaseNotice.text}` };
+  return { tone: "pending", icon: "clock", title, text };
 }
 
 /**
@@ -142,7 +148,9 @@ export function createNotices(group) {
         action: createButton("Go to the new stall", () => showGroup(replacement), "primary"),
       }),
     condition && createNotice({ ...condition, action: createConditionAction(group) }),
+    ...(status.is_customer ? createTicketNotices(group.ticketList) : []),
     createVoteNotice(group),
+    createLapsedVoteNotice(group),
     ...group.forkProofs.map((view) => createForkNotice(group, view)),
   ];
 }
@@ -176,6 +184,19 @@ function createVoteNotice(group) {
     title: `${names.length} of ${group.status.quorum} votes to dissolve the group`,
     text: `Voted so far: ${formatList(names, MAX_LISTED_NAMES)}.`,
   });
+}
+
+/**
+ * Groups before version 4 discard the vote of a member whom they suspend.
+ * @param {Group} group
+ * @returns {Element | undefined}
+ */
+function createLapsedVoteNotice(group) {
+  const hasVoted = group.history.entries.some(({ kind }) => kind === "dissolve");
+  if (!hasVoted || group.status.phase !== "voting" || group.isHost() || group.findOwnMember()?.has_dissolve_vote)
+    return undefined;
+  const text = "This device was out of the group for a while. Vote again under More.";
+  return createNotice({ tone: "pending", icon: "warning", title: "Your vote to dissolve has lapsed", text });
 }
 
 /**

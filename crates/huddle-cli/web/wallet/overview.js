@@ -81,9 +81,10 @@ function createBalance(group) {
  */
 function createRemainder(group) {
   const { final } = group.balance;
+  const { tickets, error } = group.ticketList;
   return [
-    createElement("small", {}, group.tickets.length > 1 ? "Left on your tickets" : "Left on your ticket"),
-    createElement("strong", {}, group.formatMoney(group.getTicketRemainder())),
+    createElement("small", {}, tickets.length > 1 ? "Left on your tickets" : "Left on your ticket"),
+    createElement("strong", {}, error ? "Unknown" : group.formatMoney(group.getTicketRemainder())),
     final > 0 && createElement("small", {}, `And ${group.formatMoney(final)} at this stall`),
   ];
 }

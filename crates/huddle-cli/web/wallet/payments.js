@@ -3,7 +3,9 @@
 import { createElement } from "../common/dom.js";
 import { formatMoney } from "../common/format.js";
 import { fetchJson } from "../common/http.js";
+import { acknowledgeSubmissions, findEarlierAttempt, FormAttempts } from "./attempts.js";
 import { createField, openForm } from "./dialog.js";
+import { checkFunds } from "./tickets.js";
 
 /** @import { Child } from "../common/dom.js" */
 /** @import { Schemas } from "../common/http.js" */
@@ -21,18 +23,6 @@ export async function parseAmount(text, settings) {
   /** @type {Schemas["ParsedAmount"]} */
   const { amount } = await fetchJson("GET", `/v1/amount?${query}`);
   return amount;
-}
-
-/**
- * Throws if `amount` exceeds `spendable`.
- * @param {number} amount
- * @param {number} spendable
- * @param {Schemas["GroupSettings"]} settings
- * @returns {void}
- */
-export function checkSpendable(amount, spendable, settings) {
-  if (amount > spendable)
-    throw new Error(`You can spend at most ${formatMoney(spendable, settings)}. Pay less, or add money first.`);
 }
 
 /**
@@ -65,25 +55,26 @@ export function createMemberSelect(group, members) {
 }
 
 /**
- * Opens a form that submits one request. Every attempt uses the same id, so a retry never pays twice.
+ * Opens a form that submits one request. `checkRequest` throws the reason to refuse a new one.
  * @param {Group} group
- * @param {{title: string, fields: Child[], submitLabel: string}} form
+ * @param {{title: string, fields: Child[], submitLabel: string, checkRequest?: (request: Schemas["Request"]) => Promise<void>}} form
  * @param {() => Promise<Schemas["Request"]> | Schemas["Request"]} buildRequest
  * @param {(request: Schemas["Request"]) => number | undefined} [getDebit] What the request takes from this account.
  * @returns {void}
  */
 export function openSubmissionForm(group, form, buildRequest, getDebit) {
-  const id = crypto.randomUUID();
-  let sentRequest = "";
+  const attempts = new FormAttempts(group.path);
   const submit = async () => {
     const request = await buildRequest();
-    // An attempt whose response was lost may have lowered the spendable amount, and an old balance proves nothing.
-    if (JSON.stringify(request) !== sentRequest && group.balance.is_current)
-      checkSpendable(getDebit?.(request) ?? 0, group.getSpendable(), group.status.settings);
-    sentRequest = JSON.stringify(request);
-    await group.submitRequest(id, request);
+    if (!(await attempts.resolveLastAttempt())) {
+      await form.checkRequest?.(request);
+      attempts.checkRepeat(await findEarlierAttempt(group.path, request));
+      const balance = await fetchJson("GET", `${group.path}/balance`);
+      checkFunds(getDebit?.(request) ?? 0, balance, group.ticketList, group.status.settings);
+    }
+    await attempts.sendAttempt((id) => group.submitRequest(id, request).then(() => acknowledgeSubmissions([id])));
   };
-  openForm({ ...form, submit });
+  openForm({ ...form, fields: [...form.fields, attempts.element], submit });
 }
 
 /**

@@ -2,15 +2,26 @@
 
 import { createButton, createElement } from "../common/dom.js";
 import { formatMoney, formatTime } from "../common/format.js";
-import { ApiError, fetchJson } from "../common/http.js";
+import { ApiError, fetchJson, fetchOptionalJson } from "../common/http.js";
+import {
+  acknowledgeSubmissions,
+  findAppliedAttempt,
+  findEarlierAttempt,
+  FormAttempts,
+  listAcknowledgedIds,
+} from "./attempts.js";
 import { createBadge, createNotice } from "./components.js";
 import { createAlert, openDialog, openForm } from "./dialog.js";
 import { showGroup } from "./navigation.js";
-import { checkSpendable, createAmountField, getPayment } from "./payments.js";
+import { createAmountField, getPayment } from "./payments.js";
 import { createStateBadge, describeReason } from "./states.js";
+import { checkFunds, createTicketNotices, fetchTickets, sumRemainders } from "./tickets.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
+
+export const HELD_VALUE_TEXT =
+  "What it took from your ticket is held until the stall answers. If its till is lost, the operator returns that at settlement.";
 
 /**
  * @param {boolean} isVerified
@@ -29,52 +40,76 @@ export function createVerificationBadge(isVerified) {
  * @returns {Promise<void>}
  */
 export async function openPurchaseForm(code, preview, ticket) {
-  const { settings, price, spendable, is_verified: isVerified } = preview;
+  const { settings, price, price_reference: reference, is_verified: isVerified } = preview;
+  const groupPath = `/v1/groups/${preview.group_id}`;
+  /** @type {(amount: number) => Schemas["Request"]} The stall is the only payee, so a comparison ignores its key. */
+  const buildRequest = (amount) => ({ purchase: { payee: "", amount } });
+  const findPaidCode = async () =>
+    price ? findAppliedAttempt(groupPath, buildRequest(price), (entry) => entry.reference === reference) : undefined;
+  const fetchFunds = async () => {
+    /** @type {Schemas["Balance"] | undefined} */
+    const balance = await fetchOptionalJson(`${groupPath}/balance`);
+    const { tickets, error } = await fetchTickets(settings);
+    return { balance, list: { tickets: tickets.filter(({ key }) => !ticket || key === ticket), error } };
+  };
+  const [{ balance, list }, knownSale] = [await fetchFunds(), await findPaidCode()];
+  const spendable = (balance?.spendable ?? 0) + sumRemainders(list.tickets);
+  const notices = [knownSale?.entry && createRepeatNotice(knownSale.entry), ...createTicketNotices(list)];
   const title = "Pay a stall";
   const name = createElement("strong", {}, settings.name);
-  if (spendable === 0) {
+  if (spendable === 0 && !balance?.pending_outgoing && !notices.some(Boolean)) {
     const text = `This device has no ticket with money left that “${settings.name}” accepts. Add a ticket first.`;
     openDialog(title, createAlert(text));
     return;
   }
-  const hint = `${formatMoney(spendable, settings)} left to spend`;
+  const hint = `${formatMoney(spendable, settings)} left to spend${ticket ? " with this ticket" : ""}`;
   const { draw_limit: limit = 0 } = settings;
   const limitHint = spendable > limit ? `. Tickets pay at most ${formatMoney(limit, settings)} at once here.` : "";
   const { field, readAmount } = createAmountField(settings, hint + limitHint);
   const priceText = price ? formatMoney(price, settings) : "";
   const warning = "Anyone can give a stall this name. Pay only if the code is on the vendor’s own screen.";
+  const attempts = new FormAttempts(groupPath);
   const fields = [
     createElement("div", { class: "order" }, name, createVerificationBadge(isVerified)),
     !isVerified && createNotice({ tone: "pending", icon: "warning", title: "Check who you pay", text: warning }),
-    await createRepeatNotice(preview),
+    ...notices,
     price
       ? createElement("div", { class: "order" }, createElement("b", {}, priceText), createElement("small", {}, hint))
       : field,
+    attempts.element,
   ];
-  const id = crypto.randomUUID();
-  const submit = async () => {
-    const amount = price ?? (await readAmount());
-    checkSpendable(amount, spendable, settings);
+  /** @type {(amount: number) => Promise<Schemas["SubmissionView"]>} */
+  const submitPurchase = async (amount) => {
+    if (!(await attempts.resolveLastAttempt())) {
+      const earlier = (await findEarlierAttempt(groupPath, buildRequest(amount))) ?? (await findPaidCode());
+      // A new submission would also be paid if the pending one became final just before the node got it.
+      if (earlier && !earlier.entry && getPayment(earlier.submission.request)?.reference === (reference ?? ""))
+        return earlier.submission;
+      if (earlier?.submission.id !== knownSale?.submission.id) attempts.checkRepeat(earlier);
+      const funds = await fetchFunds();
+      checkFunds(amount, funds.balance, funds.list, settings);
+    }
     /** @type {Schemas["GroupSubmission"]} */
-    const result = await fetchJson("POST", "/v1/stall-payments", { id, code, amount, ticket }).catch((error) => {
+    const result = await attempts.sendAttempt((id) =>
+      fetchJson("POST", "/v1/stall-payments", { id, code, amount, ticket }),
+    );
+    return result.submission;
+  };
+  const submit = async () => {
+    const submission = await submitPurchase(price ?? (await readAmount())).catch((error) => {
       const isClosed = error instanceof ApiError && error.code === "dissolved";
       throw isClosed ? new Error("This stall is closed. Ask the vendor for its new code.") : error;
     });
-    showGroup(await fetchJson("GET", `/v1/groups/${result.group_id}`), result.submission);
+    showGroup(await fetchJson("GET", groupPath), submission);
   };
   openForm({ title, fields, submitLabel: `Pay ${priceText}`.trim(), submit });
 }
 
 /**
- * @param {Schemas["CodePreview"]} preview
- * @returns {Promise<HTMLElement | undefined>} A warning if this device has recently paid this price code.
+ * @param {Schemas["EntryView"]} sale This device's payment of the scanned price code.
+ * @returns {HTMLElement}
  */
-async function createRepeatNotice({ group_id: groupId, price_reference: reference }) {
-  if (!reference) return undefined;
-  /** @type {Schemas["EntryPage"] | undefined} Absent at a first visit. */
-  const page = await fetchJson("GET", `/v1/groups/${groupId}/entries?order=descending`).catch(() => undefined);
-  const sale = page?.entries.find((entry) => entry.reference === reference && entry.order_number);
-  if (!sale) return undefined;
+function createRepeatNotice(sale) {
   const text = `It is order ${sale.order_number} of ${formatTime(sale.unix_time_ms)}. Pay only if you want a second one.`;
   return createNotice({ tone: "pending", icon: "warning", title: "You already paid this code", text });
 }
@@ -100,26 +135,40 @@ export function createOrderCard(group, sale) {
 }
 
 /**
+ * Acknowledges a paid order and the failures before it, unless a dialog covers the card.
  * @param {Group} group A stall in which this device is a customer.
  * @returns {HTMLElement | undefined} The state of the latest purchase.
  */
 export function createPurchaseCard(group) {
-  const submissions = [...group.submissions.values()].filter(({ request }) => getPayment(request));
+  const purchases = [...group.submissions.values()].filter(({ request }) => getPayment(request));
+  // The result of such an attempt is that of the other one.
+  const duplicateIds = purchases
+    .filter(({ reason }) => reason === "already_paid" || reason === "superseded")
+    .map(({ id }) => id);
+  const submissions = purchases.filter(({ id }) => !duplicateIds.includes(id));
   const entries = group.history.entries.filter(
     ({ kind, account }) => kind === "transfer" && account?.key === group.status.key,
   );
-  const initial = group.initialSubmission && getPayment(group.initialSubmission.request) && group.initialSubmission;
+  const { initialSubmission } = group;
+  const ignoredIds = [...duplicateIds, ...listAcknowledgedIds()];
+  const initial =
+    initialSubmission &&
+    getPayment(initialSubmission.request) &&
+    !ignoredIds.includes(initialSubmission.id) &&
+    initialSubmission;
   // An earlier order must not pass for the new one, whose entry the node may not have fetched yet.
   const entry = entries.find((each) => !initial || each.submission_id === initial.id);
   const submission =
     submissions.findLast(({ state }) => state === "pending") ??
     submissions.findLast(({ id, failed_at_ms: timeMs }) =>
-      initial ? id === initial.id : (timeMs ?? 0) > (entry?.unix_time_ms ?? 0),
+      initial ? id === initial.id : !ignoredIds.includes(id) && (timeMs ?? 0) > (entry?.unix_time_ms ?? 0),
     ) ??
     (initial && !entry ? { ...initial, state: /** @type {const} */ ("pending") } : undefined);
   if (submission)
     return createUnpaidCard(group, submission.state, getPayment(submission.request)?.amount, submission.reason);
   if (!entry) return undefined;
+  if (entry.order_number && !document.hidden && !document.querySelector("dialog[open]"))
+    acknowledgeSubmissions([...submissions.map(({ id }) => id), entry.submission_id ?? ""]);
   return entry.order_number
     ? createOrderCard(group, entry)
     : createUnpaidCard(group, entry.result, entry.amount, entry.reason);
@@ -135,9 +184,11 @@ export function createPurchaseCard(group) {
 function createUnpaidCard(group, state, amount, reason) {
   if (state === "applied") return undefined;
   const isPending = state === "pending";
-  const text = isPending
-    ? "Stay near the stall. The payment is not final, but it may still complete."
-    : describeReason(reason);
+  const isOutOfRange = group.status.needed_voter_count > 0 || group.status.phase === "leaving";
+  const pendingText = isOutOfRange
+    ? `The stall is not answering, and the payment may still complete. ${HELD_VALUE_TEXT}`
+    : "Stay near the stall. The payment is not final, but it may still complete.";
+  const text = isPending ? pendingText : describeReason(reason);
   return createElement(
     "div",
     { class: `order notice ${isPending ? "pending" : "rejected"}` },

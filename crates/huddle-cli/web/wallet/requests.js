@@ -4,7 +4,8 @@ import { createButton, createElement } from "../common/dom.js";
 import { formatList, formatTime, quoteMemo } from "../common/format.js";
 import { fetchJson } from "../common/http.js";
 import { createBadge, createDescriptionList, createRow } from "./components.js";
-import { createField, loadDialog } from "./dialog.js";
+import { createField, openLiveDialog } from "./dialog.js";
+import { getAnsweredPosition } from "./group.js";
 import { createAmountField, createMemberSelect, openSubmissionForm } from "./payments.js";
 
 /** @import { Schemas } from "../common/http.js" */
@@ -52,7 +53,13 @@ export function openSplitForm(group) {
   }
   const checkboxes = [...choices.querySelectorAll("input")];
   const clearButton = createButton("Clear the selection", () => checkboxes.forEach((each) => (each.checked = false)));
-  const fields = [field, createField("Memo", memo), checkboxes.length > 2 && clearButton, choices];
+  const fields = [
+    field,
+    createField("Memo", memo),
+    checkboxes.length > 2 && clearButton,
+    choices,
+    !group.hasAllMembers && createElement("small", {}, "This device has not caught up, so this list may lack members."),
+  ];
   openSubmissionForm(group, { title: "Split an expense", fields, submitLabel: "Request the shares" }, async () => {
     const participants = checkboxes.filter(({ checked }) => checked).map(({ value }) => ({ account: value }));
     if (participants.every(({ account }) => account === group.status.key))
@@ -76,11 +83,38 @@ export function openRefundForm(
   const title = `Refund ${orderNumber ? `order ${orderNumber}` : group.formatAccount(account)}`;
   openSubmissionForm(
     group,
-    { title, fields: [field], submitLabel: "Send the refund" },
+    {
+      title,
+      fields: [field],
+      submitLabel: "Send the refund",
+      checkRequest: async () => checkRefund(group, position, await readAmount()),
+    },
     async () => ({ refund: { position, amount: await readAmount() } }),
     // A stall's takings fund the refund of a sale.
     (request) => (!orderNumber && "refund" in request ? (request.refund.amount ?? 0) : 0),
   );
+}
+
+/**
+ * Throws if `amount` exceeds what the final and the pending refunds leave of the payment at `position`.
+ * @param {Group} group
+ * @param {number} position
+ * @param {number} amount
+ * @returns {Promise<void>}
+ */
+async function checkRefund(group, position, amount) {
+  const payment = await group.fetchEntry(position);
+  if (!payment) return;
+  /** @type {Schemas["SubmissionView"][]} */
+  const submissions = await fetchJson("GET", `${group.path}/submissions`);
+  const finalRemainder = (payment.amount ?? 0) - (payment.refunded_amount ?? 0);
+  const pendingAmount = submissions
+    .flatMap(({ request }) => ("refund" in request && request.refund.position === position ? request.refund : []))
+    .reduce((sum, refund) => sum + (refund.amount ?? finalRemainder), 0);
+  const remainder = Math.max(0, finalRemainder - pendingAmount);
+  if (amount <= remainder) return;
+  const pendingText = pendingAmount > 0 ? `A refund of ${group.formatMoney(pendingAmount)} is already pending. ` : "";
+  throw new Error(`${pendingText}At most ${group.formatMoney(remainder)} is left to refund.`);
 }
 
 /**
@@ -90,7 +124,7 @@ export function openRefundForm(
  * @returns {Promise<void>}
  */
 export function openRequestDialog(group, position) {
-  return loadDialog("Request", async () => {
+  return openLiveDialog("Request", group, async () => {
     /** @type {Schemas["PaymentRequestView"]} */
     const request = await fetchJson("GET", `${group.path}/requests/${position}`);
     const ownPart = request.shares.reduce((rest, share) => rest - share.amount, request.total ?? 0);
@@ -149,9 +183,7 @@ export function createRequestRow(group, { position, payee, reference, shares }) 
  * @returns {boolean}
  */
 function isAnswerPending(group, position) {
-  return [...group.submissions.values()].some(({ state, request }) => {
-    const answer =
-      "pay_request" in request ? request.pay_request : "cancel_request" in request && request.cancel_request;
-    return state === "pending" && answer && answer.position === position;
-  });
+  return [...group.submissions.values()].some(
+    ({ state, request }) => state === "pending" && getAnsweredPosition(request) === position,
+  );
 }

@@ -2,8 +2,9 @@
 
 import { createButton, createElement } from "../common/dom.js";
 import { fetchJson, waitForDelay } from "../common/http.js";
-import { loadDialog, openDialog, openForm } from "./dialog.js";
-import { findReplacement } from "./group.js";
+import { createNotice } from "./components.js";
+import { createAlert, loadDialog, openDialog, openForm, openLiveDialog } from "./dialog.js";
+import { findReplacement, isOriginalPayment } from "./group.js";
 import { showGroup } from "./navigation.js";
 import { createAmountField } from "./payments.js";
 import { createOrderCard } from "./purchase.js";
@@ -50,7 +51,7 @@ export function openChargeForm(group) {
 }
 
 /**
- * Shows a price code, and in its place the order once a sale has its reference and its amount.
+ * Shows a price code, and in its place the order of each sale that has its reference and its amount.
  * @param {Group} group
  * @param {number} amount
  * @returns {Promise<void>}
@@ -61,19 +62,28 @@ async function openPriceDialog(group, amount) {
   const [image, ...textControls] = await createCodeDisplay("Price code", code);
   const price = createElement("b", {}, group.formatMoney(amount));
   const summary = createElement("div", { class: "order" }, price, createElement("span", {}, "Waiting for the payment"));
-  const content = createElement("div", { class: "stack", role: "status" }, summary, image, ...textControls);
-  const dialog = openDialog("Charge a customer", content);
-  const showOrder = () => {
-    const sale = group.sales.entries.findLast(
-      (entry) => entry.reference === reference && entry.amount === amount && entry.refunded_position === null,
+  /** @type {Set<number>} Later sales push these off the feed's page. */
+  const positions = new Set();
+  await openLiveDialog("Charge a customer", group, async () => {
+    for (const entry of group.sales.entries.toReversed()) {
+      if (entry.reference === reference && entry.amount === amount && isOriginalPayment(entry))
+        positions.add(entry.position);
+    }
+    if (positions.size === 0)
+      return group.stallCode
+        ? [summary, image, ...textControls]
+        : [createAlert("This stall is closed or was reopened. This device has no payment for the code.")];
+    const sales = (await Promise.all([...positions].map((position) => group.fetchEntry(position)))).flatMap(
+      (sale) => sale ?? [],
     );
-    if (!sale) return;
-    group.removeEventListener("change", showOrder);
-    const nextButton = createButton("Next customer", () => openChargeForm(group), "primary");
-    content.replaceChildren(createOrderCard(group, sale), nextButton);
-  };
-  group.addEventListener("change", showOrder);
-  dialog.addEventListener("close", () => group.removeEventListener("change", showOrder));
+    const paidCount = sales.filter((sale) => sale.refunded_amount !== sale.amount).length;
+    const [title, text] = [`This code was paid ${paidCount} times`, "Serve each order, or refund it under Sales."];
+    return [
+      paidCount > 1 && createNotice({ tone: "pending", icon: "warning", title, text }),
+      ...sales.map((sale) => createOrderCard(group, sale)),
+      group.stallCode && createButton("Next customer", () => openChargeForm(group), "primary"),
+    ];
+  });
 }
 
 /**

@@ -27,8 +27,9 @@ export function openDissolveForm(group) {
     : ["Dissolve the group", "Dissolve", "This ends the group for every member, and shows who pays whom."];
   const text = group.isHost()
     ? `${hostText} This cannot be undone.`
-    : `You are not a host, so this is one vote. The group ends for good once ${group.status.quorum} voters agree.`;
-  const warning = group.requests.length > 0 && createElement("p", {}, "Unpaid requests can no longer be paid here.");
+    : `You are not a host, so this is one vote. The group ends for good once over two thirds of the voting members agree: now ${group.status.quorum}, and fewer if some leave, sleep or go out of range.`;
+  // `group.requests` lacks the requests between other members.
+  const warning = !group.isVendorStaff() && createElement("p", {}, "Unpaid requests can no longer be paid here.");
   openSubmissionForm(group, { title, fields: [createElement("p", {}, text), warning], submitLabel }, () => ({
     dissolve: {},
   }));

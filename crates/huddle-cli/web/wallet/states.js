@@ -19,8 +19,11 @@ const REASON_TEXTS = {
   draw_limit_exceeded: "This is above the stall’s limit for one payment. Pay in parts.",
   already_paid: "The earlier attempt was paid, so this one was not.",
   superseded: "A later attempt replaced this one. Nothing was paid.",
-  lapsed: "The stall did not answer in time. Nothing was paid.",
+  lapsed: "The stall did not answer in time: it is closed or out of range. Nothing was paid.",
   ticket_blocked: "The ticket is blocked. Ask the operator.",
+  ticket_unconfirmed:
+    "The ticket is from release 0.1, and may be a backup’s. If it is not, run “huddle confirm-upgrade” to spend it.",
+  store_restored: "It was still waiting in a backup that has been restored. Nothing was paid.",
   ticket_exhausted: "The ticket has too little left. Add another ticket.",
   ticket_used: "Another device used this ticket here. Pay from that device.",
   deposit_used: "This top-up was already credited.",

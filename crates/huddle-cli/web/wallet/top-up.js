@@ -13,11 +13,12 @@ import { createCodeDisplay } from "./qr-code.js";
  */
 export function openTopUpDialog(group) {
   const { group_id: groupId, key, settings } = group.status;
+  const currencyOptions = `--currency ${settings.currency} --decimal-places ${settings.decimal_places}`;
   return loadDialog("Top up", async () => [
     createElement("p", {}, "For money that every stall accepts, buy another ticket."),
     createButton("Add a prepaid ticket", () => scanCode("ticket"), "primary"),
     createElement("p", {}, `For money at “${settings.name}” only, show the operator this code, then scan the top-up.`),
     createButton("Scan the top-up", () => scanCode("topup")),
-    ...(await createCodeDisplay("Your account", `--group ${groupId} --account ${key}`)),
+    ...(await createCodeDisplay("Your account", `--group ${groupId} --account ${key} ${currencyOptions}`)),
   ]);
 }

@@ -171,7 +171,17 @@ pub(super) fn build_member_view(ledger: &Ledger, account: &Account) -> MemberVie
     };
     let (name, is_host) = (account.name.as_str().to_owned(), ledger.is_host(account.id));
     let has_dissolve_vote = ledger.has_dissolve_vote(account.id);
-    MemberView { id: account.id.0, key: account.key, name, state, is_host, has_dissolve_vote, balance: account.balance }
+    let is_asleep = state == MemberState::Voter && ledger.has_sleep_notice(account.id);
+    MemberView {
+        id: account.id.0,
+        key: account.key,
+        name,
+        state,
+        is_host,
+        has_dissolve_vote,
+        is_asleep,
+        balance: account.balance,
+    }
 }
 
 impl Engine {

@@ -35,10 +35,14 @@ pub struct TicketView {
     /// Whether this device has seen the issuer's order to block the ticket, as with its replacement. `remaining` is 0.
     #[serde(default)]
     pub is_blocked: bool,
+    /// Value that came back after the ticket reached its limit of reuse. No stall accepts it, and the issuer owes it.
+    #[serde(default)]
+    pub unspendable: u64,
 }
 
 impl From<HeldTicket> for TicketView {
     fn from(held: HeldTicket) -> Self {
+        let unspendable = held.get_excess_returns();
         let (remaining, ticket) = (held.get_remaining_value(), held.bearer.ticket);
         let (currency, decimal_places) = (ticket.currency.code().to_owned(), ticket.currency.minor_digits());
         Self {
@@ -51,6 +55,7 @@ impl From<HeldTicket> for TicketView {
             is_unverified: held.is_unverified,
             is_unconfirmed: held.is_unconfirmed,
             is_blocked: held.is_blocked,
+            unspendable,
         }
     }
 }

@@ -169,8 +169,11 @@ pub struct MemberView {
     pub state: MemberState,
     /// Whether the account may issue invites.
     pub is_host: bool,
-    /// Whether the account's vote to dissolve the group counts. A vote lapses when its account leaves the roster.
+    /// Whether the account's vote to dissolve the group counts, which it does only while the account is in the roster.
     pub has_dissolve_vote: bool,
+    /// Whether the account has given notice of sleep and is still in the roster, as `min_voters` can require.
+    #[serde(default)]
+    pub is_asleep: bool,
     /// Final balance in minor units.
     pub balance: i64,
 }

@@ -3,7 +3,9 @@
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, issue_ticket};
 use huddle_types::{AccountId, Genesis, GroupVersion, Item, Join, Operation, RecordBody, Rejection, RemovalReason};
 
-use crate::support::{ALICE, BOB, CAROL, create_fork_proof, create_funded_group, list_balances};
+use crate::support::{
+    ALICE, BOB, CAROL, assert_every_snapshot_resumes, create_fork_proof, create_funded_group, list_balances,
+};
 
 fn list_removals(group: &TestGroup) -> Vec<(AccountId, RemovalReason)> {
     let removals = group.log.iter().filter_map(|record| match record.body {
@@ -268,14 +270,45 @@ fn dissolve_ends_the_order_at_its_entry_even_during_a_roster_change() {
 
 #[test]
 fn quorum_of_distinct_voters_dissolves_without_a_host() {
-    let mut group = create_funded_group(4);
-    let outsider = group.join_by_invite();
-    assert_eq!(group.submit_operation(outsider, Operation::Dissolve), Err(Rejection::NotHost));
-    for voter in [ALICE, ALICE, BOB, CAROL] {
-        assert!(!group.ledger.is_dissolved());
-        group.submit_operation(voter, Operation::Dissolve).unwrap();
+    for (version, outsider_result) in [(GroupVersion::V3, Err(Rejection::NotHost)), (GroupVersion::V4, Ok(()))] {
+        let mut group = TestGroup::with_voters(Genesis { version, ..create_genesis(0) }, 4);
+        let outsider = group.join_by_invite();
+        assert_eq!(group.submit_operation(outsider, Operation::Dissolve), outsider_result);
+        assert!(!group.ledger.has_dissolve_vote(outsider));
+        for voter in [ALICE, ALICE, BOB, CAROL] {
+            assert!(!group.ledger.is_dissolved());
+            group.submit_operation(voter, Operation::Dissolve).unwrap();
+        }
+        assert!(group.ledger.is_dissolved());
     }
-    assert!(group.ledger.is_dissolved());
+}
+
+#[test]
+fn vote_to_dissolve_counts_again_after_a_suspension_from_version_4_on() {
+    for (version, is_cast_before) in
+        [GroupVersion::V3, GroupVersion::V4].into_iter().flat_map(|version| [(version, true), (version, false)])
+    {
+        let mut group = TestGroup::with_voters(Genesis { version, ..create_genesis(0) }, 5);
+        if is_cast_before {
+            group.submit_operation(ALICE, Operation::Dissolve).unwrap();
+        }
+        group.submit_operation(ALICE, Operation::Suspend).unwrap();
+        group.run_until_idle();
+        if !is_cast_before {
+            assert_eq!(group.submit_operation(ALICE, Operation::Dissolve).is_ok(), version == GroupVersion::V4);
+        }
+        for voter in [BOB, CAROL] {
+            group.submit_operation(voter, Operation::Dissolve).unwrap();
+        }
+        assert_eq!(group.ledger.roster().get_quorum(), 3);
+        group.resume_account(ALICE);
+        group.run_until_idle();
+        assert!(!group.ledger.is_dissolved());
+        group.submit_operation(AccountId(4), Operation::Dissolve).unwrap();
+        assert_eq!(group.ledger.is_dissolved(), version == GroupVersion::V4);
+        group.run_until_idle();
+        assert_every_snapshot_resumes(&group);
+    }
 }
 
 #[test]

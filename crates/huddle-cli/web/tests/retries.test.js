@@ -1,0 +1,106 @@
+// A user who tries again pays once, and sees the true outcome.
+
+import { test } from "node:test";
+import {
+  formGroup,
+  openStall,
+  payCode,
+  showPriceCode,
+  startUnansweredPurchase,
+  waitForDialogText,
+  waitForText,
+} from "./devices.js";
+import { pasteCode, readOrder, sendPayment, submitForm } from "./harness.js";
+
+/** @import { Page } from "playwright-core" */
+
+/**
+ * @param {Page} page
+ * @param {string} pattern The node gets the next request to it, and `page` gets no response.
+ * @returns {Promise<void>}
+ */
+async function dropNextResponse(page, pattern) {
+  await page.route(pattern, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+}
+
+for (const hasPrice of [true, false]) {
+  test(`a ${hasPrice ? "price" : "stall"} code that becomes paid while its form is open is not paid again`, async (context) => {
+    const { till, customer, code: stallCode } = await openStall(context);
+    const page = await customer.openWallet();
+    const code = hasPrice ? await showPriceCode(await till.openWallet(), "8") : stallCode;
+    const openForm = () => pasteCode(page, "Pay a stall", code).then(() => waitForDialogText(page, "left to spend"));
+    /** @type {Record<string, string>} */
+    const values = hasPrice ? {} : { Amount: "8" };
+    customer.isIsolated = true;
+    await openForm();
+    await submitForm(page, values);
+    await waitForText(page, "Not paid yet");
+    await openForm();
+    customer.isIsolated = false;
+    await readOrder(page, "8.00 EUR");
+    for (let index = 0; index < 2; index++) await submitForm(page, values);
+    await waitForDialogText(page, "You already paid this as order");
+    await page.getByLabel("I want a second one").check();
+    await waitForText(page, "Left on your ticket42.00 EUR");
+    await submitForm(page);
+    await waitForText(page, "Left on your ticket34.00 EUR");
+  });
+}
+
+test("after a lost response, a changed form and a new form both name the first attempt", async (context) => {
+  const { Ann, Ben } = await formGroup(context, ["Ann", "Ben"]);
+  let page = await Ann.openWallet();
+  const payment = { payee: "Ben", amount: "190", memo: "Tnet" };
+  Ben.isIsolated = true;
+  await dropNextResponse(page, "**/submissions/*");
+  await sendPayment(page, payment);
+  await waitForDialogText(page, "may still complete");
+  await submitForm(page, { Memo: "Tent" });
+  await waitForDialogText(page, "The first attempt is pending");
+  await page.reload();
+  await sendPayment(page, { ...payment, memo: "Tent" });
+  await waitForDialogText(page, "The first attempt is pending");
+
+  Ben.isIsolated = false;
+  await waitForText(page, "Final balance−190.00 EUR");
+  await Ann.killNode();
+  await Ann.startNode();
+  page = await Ann.openWallet();
+  await sendPayment(page, payment);
+  await waitForDialogText(page, "The first attempt went through");
+});
+
+test("a payment that the wallet has confirmed can be repeated with no question", async (context) => {
+  const page = await (await formGroup(context, ["Ann", "Ben"])).Ann.openWallet();
+  for (const balance of ["−3.00", "−6.00"]) {
+    await sendPayment(page, { payee: "Ben", amount: "3", memo: "" });
+    await waitForText(page, `Final balance${balance}`);
+  }
+});
+
+test("a purchase whose response was lost is named by the next form", async (context) => {
+  const { customer, code } = await openStall(context);
+  const page = await customer.openWallet();
+  await dropNextResponse(page, "**/stall-payments");
+  await payCode(page, code, "9");
+  await waitForDialogText(page, "may still complete");
+  await customer.waitForStatus((status) => status.pending_count === 0);
+  await page.reload();
+  await payCode(page, code, "9");
+  await waitForDialogText(page, "You already paid this as order");
+});
+
+for (const secondAmount of ["5", "6"]) {
+  test(`a retry of ${secondAmount}.00 ends in the card of the order that was paid`, async (context) => {
+    const { till, customer, code } = await openStall(context);
+    const page = await customer.openWallet();
+    await startUnansweredPurchase(till, customer, code, "5");
+    await payCode(page, code, secondAmount);
+    await waitForText(page, "Not paid yet");
+    till.isIsolated = false;
+    await readOrder(page, "5.00 EUR");
+    await page.reload();
+    await readOrder(page, "5.00 EUR");
+    await waitForText(page, "Left on your ticket44.00 EUR");
+  });
+}

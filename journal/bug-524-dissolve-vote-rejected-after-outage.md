@@ -1,0 +1,16 @@
+# Bug 524: a vote to dissolve was rejected after an outage
+
+Found by the core tester, a model. A vote cast out of range ended as `not_host`.
+
+## Cause
+
+Its nonce precedes the `Resume`, so it executes while its account is suspended.
+
+## Fix
+
+From version 4 on, any open account but a customer's can vote, and the vote counts once it is in the roster. An older group's log cannot
+change: it still rejects the vote, and the wallet asks the member to vote again.
+
+## Tests
+
+The ledger's `vote_to_dissolve_counts_again_after_a_suspension_from_version_4_on`.
