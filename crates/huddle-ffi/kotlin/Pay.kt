@@ -57,7 +57,7 @@ private suspend fun joinAndPay(node: HuddleNode, invite: String, payeeName: Stri
 
     val settings = group.getStatus().settings
     val amount = parseAmount(amountText, settings.currency, settings.decimalPlaces)
-    val payee = group.listMembers().single { it.name == payeeName }
+    val payee = group.listAccounts().accounts.single { it.name == payeeName }
     val id = UUID.randomUUID().toString()
     group.submitRequest(id, Request.Transfer(payee.key, amount, "Lunch"))
     val submission = group.waitForSubmission(id)

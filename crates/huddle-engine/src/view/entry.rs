@@ -202,7 +202,6 @@ pub struct SubmissionView {
     pub failed_at_ms: Option<u64>,
     /// What a pending submission needs before the node can send it to be ordered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub waiting_for: Option<WaitReason>,
 }
 
