@@ -75,6 +75,11 @@ impl GroupClient {
         fetch_json(self.build_request(Method::GET, "/accounts")).await
     }
 
+    /// Like [`Self::list_accounts`], once the node holds every entry that is final at any member now.
+    pub async fn list_accounts_after_barrier(&self) -> Result<AccountList> {
+        fetch_json(self.build_request(Method::GET, "/accounts").query(&crate::AccountsQuery { barrier: true })).await
+    }
+
     /// Signs a single-use invite.
     pub async fn create_invite(&self) -> Result<InviteView> {
         fetch_json(self.build_request(Method::POST, "/invites")).await

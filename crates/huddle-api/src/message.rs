@@ -145,6 +145,15 @@ impl WaitQuery {
     pub const MAX_WAIT_MS: u64 = 20_000;
 }
 
+/// How recent a list of accounts must be.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AccountsQuery {
+    /// Wait for every entry that is final at any member, or fail with `not_caught_up` after 3 s. It wakes an idle group.
+    pub barrier: bool,
+}
+
 /// Selects a prefix of the log.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

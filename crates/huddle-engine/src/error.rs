@@ -15,6 +15,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("invalid {parameter}: {reason}")]
     InvalidArgument { parameter: &'static str, reason: String },
+    #[error("invalid position: {position} is beyond the log's {length} entries")]
+    PositionOutOfRange { position: u64, length: u64 },
     #[error("invalid invite: {0}")]
     InvalidInvite(String),
     #[error("no account in this group has the key {0}; choose one from the list of members")]
@@ -108,6 +110,17 @@ impl Error {
         self.get_code_and_class().0
     }
 
+    /// Returns whether an entry that is final at another member, and has yet to reach this node, may make the call valid.
+    pub fn depends_on_recent_entries(&self) -> bool {
+        matches!(
+            self,
+            Self::UnknownAccount(_)
+                | Self::PositionOutOfRange { .. }
+                | Self::PermissionDenied { role: "host" }
+                | Self::Refused(PrepareError::Rejected(huddle_types::Rejection::UnknownRequest))
+        )
+    }
+
     /// Returns the error's category.
     pub fn get_class(&self) -> ErrorClass {
         self.get_code_and_class().1
@@ -115,7 +128,9 @@ impl Error {
 
     fn get_code_and_class(&self) -> (&'static str, ErrorClass) {
         match self {
-            Self::InvalidArgument { .. } => ("invalid_argument", ErrorClass::InvalidInput),
+            Self::InvalidArgument { .. } | Self::PositionOutOfRange { .. } => {
+                ("invalid_argument", ErrorClass::InvalidInput)
+            }
             Self::InvalidInvite(_) => ("invalid_invite", ErrorClass::InvalidInput),
             Self::UnknownAccount(_) => ("unknown_account", ErrorClass::NotFound),
             Self::UnknownSubmission(_) => ("unknown_submission", ErrorClass::NotFound),

@@ -22,7 +22,7 @@ mod ticket_store;
 mod view;
 
 pub use config::{Config, GroupSettings, NewGroup};
-pub use engine::{Engine, Hook, HookContext};
+pub use engine::{Barrier, Engine, Hook, HookContext};
 pub use error::{Error, ErrorClass, Result};
 pub use request::{Participant, Request, SubmissionId};
 pub use ticket_store::{HeldTicket, TicketStore, TicketUsage};

@@ -107,7 +107,7 @@ impl HuddleGroup {
 
     /// Returns the request or split at `position`, with the state of every share, also once it is closed.
     pub fn get_payment_request(&self, position: u64) -> Result<PaymentRequestView> {
-        self.read_engine(|engine| engine.get_payment_request(position))
+        self.0.update_with_barrier(|engine, _| engine.get_payment_request(position)).map_err(convert_error)
     }
 
     /// Has the group refuse a ticket by its issuer's `order`, `huddle-block:...`. Repeat the call until it returns true.
@@ -169,7 +169,7 @@ impl HuddleGroup {
 
     /// Returns the proof file of the final entry at `position`. It includes the balances of the active accounts.
     pub fn export_receipt(&self, position: u64) -> Result<String> {
-        self.update_engine(|engine, now| engine.export_receipt(now, position))
+        self.0.update_with_barrier(|engine, now| engine.export_receipt(now, position)).map_err(convert_error)
     }
 
     /// Returns the statement of every final entry. It needs no quorum.

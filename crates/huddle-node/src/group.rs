@@ -63,6 +63,11 @@ impl Stalls {
     }
 }
 
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    // Inside a Tokio task whose cooperative budget is spent, the wake-up would wait for that task to yield.
+    pollster::block_on(tokio::task::unconstrained(future))
+}
+
 impl Group {
     /// Returns a group that is not running yet.
     pub(crate) fn new(id: GroupId, runtime: Arc<Runtime>) -> Self {
@@ -118,6 +123,34 @@ impl Group {
         Ok(self.drive_engine(command)??)
     }
 
+    /// Like [`Self::update`]. If `command` fails for lack of an entry that may be final at another member, this runs it
+    /// again after [`Self::wait_for_barrier`].
+    pub fn update_with_barrier<T>(
+        &self,
+        command: impl Fn(&mut Engine, Instant) -> huddle_engine::Result<T>,
+    ) -> Result<T> {
+        block_on(self.update_with_barrier_async(command))
+    }
+
+    /// Like [`Self::update_with_barrier`], without blocking the thread.
+    pub async fn update_with_barrier_async<T>(
+        &self,
+        command: impl Fn(&mut Engine, Instant) -> huddle_engine::Result<T>,
+    ) -> Result<T> {
+        match self.drive_engine(&command)? {
+            Err(error) if error.depends_on_recent_entries() => {}
+            result => return Ok(result?),
+        }
+        self.wait_for_barrier().await?;
+        self.update(command)
+    }
+
+    /// Waits until queries show every entry that is final at any member now. Fails with `not_caught_up` after 3 s.
+    pub async fn wait_for_barrier(&self) -> Result<()> {
+        let barrier = self.drive_engine(Engine::request_barrier)?;
+        self.wait_until(|engine| Ok(engine.has_passed_barrier(barrier)?.then_some(()))).await
+    }
+
     /// Returns a summary of this node and the group.
     pub fn get_status(&self) -> Result<Status> {
         let is_offline = self.0.runtime.transport.is_offline();
@@ -126,13 +159,17 @@ impl Group {
 
     /// Stores `request` durably and queues it for ordering. Repeating a call with the same `id` never pays twice.
     pub fn submit(&self, id: SubmissionId, request: Request) -> Result<SubmissionView> {
-        // Inside a Tokio task whose cooperative budget is spent, the wake-up would wait for that task to yield.
-        pollster::block_on(tokio::task::unconstrained(self.submit_async(id, request)))
+        block_on(self.submit_async(id, request))
     }
 
     /// Like [`Self::submit`], without blocking the thread during the sync. Concurrent submissions share one sync.
-    /// Cancelling the future does not cancel the submission.
+    /// After the future is cancelled, the submission may still execute.
     pub async fn submit_async(&self, id: SubmissionId, request: Request) -> Result<SubmissionView> {
+        match self.update_with_barrier_async(|engine, _| engine.check_references(&id, &request)).await {
+            // The engine judges the request once the group answers.
+            Err(Error::Engine(huddle_engine::Error::NotCaughtUp)) => {}
+            result => result?,
+        }
         let find_vendor =
             |engine: &Engine, _| Ok(engine.get_vendor_key().filter(|_| engine.get_submission(&id).is_err()));
         if matches!(request, Request::Purchase { .. })
@@ -147,7 +184,7 @@ impl Group {
     /// Signs a single-use invite, and adds the addresses at which the transport reaches the group. In a vendor's
     /// stall it admits staff, and holds the vendor's secret key.
     pub fn create_invite(&self) -> Result<Invite> {
-        let mut invite = self.update(Engine::create_invite)?;
+        let mut invite = self.update_with_barrier(Engine::create_invite)?;
         if let Some(secret) = &mut invite.secret {
             secret.vendor_seed = self.read(|engine, _| engine.get_vendor_identity())?.map(|identity| identity.seed);
         }
@@ -156,7 +193,7 @@ impl Group {
 
     /// Like [`Self::create_invite`], but the code is reusable and admits only holders of the issuer's tickets.
     pub fn create_stall_code(&self) -> Result<Invite> {
-        Ok(self.add_invite_addresses(self.update(Engine::create_stall_code)?))
+        Ok(self.add_invite_addresses(self.update_with_barrier(Engine::create_stall_code)?))
     }
 
     /// Returns the stall's code with a price of `amount`, and the reference by which to recognize its payment.

@@ -90,11 +90,20 @@ impl GroupContext {
             return Ok(key);
         }
         let (account_id, deadline) = (parse_account_id(selector), Instant::now() + ACCOUNT_FETCH_TIMEOUT);
+        let mut has_passed_barrier = false;
         loop {
             let joins = self.client.list_pending_joins().await?;
             let AccountList { accounts, missing_ids } = self.client.list_accounts().await?;
             if account_id.map_or(missing_ids.is_empty(), |id| !missing_ids.contains(&id)) {
-                return find_member(&accounts, &joins, selector);
+                if let Some(key) = find_member(&accounts, &joins, selector)? {
+                    return Ok(key);
+                }
+                let message = format!("no member matches {selector:?}");
+                if std::mem::replace(&mut has_passed_barrier, true) {
+                    return Err(build_error("unknown_account", format!("{message}; see `huddle members`")));
+                }
+                self.client.list_accounts_after_barrier().await.context(format!("{message} yet"))?;
+                continue;
             }
             if Instant::now() >= deadline {
                 let message = format!(
@@ -113,7 +122,7 @@ fn parse_account_id(selector: &str) -> Option<u32> {
     selector.strip_prefix('@')?.parse().ok()
 }
 
-fn find_member(members: &[MemberView], joins: &[PendingJoin], selector: &str) -> Result<PublicKey> {
+fn find_member(members: &[MemberView], joins: &[PendingJoin], selector: &str) -> Result<Option<PublicKey>> {
     // Members choose their own names, so a name must never shadow an account id.
     let account_id = parse_account_id(selector);
     let name = fold_name(selector);
@@ -124,7 +133,7 @@ fn find_member(members: &[MemberView], joins: &[PendingJoin], selector: &str) ->
     };
     match members.iter().filter(is_match).collect::<Vec<_>>().as_slice() {
         _ if name.is_empty() => Err(build_error("invalid_argument", "expected a member's name, @id or key")),
-        [] => Err(build_error("unknown_account", format!("no member matches {selector:?}; see `huddle members`"))),
+        [] => Ok(None),
         [member]
             if account_id.is_none()
                 && joins.iter().any(|join| join.key != member.key && are_names_confusable(&join.name, selector)) =>
@@ -134,7 +143,7 @@ fn find_member(members: &[MemberView], joins: &[PendingJoin], selector: &str) ->
                 format!("{selector:?} matches {choice} and a member that is joining; pass the @id or the key");
             Err(build_error("ambiguous_account", message))
         }
-        [member] => Ok(member.key),
+        [member] => Ok(Some(member.key)),
         matches => {
             let choices: Vec<_> = matches.iter().map(|member| format_account(&member.name, member.id)).collect();
             let message = format!("{selector:?} matches {}; pass the @id or the key", choices.join(" and "));

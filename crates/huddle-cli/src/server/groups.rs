@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use huddle_api::{DeletionQuery, InviteView};
+use huddle_api::{AccountsQuery, DeletionQuery, InviteView};
 use huddle_engine::{AccountList, Balance, Engine, EventView, ForkProofView, MemberView, PendingJoin, Status};
 use huddle_ledger::Proof;
 use huddle_node::Node;
@@ -66,9 +66,15 @@ async fn list_members(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec
 /// List all accounts, including the archived ones
 ///
 /// The node starts to fetch those in `missing_ids`. A name is unique only once that list is empty.
-#[utoipa::path(get, path = "/v1/groups/{group_id}/accounts", tag = "group", params(GroupPath),
+#[utoipa::path(get, path = "/v1/groups/{group_id}/accounts", tag = "group", params(GroupPath, AccountsQuery),
     responses((status = OK, body = AccountList)))]
-async fn list_accounts(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<AccountList>> {
+async fn list_accounts(
+    SelectedGroup(group): SelectedGroup,
+    Query(query): Query<AccountsQuery>,
+) -> ApiResult<Json<AccountList>> {
+    if query.barrier {
+        group.wait_for_barrier().await?;
+    }
     Ok(Json(group.update(Engine::list_accounts)?))
 }
 
@@ -97,10 +103,16 @@ async fn list_recent_events(SelectedGroup(group): SelectedGroup) -> ApiResult<Js
     Ok(Json(group.read(|engine, _| Ok(engine.list_recent_events(RECENT_EVENT_COUNT)))?))
 }
 
+/// Waits for an appointment that may be on its way, which `Group::create_invite` would do on the server's only thread.
+pub async fn check_host_role(group: &huddle_node::Group) -> ApiResult<()> {
+    Ok(group.update_with_barrier_async(Engine::create_stall_code).await.map(drop)?)
+}
+
 /// Sign a single-use invite, as a host
 #[utoipa::path(post, path = "/v1/groups/{group_id}/invites", tag = "group", params(GroupPath),
     responses((status = OK, body = InviteView)))]
 async fn create_invite(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<InviteView>> {
+    check_host_role(&group).await?;
     Ok(Json(InviteView { invite: group.create_invite()?.to_string() }))
 }
 

@@ -45,6 +45,7 @@ async fn create_price_code(
     SelectedGroup(group): SelectedGroup,
     Json(price): Json<NewPrice>,
 ) -> ApiResult<Json<PriceCodeView>> {
+    super::groups::check_host_role(&group).await?;
     Ok(Json(group.create_price_code(price.amount)?))
 }
 

@@ -55,7 +55,7 @@ async fn export_receipt(
 ) -> ApiResult<impl IntoResponse> {
     Ok((
         [(header::CONTENT_TYPE, "application/json")],
-        group.update(|engine, now| engine.export_receipt(now, path.position))?,
+        group.update_with_barrier_async(|engine, now| engine.export_receipt(now, path.position)).await?,
     ))
 }
 
@@ -66,7 +66,7 @@ async fn get_payment_request(
     SelectedGroup(group): SelectedGroup,
     Path(path): Path<PositionPath>,
 ) -> ApiResult<Json<PaymentRequestView>> {
-    Ok(Json(group.read(|engine, _| engine.get_payment_request(path.position))?))
+    Ok(Json(group.update_with_barrier_async(|engine, _| engine.get_payment_request(path.position)).await?))
 }
 
 /// Get the proof behind the fault `conflicting_certificates` as a file for `huddle verify` and `huddle settle`

@@ -46,6 +46,7 @@ async fn add_ticket(State(node): State<Node>, Json(request): Json<NewTicket>) ->
 #[utoipa::path(post, path = "/v1/groups/{group_id}/stall-code", tag = "tickets", params(GroupPath),
     responses((status = OK, body = InviteView)))]
 async fn create_stall_code(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<InviteView>> {
+    super::groups::check_host_role(&group).await?;
     Ok(Json(InviteView { invite: group.create_stall_code()?.to_string() }))
 }
 

@@ -1,13 +1,113 @@
 //! Proves that the ledger is not stale, without trusting a peer or a clock.
 //!
 //! Whatever is final anywhere precedes, in the order, everything that is signed later. So once this node has ordered an
-//! event that it signed after some moment, it holds every entry that was final at that moment.
+//! event or a salted entry that it signed after some moment, it holds every entry that was final at that moment.
 
-use huddle_types::{EventId, Item};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_types::{EventId, Instant, Item};
 
 use super::Engine;
+use crate::outbox::SubmissionIndex;
+use crate::{Error, Notification, Result};
+
+/// How long a client's call waits for its [`Barrier`].
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The moment of a call to [`Engine::request_barrier`].
+#[derive(Clone, Copy, Debug)]
+pub struct Barrier {
+    number: u64,
+    deadline: Instant,
+}
+
+/// Barriers are numbered from 1. One proof runs at a time, and passes all that were requested before its start.
+#[derive(Default)]
+pub(super) struct Barriers {
+    last_requested: u64,
+    /// The last barrier that the running proof covers.
+    last_covered: Option<u64>,
+    last_passed: u64,
+    /// The log's length when `last_passed` was passed.
+    passed_length: u64,
+    /// The last barrier whose entries clients see.
+    last_reported: u64,
+    /// The barriers that clients wait for, oldest first.
+    awaited: VecDeque<Barrier>,
+    /// A barrier that is newer than the submissions up to this index.
+    submission_barrier: Option<(SubmissionIndex, u64)>,
+}
 
 impl Engine {
+    /// Starts proving that this node holds every entry that is final at any member now. That wakes an idle group.
+    pub fn request_barrier(&mut self, now: Instant) -> Barrier {
+        self.begin_call(now);
+        self.barriers.last_requested += 1;
+        let barrier = Barrier { number: self.barriers.last_requested, deadline: self.now + BARRIER_TIMEOUT };
+        self.barriers.awaited.push_back(barrier);
+        barrier
+    }
+
+    /// Returns whether queries show every entry that was final at `barrier`. Fails with [`Error::NotCaughtUp`] if that
+    /// takes over 3 s. A [`Notification::StatusChanged`] follows each change of the result.
+    pub fn has_passed_barrier(&self, barrier: Barrier) -> Result<bool> {
+        let is_passed = barrier.number <= self.barriers.last_reported;
+        if is_passed || self.now < barrier.deadline { Ok(is_passed) } else { Err(Error::NotCaughtUp) }
+    }
+
+    /// Returns whether the ledger holds everything that was final anywhere before submission `index`. If not, it will.
+    pub(super) fn check_submission_barrier(&mut self, index: SubmissionIndex) -> bool {
+        let barriers = &mut self.barriers;
+        if barriers.submission_barrier.is_none_or(|(last_index, _)| index > last_index) {
+            barriers.last_requested += 1;
+            barriers.submission_barrier = self.outbox.list_indices().pop().zip(Some(barriers.last_requested));
+            self.has_input = true;
+        }
+        barriers.submission_barrier.is_some_and(|(_, number)| number <= barriers.last_passed)
+    }
+
+    /// Returns whether this node waits for the order to show that its ledger is recent.
+    pub(super) fn needs_freshness_proof(&self) -> bool {
+        (!self.recovery.is_fresh || self.barriers.last_covered.is_some()) && !self.recovery.has_ordered_entry
+    }
+
+    /// Starts or completes the proof for the requested barriers. The node must be fresh.
+    pub(super) fn advance_barriers(&mut self) {
+        while self.barriers.last_passed < self.barriers.last_requested {
+            if self.barriers.last_covered.is_none() {
+                self.recovery.restart_proof();
+                (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
+            }
+            let last_covered = *self.barriers.last_covered.get_or_insert(self.barriers.last_requested);
+            if !self.check_freshness() {
+                return;
+            }
+            (self.barriers.last_passed, self.barriers.last_covered) = (last_covered, None);
+            self.barriers.passed_length = self.ledger.log().length();
+            (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
+            self.report.request_shared_sync(self.now);
+        }
+    }
+
+    /// Notifies the clients whose barriers were passed or have timed out.
+    pub(super) fn report_barriers(&mut self) {
+        if self.is_current() && self.report.head.length >= self.barriers.passed_length {
+            self.barriers.last_reported = self.barriers.last_passed;
+        }
+        while let Some(&Barrier { number, deadline }) = self.barriers.awaited.front()
+            && (number <= self.barriers.last_reported || self.check_timer(deadline))
+        {
+            self.barriers.awaited.pop_front();
+            self.notifications.push_back(Notification::StatusChanged);
+        }
+    }
+
+    /// Returns whether nothing becomes final without this node.
+    pub(super) fn is_sole_voter(&self) -> bool {
+        self.ledger.roster().voters.len() == 1 && self.get_signing_voter().is_some()
+    }
+
     /// Returns the id of this voter's next event, for [`Self::check_barrier`].
     pub(super) fn create_barrier(&self) -> Option<EventId> {
         let voter = self.get_signing_voter()?;

@@ -141,7 +141,7 @@ impl Engine {
         self.commits.failed.mark_covered();
         (self.report.sync_at, self.report.is_sync_urgent) = (None, false);
         if self.is_caught_up() {
-            self.report.stage_state(&self.ledger);
+            self.report.stage_state(&self.ledger, self.order.own_account);
         }
         Ok(commit)
     }

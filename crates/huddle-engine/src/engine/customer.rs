@@ -56,17 +56,25 @@ impl Engine {
 
     /// Returns whether this node is a current customer with nothing pending.
     pub(super) fn is_idle_customer(&self) -> bool {
-        self.recovery.is_fresh && !self.local.is_leaving && self.is_customer() && self.outbox.list_indices().is_empty()
+        self.recovery.is_fresh
+            && !self.needs_freshness_proof()
+            && !self.local.is_leaving
+            && self.is_customer()
+            && self.outbox.list_indices().is_empty()
     }
 
-    /// Queues the entry whose ordering shows a customer that its log is current, unless it knows that or one is pending.
+    /// Queues the entry whose ordering shows a node without a vote that its log is current, unless it knows that or one is pending.
     pub(super) fn queue_barrier(&mut self) {
         let mut pending = self.outbox.iter_operations(self.get_final_nonce());
         let is_pending = pending.any(|operation| matches!(operation, Operation::Barrier { .. } | Operation::Leave));
         drop(pending);
-        if !self.recovery.is_fresh && !is_pending && !self.is_account_closed() {
+        if self.needs_freshness_proof() && !is_pending && !self.is_account_closed() {
             let barrier = Operation::Barrier { salt: self.rng.random() };
-            self.register_salted_entry(&barrier);
+            if self.recovery.is_fresh {
+                self.recovery.salted_entry = Some(barrier.clone());
+            } else {
+                self.register_salted_entry(&barrier);
+            }
             self.queue_operation(barrier);
         }
     }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_types::{
-    AccountId, AccountStatus, Admission, Credential, EventId, Height, Instant, Invite, InviteSecret, Item, Join,
-    KeySeed, MAX_VOTERS, Name, Nonce, Operation, Rejection, RosterPin, Voter,
+    AccountId, AccountStatus, Admission, Credential, Height, Instant, Invite, InviteSecret, Item, Join, KeySeed,
+    MAX_VOTERS, Name, Operation, Rejection, RosterPin, Voter,
 };
 use rand::RngExt;
 
@@ -37,12 +37,8 @@ pub(super) struct Lifecycle {
     pub revival: Option<Box<huddle_types::ArchivedAccount>>,
     /// Why each request got no nonce in the last [`Engine::update_outbox`].
     pub wait_reasons: BTreeMap<SubmissionId, WaitReason>,
-    /// The nonce of an own entry that is newer than the submissions up to this index.
-    pub entry_barrier: Option<(SubmissionIndex, Nonce)>,
-    /// An own event that is newer than the submissions up to this index.
-    pub barrier: Option<(SubmissionIndex, EventId)>,
     host_deadline: Option<Instant>,
-    sleep_deadline: Option<Instant>,
+    pub sleep_deadline: Option<Instant>,
     /// The height of the first block after the `Leave` became due.
     leave_height: Option<Height>,
     /// Present while a node that has left fetches later entries, such as refunds.
@@ -64,9 +60,7 @@ impl Default for Lifecycle {
             outbox_retry_at: None,
             prerequisites: Prerequisites::default(),
             wait_reasons: BTreeMap::new(),
-            entry_barrier: None,
             revival: None,
-            barrier: None,
             host_deadline: None,
             sleep_deadline: None,
             leave_height: None,
@@ -128,6 +122,8 @@ impl Engine {
                 (Some(self.now + REFRESH_TIMEOUT), Handover::default());
             self.skip_buffered_datagrams();
             self.start_recovery();
+        } else if self.is_radio_on() {
+            self.schedule_beacon_reply();
         }
         self.end_sleep()
     }

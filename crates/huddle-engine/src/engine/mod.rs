@@ -52,6 +52,7 @@ use huddle_store::{Result as StoreResult, Store};
 use huddle_types::{Account, Instant, Medium, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
 use rand::rngs::ChaCha20Rng;
 
+pub use self::barrier::Barrier;
 pub use self::hook::{Hook, HookContext};
 use crate::carry::{CarrySchedule, ItemQueue};
 use crate::clock::WallClock;
@@ -94,6 +95,7 @@ pub struct Engine {
     carry_schedule: CarrySchedule,
     signer: Signer,
     progress: Progress,
+    barriers: barrier::Barriers,
     certification: statements::Certification,
     commits: commits::Commits,
     contact: catch_up::Contact,
@@ -220,6 +222,7 @@ impl Engine {
         if !(is_ending && can_report && self.report.head.length < self.ledger.log().length()) {
             self.update_phase();
         }
+        self.report_barriers();
         self.record_heartbeat();
     }
 
@@ -230,6 +233,7 @@ impl Engine {
         self.gossip.set_congestion(self.link.is_saturated(), self.link.get_flooders());
         while let Some(event) = self.link.poll_event() {
             self.call_hook(|hook, context| hook.observe_input(context, &event));
+            self.retain_reported_statement();
             self.handle_link_event(event)?;
             self.handle_catch_up_outputs()?;
         }

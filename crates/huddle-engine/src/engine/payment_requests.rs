@@ -39,10 +39,9 @@ impl Engine {
     /// shares only. They stay listed once the group is dissolved.
     pub fn list_payment_requests(&self) -> Result<Vec<PaymentRequestView>> {
         let is_own = |account| Some(account) == self.order.own_account;
-        (self.ledger.iter_open_requests())
-            .filter(|(position, _)| *position < self.report.head.length)
+        (self.report.requests.iter())
             .filter(|(_, open)| is_own(open.payee) || open.request.shares.iter().any(|share| is_own(share.debtor)))
-            .map(|(position, open)| self.describe_open_request(position, open))
+            .map(|(&position, open)| self.describe_open_request(position, open))
             .collect()
     }
 
@@ -85,7 +84,10 @@ impl Engine {
         payee: AccountId,
         shares: &[Share],
     ) -> Result<BTreeMap<AccountId, ShareState>> {
-        let unpaid = self.ledger.get_open_request(position).map_or(&[][..], |open| &open.request.shares);
+        let is_reported = position < self.report.head.length;
+        let open =
+            if is_reported { self.report.requests.get(&position) } else { self.ledger.get_open_request(position) };
+        let unpaid = open.map_or(&[][..], |open| &open.request.shares);
         let get_state = |share| if unpaid.contains(share) { ShareState::Unpaid } else { ShareState::Closed };
         let mut states: BTreeMap<_, _> = shares.iter().map(|share| (share.debtor, get_state(share))).collect();
         let is_own = |account| Some(account) == self.order.own_account;

@@ -69,7 +69,7 @@ impl Engine {
         let read_archived = || self.store.get_archived_account(self.order.own_account?).ok().flatten();
         let final_balance =
             member.map(|member| member.balance).or_else(|| Some(read_archived()?.account.balance)).unwrap_or(0);
-        let assigned = self.outbox.iter_operations(self.get_final_nonce()).map(Operation::get_debit);
+        let assigned = self.outbox.iter_operations(self.report.own_nonce).map(Operation::get_debit);
         let unassigned = self.outbox.iter_unassigned().map(|(_, client)| self.estimate_debit(&client.request));
         let unreported = self.iter_unreported_results().map(|view| self.get_unreported_debit(view));
         let pending_outgoing = assigned.chain(unassigned).chain(unreported).fold(0, Amount::saturating_add);

@@ -14,11 +14,18 @@ pub(super) struct Recovery {
     pub is_fresh: bool,
     /// The length of the group's log, as peers state it.
     target_length: Option<u64>,
-    /// The first own event since recovery started.
+    /// The first own event since the latest proof of freshness started.
     barrier: Option<EventId>,
     /// The latest salted entry since then, and whether one is ordered.
     pub salted_entry: Option<Operation>,
     pub has_ordered_entry: bool,
+}
+
+impl Recovery {
+    /// Makes [`Engine::check_freshness`] ignore what this node has signed so far.
+    pub fn restart_proof(&mut self) {
+        (self.barrier, self.salted_entry, self.has_ordered_entry) = (None, None, false);
+    }
 }
 
 impl Engine {
@@ -114,19 +121,21 @@ impl Engine {
             self.report.mark_outdated();
             self.report.request_sync(self.now);
         }
+        if self.recovery.is_fresh {
+            self.advance_barriers();
+        }
     }
 
-    /// Returns whether the order holds something that this node signed after recovery started, or can hold nothing more
+    /// Returns whether the order holds something that this node signed after the proof started, or can hold nothing more
     /// for this account.
-    fn check_freshness(&mut self) -> bool {
+    pub(super) fn check_freshness(&mut self) -> bool {
         if self.recovery.has_ordered_entry || self.ledger.is_dissolved() || self.is_account_closed() {
             return true;
         }
         let Some(next_event) = self.create_barrier() else { return false };
         self.recovery.barrier.take_if(|barrier| barrier.voter != next_event.voter);
         let barrier = *self.recovery.barrier.get_or_insert(next_event);
-        // Nothing becomes final without the only voter.
-        self.ledger.roster().voters.len() == 1 || self.check_barrier(barrier)
+        self.is_sole_voter() || self.check_barrier(barrier)
     }
 
     /// Returns whether this node, which has no voter id, can become current only through another salted entry.

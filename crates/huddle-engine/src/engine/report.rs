@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use huddle_ledger::Ledger;
-use huddle_types::{Account, AccountId, AccountStatus, Height, Instant, Roster};
+use huddle_ledger::{Ledger, OpenRequest};
+use huddle_types::{Account, AccountId, AccountStatus, Height, Instant, Nonce, Position, Roster};
 
 use super::Engine;
-use crate::{EntryView, Fault, LogHead, MemberState, MemberView, Notification, SubmissionView};
+use crate::{EntryView, Fault, LogHead, MemberState, MemberView, Notification, StatementView, SubmissionView};
 
 /// How long other accounts' final entries wait for a sync that something else causes.
 pub(super) const SYNC_DELAY: Duration = Duration::from_millis(250);
@@ -22,6 +22,8 @@ struct Staged {
     roster: Option<Roster>,
     account_count: u32,
     members: BTreeMap<AccountId, Option<MemberView>>,
+    own_nonce: Option<Nonce>,
+    requests: BTreeMap<Position, OpenRequest>,
     notifications: VecDeque<Notification>,
 }
 
@@ -33,6 +35,11 @@ pub(super) struct Report {
     pub members: BTreeMap<AccountId, MemberView>,
     /// Includes the archived accounts, which `members` omits.
     pub account_count: u32,
+    /// The first nonce of this node's account whose entry the balance in `members` lacks.
+    pub own_nonce: Nonce,
+    pub requests: BTreeMap<Position, OpenRequest>,
+    /// From a returning node's first input until it is current: the statement that it had, if any.
+    pub retained_statement: Option<Option<StatementView>>,
     /// Whether the engine is replaying the journal after a restart.
     pub is_restarting: bool,
     /// Whether the state above dates from after the node last caught up.
@@ -53,6 +60,9 @@ impl Report {
             roster: ledger.roster().clone(),
             members: BTreeMap::new(),
             account_count: 0,
+            own_nonce: 0,
+            requests: BTreeMap::new(),
+            retained_statement: None,
             is_restarting: true,
             changed_accounts: BTreeSet::new(),
             withheld: VecDeque::new(),
@@ -123,7 +133,9 @@ impl Report {
     }
 
     /// Copies the state of `ledger`, which the commit that is starting makes durable.
-    pub fn stage_state(&mut self, ledger: &Ledger) {
+    pub fn stage_state(&mut self, ledger: &Ledger, own_account: Option<AccountId>) {
+        self.staged.own_nonce = own_account.and_then(|id| ledger.get_account(id)).map(|account| account.next_nonce);
+        self.staged.requests = ledger.iter_open_requests().map(|(position, open)| (position, open.clone())).collect();
         for id in std::mem::take(&mut self.changed_accounts) {
             self.staged.members.insert(id, ledger.get_account(id).map(|account| build_member_view(ledger, account)));
         }
@@ -145,6 +157,8 @@ impl Report {
             };
         }
         (self.height, self.is_current) = (height, true);
+        self.own_nonce = staged.own_nonce.unwrap_or(self.own_nonce);
+        (self.requests, self.retained_statement) = (staged.requests, None);
         self.account_count = staged.account_count;
         notifications.append(&mut staged.notifications);
         if std::mem::replace(&mut self.head, head) != head {
@@ -188,7 +202,7 @@ impl Engine {
     /// Ends a restart. Clients see the stored prefix, and nothing after it until the node has caught up.
     pub(super) fn report_stored_state(&mut self) {
         self.report.is_restarting = false;
-        self.report.stage_state(&self.ledger);
+        self.report.stage_state(&self.ledger, self.order.own_account);
         self.report.publish_state(&mut VecDeque::new());
         self.commits.last_synced_event = self.local.last_event;
     }

@@ -144,6 +144,7 @@ impl Engine {
             items: Default::default(),
             carry_schedule: Default::default(),
             signer: store.get_row(&SIGNER, &())?.unwrap_or_else(|| Signer::new(0, local.min_voter_id)),
+            barriers: Default::default(),
             certification: Default::default(),
             commits: Default::default(),
             contact: Default::default(),

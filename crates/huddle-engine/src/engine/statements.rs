@@ -18,10 +18,35 @@ pub(super) struct Certification {
 
 impl Engine {
     /// Returns the statement of every entry that this node knows to be final. It needs no contact with the group.
+    ///
+    /// Until a returning node is current, it omits the entries that it has fetched since. Only a stall's `file` has them,
+    /// because settlement pays for the sales in it, and the till may never return.
     pub fn export_statement(&mut self, now: Instant) -> Result<StatementView> {
         self.begin_call(now);
+        self.request_checkpoint(self.ledger.log().length().saturating_sub(1));
+        let view = self.build_statement_view()?;
+        if self.is_caught_up() || view.log_length == self.report.head.length {
+            return Ok(view);
+        }
+        match self.report.retained_statement.clone() {
+            Some(None) => Err(Error::NotCaughtUp),
+            Some(Some(retained)) if retained.log_length < view.log_length => {
+                let is_stall = self.ledger.genesis().get_takings_account().is_some();
+                Ok(if is_stall { StatementView { file: view.file, ..retained } } else { retained })
+            }
+            _ => Ok(view),
+        }
+    }
+
+    /// Keeps the statement of a returning node, before its first input can extend the ledger.
+    pub(super) fn retain_reported_statement(&mut self) {
+        if !self.is_caught_up() && self.report.retained_statement.is_none() {
+            self.report.retained_statement = Some(self.build_statement_view().ok());
+        }
+    }
+
+    fn build_statement_view(&mut self) -> Result<StatementView> {
         let log_length = self.ledger.log().length();
-        self.request_checkpoint(log_length.saturating_sub(1));
         let statement = self.build_statement(&self.store.list_archived_accounts()?)?;
         let (accounts, missing_account_count) = statement.list_accounts(&self.ledger);
         let clearing = Clearing::new(&accounts, Some(self.ledger.genesis().issuer));
@@ -162,9 +187,7 @@ impl Engine {
     pub(super) fn get_final_record(&self, position: Position) -> Result<LogRecord> {
         let length = self.ledger.log().length();
         match self.is_current() {
-            true if position >= length => {
-                Err(Error::for_parameter("position")(format!("{position} is beyond the log's {length} entries")))
-            }
+            true if position >= length => Err(Error::PositionOutOfRange { position, length }),
             false if position >= self.report.head.length => Err(Error::NotCaughtUp),
             _ => self.store.get_record(position)?.ok_or(Error::LogUnavailable { position }),
         }

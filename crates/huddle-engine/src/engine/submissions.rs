@@ -107,10 +107,23 @@ impl Engine {
         if self.can_judge_requests()
             && let Err(Unprepared::Invalid(error)) =
                 self.prepare_operation(request).and_then(|operation| self.check_ticket_funds(request, &operation))
+            && (!error.depends_on_recent_entries() || self.is_sole_voter())
         {
             return Err(error);
         }
         Ok(())
+    }
+
+    /// Fails if the new submission `id` names an account, entry or role that this node's ledger lacks. That is final only
+    /// after a [barrier](Self::request_barrier), so [`queue_submission`](Self::queue_submission) keeps such a request.
+    pub fn check_references(&self, id: &SubmissionId, request: &Request) -> Result<()> {
+        let Err(Unprepared::Invalid(error)) = self.prepare_operation(request) else { return Ok(()) };
+        let client = ClientRequest { id: id.clone(), request: request.clone() };
+        let is_refused = error.depends_on_recent_entries()
+            && self.can_judge_requests()
+            && self.check_can_submit().and_then(|()| self.validate_request(request)).is_ok()
+            && matches!((self.find_submission(id), self.find_unclaimed_entry(&client)), (Ok(None), Ok(None)));
+        if is_refused { Err(error) } else { Ok(()) }
     }
 
     /// Returns the submission with this `id`.
@@ -211,7 +224,7 @@ impl Engine {
         self.local.join.is_none() && self.find_own_account_state().is_some_and(|account| !account.is_open())
     }
 
-    /// Returns whether this node's ledger is recent enough to refuse a request, for example for its unknown payee.
+    /// Returns whether this node's ledger is recent enough to refuse a request, as far as it knows.
     fn can_judge_requests(&self) -> bool {
         // A joiner counts as current before it has executed the joins that just preceded its own.
         self.is_current()
@@ -263,6 +276,9 @@ impl Engine {
                 self.fail_unexecuted_submissions(&Error::NotMember);
             }
             self.queue_resume();
+            if self.recovery.is_fresh && self.creator.voter.is_none() {
+                self.queue_barrier();
+            }
             self.void_unknown_draws();
             self.revive_archived_forkers()?;
             self.assign_nonces()?;

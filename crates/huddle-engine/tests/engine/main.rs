@@ -5,6 +5,7 @@ mod devices;
 mod fixture;
 mod gaps;
 mod handover;
+mod lag;
 mod network;
 mod older_groups;
 mod payment_requests;

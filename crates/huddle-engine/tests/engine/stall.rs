@@ -9,7 +9,7 @@ use huddle_types::{Currency, KeySeed, SecretKey, VendorIdentity};
 use crate::network::Network;
 
 /// Returns a vendor's stall with its till and two more staff devices.
-fn open_stall() -> Network {
+pub fn open_stall() -> Network {
     let operator = SecretKey::from_seed([1; 32]);
     let identity =
         VendorIdentity::issue("Tacos".parse().unwrap(), Currency::default(), 4000, KeySeed([2; 32]), &operator);

@@ -4,13 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{Amount, Operation, Position};
-use rand::RngExt;
+use huddle_types::{Amount, Position};
 
 use crate::engine::Engine;
 use crate::engine::requests::Unprepared;
 use crate::outbox::SubmissionIndex;
-use crate::{Error, Request, SubmissionId, WaitReason};
+use crate::{Request, SubmissionId, WaitReason};
 
 /// A request may await records or Merkle nodes from catch-up, whose arrival changes no block.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -102,7 +101,7 @@ impl Engine {
                 return Ok(Attempt::Deferred(WaitReason::RefundedPayment));
             }
             Err(Unprepared::Invalid(error)) if self.can_judge_requests() => {
-                if matches!(error, Error::UnknownAccount(_)) && !self.check_submission_barrier(index) {
+                if error.depends_on_recent_entries() && !self.check_submission_barrier(index) {
                     return Ok(Attempt::Deferred(WaitReason::GroupResponse));
                 }
                 self.fail_submission(index, &error);
@@ -156,30 +155,5 @@ impl Engine {
         } else {
             self.lifecycle.wait_reasons.get(id).copied()
         }
-    }
-
-    /// Returns whether the ledger holds everything that was final anywhere before submission `index`.
-    fn check_submission_barrier(&mut self, index: SubmissionIndex) -> bool {
-        let Some(next_event) = self.create_barrier() else { return self.check_entry_barrier(index) };
-        if self.lifecycle.barrier.is_none_or(|(last, event)| index > last || event.voter != next_event.voter) {
-            self.lifecycle.barrier = self.outbox.list_indices().last().map(|&last| (last, next_event));
-        }
-        self.lifecycle.barrier.is_some_and(|(_, event)| self.check_barrier(event))
-    }
-
-    /// Like [`Self::check_submission_barrier`], for a node that cannot sign events.
-    fn check_entry_barrier(&mut self, index: SubmissionIndex) -> bool {
-        // Until then, an older entry of a lost store can consume the nonce.
-        if !self.recovery.is_fresh || self.get_own_account().is_none() {
-            return false;
-        }
-        let final_nonce = self.get_final_nonce();
-        let next_nonce = final_nonce + self.outbox.iter_operations(final_nonce).count() as u64;
-        if self.lifecycle.entry_barrier.is_none_or(|(last, nonce)| index > last || nonce >= next_nonce) {
-            let salt = self.rng.random();
-            self.queue_operation(Operation::Barrier { salt });
-            self.lifecycle.entry_barrier = self.outbox.list_indices().last().map(|&last| (last, next_nonce));
-        }
-        self.lifecycle.entry_barrier.is_some_and(|(_, nonce)| nonce < final_nonce)
     }
 }
