@@ -1,7 +1,7 @@
 // The wallet counts only money that can be spent, and its forms refuse the rest with the true reason.
 
 import assert from "node:assert/strict";
-import { readFile, writeFile } from "node:fs/promises";
+import { cp, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { findLastPayment, formGroup, openStall, payCode, waitForDialogText, waitForText } from "./devices.js";
@@ -102,4 +102,17 @@ test("two holders' proofs of refunds from one stall have different file names", 
     fileNames.add(download.suggestedFilename());
   }
   assert.equal(fileNames.size, 2);
+});
+
+test("a ticket of release 0.1 counts only once the upgrade is confirmed", async (context) => {
+  const { customer } = await openStall(context, []);
+  await customer.killNode();
+  await rm(customer.dataDirectory, { recursive: true });
+  await cp(new URL("fixtures/release-0.1-tickets", import.meta.url), join(customer.dataDirectory, "tickets"));
+  await customer.startNode();
+  const page = await customer.openWallet();
+  await waitForItem(page, "Your tickets", "50.00 EUR left", "huddle confirm-upgrade");
+  await waitForText(page, "Left on your ticket0.00 EUR");
+  await customer.runLine("confirm-upgrade");
+  await waitForText(page, "Left on your ticket50.00 EUR");
 });

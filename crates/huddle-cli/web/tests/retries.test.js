@@ -10,7 +10,7 @@ import {
   waitForDialogText,
   waitForText,
 } from "./devices.js";
-import { pasteCode, readOrder, sendPayment, submitForm } from "./harness.js";
+import { pasteCode, readOrder, saveScreenshot, sendPayment, submitForm } from "./harness.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -68,6 +68,7 @@ test("after a lost response, a changed form and a new form both name the first a
   page = await Ann.openWallet();
   await sendPayment(page, payment);
   await waitForDialogText(page, "The first attempt went through");
+  await saveScreenshot(page, "repeated-payment");
 });
 
 test("a payment that the wallet has confirmed can be repeated with no question", async (context) => {
