@@ -6,6 +6,6 @@ Found by the ordering tester and the tester of earlier leads, both models. Both 
 
 **Fix.** That exception holds only if the store created each of its account's `Resume` entries in the renewal. Two like mistakes are gone too: a `Resume` that the signer had dropped was registered again, and a `Barrier` verified a store while another device held the vote.
 
-**Test.** `old_device_that_signs_the_renewal_of_its_replacement_does_not_take_the_new_id`.
+**Test.** `old_device_that_signs_the_renewal_of_its_replacement_does_not_take_the_new_id`, and the test after it.
 
 **Costs and dropped attempts.** The old device needs a second renewal.

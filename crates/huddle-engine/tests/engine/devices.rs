@@ -173,6 +173,30 @@ fn old_device_that_signs_the_renewal_of_its_replacement_does_not_take_the_new_id
 }
 
 #[test]
+fn old_device_that_signed_that_renewal_does_not_take_the_new_id_from_a_later_checkpoint() {
+    let mut network = form_idle_group(3);
+    let old_device = network.replace_device(2, network.copy_store(2));
+    // Only the founder hears every endorsement, so only it signs.
+    network.run_with_filter(Duration::from_secs(2), |_, _| true);
+    network.run_with_filter(Duration::from_secs(3), |source, _| source != 0);
+    let old_index = network.add_second_device(2, old_device);
+    network.run_with_filter(Duration::from_secs(3), |source, destination| {
+        [(0, old_index), (old_index, 1), (1, old_index)].contains(&(source, destination))
+    });
+    for number in 0..20 {
+        network.submit_transfer(0, &number.to_string(), 1, 1);
+        network.run_with_filter(Duration::from_secs(1), |source, destination| source.max(destination) < old_index);
+    }
+    assert_eq!([0, old_index].map(|index| network.count_renewals(index)), [1, 0]);
+    for number in 20..300 {
+        network.submit_transfer(0, &number.to_string(), 1, 1);
+        network.run_with_filter(10 * STEP, |source, destination| source.max(destination) < old_index);
+    }
+    network.wait_for_phase(old_index, Phase::Following);
+    assert!(!network.devices[old_index].engine.get_metrics().counters.contains_key("engine_abandoned_voter_ids"));
+}
+
+#[test]
 fn old_device_follows_while_its_replacement_votes_and_takes_over_when_that_stops() {
     for member_count in [2, 3, 4, 5] {
         let (mut network, index) = (form_idle_group(member_count), member_count - 1);
@@ -303,7 +327,9 @@ fn wiped_member_does_not_sign_under_its_former_id_on_the_branch_of_a_dishonest_i
     network.complete_transfer(1, "first", 0, 1);
     network.replace_device(0, clone);
     let invite = network.devices[0].engine.create_invite(network.now).unwrap();
-    network.join_after_store_loss(&invite, true);
+    assert!(!network.join_after_store_loss(&invite, true));
+    network.submit_transfer(0, "second", 1, 1);
+    network.run_for(Duration::from_secs(5));
     assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 2);
     assert_eq!(network.devices[1].engine.get_metrics().counters["gossip_sent_events"], 0);
 }
