@@ -31,3 +31,4 @@ pub use channel::GUARANTEED_FRACTION;
 pub use inspector::Inspector;
 pub use link::Link;
 pub use peer_table::PeerTable;
+pub use scheduler::SHARED_STREAM_FRACTION;

@@ -27,7 +27,7 @@ const MAX_DATAGRAMS_PER_SENDER: f64 = 4.0;
 /// How much of its own airtime a node keeps queued in the transport.
 const MAX_TRANSPORT_BACKLOG: Duration = Duration::from_millis(20);
 /// The part of the guaranteed airtime that the shared stream keeps, however many forged streams and floods there are.
-const SHARED_STREAM_FRACTION: f64 = 0.5;
+pub const SHARED_STREAM_FRACTION: f64 = 0.5;
 const MAX_SENDER_COUNT: usize = 512;
 
 /// The rates of the fluid server, as fractions of the channel's capacity.

@@ -1,6 +1,8 @@
 //! Tests of the engine's recovery from faults, on the simulator.
 
 mod airtime;
+mod bridges;
+mod convergence;
 mod customers;
 mod departures;
 mod freshness;

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use huddle_link::blob::{BlobReceiver, BlobTag, Reception, Symbol, Topic};
-use huddle_link::{MemberId, Priority, Sender, TrafficClass};
+use huddle_link::{GUARANTEED_FRACTION, MemberId, Priority, SHARED_STREAM_FRACTION, Sender, TrafficClass};
 use huddle_types::{Instant, Medium, PeerId, PublicKey};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -21,11 +21,16 @@ use crate::{Context, Message};
 pub(super) const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(16);
 /// The longest interval between requests while symbols or frames arrive.
 const MAX_POSTPONEMENT: Duration = Duration::from_secs(2);
-/// An attempt fails after this many round trips without verified progress. Each failure adds as many.
-/// The second applies once a member that claims to be the server has no data, so that the stream is probably forged.
+/// An attempt fails if nothing verifies in the time that the shared stream's guaranteed airtime takes for this many bytes:
+/// the 35 kB of a checkpoint of 80 voters at 45% loss. Each failure adds that time again.
+const ATTEMPT_BYTES: f64 = 64_000.0;
+/// That time is at least the first of these counts of round trips, which covers the group's making a checkpoint.
+/// The second applies instead once a member that claims to be the server has no data, so that the stream is probably forged.
 const ATTEMPT_ROUND_TRIPS: (u32, u32) = (128, 12);
-/// It also fails when its server has sent no new symbol after this many requests.
+/// It also fails when its server has sent no new symbol after this many requests, and in the guaranteed airtime of this
+/// many bytes: eight symbols, which loss rarely takes in a row.
 const MAX_IDLE_COUNT: u32 = 4;
+const MAX_IDLE_BYTES: f64 = 6400.0;
 /// A first request selects only rank 0, and each one that brings no symbol selects this many times more ranks.
 pub(crate) const RESPONDER_GROWTH: u8 = 4;
 /// A server that misses this many requests in a row has presumably left.
@@ -69,6 +74,14 @@ struct Attempt {
     deadline: Option<Instant>,
     /// How many requests have followed the server's last new symbol.
     idle_count: u32,
+    /// When the first of those was sent.
+    idle_since: Instant,
+}
+
+/// Returns how long `byte_count` bytes take at the least airtime of the shared stream.
+fn compute_transfer_time(context: &Context, byte_count: f64) -> Duration {
+    let share_time = context.link.get_channel_estimate().get_frame_interval(byte_count);
+    share_time.div_f64(GUARANTEED_FRACTION * SHARED_STREAM_FRACTION)
 }
 
 pub(crate) struct Exchange {
@@ -224,13 +237,14 @@ impl Exchange {
         }
     }
 
-    fn compute_deadline(&self, context: &Context, round_trip_count: u32) -> Instant {
-        context.now + self.get_round_trip(context) * round_trip_count * (1 + self.failure_count)
+    fn compute_deadline(&self, context: &Context) -> Instant {
+        let transfer_time = compute_transfer_time(context, ATTEMPT_BYTES);
+        context.now + transfer_time.max(self.get_round_trip(context) * ATTEMPT_ROUND_TRIPS.0) * (1 + self.failure_count)
     }
 
     /// Starts the attempt's timeout again, because a piece has verified.
     pub(super) fn record_progress(&mut self, context: &Context) {
-        self.attempt.deadline = self.attempt.deadline.map(|_| self.compute_deadline(context, ATTEMPT_ROUND_TRIPS.0));
+        self.attempt.deadline = self.attempt.deadline.map(|_| self.compute_deadline(context));
         self.attempt.idle_count = 0;
     }
 
@@ -343,14 +357,13 @@ impl Exchange {
         }
         if !offer.has_data {
             self.attempt.server.take_if(|server| server.sender == sender);
-            let limit = self.compute_deadline(context, ATTEMPT_ROUND_TRIPS.1);
+            let limit = context.now + self.get_round_trip(context) * ATTEMPT_ROUND_TRIPS.1 * (1 + self.failure_count);
             self.attempt.deadline = self.attempt.deadline.map(|time| if is_sending { time.min(limit) } else { time });
         } else if is_better {
             let stream = self.attempt.server.filter(|server| server.sender == sender).and_then(|server| server.stream);
             self.attempt.server = Some(Server { sender, rank: offer.rank, stream });
             if self.attempt.deadline.is_none() {
-                (self.attempt.deadline, self.attempt.idle_count) =
-                    (Some(self.compute_deadline(context, ATTEMPT_ROUND_TRIPS.0)), 0);
+                (self.attempt.deadline, self.attempt.idle_count) = (Some(self.compute_deadline(context)), 0);
             }
             self.is_data_offered = true;
             if !is_sending {
@@ -445,7 +458,8 @@ impl Exchange {
         let is_idle = self.is_request_due(context.now)
             && self.attempt.server.is_some()
             && self.is_data_offered
-            && self.attempt.idle_count > MAX_IDLE_COUNT;
+            && self.attempt.idle_count > MAX_IDLE_COUNT
+            && context.now - self.attempt.idle_since > compute_transfer_time(context, MAX_IDLE_BYTES);
         let has_failed = is_idle || self.is_active() && self.attempt.deadline.is_some_and(|time| time <= context.now);
         if let Some(server) = self.attempt.server.filter(|server| is_idle && server.stream.is_some()) {
             let signer = self.offered_keys.iter().copied().find(|key| MemberId::from(key) == server.sender.member);
@@ -534,6 +548,9 @@ impl Exchange {
         self.request_time = self.sent_at + Self::spread_interval(context, shared, interval);
         (self.is_data_offered, self.is_report_due) = (false, false);
         self.unanswered_count += 1;
+        if self.attempt.idle_count == 0 {
+            self.attempt.idle_since = context.now;
+        }
         self.attempt.idle_count += 1;
         shared.send_message(server, message);
     }

@@ -270,3 +270,27 @@ fn backfill_passes_over_records_that_no_member_holds() {
     network.run_until(300, |network| network.get_store(RETURNER).get_record(6000).unwrap().is_some());
     assert_eq!(network.get_store(RETURNER).get_log_gaps()[0].start, lost_start);
 }
+
+#[test]
+fn attempt_outlasts_a_checkpoint_at_a_small_share_of_the_channel() {
+    for seed in 0..3 {
+        let mut network = Network::new(create_group(80), seed);
+        (1..80).for_each(|index| network.disconnect_node(index));
+        network.groups[0].carry_item(Item::RequestCheckpoint);
+        let newcomer = network.add_newcomer(AccountId(80));
+        network.nodes[newcomer].is_online = true;
+        for step in 0.. {
+            // The datagrams of 400 devices of another group.
+            for (index, peer) in [0, newcomer].into_iter().flat_map(|index| (100..500).map(move |peer| (index, peer))) {
+                network.nodes[index].link.handle_datagram(network.now, huddle_types::PeerId(peer), &[peer as u8; 20]);
+            }
+            match step {
+                20 => network.nodes[newcomer].catch_up.start(network.now),
+                _ if network.nodes[newcomer].has_ledger => break,
+                _ => network.run_for(0.1),
+            }
+            assert!(step < 1200, "no checkpoint after 120 s with seed {seed}");
+        }
+        assert_eq!(network.nodes[newcomer].catch_up.get_statistics().strict_request_count, 0, "seed {seed}");
+    }
+}

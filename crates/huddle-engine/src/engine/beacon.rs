@@ -25,6 +25,8 @@ pub(super) struct Beacons {
     /// When the next unsolicited beacon is due.
     periodic_at: Option<Instant>,
     reply_at: Option<Instant>,
+    /// Whether that beacon goes beyond the neighbors.
+    is_reply_relayed: bool,
     /// The last beacon that was ahead of this node, and when it expires.
     claim: Option<(Beacon, Instant)>,
 }
@@ -37,6 +39,9 @@ impl Engine {
     pub(super) fn handle_beacon(&mut self, beacon: Beacon) {
         let own_beacon = self.build_beacon();
         if beacon < own_beacon {
+            if self.creator.voter.is_some() && !self.is_gossip_silent() {
+                self.schedule_relayed_beacon();
+            }
             return self.schedule_beacon_reply();
         }
         let beacons = &mut self.contact.beacons;
@@ -44,7 +49,7 @@ impl Engine {
             beacons.claim = Some((beacon, self.now + CLAIM_TIMEOUT));
         }
         if self.link.is_broadcast() {
-            (beacons.periodic_at, beacons.reply_at) = (None, None);
+            (beacons.periodic_at, beacons.reply_at, beacons.is_reply_relayed) = Default::default();
         }
     }
 
@@ -59,6 +64,26 @@ impl Engine {
     pub(super) fn schedule_beacon_reply(&mut self) {
         if self.contact.beacons.reply_at.is_none() && self.is_gossip_silent() {
             self.contact.beacons.reply_at = Some(self.now + self.rng.random_range(REPLY_DELAY));
+        }
+    }
+
+    /// Notes that the neighbors keep telling this node that it lacks nothing, although it waits for a block.
+    ///
+    /// They may be idle customers that are behind too, and a distant voter's reply then makes them sync. Or this node may be
+    /// the only path to voters that have not heard of the payload, and its summary then makes them pull it.
+    pub(super) fn handle_strict_probe(&mut self) {
+        if self.is_gossip_silent() {
+            self.schedule_relayed_beacon();
+        } else if self.creator.voter.is_none() {
+            self.gossip.request_probe();
+        }
+    }
+
+    fn schedule_relayed_beacon(&mut self) {
+        if self.link.is_broadcast() {
+            let beacons = &mut self.contact.beacons;
+            beacons.reply_at.get_or_insert_with(|| self.now + self.rng.random_range(REPLY_DELAY));
+            beacons.is_reply_relayed = true;
         }
     }
 
@@ -101,7 +126,11 @@ impl Engine {
         if self.check_timer(self.contact.beacons.reply_at) {
             self.contact.beacons.reply_at = None;
             self.increment_counter("sent_beacons");
-            self.send_message(Recipient::Neighbors, &Message::Beacon(self.build_beacon()));
+            let is_relayed = std::mem::take(&mut self.contact.beacons.is_reply_relayed);
+            self.send_message(
+                if is_relayed { Recipient::All } else { Recipient::Neighbors },
+                &Message::Beacon(self.build_beacon()),
+            );
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use huddle_catchup::wire::Subject;
 use huddle_catchup::{CatchUp, Context, Output};
 use huddle_ledger::Ledger;
 use huddle_link::Recipient;
@@ -194,6 +195,11 @@ impl Engine {
     }
 
     fn send_catch_up_message(&mut self, recipient: Recipient, message: Box<huddle_catchup::Message>) {
+        if let huddle_catchup::Message::Request(request) = &*message
+            && matches!(&request.subject, Some(Subject::Sync(state)) if state.is_probe && request.authenticator.is_some())
+        {
+            self.handle_strict_probe();
+        }
         let is_part_of_transfer = message.is_part_of_transfer(self.link.is_broadcast());
         let message = Message::CatchUp(message);
         if is_part_of_transfer {

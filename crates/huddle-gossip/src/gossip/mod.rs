@@ -322,6 +322,11 @@ impl Gossip {
         self.puller.set_waiting(now, is_waiting);
     }
 
+    /// Makes this node send one more probe, whose summary also shows the neighbors what they lack.
+    pub fn request_probe(&mut self) {
+        self.puller.is_behind_peer = true;
+    }
+
     /// Returns whether this node should create an event now.
     pub fn is_turn_due(&self, now: Instant) -> bool {
         self.is_active

@@ -1,0 +1,45 @@
+//! Members that reach each other only through customers.
+
+use std::time::Duration;
+
+use crate::TestGroup;
+
+impl TestGroup {
+    /// Puts each node at its entry of `positions` on a line, where it hears only the same and the adjacent positions.
+    fn set_line_positions(&mut self, positions: Vec<u32>) {
+        self.run_for(3.0);
+        self.0.backend.set_delivery_filter(Some(Box::new(move |delivery| {
+            let [source, receiver] = [delivery.source, delivery.receiver].map(|peer| positions[peer.0 as usize]);
+            (source.abs_diff(receiver) <= 1).then_some(Duration::ZERO)
+        })));
+    }
+}
+
+#[test]
+fn a_customer_behind_idle_customers_learns_of_its_payments() {
+    for (hop_count, seed) in (3..=5).cycle().zip(1..=24) {
+        let mut group = TestGroup::form_stall(1, hop_count, 0.0, seed);
+        group.set_line_positions(Vec::from_iter(0..=hop_count));
+        for pause_s in [2.0, 2.0, 2.0, 2.0, 30.0, 120.0] {
+            group.assert_payment_within(70.0, hop_count);
+            group.run_for(pause_s);
+        }
+    }
+}
+
+#[test]
+fn voters_that_hear_each_other_only_through_a_customer_keep_ordering() {
+    for seed in 1..=16 {
+        let mut group = TestGroup::form_stall(4, 1, 0.0, seed);
+        (0..10).for_each(|_| group.assert_payment_within(10.0, 4));
+        group.set_line_positions(vec![0, 0, 2, 2, 1]);
+        for index in 0..10 {
+            let (id, deadline) = (format!("transfer-{index}"), group.0.get_time() + Duration::from_secs(70));
+            group.submit_transfer(0, &id, 1, 1).unwrap();
+            while group.get_status(0).pending_count > 0 {
+                assert!(group.0.get_time() < deadline, "{id} is pending after 70 s with seed {seed}");
+                group.run_for(0.1);
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Groups that do not form or converge. Each test is expected to fail, and stops at the first seed that does.
+
+use huddle_bench::scenario::Scenario;
+use huddle_bench::sim::create_driver;
+
+fn parse_scenario(settings: &str, seed: u64) -> Scenario {
+    Scenario::parse(&format!("name = 'test'\nseed = {seed}\n{settings}"), &[]).unwrap()
+}
+
+/// Returns the first of `seed_count` seeds with which the scenario of `settings` forms and does not converge.
+fn find_stalled_seed(settings: &str, seed_count: u64) -> Option<u64> {
+    (1..=seed_count).find(|&seed| {
+        let report = create_driver(&parse_scenario(settings, seed)).unwrap().run_scenario().unwrap();
+        assert!(report.findings.violations.is_empty(), "{report}");
+        !report.is_converged
+    })
+}
+
+#[test]
+#[should_panic(expected = "bug 426")]
+fn newcomers_catch_up_among_forgers_withholders_and_flooders() {
+    let settings = "
+        duration_s = 12
+        drain_s = 40
+        group.members = 28
+        load.transfers_per_s = 50
+        radio = { collision_ratio = 0.25, loss_burst_ms = 60 }
+        fault = [{ at_s = 6, kind = 'join', count = 3 }]
+        byzantine = [
+            { behavior = 'rewrite_history', count = 4, at_s = 0 },
+            { behavior = 'withhold', count = 2, at_s = 0 },
+            { behavior = 'flood', count = 3, at_s = 0 },
+        ]";
+    assert_eq!(find_stalled_seed(settings, 12), None, "bug 426: no convergence 40 s after the load");
+}
+
+#[test]
+#[should_panic(expected = "bug 427")]
+fn thirty_members_form_a_group_over_six_hops() {
+    for seed in 1..=12 {
+        let mut driver = create_driver(&parse_scenario("group.members = 30\nradio.hop_count = 6", seed)).unwrap();
+        assert!(driver.form_groups().is_ok(), "bug 427: no group after 180 s with seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 428")]
+fn honest_members_recover_from_faults_over_three_slow_hops() {
+    let settings = "
+        duration_s = 46
+        drain_s = 60
+        formation_timeout_s = 900
+        group.members = 20
+        radio = { hop_count = 3, bitrate_bps = 250000 }
+        load.transfers_per_s = 5
+        fault = [
+            { at_s = 5, kind = 'sleep', count = 3, duration_s = 15 },
+            { at_s = 15, kind = 'join', count = 3 },
+            { at_s = 30, kind = 'partition', count = 6, duration_s = 15 },
+        ]";
+    assert_eq!(find_stalled_seed(settings, 24), None, "bug 428: no convergence 60 s after the last fault");
+}
+
+#[test]
+#[should_panic(expected = "bug 429")]
+fn a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_forks() {
+    let settings = "
+        duration_s = 4
+        drain_s = 25
+        group.members = 80
+        byzantine = [{ behavior = 'fork_bomb', count = 26, at_s = 0 }]";
+    assert_eq!(find_stalled_seed(settings, 8), None, "bug 429: no convergence 25 s after the load");
+}
+
+#[test]
+#[should_panic(expected = "bug 430")]
+fn the_edge_of_a_fast_group_of_two_hops_keeps_up_beside_one_flooder() {
+    let settings = "
+        duration_s = 10
+        drain_s = 40
+        group.members = 12
+        radio = { hop_count = 2, bitrate_bps = 5000000 }
+        load.transfers_per_s = 30
+        fault = [{ at_s = 0.5, kind = 'leave' }, { at_s = 4, kind = 'join', count = 5 }]
+        byzantine = [{ behavior = 'flood', at_s = 5 }]";
+    assert_eq!(find_stalled_seed(settings, 24), None, "bug 430: no convergence 40 s after the load");
+}
