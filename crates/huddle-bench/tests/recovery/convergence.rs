@@ -38,7 +38,7 @@ fn newcomers_catch_up_among_forgers_withholders_and_flooders() {
 #[should_panic(expected = "bug 427")]
 fn thirty_members_form_a_group_over_six_hops() {
     for seed in 1..=12 {
-        let mut driver = create_driver(&parse_scenario("group.members = 30\nradio.hop_count = 6", seed)).unwrap();
+        let mut driver = create_driver(&parse_scenario("duration_s = 1\ngroup.members = 30\nradio.hop_count = 6", seed)).unwrap();
         assert!(driver.form_groups().is_ok(), "bug 427: no group after 180 s with seed {seed}");
     }
 }
