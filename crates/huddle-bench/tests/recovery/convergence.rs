@@ -38,7 +38,8 @@ fn newcomers_catch_up_among_forgers_withholders_and_flooders() {
 #[should_panic(expected = "bug 427")]
 fn thirty_members_form_a_group_over_six_hops() {
     for seed in 1..=12 {
-        let mut driver = create_driver(&parse_scenario("duration_s = 1\ngroup.members = 30\nradio.hop_count = 6", seed)).unwrap();
+        let mut driver =
+            create_driver(&parse_scenario("duration_s = 1\ngroup.members = 30\nradio.hop_count = 6", seed)).unwrap();
         assert!(driver.form_groups().is_ok(), "bug 427: no group after 180 s with seed {seed}");
     }
 }
@@ -74,14 +75,14 @@ fn a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_forks() {
 
 #[test]
 #[should_panic(expected = "bug 430")]
-fn the_edge_of_a_fast_group_of_two_hops_keeps_up_beside_one_flooder() {
+fn newcomers_join_over_two_lossy_hops_among_flooders() {
     let settings = "
         duration_s = 10
-        drain_s = 40
-        group.members = 12
-        radio = { hop_count = 2, bitrate_bps = 5000000 }
+        drain_s = 90
+        group.members = 16
+        radio = { hop_count = 2, loss = 0.4, latency_ms = 150, max_payload_bytes = 469 }
         load.transfers_per_s = 30
-        fault = [{ at_s = 0.5, kind = 'leave' }, { at_s = 4, kind = 'join', count = 5 }]
-        byzantine = [{ behavior = 'flood', at_s = 5 }]";
-    assert_eq!(find_stalled_seed(settings, 24), None, "bug 430: no convergence 40 s after the load");
+        fault = [{ at_s = 4, kind = 'join', count = 2 }]
+        byzantine = [{ behavior = 'valid_flood', count = 5, at_s = 1 }]";
+    assert_eq!(find_stalled_seed(settings, 12), None, "bug 430: no convergence 90 s after the load");
 }

@@ -78,8 +78,12 @@ struct Attempt {
     idle_since: Instant,
 }
 
-/// Returns how long `byte_count` bytes take at the least airtime of the shared stream.
+/// Returns how long `byte_count` bytes take at the least airtime of the shared stream. Unicast media have no such stream, and
+/// there a first failed attempt only changes the server.
 fn compute_transfer_time(context: &Context, byte_count: f64) -> Duration {
+    if !context.link.is_broadcast() {
+        return Duration::ZERO;
+    }
     let share_time = context.link.get_channel_estimate().get_frame_interval(byte_count);
     share_time.div_f64(GUARANTEED_FRACTION * SHARED_STREAM_FRACTION)
 }
