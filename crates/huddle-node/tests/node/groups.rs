@@ -81,6 +81,20 @@ async fn member_that_left_fetches_a_refund_and_the_dissolution_over_unicast() {
 }
 
 #[tokio::test]
+async fn node_that_cannot_reach_its_group_gives_no_final_refusal() {
+    let devices = open_devices::<3>();
+    let groups = form_group(&devices[..2]).await;
+    devices[0].node.close();
+    let request = Request::Transfer { payee: devices[2].node.get_public_key(), amount: 1, reference: String::new() };
+    let (submission, receipt) = tokio::join!(
+        await_with_timeout(groups[1].submit_async("unknown".parse().unwrap(), request)),
+        await_with_timeout(groups[1].update_with_barrier_async(|engine, now| engine.export_receipt(now, 1000))),
+    );
+    assert_eq!(submission.unwrap().state, huddle_node::engine::SubmissionState::Pending);
+    assert_eq!(receipt.unwrap_err().get_code(), "not_caught_up");
+}
+
+#[tokio::test]
 async fn corrupt_store_affects_one_group_and_joining_again_recovers_it() {
     let mut devices = open_devices::<4>();
     let groups = form_group(&devices).await;
