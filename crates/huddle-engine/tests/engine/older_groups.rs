@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_engine::{Engine, Phase, SubmissionState};
+use huddle_engine::{Engine, Phase, Request, SubmissionState};
 use huddle_types::{Admission, BearerTicket, Currency, KeySeed};
 
 use crate::fixture::read_fixture;
@@ -43,4 +43,23 @@ fn a_former_member_cannot_return_with_a_ticket() {
     let admission = Admission::from_ticket(&status.group_id, &status.key, &ticket);
     let error = network.devices[2].engine.rejoin(network.now, "", admission).unwrap_err();
     assert_eq!((error.get_code(), network.devices[2].engine.get_phase()), ("invalid_invite", Phase::Left));
+}
+
+/// Adds a fifth voter, which votes to dissolve at the start of an outage. Returns whether its vote counts afterwards.
+fn vote_during_outage(mut network: Network) -> bool {
+    let voter = network.add_member();
+    network.run_for(Duration::from_secs(20));
+    network.devices[voter].engine.submit(network.now, "vote".parse().unwrap(), Request::Dissolve {}).unwrap();
+    network.run_with_filter(Duration::from_secs(90), |source, destination| source != voter && destination != voter);
+    assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 4);
+    network.run_for(Duration::from_secs(60));
+    assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 5);
+    network.devices[0].engine.list_members().iter().any(|member| member.has_dissolve_vote)
+}
+
+#[test]
+#[should_panic(expected = "bug 524")]
+fn an_outage_only_delays_a_vote_to_dissolve_as_in_version_4() {
+    assert!(vote_during_outage(Network::form_group(4)));
+    assert!(vote_during_outage(open_version_3_group()), "bug 524");
 }
