@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use huddle_types::{
-    Account, AccountId, ArchivedAccount, Fingerprint, Hash, Height, Item, Operation, RecordBody, RevivalPart,
-    TimestampMs, VoterId, codec,
+    Account, AccountId, ArchivedAccount, Fingerprint, Hash, Height, InclusionProof, Item, Operation, RecordBody,
+    RevivalPart, TimestampMs, VoterId, codec,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::admission::MAX_ACTIVE_ACCOUNTS;
 use crate::merkle::Accumulator;
-use crate::{Ledger, merkle};
+use crate::{Identity, Ledger, merkle};
 
 const SEGMENT_LENGTH: usize = 32;
 /// Nothing is archived up to this many active accounts, so a group of 80 with some turnover never needs a revival.
@@ -81,14 +81,26 @@ impl Segment {
     }
 }
 
-fn hash_account(account: &Account) -> Hash {
+pub(crate) fn hash_account(account: &Account) -> Hash {
     Hash::compute("huddle/archived-account", account)
 }
 
-/// Returns whether the proof of `archived` leads to its `segment_root`.
+/// Returns a segment's leaf in version 4, which proves `identity` without the rest of the account.
+pub(crate) fn hash_identified_leaf(identity: &Identity, account_hash: &Hash) -> Hash {
+    Hash::compute("huddle/archived-identity", &(identity, account_hash))
+}
+
+pub(crate) fn is_segment_leaf(leaf: Hash, index: u8, proof: &InclusionProof, segment_root: &Hash) -> bool {
+    merkle::verify_proof(proof, leaf, index.into(), SEGMENT_LENGTH as u64, segment_root)
+}
+
+/// Returns whether the proof of `archived` leads to its `segment_root`. The two forms of a leaf have different hash
+/// domains, so no version is needed to tell them apart.
 pub(crate) fn is_in_segment(archived: &ArchivedAccount) -> bool {
     let ArchivedAccount { account, segment_root, index, proof } = archived;
-    merkle::verify_proof(proof, hash_account(account), (*index).into(), SEGMENT_LENGTH as u64, segment_root)
+    let account_hash = hash_account(account);
+    let leaves = [hash_identified_leaf(&account.into(), &account_hash), account_hash];
+    leaves.into_iter().any(|leaf| is_segment_leaf(leaf, *index, proof, segment_root))
 }
 
 impl Archive {
@@ -196,7 +208,11 @@ impl Ledger {
             // `append_record` cannot count the `Archived` record, which contains the count.
             account.record_count = account.record_count.saturating_add(1);
         }
-        let mut leaves: Vec<Hash> = accounts.iter().map(hash_account).collect();
+        let hash_leaf = |account: &Account| match self.genesis.is_v4() {
+            true => hash_identified_leaf(&account.into(), &hash_account(account)),
+            false => hash_account(account),
+        };
+        let mut leaves: Vec<Hash> = accounts.iter().map(hash_leaf).collect();
         leaves.resize(SEGMENT_LENGTH, Hash::ZERO);
         let root = leaves.iter().copied().collect::<Accumulator>().compute_root();
         let mut segment = Segment { root, leaves: Vec::new(), revived_mask: 0, credentials: Vec::new() };

@@ -4,7 +4,7 @@
 use huddle_types::{Account, AccountId, ArchivedAccount, Hash, InclusionProof, Name, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::archive::is_in_segment;
+use crate::archive::{hash_account, hash_identified_leaf, is_in_segment, is_segment_leaf};
 use crate::merkle::{self, Accumulator};
 use crate::state::State;
 
@@ -34,14 +34,34 @@ fn hash_identity(identity: &Identity) -> Hash {
 #[serde(rename_all = "snake_case")]
 enum Subject {
     Active(Identity),
+    /// Before version 4, only the whole account proves its identity.
     Archived(Box<ArchivedAccount>),
+    ArchivedIdentity {
+        identity: Identity,
+        account_hash: Hash,
+        segment_root: Hash,
+        index: u8,
+        proof: InclusionProof,
+    },
 }
 
 impl Subject {
+    /// Returns the form that shows the least of `archived`.
+    fn from_archived(archived: &ArchivedAccount) -> Self {
+        let ArchivedAccount { account, segment_root, index, proof } = archived.clone();
+        let (identity, account_hash) = (Identity::from(&account), hash_account(&account));
+        let subject = Self::ArchivedIdentity { identity, account_hash, segment_root, index, proof };
+        if subject.compute_leaf().is_some() { subject } else { Self::Archived(Box::new(archived.clone())) }
+    }
+
     fn compute_leaf(&self) -> Option<Hash> {
         match self {
             Self::Active(identity) => Some(hash_identity(identity)),
             Self::Archived(archived) => is_in_segment(archived).then_some(archived.segment_root),
+            Self::ArchivedIdentity { identity, account_hash, segment_root, index, proof } => {
+                let leaf = hash_identified_leaf(identity, account_hash);
+                is_segment_leaf(leaf, *index, proof, segment_root).then_some(*segment_root)
+            }
         }
     }
 }
@@ -59,7 +79,7 @@ pub(crate) struct IdentityProof {
 impl IdentityProof {
     pub fn get_identity(&self) -> Identity {
         match &self.subject {
-            Subject::Active(identity) => identity.clone(),
+            Subject::Active(identity) | Subject::ArchivedIdentity { identity, .. } => identity.clone(),
             Subject::Archived(archived) => (&archived.account).into(),
         }
     }
@@ -83,7 +103,7 @@ impl State {
     pub(crate) fn prove_identity(&self, id: AccountId, archived_accounts: &[ArchivedAccount]) -> Option<IdentityProof> {
         let subject = match self.accounts.get(&id) {
             Some(account) => Subject::Active(account.into()),
-            None => Subject::Archived(Box::new(archived_accounts.iter().find(|each| each.account.id == id)?.clone())),
+            None => Subject::from_archived(archived_accounts.iter().find(|each| each.account.id == id)?),
         };
         let (leaf, leaves): (_, Vec<_>) = (subject.compute_leaf()?, self.iter_identity_leaves().collect());
         let index = leaves.iter().position(|each| *each == leaf)? as u64;

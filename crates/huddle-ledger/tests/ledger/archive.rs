@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use huddle_ledger::Ledger;
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, issue_ticket};
-use huddle_types::{AccountId, ArchivedAccount, Genesis, GroupVersion, Item, Operation, RecordBody, Rejection};
+use huddle_ledger::{Ledger, Proof, Receipt, verify_proof_file};
+use huddle_types::{
+    AccountId, ArchivedAccount, DirectVerifier, Genesis, GroupVersion, Item, Operation, RecordBody, Rejection,
+};
 
 use crate::support::{ALICE, AcceptingVerifier, BOB, assert_every_snapshot_resumes, dissolve_group, serve_customers};
 
@@ -123,4 +125,16 @@ fn revival_parts_have_no_effect_if_one_is_altered_or_precedes_a_checkpoint() {
     assert_eq!(items[1..].iter().flat_map(|item| group.carry_item(item.clone())).count(), 0);
     assert_eq!(group.carry_item(items[0].clone()).len(), 1);
     assert_every_snapshot_resumes(&group);
+}
+
+#[test]
+fn receipt_of_an_archived_party_verifies_in_each_version_and_shows_no_balance_in_version_4() {
+    for version in [GroupVersion::V3, GroupVersion::V4] {
+        let mut group = create_group_with_large_account(version, 1, 1);
+        group.certify_checkpoint();
+        assert!(group.ledger.is_archived(ALICE));
+        let file = Proof::Receipt(Box::new(Receipt::remove_statement(group.export_receipt(1)).unwrap())).to_json();
+        verify_proof_file(file.as_bytes(), None, &DirectVerifier).unwrap();
+        assert_eq!(file.contains("balance"), version == GroupVersion::V3);
+    }
 }
