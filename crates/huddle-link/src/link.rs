@@ -242,11 +242,25 @@ impl Link {
         let packets = self.route_message(now, recipient, payload)?;
         let probed =
             packets.last().map(|&(destination, _)| destination).filter(|_| self.is_granted(TrafficClass::Excess));
+        self.queue_own_message(recipient, packets);
+        probed.into_iter().for_each(|destination| self.send_train_if_due(destination, TrafficClass::Message));
+        Ok(())
+    }
+
+    /// Like [`Self::send_message`] to [`Recipient::Neighbors`], but on unicast media it omits no non-voter.
+    pub fn send_message_to_all_links(&mut self, now: Instant, payload: &[u8]) -> Result<(), LinkError> {
+        check_length(payload, MAX_MESSAGE_BYTES)?;
+        self.run_maintenance(now);
+        let header = self.router.create_header(Recipient::Neighbors);
+        let forwarding = Forwarding { header, destination: Destination::Broadcast, copy_count: 1 };
+        self.queue_own_message(Recipient::Neighbors, encode_copies([forwarding], payload));
+        Ok(())
+    }
+
+    fn queue_own_message(&mut self, recipient: Recipient, packets: Vec<(Destination, Vec<u8>)>) {
         let has_dropped = self.own_messages.push_item(recipient, QueuedMessage { queued_at: self.now, packets });
         self.statistics.unsent_message_count += u64::from(has_dropped);
         self.send_granted_messages();
-        probed.into_iter().for_each(|destination| self.send_train_if_due(destination, TrafficClass::Message));
-        Ok(())
     }
 
     /// Sends a control message at once and charges it to [`TrafficClass::Sync`], so that it precedes the next symbol.

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use huddle_bench::backend::NodeId;
-use huddle_bench::scenario::FaultKind;
+use huddle_bench::scenario::{FaultKind, Scenario};
+use huddle_bench::sim::create_driver;
 use huddle_engine::{Phase, Request, SubmissionState};
 
 use crate::TestGroup;
@@ -108,17 +109,35 @@ fn members_that_were_out_of_range_learn_of_the_dissolution_and_the_group_falls_s
     }
 }
 
+/// Closes the stall while its last member `customer` is out of range for `absence_s`.
+#[track_caller]
+fn assert_customer_learns_of_closing(mut group: TestGroup, customer: u32, absence_s: f64) {
+    group.run_for(10.0);
+    group.partition_at(customer);
+    group.extend_log(customer - 1);
+    group.dissolve_group();
+    group.run_for(absence_s);
+    group.0.backend.set_delivery_filter(None);
+    group.wait_for_phase(customer, Phase::Dissolved);
+    assert_eq!(group.get_status(customer).log_head, group.get_status(0).log_head);
+}
+
 #[test]
 fn silent_customer_learns_that_the_stall_has_closed() {
     for (seed, staff_count) in (1..=8).zip([1, 4].into_iter().cycle()) {
-        let (mut group, customer) = (TestGroup::form_stall(staff_count, 2, 0.0, seed), staff_count + 1);
-        group.run_for(10.0);
-        group.partition_at(customer);
-        group.extend_log(staff_count);
-        group.dissolve_group();
-        group.run_for(600.0);
-        group.0.backend.set_delivery_filter(None);
-        group.wait_for_phase(customer, Phase::Dissolved);
-        assert_eq!(group.get_status(customer).log_head, group.get_status(0).log_head);
+        assert_customer_learns_of_closing(TestGroup::form_stall(staff_count, 2, 0.0, seed), staff_count + 1, 600.0);
+    }
+}
+
+#[test]
+fn one_of_many_customers_learns_of_the_closing_over_unicast() {
+    for (seed, medium) in (1..=6).zip(["unicast", "shared_unicast"].into_iter().cycle()) {
+        let text = format!(
+            "name = 'stall'\nseed = {seed}\nduration_s = 1000\nradio.medium = '{medium}'\n\
+             group = {{ members = 14, staff_count = 1 }}\nload.transfers_per_s = 0"
+        );
+        let mut driver = create_driver(&Scenario::parse(&text, &[]).unwrap()).unwrap();
+        driver.form_groups().unwrap();
+        assert_customer_learns_of_closing(TestGroup(driver), 13, 30.0);
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use huddle_link::Recipient;
-use huddle_types::{AccountId, Instant};
+use huddle_types::{AccountId, Instant, codec};
 use rand::RngExt;
 
 use super::Engine;
@@ -111,6 +111,7 @@ impl Engine {
         };
         self.is_gossip_silent()
             && (ledger.genesis().extension.vendor.is_some() || may_have_customer())
+            && self.lifecycle.sleep_deadline.is_none()
             && !self.is_customer()
     }
 
@@ -126,11 +127,12 @@ impl Engine {
         if self.check_timer(self.contact.beacons.reply_at) {
             self.contact.beacons.reply_at = None;
             self.increment_counter("sent_beacons");
-            let is_relayed = std::mem::take(&mut self.contact.beacons.is_reply_relayed);
-            self.send_message(
-                if is_relayed { Recipient::All } else { Recipient::Neighbors },
-                &Message::Beacon(self.build_beacon()),
-            );
+            let message = Message::Beacon(self.build_beacon());
+            if std::mem::take(&mut self.contact.beacons.is_reply_relayed) {
+                self.send_message(Recipient::All, &message);
+            } else if self.call_hook(|hook, _| hook.filter_message(&message)).unwrap_or(true) {
+                self.link.send_message_to_all_links(self.now, &codec::encode(&message)).expect("a beacon is short");
+            }
         }
     }
 }

@@ -138,7 +138,7 @@ impl Engine {
         self.contact.is_behind = self.is_returning()
             || self.contact.is_stalled && (self.contact.far_behind_since.is_some() || self.gossip.is_lagging(self.now));
         // Nothing can be ahead of a closed ledger or of the only voter.
-        if self.ledger.is_closed() || self.ledger.roster().voters.len() == 1 && self.get_signing_voter().is_some() {
+        if self.ledger.is_closed() || self.is_sole_voter() {
             self.catch_up.stop();
         } else if self.contact.is_stalled {
             self.call_catch_up(CatchUp::start_probing);
