@@ -12,9 +12,7 @@ use qrcode::{EcLevel, QrCode};
 use super::context::{Context, GroupContext};
 use super::files::read_secret_argument;
 use super::output::build_error;
-use super::submission::{SubmitOptions, WaitOptions};
-
-const REFRESH_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
+use super::submission::{POLL_INTERVAL, SubmitOptions, WaitOptions};
 
 /// Found a group
 #[derive(clap::Args)]
@@ -189,7 +187,7 @@ pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
     group.client.wake().await?;
     let wait_until_awake = async {
         while group.client.get_balance().await?.is_refreshing {
-            tokio::time::sleep(REFRESH_POLL_INTERVAL).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
         let has_ended = |status: &Status| matches!(status.phase, Phase::Left | Phase::Dissolved);
         group.client.wait_for_status(|status| is_participating(status) || has_ended(status)).await

@@ -9,7 +9,7 @@ mod restart;
 mod skipped_turns;
 mod transmit;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -364,19 +364,6 @@ impl Gossip {
     /// Returns whether a peer has just named an event or an epoch that is too far ahead to replay.
     pub fn is_group_far_ahead(&self, now: Instant) -> bool {
         self.far_ahead.is_claimed(now) && !self.pool.table.is_level_with_majority(now.saturating_sub(FAR_AHEAD_TIMEOUT))
-    }
-
-    /// Makes [`Self::count_fresh_senders`] consider only the events that arrive from `now` on.
-    pub fn start_freshness_check(&mut self, now: Instant) {
-        self.pool.fresh_since = now;
-    }
-
-    /// Returns how many distinct peers have sent a new event of their own that is ordered by now.
-    pub fn count_fresh_senders(&self) -> usize {
-        let chains = self.pool.table.get_voters().iter().filter_map(|&voter| self.pool.table.get_chain(voter));
-        let ordered = chains.filter_map(|chain| chain.first_fresh.filter(|event| event.sequence <= chain.ordered));
-        let fresh = ordered.filter(|event| event.received_at >= self.pool.fresh_since);
-        fresh.map(|event| event.peer).collect::<BTreeSet<_>>().len()
     }
 
     /// Returns when `voter` last had an event verified or was heard directly.

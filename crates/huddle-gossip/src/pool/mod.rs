@@ -67,8 +67,6 @@ pub(crate) struct Pool {
     pub period: Duration,
     /// Until this time the answer to a summary may bring events that no gap names.
     pub open_pull_until: Instant,
-    /// When this node last started or woke.
-    pub fresh_since: Instant,
     pub outputs: VecDeque<PoolOutput>,
 }
 
@@ -85,21 +83,18 @@ impl Pool {
             mismatched: VecDeque::new(),
             period: Duration::ZERO,
             open_pull_until: Instant::default(),
-            fresh_since: Instant::default(),
             outputs: VecDeque::new(),
         }
     }
 
     /// Drops all events, and keeps what is known about peers.
     pub fn clear(&mut self) {
-        let fresh_since = self.fresh_since;
         self.keep_headers(self.table.iter_records().filter_map(|(_, record)| record.get_header()).collect());
         *self = Self {
             peers: std::mem::take(&mut self.peers),
             forks: std::mem::take(&mut self.forks),
             ..Self::new(self.group, self.verifier.clone())
         };
-        self.fresh_since = fresh_since;
     }
 
     /// Drops the events far below `frontier`.
@@ -324,7 +319,7 @@ impl Pool {
             || orphan.compact.is_some() && self.orphans.get(orphan.id).iter().any(is_same)
     }
 
-    fn accept_event(&mut self, now: Instant, event: Event, Orphan { id, compact, origin, received_at, .. }: Orphan) {
+    fn accept_event(&mut self, now: Instant, event: Event, Orphan { id, compact, origin, .. }: Orphan) {
         let is_requested = self.gaps.remove_verified(id, &event.hash().0);
         if let Some(first) = self.find_header(id) {
             let side_count = self.table.get_records(id).len();
@@ -349,10 +344,7 @@ impl Pool {
             self.peers.bind_voter(now, peer, id.voter, |previous| get_key(previous) == get_key(id.voter));
         }
         if let Some(chain) = self.table.get_chain_mut(id.voter) {
-            if let Origin::Creator(peer) = origin {
-                if chain.first_fresh.is_none_or(|first| first.received_at < self.fresh_since) {
-                    chain.first_fresh = Some(table::FreshEvent { received_at, peer, sequence: id.sequence });
-                }
+            if matches!(origin, Origin::Creator(_)) {
                 // Undoes the claim of an earlier event that was far ahead and never verified.
                 chain.latest = chain.latest.min(id.sequence.saturating_add(MAX_REORDERING));
             }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_types::{
-    Epoch, Event, EventBody, EventId, EventRef, Frontier, Hash, Instant, PeerId, PublicKey, Roster, Sequence,
-    SignedHeader, TimestampMs, VoterId,
+    Epoch, Event, EventBody, EventId, EventRef, Frontier, Hash, Instant, PublicKey, Roster, Sequence, SignedHeader,
+    TimestampMs, VoterId,
 };
 use rustc_hash::FxHashMap;
 
@@ -73,7 +73,6 @@ pub(crate) struct Chain {
     pub abandoned: Sequence,
     /// When an event of this voter last verified.
     pub verified_at: Option<Instant>,
-    pub first_fresh: Option<FreshEvent>,
 }
 
 impl Chain {
@@ -81,14 +80,6 @@ impl Chain {
     pub fn is_audible(&self) -> bool {
         self.direct_at.is_some() && self.direct.saturating_add(MAX_RANDOM_GAP) >= self.complete
     }
-}
-
-/// The first valid event that a peer sent as its own new one since [`Pool::fresh_since`](super::Pool::fresh_since).
-#[derive(Clone, Copy)]
-pub(crate) struct FreshEvent {
-    pub received_at: Instant,
-    pub peer: PeerId,
-    pub sequence: Sequence,
 }
 
 #[derive(Default)]
