@@ -9,3 +9,7 @@
   does not show who paid whom, so an honest payment between two customers of such a stall is withheld before the takings too.
 - **Test.** `accomplice_of_a_double_spender_bears_the_dispute_in_whichever_stall_it_is_paid`,
   `disputed_value_does_not_displace_a_later_sale_from_the_same_ticket`.
+- **Second fix.** That customer lost its payment with exit status 0. The stall is now named, and a receipt exempts the payment as far
+  as the payer had neither disputable draws nor received money. Withholding from both would take the vendor's honest sales again, and paying
+  both leaves the operator's loss unbounded. Tests: `receipt_exempts_a_payment_from_a_dispute_unless_its_payer_drew_twice`;
+  `payment_between_honest_customers_bears_no_dispute_without_its_receipt` is expected to fail.

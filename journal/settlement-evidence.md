@@ -5,16 +5,20 @@ not who paid whom, so settlement needs rules for what the files leave open. Thes
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
-| The latest file lacks an account | Use its latest earlier version, pay nobody beyond a known balance, and name the group. | Setting its balance to zero, as archiving implies: a vendor could take an unspent top-up with no signature. Giving the surplus to the takings: that pays sales that were refunded since. |
+| The latest file lacks an account | Count the payments of its latest earlier version, pay its balance to nobody, and name the group. | Setting its balance to zero, as archiving implies: a vendor could take an unspent top-up with no signature. Giving the surplus to the takings: that pays sales that were refunded since. |
 | Who may void a draw | The holder's signed file | Any file: an old till then cancels every sale. |
 | Which of a vendor's stalls bears a double draw | All that drew it, with the takings last | The later stall: its founder chooses the time. A choice per ticket: it can use up the payee that a second ticket needs. The operator: its loss has no bound. |
 | Two accounts draw one ticket in two histories | Keep both, and dispute the overlap. | Dropping the second account, which lost its other tickets and top-ups. |
 
 A vendor is now owed at most one ticket value, so a cheating vendor counts as one stall in the operator's loss, not four.
 
-Two costs remain. A customer who spent a top-up after the last file that shows its account is still paid that balance, and the vendor
-has a named shortfall. And where a vendor's stalls drew a ticket twice, a payment between two honest customers there looks the same
-as one to an accomplice.
+Three costs remain, each named with exit status 3:
+
+- A top-up that was spent after the last file that shows its account is paid to nobody.
+- Where a vendor's stalls drew a ticket twice, a payment between two honest customers without its receipt looks the same as one to an accomplice.
+- A customer who hands in its own file of a second history is paid by it, at the vendor's expense. An accomplice of whoever holds an
+  old till has the same files as an honest customer whose refund the vendor hides.
 
 `any_subset_of_files_settles_and_reissues_what_it_proves` compares random subsets of statements and receipts with an independent tally,
-over archived accounts, refunds, two stalls and two histories of each.
+over archived accounts, refunds, two stalls and two histories of each. `balance_tally.rs` does so for top-ups, payments between members
+and kitties. It found that two histories gave the vendor what a missing account had received.

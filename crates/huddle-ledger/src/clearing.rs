@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, BinaryHeap};
 use huddle_types::{Account, AccountId, Amount, PublicKey};
 use serde::Serialize;
 
+use crate::VerifiedStatement;
+
 /// The payments that bring a group's balances to zero.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Clearing {
@@ -38,11 +40,27 @@ pub struct Payment {
 }
 
 impl Clearing {
-    /// Clears `accounts`. If one of them has the key `cash_holder`, it pays out the issuer's money as a member.
-    ///
-    /// If accounts are missing, it distributes only the funds of the others, and pays nobody more than their balance.
+    /// Clears all `accounts` of a group. If one has the key `cash_holder`, it pays out the issuer's money as a member.
     pub fn new(accounts: &[&Account], cash_holder: Option<PublicKey>) -> Self {
-        let funds = allocate_funds(accounts);
+        Self::clear_accounts(accounts, cash_holder, &BTreeMap::new())
+    }
+
+    /// Clears the proven balances of `statement` from the funds that it shows. There are no `payments` if any balance is
+    /// unproven, because a missing account may have repaid a debt or deposited cash with `cash_holder`.
+    pub fn from_statement(statement: &VerifiedStatement, cash_holder: Option<PublicKey>) -> Self {
+        let mut clearing = Self::clear_accounts(&statement.list_accounts(), cash_holder, &statement.unproven_balances);
+        if statement.get_missing_account_count() > 0 || statement.unproven_balances.values().any(|&amount| amount > 0) {
+            clearing.payments.clear();
+        }
+        clearing
+    }
+
+    fn clear_accounts(
+        accounts: &[&Account],
+        cash_holder: Option<PublicKey>,
+        unproven_balances: &BTreeMap<AccountId, i128>,
+    ) -> Self {
+        let funds = allocate_funds(accounts, unproven_balances);
         let total: i128 = funds.iter().copied().map(i128::from).sum();
         let holder_index = accounts.iter().position(|account| Some(account.key) == cash_holder);
         let clear_account = |(index, (account, owed)): (usize, (&&Account, Amount))| {
@@ -63,14 +81,17 @@ fn get_funding(account: &Account) -> i128 {
 
 /// Distributes the issuer's money over the positive balances. Each account first gets back what it brought in itself,
 /// so that members who lend each other credit cannot take another member's unspent deposit.
-fn allocate_funds(accounts: &[&Account]) -> Vec<Amount> {
+/// `unproven_balances` are paid to nobody: no signature shows that their owners spent them.
+fn allocate_funds(accounts: &[&Account], unproven_balances: &BTreeMap<AccountId, i128>) -> Vec<Amount> {
     let get_own_part = |account: &Account| i128::from(account.balance).clamp(0, get_funding(account));
     let mut remaining: i128 = accounts.iter().map(|account| get_funding(account) - get_own_part(account)).sum();
     (accounts.iter())
         .map(|account| {
-            let received_part = account.get_net_transfers().clamp(0, remaining);
+            let payable = (i128::from(account.balance) - unproven_balances.get(&account.id).unwrap_or(&0)).max(0);
+            let own_part = get_own_part(account).min(payable);
+            let received_part = (payable - own_part).min(remaining);
             remaining -= received_part;
-            (get_own_part(account) + received_part) as Amount
+            (own_part + received_part) as Amount
         })
         .collect()
 }

@@ -149,6 +149,13 @@ impl<S> Receipt<S> {
 }
 
 impl Receipt<VerifiedStatement> {
+    /// Returns `statement`, with `record` among its [`VerifiedStatement::iter_proven_records`].
+    pub fn into_statement(self) -> Option<VerifiedStatement> {
+        let mut statement = self.statement?;
+        statement.receipt_record = Some((self.position, self.record));
+        Some(statement)
+    }
+
     /// Returns the holder of account `id`, if the receipt proves it.
     pub fn find_party(&self, id: AccountId) -> Option<Identity> {
         match self.statement.as_ref().filter(|_| self.chain.is_empty()) {

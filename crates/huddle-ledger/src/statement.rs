@@ -150,6 +150,9 @@ impl Statement {
             tail_records,
             is_signed_by_founder_only,
             reconciled_accounts: None,
+            unproven_balances: BTreeMap::new(),
+            contested_refunds: Vec::new(),
+            receipt_record: None,
         };
         verified.check_conservation()?;
         let is_funded = |account: &&Account| !account.deposits.is_empty() || !account.draws.is_empty();
@@ -168,8 +171,13 @@ pub struct VerifiedStatement {
     pub(crate) state: State,
     /// The last records of the log, which the events decide.
     pub(crate) tail_records: Vec<LogRecord>,
+    /// The record that the receipt around this statement proves.
+    pub(crate) receipt_record: Option<(Position, LogRecord)>,
     is_signed_by_founder_only: bool,
     pub(crate) reconciled_accounts: Option<Vec<Account>>,
+    /// The part of each balance in `reconciled_accounts` that may belong to another account.
+    pub(crate) unproven_balances: BTreeMap<AccountId, i128>,
+    pub(crate) contested_refunds: Vec<(PublicKey, i128)>,
 }
 
 impl VerifiedStatement {
@@ -193,10 +201,10 @@ impl VerifiedStatement {
         self.source.exporter.map(|(key, _)| key)
     }
 
-    /// Returns whether no key but the founder's certified, ordered or exported this history. An old copy of the
-    /// founder's device can produce such a statement at any time.
-    pub fn is_signed_by_founder_only(&self) -> bool {
-        self.is_signed_by_founder_only
+    /// Returns whether the founder dissolved this history before anybody joined. It then holds no other member's claim,
+    /// and only the founder's key can have started a history that contradicts it.
+    pub fn is_closed_without_members(&self) -> bool {
+        self.is_signed_by_founder_only && self.is_closed() && self.state.account_count == 1
     }
 
     /// The log that the statement proves to be final.
@@ -245,6 +253,12 @@ impl VerifiedStatement {
     pub fn list_missing_credentials(&self) -> BTreeSet<Fingerprint> {
         let included = BTreeSet::from_iter(self.source.archived.values().flat_map(|each| &each.account.credentials));
         self.state.archive.iter_credentials().filter(|credential| !included.contains(credential)).collect()
+    }
+
+    /// Iterates over the final records that the file shows, with their positions. A position may repeat.
+    pub fn iter_proven_records(&self) -> impl Iterator<Item = (Position, &LogRecord)> {
+        let tail = (0..self.log().length()).rev().zip(self.tail_records.iter().rev());
+        tail.chain(self.receipt_record.iter().map(|(position, record)| (*position, record)))
     }
 
     pub(crate) fn find_tail_record(&self, position: Position) -> Option<&LogRecord> {

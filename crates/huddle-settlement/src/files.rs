@@ -57,7 +57,7 @@ fn read_statement(path: &Path) -> Result<Vec<VerifiedStatement>, FileError> {
     File::open(path)?.take(metadata.len()).read_to_end(&mut content)?;
     match verify_proof_file(&content, None, &DirectVerifier)? {
         Proof::Statement(statement) => Ok(vec![*statement]),
-        Proof::Receipt(receipt) => Ok(vec![receipt.statement.ok_or(FileError::NoBalances)?]),
+        Proof::Receipt(receipt) => Ok(vec![receipt.into_statement().ok_or(FileError::NoBalances)?]),
         Proof::HistoryConflict(conflict) => Ok(conflict.statements.into()),
         _ => Err(FileError::NotStatement),
     }

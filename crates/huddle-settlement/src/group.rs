@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::Terms;
 use crate::disputes::Findings;
-use crate::withholding::GroupPayouts;
+use crate::withholding::{GroupPayouts, ProvenPayments};
 
 /// One group at its latest statement.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -38,14 +38,14 @@ pub struct GroupSettlement {
     pub charged_back: i128,
     /// The part of `drawn` that its holders also drew in another settled group or account.
     pub double_drawn: i128,
-    /// The deposits and draws that no known balance claims, because an account is missing. They are not paid.
+    /// The deposits and draws whose owner is unknown, because an account is missing or histories conflict. They are not paid.
     pub unassigned: i128,
     /// The number of later records that a file of version 1 lists without proof, which are not settled.
     pub uncertified_record_count: usize,
     /// Every account, by increasing id.
     pub accounts: Vec<AccountSettlement>,
     /// Who pays whom to clear the negative balances. An issuer that is a member and not the operator holds the
-    /// deposits, and pays them out here too. There are fewer payments than accounts.
+    /// deposits, and pays them out here too. There are fewer payments than accounts, and none if one is missing.
     pub payments: Vec<Payment>,
     /// The shares of payment requests that were neither paid nor cancelled. No debtor has signed them, so `payments`
     /// does not include them.
@@ -75,7 +75,7 @@ pub struct AccountSettlement {
     pub name: Name,
     /// Whether a fork proof closed the account.
     pub is_expelled: bool,
-    /// The final balance.
+    /// The final balance, or the last known one of a missing account.
     pub balance: Balance,
     /// The part of the balance that the issuer pays.
     pub owed_by_issuer: Amount,
@@ -99,10 +99,16 @@ impl GroupSettlement {
     }
 
     /// Settles `statement`, except for the disputed value.
-    pub(crate) fn compute_payouts(statement: &VerifiedStatement, findings: &Findings, terms: &Terms) -> GroupPayouts {
+    pub(crate) fn compute_payouts(
+        statement: &VerifiedStatement,
+        proven_payments: &ProvenPayments,
+        findings: &Findings,
+        terms: &Terms,
+    ) -> GroupPayouts {
         let (genesis, certified) = (statement.genesis(), statement.list_accounts());
         let changes = sum_balance_changes(statement.uncertified_records());
-        let clearing = Clearing::new(&certified, Some(genesis.issuer).filter(|&key| terms.issuer != Some(key)));
+        let clearing =
+            Clearing::from_statement(statement, Some(genesis.issuer).filter(|&key| terms.issuer != Some(key)));
         let assigned: i128 =
             clearing.accounts.iter().map(|each| i128::from(each.owed_by_issuer) + each.cash_held).sum();
         let accounts: Vec<_> = (certified.iter().zip(clearing.accounts))
@@ -149,7 +155,8 @@ impl GroupSettlement {
             unpaid_shares: unpaid_shares.collect(),
             accounts,
         };
-        GroupPayouts::new(group, certified.iter().map(|&account| (account, get_finding(account))))
+        let states = certified.iter().map(|&account| (account.id, (account, get_finding(account)))).collect();
+        GroupPayouts::new(group, &states, proven_payments)
     }
 }
 

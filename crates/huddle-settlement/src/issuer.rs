@@ -65,7 +65,7 @@ pub struct TicketAmounts {
     pub value: i128,
     /// The draws in settled groups, less their refunds.
     pub drawn: i128,
-    /// The value that the holder signed over in uncertified records or withheld groups.
+    /// The value that the holder signed over in uncertified records or withheld groups, or whose refund is contested.
     pub reserved: i128,
     /// The value of the ticket that replaced this one.
     pub reissued: i128,
@@ -115,6 +115,8 @@ pub(crate) struct IssuerBooks {
     pub settled_draws: DrawIndex,
     /// Those and every other validly signed draw in any copy.
     signed_draws: DrawIndex,
+    /// By ticket key.
+    contested_refunds: BTreeMap<PublicKey, i128>,
     pub ceilings: Ceilings,
     by_issuer: BTreeMap<(PublicKey, Currency), IssuerBook>,
 }
@@ -154,6 +156,9 @@ impl IssuerBooks {
         for account in statement.list_accounts() {
             self.settled_draws.add_account(statement.group(), account);
         }
+        for &(ticket_key, amount) in statement.get_contested_refunds() {
+            *self.contested_refunds.entry(ticket_key).or_default() += amount;
+        }
     }
 
     pub fn add_payouts(&mut self, group: &GroupSettlement) {
@@ -188,6 +193,7 @@ impl IssuerBooks {
         let mut signed: BTreeMap<_, _> = terms.issued_tickets.iter().map(|ticket| (ticket, 0)).collect();
         signed.extend(self.sum_claims(&self.signed_draws));
         for (ticket, signed) in signed {
+            let signed = signed + self.contested_refunds.get(&ticket.key).unwrap_or(&0);
             let replacement = terms.replacements.get(&ticket.key);
             let reissued = replacement.map_or(0, |replacement| replacement.value);
             let amounts = TicketAmounts::new(ticket.value, drawn.get(ticket).copied().unwrap_or(0), signed, reissued);

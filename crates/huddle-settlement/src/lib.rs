@@ -21,6 +21,7 @@ use serde::Serialize;
 
 use crate::disputes::Claimant;
 use crate::selection::Selection;
+use crate::withholding::GroupPayouts;
 
 pub use files::{FileError, MAX_FILE_BYTES, RefusedFile, read_statements};
 pub use group::{AccountSettlement, GroupSettlement, UnpaidShare};
@@ -96,23 +97,24 @@ pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
                 selection.withhold_unregistered();
             }
         }
-        let (is_payable, Selection { statement, reasons, .. }) = (selection.is_payable(), selection);
+        let (is_payable, Selection { statement, reasons, proven_payments, .. }) = (selection.is_payable(), selection);
         let name = &statement.genesis().name;
         let withheld = reasons.into_iter().map(|reason| WithheldGroup { group, name: name.clone(), reason });
         settlement.withheld_groups.extend(withheld);
-        selected.extend(is_payable.then_some(statement));
+        selected.extend(is_payable.then_some((statement, proven_payments)));
     }
-    selected.iter().for_each(|statement| books.add_settled_draws(statement));
+    selected.iter().for_each(|(statement, _)| books.add_settled_draws(statement));
     let is_listed = |group: &GroupId| terms.registered_groups.contains(group);
     let findings = disputes::examine_draws(&books.settled_draws, &books.ceilings, get_claimant, is_listed);
-    selected.sort_by_key(|statement| statement.genesis().created_ms);
+    selected.sort_by_key(|(statement, _)| statement.genesis().created_ms);
     let mut payouts_by_claimant: BTreeMap<Claimant, Vec<_>> = BTreeMap::new();
-    for statement in &selected {
-        let payouts = GroupSettlement::compute_payouts(statement, &findings, terms);
+    for (statement, proven_payments) in &selected {
+        let payouts = GroupSettlement::compute_payouts(statement, proven_payments, &findings, terms);
         payouts_by_claimant.entry(get_claimant(statement.group())).or_default().push(payouts);
     }
     for (claimant, mut payouts) in payouts_by_claimant {
         withholding::withhold_disputed(&mut payouts, findings.disputed.get(&claimant).copied().unwrap_or(0));
+        settlement.withheld_groups.extend(payouts.iter().filter_map(GroupPayouts::report_unproven_payments));
         settlement.groups.extend(payouts.into_iter().map(|each| each.group));
     }
     settlement.groups.sort_by_key(|group| group.group);

@@ -1,12 +1,13 @@
 //! Reduces the collected copies of one group's statement to one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::{HistoryConflict, VerifiedStatement};
-use huddle_types::{Fingerprint, GroupId, Name, codec};
+use huddle_types::{AccountId, Fingerprint, GroupId, Name, codec};
 use serde::{Serialize, Serializer};
 
 use crate::Terms;
+use crate::withholding::ProvenPayments;
 
 /// A group that cannot be settled in full from the collected statements.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -27,19 +28,24 @@ pub enum WithholdingReason {
     #[error("its voters made two different histories final")]
     Conflict(#[serde(serialize_with = "omit_proof")] Box<HistoryConflict>),
     /// A stall's voters made two histories final. Each customer is settled by the history that it saw.
-    #[error("the stall showed different histories; the payments and refunds of each are settled, at the vendor's risk")]
+    #[error(
+        "the stall showed different histories; the sales of each are settled, and a customer's claim that another history contradicts needs that customer's own file"
+    )]
     ReconciledConflict(#[serde(serialize_with = "omit_proof")] Box<HistoryConflict>),
-    /// The founder alone signed a second history. The group is settled by that of the other members.
+    /// The founder closed a second history that nobody had joined. The group is settled by that of the other members.
     #[error("its founder alone signed another history, which is left out; the history of the other members is settled")]
     FounderConflict(#[serde(serialize_with = "omit_proof")] Box<HistoryConflict>),
-    /// No copy holds the last state of this many archived accounts. Each is settled as an earlier copy shows it, if any.
+    /// No copy holds the last state of this many archived accounts. Their balances are not paid.
     #[error(
-        "{0} archived accounts are missing, so their funds are paid only as far as earlier files show them; add a statement from a device that holds the whole log, or their receipts"
+        "{0} archived accounts are missing, so their balances, their payments that no file shows and all debts between members are not settled; add a statement from a device that holds the whole log"
     )]
     MissingAccounts(usize),
     /// The copies together show that the certified state of one breaks a rule about money. The others are settled.
     #[error("a statement is left out, because {0}")]
     FailedAudit(String),
+    /// This amount is withheld from members who may have received it from a ticket that was drawn twice.
+    #[error("{0} that its members received may be value that was drawn twice; add their receipts of those payments")]
+    UnprovenPayments(String),
     /// The group is registered, and no valid statement of it was collected.
     #[error("no valid statement was collected")]
     NoStatement,
@@ -71,6 +77,21 @@ pub(crate) struct Selection {
     pub reasons: Vec<WithholdingReason>,
     /// The fingerprints of the tickets whose last draws may be in no copy.
     pub missing_credentials: BTreeSet<Fingerprint>,
+    /// Empty if the copies conflict.
+    pub proven_payments: ProvenPayments,
+}
+
+/// Sums the transfers whose records `copies` of one history show.
+fn sum_proven_payments<'a>(copies: impl Iterator<Item = &'a VerifiedStatement>) -> ProvenPayments {
+    let records = BTreeMap::from_iter(copies.flat_map(VerifiedStatement::iter_proven_records));
+    let mut payments = ProvenPayments::new();
+    for (payer, transfer) in records.values().filter_map(|record| record.as_applied_transfer()) {
+        // A refund is exempt from withholding already.
+        if transfer.payee != AccountId(0) && transfer.get_original().is_none() {
+            *payments.entry(transfer.payee).or_default().entry(payer).or_default() += i128::from(transfer.amount);
+        }
+    }
+    payments
 }
 
 /// Removes the last of the nonempty `copies` that passes the audit with the others' archived accounts, and any after it.
@@ -96,7 +117,9 @@ impl Selection {
         let latest = pop_latest(&mut copies, &mut reasons);
         let Some(conflict) = HistoryConflict::find(&latest, &copies).map(Box::new) else {
             let missing_credentials = report_missing_accounts(std::slice::from_ref(&latest), &mut reasons);
-            return Self { statement: latest.add_earlier_accounts(&copies), reasons, missing_credentials };
+            let proven_payments = sum_proven_payments(copies.iter().chain([&latest]));
+            let statement = latest.add_earlier_accounts(&copies);
+            return Self { statement, reasons, missing_credentials, proven_payments };
         };
         copies.push(latest.clone());
         // Debts between members have no signed total that could be shared out.
@@ -105,22 +128,22 @@ impl Selection {
             selection.reasons.extend(reasons.into_iter().chain([WithholdingReason::FounderConflict(conflict)]));
             return selection;
         }
+        let complete_head =
+            |head: &VerifiedStatement| head.clone().merge_archive(&copies).unwrap_or_else(|_| head.clone());
+        let heads = Vec::from_iter(VerifiedStatement::list_history_heads(&copies).into_iter().map(complete_head));
         let (statement, reason) = if is_stall {
-            (latest.reconcile_histories(&copies), WithholdingReason::ReconciledConflict(conflict))
+            (latest.reconcile_histories(&copies, &heads), WithholdingReason::ReconciledConflict(conflict))
         } else {
             (latest, WithholdingReason::Conflict(conflict))
         };
         reasons.push(reason);
-        let complete_head =
-            |head: &VerifiedStatement| head.clone().merge_archive(&copies).unwrap_or_else(|_| head.clone());
-        let heads = Vec::from_iter(VerifiedStatement::list_history_heads(&copies).into_iter().map(complete_head));
         let missing_credentials = report_missing_accounts(&heads, &mut reasons);
-        Self { statement, reasons, missing_credentials }
+        Self { statement, reasons, missing_credentials, proven_payments: ProvenPayments::new() }
     }
 
-    /// Merges those of the conflicting `copies` that a key other than the founder's signed, if they show one history.
+    /// Merges the conflicting `copies` without those that were closed before anybody joined, if one history remains.
     fn merge_without_founder(copies: &[VerifiedStatement], terms: &Terms) -> Option<Self> {
-        let others = Vec::from_iter(copies.iter().filter(|copy| !copy.is_signed_by_founder_only()).cloned());
+        let others = Vec::from_iter(copies.iter().filter(|copy| !copy.is_closed_without_members()).cloned());
         (1..copies.len()).contains(&others.len()).then(|| Self::new(others, terms)).filter(Self::is_payable)
     }
 

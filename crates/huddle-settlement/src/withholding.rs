@@ -3,21 +3,48 @@
 //! A state holds each account's totals, and not who paid whom. So the payouts are divided into layers, which bear a
 //! refusal in turn. Nobody's own unspent funds are withheld for another's draw.
 
+use std::collections::BTreeMap;
+
 use huddle_types::{Account, AccountId, Amount};
 
-use crate::GroupSettlement;
 use crate::disputes::Finding;
+use crate::{GroupSettlement, WithheldGroup, WithholdingReason};
+
+/// The sums of the payments whose records the files show, by payee and then payer. Sales and refunds are excluded.
+pub(crate) type ProvenPayments = BTreeMap<AccountId, BTreeMap<AccountId, i128>>;
+
+type AccountStates<'a> = BTreeMap<AccountId, (&'a Account, Finding)>;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Layer {
     /// What the accounts that made the refused draws still hold of their draws.
     Unspent,
-    /// [`GroupSettlement::unassigned`].
+    /// [`GroupSettlement::unassigned`], except for the funds that their owners may not have spent.
     Unassigned,
     /// What the accounts other than account 0 received.
     Members,
     /// What account 0 received.
     Takings,
+    /// The result of [`compute_valid_credit`], which `Members` excludes.
+    ValidCredit,
+}
+
+/// Returns the deposits of `account`, and its draws that the issuer does not refuse.
+fn get_valid_funds(account: &Account, finding: &Finding) -> i128 {
+    account.get_deposited_total() + finding.valid - finding.disputable
+}
+
+/// Returns how much `payee` still holds of the `payments` that only their payers' own valid funds can have covered.
+fn compute_valid_credit(payee: AccountId, accounts: &AccountStates, payments: &ProvenPayments) -> i128 {
+    let valid_amounts = payments.get(&payee).into_iter().flatten().filter_map(|(payer, amount)| {
+        let (payer, finding) = accounts.get(payer)?;
+        let refused = payer.get_drawn_total() - finding.valid + finding.disputable;
+        Some((amount - refused - (payer.get_received_total() - payer.get_returned_total()).max(0)).max(0))
+    });
+    let (account, finding) = &accounts[&payee];
+    let spent_credit =
+        i128::from(account.spent_total) - account.get_returned_total() - get_valid_funds(account, finding);
+    valid_amounts.sum::<i128>() - spent_credit.max(0)
 }
 
 #[derive(Clone, Copy)]
@@ -30,6 +57,7 @@ enum Cause {
 struct Exposure {
     unspent: i128,
     received: i128,
+    valid_credit: i128,
     /// The account's refused draws, by [`Cause`].
     refused: [i128; 2],
 }
@@ -41,34 +69,56 @@ pub(crate) struct GroupPayouts {
     exposures: Vec<Exposure>,
     /// The most that the group can still bear, by [`Cause`].
     limits: [i128; 2],
+    /// The valid funds in unproven balances that their own accounts brought in.
+    unpaid_own_funds: i128,
+    /// What [`Layer::Members`] has borne of the disputed value.
+    disputed_credit: i128,
 }
 
 impl GroupPayouts {
     /// Withholds the charge-backs of `group`. `accounts` has the state and the finding of each of `group.accounts`.
-    pub fn new<'a>(group: GroupSettlement, accounts: impl Iterator<Item = (&'a Account, Finding)>) -> Self {
-        let exposures = Vec::from_iter(accounts.zip(&group.accounts).map(|((account, finding), payout)| {
+    pub fn new(group: GroupSettlement, accounts: &AccountStates, proven_payments: &ProvenPayments) -> Self {
+        let mut unpaid_own_funds = 0;
+        let exposures = Vec::from_iter(accounts.values().zip(&group.accounts).map(|((account, finding), payout)| {
             let (owed, deposited) = (i128::from(payout.owed_by_issuer), account.get_deposited_total());
             let refunded = account.refunds.values().copied().map(i128::from).sum::<i128>();
             let received = (account.get_received_total() - refunded.max(account.get_returned_total()))
                 .max(owed - deposited - account.get_drawn_total())
                 .clamp(0, owed);
             let refused = [account.get_drawn_total() - finding.valid, finding.disputable];
-            Exposure { unspent: (owed - received - deposited).max(0), received, refused }
+            let own_funds = get_valid_funds(account, finding).min(account.balance.into());
+            unpaid_own_funds += (own_funds - owed).max(0);
+            let valid_credit = compute_valid_credit(account.id, accounts, proven_payments).clamp(0, received);
+            Exposure {
+                unspent: (owed - received - deposited).max(0),
+                received: received - valid_credit,
+                valid_credit,
+                refused,
+            }
         }));
         let limits = [0, 1].map(|index| exposures.iter().map(|exposure| exposure.refused[index]).sum());
-        let mut payouts = Self { group, exposures, limits };
+        let mut payouts = Self { group, exposures, limits, unpaid_own_funds, disputed_credit: 0 };
         // Only the vendor's voters can claim what they gave back.
-        for layer in [Layer::Unspent, Layer::Unassigned, Layer::Takings, Layer::Members] {
+        for layer in [Layer::Unspent, Layer::Unassigned, Layer::Takings, Layer::Members, Layer::ValidCredit] {
             payouts.withhold_amount(Cause::ChargeBack, layer, i128::MAX);
         }
         payouts
+    }
+
+    /// Names the group if its members bear a dispute, because their receipts may shift it to another payee.
+    pub fn report_unproven_payments(&self) -> Option<WithheldGroup> {
+        (self.disputed_credit > 0).then(|| WithheldGroup {
+            group: self.group.group,
+            name: self.group.name.clone(),
+            reason: WithholdingReason::UnprovenPayments(self.group.currency.format_money(self.disputed_credit)),
+        })
     }
 
     /// Withholds up to `max_amount` from `layer`, and returns how much.
     fn withhold_amount(&mut self, cause: Cause, layer: Layer, max_amount: i128) -> i128 {
         let (limit, mut total) = (max_amount.min(self.limits[cause as usize]), 0);
         if layer == Layer::Unassigned {
-            total = limit.min(self.group.unassigned);
+            total = limit.min(self.group.unassigned - self.unpaid_own_funds).max(0);
             // Unassigned funds count as disputed already.
             if let Cause::ChargeBack = cause {
                 self.group.unassigned -= total;
@@ -78,6 +128,7 @@ impl GroupPayouts {
             let (available, account_limit) = match (layer, account.account == AccountId(0)) {
                 (Layer::Unspent, _) => (&mut exposure.unspent, exposure.refused[cause as usize]),
                 (Layer::Members, false) | (Layer::Takings, true) => (&mut exposure.received, limit),
+                (Layer::ValidCredit, _) => (&mut exposure.valid_credit, limit),
                 _ => continue,
             };
             let amount = (limit - total).min(account_limit).min(*available);
@@ -95,11 +146,15 @@ impl GroupPayouts {
 }
 
 /// Withholds the `disputed` value of one claimant from its `groups`, which are sorted from the oldest to the newest.
-/// Any holder can draw twice and pay an accomplice, so the takings of all the groups come last.
+/// Any holder can draw twice and pay an accomplice, so payments of unknown origin come before all the takings.
 pub(crate) fn withhold_disputed(groups: &mut [GroupPayouts], mut disputed: i128) {
-    for layer in [Layer::Unspent, Layer::Unassigned, Layer::Members, Layer::Takings] {
+    for layer in [Layer::Unspent, Layer::Unassigned, Layer::Members, Layer::Takings, Layer::ValidCredit] {
         for payouts in groups.iter_mut().rev() {
-            disputed -= payouts.withhold_amount(Cause::Dispute, layer, disputed);
+            let amount = payouts.withhold_amount(Cause::Dispute, layer, disputed);
+            disputed -= amount;
+            if layer == Layer::Members {
+                payouts.disputed_credit = amount;
+            }
         }
     }
 }

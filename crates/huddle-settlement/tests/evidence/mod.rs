@@ -1,6 +1,8 @@
 //! More evidence never loses a proven sale, and nobody's file moves another's money.
 
+mod balance_tally;
 mod tally;
+mod unproven;
 
 use std::ops::Range;
 
@@ -8,8 +10,8 @@ use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, der
 use huddle_ledger::{Statement, VerifiedStatement};
 use huddle_settlement::{Settlement, Terms, Vendor, WithholdingReason, compute_remainder, settle};
 use huddle_types::{
-    AccountId, Admission, Amount, BearerTicket, Currency, DirectVerifier, Genesis, InviteSecret, Join, Operation,
-    Position, TopUp, Transfer, TransferDetails,
+    AccountId, Admission, Amount, BearerTicket, Currency, DirectVerifier, Genesis, InviteSecret, Item, Join, Memo,
+    Operation, Position, TopUp, Transfer, TransferDetails,
 };
 
 use crate::{create_terms, derive_operator_key, issue_identity, list_payouts};
@@ -59,6 +61,37 @@ fn sweep_customers(stall: &mut TestGroup) {
     stall.run_block();
     stall.block_interval_ms = interval_ms;
     stall.certify_checkpoint();
+}
+
+/// Adds so many members that the first 32 dormant accounts are archived.
+fn archive_dormant_accounts(group: &mut TestGroup) {
+    group.run_block();
+    for index in 1000..1112 {
+        if group.ledger.genesis().extension.vendor.is_some() {
+            group.join_by_ticket(&issue_ticket(index, 1)).unwrap();
+        } else {
+            group.join_by_invite();
+        }
+    }
+    (0..33).for_each(|_| drop(group.run_block()));
+    group.certify_checkpoint();
+}
+
+fn revive_account(group: &mut TestGroup, account: AccountId) {
+    if group.ledger.is_archived(account) {
+        let archived = group.list_archived_accounts().into_iter().rfind(|each| each.account.id == account);
+        group.carry_item(Item::Revive(archived.unwrap().into()));
+    }
+}
+
+fn refund_sale(group: &mut TestGroup, position: Position) {
+    group.certify_checkpoint();
+    let (payer, _) = group.log[position as usize].as_applied_transfer().unwrap();
+    revive_account(group, payer);
+    let proof = group.build_proof(position, group.ledger.get_checkpointed_length());
+    let sale = (position, &group.log[position as usize], proof);
+    let refund = group.ledger.prepare_refund(FOUNDER, sale, None, Memo::default(), []).unwrap();
+    group.submit_operation(FOUNDER, refund).unwrap();
 }
 
 fn export_statement(group: &mut TestGroup, exporter: AccountId) -> VerifiedStatement {

@@ -3,22 +3,22 @@
 use std::collections::BTreeMap;
 
 use huddle_ledger::VerifiedStatement;
-use huddle_ledger::testing::{FOUNDER, TestGroup};
+use huddle_ledger::testing::{FOUNDER, TestGroup, derive_key};
 use huddle_settlement::compute_remainder;
-use huddle_types::{AccountId, Amount, Hash, Item, Memo, Operation, Position};
+use huddle_types::{AccountId, Amount, Hash, Operation, Position};
 
 use super::{
-    close_group, export_receipt, export_statement, issue_ticket, open_stall, pay_account, settle_checked, sum_payouts,
-    sweep_customers,
+    close_group, export_receipt, export_statement, issue_ticket, open_stall, pay_account, refund_sale, revive_account,
+    settle_checked, sum_payouts, sweep_customers,
 };
 
 const TICKET_COUNT: u64 = 40;
 const TICKET_VALUE: Amount = 1000;
 
-struct Random(Hash);
+pub struct Random(pub Hash);
 
 impl Random {
-    fn pick_below(&mut self, end: u64) -> u64 {
+    pub fn pick_below(&mut self, end: u64) -> u64 {
         self.0 = Hash::compute("random", &self.0);
         u64::from_le_bytes(self.0.truncate()) % end
     }
@@ -47,6 +47,8 @@ struct File {
     takings: Amount,
     shown_customers: BTreeMap<u64, Customer>,
     hidden_customers: BTreeMap<u64, Customer>,
+    /// Of the archived accounts.
+    segment_roots: BTreeMap<AccountId, Hash>,
 }
 
 struct Festival {
@@ -61,7 +63,16 @@ impl Festival {
         let (shown_customers, hidden_customers): (BTreeMap<_, _>, _) =
             till.customers.clone().into_iter().partition(is_shown);
         let takings = till.customers.values().map(|each| each.paid - each.refunded).sum();
-        self.files.push(File { statement, branch: till.branch, takings, shown_customers, hidden_customers });
+        let archived = till.group.list_archived_accounts().into_iter().map(|each| (each.account.id, each.segment_root));
+        let segment_roots = archived.filter(|&(id, _)| till.group.ledger.is_archived(id)).collect();
+        self.files.push(File {
+            statement,
+            branch: till.branch,
+            takings,
+            shown_customers,
+            hidden_customers,
+            segment_roots,
+        });
     }
 
     /// Runs one sale or refund, and sometimes exports a file. Each ticket visits one of two branches only.
@@ -76,16 +87,9 @@ impl Festival {
             refundable_sale: None,
         });
         let account = customer.account;
-        if group.ledger.is_archived(account) {
-            let archived = group.list_archived_accounts().into_iter().rfind(|each| each.account.id == account);
-            group.carry_item(Item::Revive(archived.unwrap().into()));
-        }
+        revive_account(group, account);
         if let Some((position, amount)) = customer.refundable_sale.take().filter(|_| self.random.pick_below(3) == 0) {
-            group.certify_checkpoint();
-            let proof = group.build_proof(position, group.ledger.get_checkpointed_length());
-            let sale = (position, &group.log[position as usize], proof);
-            let refund = group.ledger.prepare_refund(FOUNDER, sale, None, Memo::default(), []).unwrap();
-            group.submit_operation(FOUNDER, refund).unwrap();
+            refund_sale(group, position);
             customer.refunded += amount;
         } else {
             let (amount, end) = (1 + self.random.pick_below(20), self.signed_ends.entry(index).or_default());
@@ -119,20 +123,77 @@ impl Festival {
     }
 }
 
+/// Returns the sales less the refunds of ticket `index` in the last of `files` that shows its customer.
+fn sum_shown_spending(files: &[&File], index: u64) -> Amount {
+    let versions = files.iter().filter_map(|file| file.shown_customers.get(&index));
+    versions.map(|each| (each.paid, each.refunded)).max().map_or(0, |(paid, refunded)| paid - refunded)
+}
+
+/// Returns the refunds to ticket `index` in `files`, or in those of its holder if `is_holder_required`.
+fn find_refunded_total(files: &[&File], index: u64, is_holder_required: bool) -> Amount {
+    let totals = files.iter().filter_map(|file| {
+        let customer = file.shown_customers.get(&index)?;
+        let is_own = file.statement.get_exporter() == Some(derive_key(customer.account).get_public_key());
+        (is_own || !is_holder_required).then_some(customer.refunded)
+    });
+    totals.max().unwrap_or(0)
+}
+
+/// Returns the last file of each branch if the `copies` of one stall show both, and otherwise none.
+fn list_conflicting_heads<'a>(copies: &[&'a File]) -> Vec<&'a File> {
+    let heads = (1..=2).map(|branch| copies.iter().copied().rfind(|file| file.branch == branch));
+    heads.collect::<Option<_>>().unwrap_or_default()
+}
+
+/// Returns what ticket `index` has spent in `head`, if one of `copies` shows that very state of its customer.
+fn find_head_spending(head: &File, copies: &[&File], index: u64) -> Option<Amount> {
+    let has_archived_state = |hidden: &&Customer| {
+        let has_same_root =
+            |file: &File| file.segment_roots.get(&hidden.account) == head.segment_roots.get(&hidden.account);
+        copies.iter().any(|file| file.hidden_customers.is_empty() && has_same_root(file))
+    };
+    let customer = head.shown_customers.get(&index).or(head.hidden_customers.get(&index).filter(has_archived_state))?;
+    Some(customer.paid - customer.refunded)
+}
+
+/// Returns by how much the spending that `copies` show for the accounts of `head` exceeds its takings.
+fn sum_hidden_refunds(head: &File, copies: &[&File]) -> Amount {
+    // An account that opened after the histories parted has the same key and another ticket in the other branch.
+    let sum_account_spending = |account| {
+        let customers = copies.iter().flat_map(|file| &file.shown_customers);
+        let tickets = BTreeMap::from_iter(customers.filter(|(_, each)| each.account == account));
+        tickets.into_keys().map(|&index| sum_shown_spending(copies, index)).sum()
+    };
+    (head.shown_customers.iter().chain(&head.hidden_customers))
+        .map(|(&index, each)| {
+            find_head_spending(head, copies, index).unwrap_or_else(|| sum_account_spending(each.account))
+        })
+        .sum::<Amount>()
+        .saturating_sub(head.takings)
+}
+
 /// Checks the settlement of `files`, which are in the order of their export.
 fn check_subset(files: &[&File], lost_index: u64) {
     let (mut expected_payout, mut expected_drawn) = (0, BTreeMap::new());
-    let mut is_lost_ticket_shown = true;
+    let (mut is_lost_ticket_shown, mut expected_reserved) = (true, BTreeMap::new());
     for copies in files.chunk_by(|left, right| left.statement.group() == right.statement.group()) {
-        let mut proven_total = 0;
+        let (mut proven_total, heads) = (0, list_conflicting_heads(copies));
         for index in 0..TICKET_COUNT {
-            let versions = copies.iter().filter_map(|file| file.shown_customers.get(&index));
-            let (paid, refunded) = versions.map(|each| (each.paid, each.refunded)).max().unwrap_or_default();
-            *expected_drawn.entry(index).or_insert(0) += paid - refunded;
-            proven_total += paid - refunded;
+            let spent = sum_shown_spending(copies, index);
+            let head_spending = heads.iter().filter_map(|head| find_head_spending(head, copies, index));
+            let unconfirmed_refunds =
+                find_refunded_total(copies, index, false) - find_refunded_total(copies, index, true);
+            *expected_reserved.entry(index).or_insert(0) +=
+                (head_spending.fold(spent, Amount::max) - spent).min(unconfirmed_refunds);
+            *expected_drawn.entry(index).or_insert(0) += spent;
+            proven_total += spent;
         }
-        let has_conflict = [1, 2].iter().all(|&branch| copies.iter().any(|file| file.branch == branch));
-        expected_payout += if has_conflict { proven_total } else { proven_total.min(copies[copies.len() - 1].takings) };
+        let hidden_refunds = heads.iter().map(|head| sum_hidden_refunds(head, copies));
+        expected_payout += if heads.is_empty() {
+            proven_total.min(copies[copies.len() - 1].takings)
+        } else {
+            proven_total - hidden_refunds.sum::<Amount>()
+        };
         let mut last_files = (0..3).filter_map(|branch| copies.iter().rfind(|file| file.branch == branch));
         is_lost_ticket_shown &= last_files.all(|file| !file.hidden_customers.contains_key(&lost_index));
     }
@@ -143,9 +204,12 @@ fn check_subset(files: &[&File], lost_index: u64) {
         let key = issue_ticket(index, TICKET_VALUE).ticket.key;
         let ticket = settlement.currencies[0].tickets.iter().find(|each| each.key == key);
         assert_eq!(ticket.map_or(0, |each| each.amounts.drawn), expected.into(), "ticket {index}");
+        assert_eq!(ticket.map_or(0, |each| each.amounts.reserved), expected_reserved[&index].into(), "ticket {index}");
     }
     match compute_remainder(statements, crate::create_terms(), &issue_ticket(lost_index, TICKET_VALUE).ticket) {
-        Ok(remainder) => assert_eq!(remainder, TICKET_VALUE - sum_spending(files, lost_index)),
+        Ok(remainder) => {
+            assert_eq!(remainder, TICKET_VALUE - sum_spending(files, lost_index) - expected_reserved[&lost_index])
+        }
         Err(missing) => assert!(!is_lost_ticket_shown, "{missing}"),
     }
 }

@@ -200,6 +200,10 @@ impl Report {
             let (name, amount) = (&group.name, group.currency.format_money(group.charged_back));
             format!("CHARGED BACK \"{name}\" ({}): it claims {amount} that it had refused or refunded", group.group)
         }));
+        sections.extend(groups.iter().filter(|group| group.unassigned > 0).map(|group| {
+            let (name, amount) = (&group.name, group.currency.format_money(group.unassigned));
+            format!("UNASSIGNED \"{name}\" ({}): the files do not prove who is owed {amount}", group.group)
+        }));
         let refusals = self.refused_files.iter().map(|file| format!("REFUSED {:?}: {}", file.path, file.reason));
         let withheld = withheld_groups
             .iter()
