@@ -23,7 +23,7 @@ use crate::signer::negotiation::{
 
 /// A voter that cannot use its id says so once no block has ended for this long. Usually a quorum replaces the id first.
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
-/// A store whose vote another device has taken also waits until ordering has been stalled for this long.
+/// A store whose replacement has voted also waits until ordering has been stalled for this long.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(6);
 /// The interval between a voter's announcements, for each voter of the roster, and its minimum.
 const ANNOUNCEMENT_INTERVAL_PER_VOTER: Duration = Duration::from_millis(15);
@@ -261,10 +261,12 @@ impl Engine {
             return false;
         }
         let (_, since) = *self.renewal.waiting_since.get_or_insert((height, self.now));
+        let has_voted = |voter: &Voter| self.get_ordered_sequence(voter.id) > 0;
+        let has_replacement_voted =
+            self.signer.is_replaced() && self.ledger.roster().find_voter_by_key(&self.key).is_some_and(has_voted);
         let takeover_time = self.progress.get_stall_time().map(|time| time + TAKEOVER_TIMEOUT);
         self.signer.get_signed_agreement().is_some()
-            || self.check_timer(since + BLOCK_TIMEOUT)
-                && (!self.signer.is_replaced() || self.check_timer(takeover_time))
+            || self.check_timer(since + BLOCK_TIMEOUT) && (!has_replacement_voted || self.check_timer(takeover_time))
     }
 
     /// Returns this store's `Resume` for the cut. One that the signer has dropped may precede another store's in the log.
