@@ -1,4 +1,4 @@
-//! Groups that do not form or converge. Each test is expected to fail, and stops at the first seed that does.
+//! Formation and convergence on crowded or poor channels. A test that is expected to fail stops at the first seed that does.
 
 use huddle_bench::scenario::Scenario;
 use huddle_bench::sim::create_driver;
@@ -14,6 +14,12 @@ fn find_stalled_seed(settings: &str, seed_count: u64) -> Option<u64> {
         assert!(report.findings.violations.is_empty(), "{report}");
         !report.is_converged
     })
+}
+
+#[test]
+fn forty_stalls_form_at_once_on_one_channel() {
+    let settings = "duration_s = 1\ngroup = { members = 6, count = 40, staff_count = 4 }\nload.transfers_per_s = 0.2";
+    assert_eq!(find_stalled_seed(settings, 2), None);
 }
 
 #[test]

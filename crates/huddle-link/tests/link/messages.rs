@@ -197,3 +197,21 @@ fn message_to_the_nearest_voter_crosses_a_mesh_without_a_flood() {
     assert!(network.nodes[1..].iter().all(|node| node.events.is_empty()));
     assert!(frame_count < 79 * 12, "{frame_count} datagrams");
 }
+
+#[test]
+fn relayed_messages_of_many_neighbors_do_not_delay_an_own_one() {
+    let (config, now) = (RadioConfig::default(), Instant(0));
+    let mut link = create_link(0, 0, &config, 1);
+    for index in 1..=30 {
+        let mut neighbor = create_link(index, 0, &config, 1);
+        neighbor.send_message(now, Recipient::All, b"ping").unwrap();
+        link.handle_datagram(now, get_sender(index).peer, &neighbor.poll_transmit().unwrap().payload);
+    }
+    while link.poll_transmit().is_some() {}
+    link.send_message(now, Recipient::Neighbors, &generate_bytes(200)).unwrap();
+    while let Some(time) = link.poll_timeout() {
+        link.handle_timeout(time);
+    }
+    let lengths = Vec::from_iter(std::iter::from_fn(|| link.poll_transmit()).map(|transmit| transmit.payload.len()));
+    assert!(lengths.len() > 6 && lengths[..2].iter().any(|&length| length > 200), "{lengths:?}");
+}

@@ -1,0 +1,21 @@
+# Bug 428: honest groups on a poor radio do not converge
+
+**Found by** the scenarios `weak_members` and `access_point`. **Still open for slow or fading channels.**
+
+**How it shows.** `weak_members` converges on seed 730105002, with a p99 of 2.1 s, since [coded repair](coded-repair.md) serves a weak member's deficit. No run of `access_point` was completed.
+Twenty members over three hops at 250 kbit/s, with sleeps, joins and a partition, converge, but a median seed has a p99 of about 50 s and some take over two minutes. Campaign seed 91000141,
+with 32 members, 40% loss and fades at 5 Mbit/s, had not formed after 420 s.
+
+**Causes.** Over three hops, answers to pulls fill the channel while the group stalls. The fading run keeps a period of 40 ms, so a fade soon exceeds what pulls reach; that cause is inferred.
+
+**Failed attempts.**
+
+| Attempt | Median p99 of 3 to 8 seeds |
+| --- | --- |
+| A pull cancels its sender's answer at other servers | 37 s, against 36 s |
+| Pulls over several hops are charged to their sender's share | 50 s, against 50 s |
+
+Twelve members with four joiners on `shared_unicast` at 250 kbit/s miss their drain time on 3 of 56 seeds. In one of those, each event was retransmitted 49 times for 15 receivers. A lower
+share for the hub (4 of 56) and a longer memory of what it has sent (1 of 56) made no significant difference, and were dropped.
+
+**Test.** `honest_members_recover_from_faults_over_three_slow_hops` is expected to fail.

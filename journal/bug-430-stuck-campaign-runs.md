@@ -1,0 +1,26 @@
+# Bug 430: campaign runs are stuck or slow
+
+**Found by** the convergence tester, a model, in 350 campaign seeds. **Still open.**
+
+**How it showed.** In seed 91000315, one flooder among twelve members over two hops kept a voter behind for good.
+
+**Cause of that run.** The voter was out of the flooder's range. Its neighbors relayed the flooder's pings, so it marked all of them as flooders and limited its own rate. Its requests then shared that rate
+with one queue of relayed messages per neighbor, and expired unsent.
+
+**Fix.** Fewer than a third of the voters are marked at a time, and a node's own messages get every second grant. The [stream's guarantee](bug-426-cheats-block-catch-up.md) was found in the same run. The scenario
+then converged within 40 s on 5 of 6 seeds, against 2 of 4.
+
+| Other seeds | Result |
+| --- | --- |
+| 91000159, 91000271 | Converged before those fixes |
+| 91000127: 60 members, two hops, 40% loss and 18 cheats | Stuck before those fixes, and not run again |
+| 91000141 | [Does not form](bug-428-poor-radio.md) |
+| 91000147 | No run was completed |
+| 9711966, 9850459, 9851168, 9860857, with a leaving member | Converge. Any change reshuffles a seed, so that is weak evidence. |
+| 9880845 | Stuck. After the departures, no member answers any request of a needed voter, which appears to be out of everyone's range. |
+| 81 new seeds with 5 members | None stuck or slow |
+
+The mesh that joiners can cut was not worked on.
+
+**Tests.** `fewer_than_a_third_of_the_voters_are_flooders` and `relayed_messages_of_many_neighbors_do_not_delay_an_own_one` pass. `newcomers_join_over_two_lossy_hops_among_flooders` is expected to fail: on 6 of 8 seeds, the group has not
+converged 90 s after the load. In the one that was traced, the journal grew faster than the newcomers' stream.
