@@ -10,6 +10,7 @@ Its test had checked a single instant.
 
 **Fix of that cause.** The guarantee has its own clock. In `the_shared_stream_keeps_its_part_while_overheard_traffic_never_pauses` the stream gets 10% of the channel instead of 0.6%.
 With 4 forgers and 3 flooders among 22 members, two newcomers arrived within 40 s of the load on 6 of 6 seeds, against 4 of 6. The median arrival was still 23 s.
+On seed 730105002, `dishonest` and `dishonest_recovery` converge in full, with arrivals of up to 70 and 55 s.
 
 **What remains.** A strict request has no such guarantee, and forgers make every request strict. Extending it was rejected: one cheat's signed requests could then claim it at every server.
 Under a flood the journal also grows faster than the stream delivers it.

@@ -18,7 +18,11 @@ fn find_stalled_seed(settings: &str, seed_count: u64) -> Option<u64> {
 
 #[test]
 fn forty_stalls_form_at_once_on_one_channel() {
-    let settings = "duration_s = 1\ngroup = { members = 6, count = 40, staff_count = 4 }\nload.transfers_per_s = 0.2";
+    let settings = "
+        duration_s = 1
+        formation_timeout_s = 60
+        group = { members = 6, count = 40, staff_count = 4 }
+        load.transfers_per_s = 0.2";
     assert_eq!(find_stalled_seed(settings, 2), None);
 }
 
