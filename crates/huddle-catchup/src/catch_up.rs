@@ -156,6 +156,18 @@ impl CatchUp {
         self.request_proof(now, ProofSubject::Record(position));
     }
 
+    /// Seeks the blocks of tickets and the newest archived accounts, now and after each checkpoint, unless
+    /// [`Context::keeps_whole_log`].
+    pub fn request_ticket_evidence(&mut self, now: Instant) {
+        self.record_client.request_ticket_evidence();
+        self.update_time = Some(now);
+    }
+
+    /// Returns how many answers to [`Self::request_ticket_evidence`] have changed the store.
+    pub fn count_ticket_answers(&self) -> u64 {
+        self.record_client.count_ticket_answers()
+    }
+
     fn request_proof(&mut self, now: Instant, subject: ProofSubject) {
         if self.record_client.request_proof(subject) {
             self.update_time = Some(now);

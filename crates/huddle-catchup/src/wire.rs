@@ -7,8 +7,8 @@ use huddle_link::blob::{Blob, BlobTag, Topic};
 use huddle_link::{MemberId, Priority};
 use huddle_store::{EpochRun, HistoryPage, LogPageQuery, LogSlice, SliceQuery};
 use huddle_types::{
-    AccountId, ArchivedAccount, Certificate, Epoch, GroupId, Hash, Height, Position, PublicKey, Roster, RosterChange,
-    Signature, TimestampMs, codec,
+    AccountId, ArchivedAccount, Certificate, Epoch, Fingerprint, GroupId, Hash, Height, Position, PublicKey,
+    RecordBody, Roster, RosterChange, Signature, TimestampMs, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,10 @@ pub use crate::segment::Segment;
 /// The first records and epochs of a group are fetched at once. Few members hold them, and every receipt needs them.
 const MAX_URGENT_LOG_LENGTH: u64 = 32;
 const MAX_URGENT_EPOCH: Epoch = 6;
+/// A query for more blocks of tickets is answered in spare airtime.
+pub(crate) const MAX_URGENT_BLOCK_COUNT: usize = 8;
+/// A server ignores the elements of a query's list beyond this count.
+pub(crate) const MAX_QUERY_LENGTH: usize = 32;
 /// A member this many blocks below another is not behind it.
 pub(crate) const HEIGHT_TOLERANCE: Height = 2;
 /// The limit on the pieces of one blob.
@@ -41,7 +45,7 @@ impl Message {
             && match request.slot {
                 Slot::Sync => request.responders.count == 0 || request.responders.server.is_some(),
                 Slot::History | Slot::Proof => true,
-                Slot::Backfill => false,
+                Slot::Backfill | Slot::Tickets => false,
             }
     }
 }
@@ -72,6 +76,8 @@ pub enum Slot {
     Proof,
     /// The remainder of the log and of the certificates.
     Backfill,
+    /// Evidence against tickets.
+    Tickets,
 }
 
 /// Selects the members that answer a request. The default selects only the voter with the lowest id.
@@ -145,6 +151,10 @@ impl Subject {
                 Priority::Spare
             }
             Self::Query(Query::Slice(SliceQuery { filter: None | Some((_, 0)), .. })) => Priority::Spare,
+            Self::Query(Query::TicketBlocks(fingerprints)) if fingerprints.len() > MAX_URGENT_BLOCK_COUNT => {
+                Priority::Spare
+            }
+            Self::Query(Query::ArchivedAccounts(_)) => Priority::Spare,
             _ => Priority::Urgent,
         }
     }
@@ -262,6 +272,10 @@ pub enum Query {
     RosterChanges(Range<Epoch>),
     /// A short certificate chain from genesis, which statements and receipts need.
     GenesisChain,
+    /// The revocations and proofs that blocked these tickets.
+    TicketBlocks(Vec<Fingerprint>),
+    /// The present states of these archived accounts.
+    ArchivedAccounts(Vec<AccountId>),
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -281,4 +295,8 @@ pub enum Answer {
     RosterChanges(Vec<RosterChange>),
     /// It ends with the server's latest certificate.
     GenesisChain(Vec<Certificate>),
+    /// Those that the server holds, as the bodies of their records.
+    TicketBlocks(Vec<RecordBody>),
+    /// Those that the server holds, each with its proof.
+    ArchivedAccounts(Vec<ArchivedAccount>),
 }

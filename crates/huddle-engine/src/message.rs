@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use huddle_types::{AccountId, Certificate, Epoch, EventId, Height, Item, Position, PublicKey, Signature, VoterId};
+use huddle_types::{
+    AccountId, Certificate, Epoch, EventId, Height, Item, Position, PublicKey, Signature, SignedHeader, VoterId,
+};
 use serde::{Deserialize, Serialize};
 
 pub use crate::signer::negotiation::{Agreement, Announcement, Ballot, Stage, VoterState};
@@ -72,13 +74,27 @@ pub struct StoreReport {
 /// An epoch, and a short hash of its roster.
 pub type RosterTag = (Epoch, [u8; 4]);
 
-/// What two branches of a group tell each other.
+/// An event's id, and a short salted hash of its header.
+pub type EventTag = (EventId, [u8; 4]);
+
+/// What the holders of two branches of a group, or of a voter's chain, tell each other.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BranchMessage {
-    /// The sender's latest rosters, newest first.
+    /// Some of the sender's rosters, newest first.
     Rosters(Vec<RosterTag>),
     /// The last epoch with a common roster, and a later certificate that this roster endorses.
     Successor(Epoch, Box<Certificate>),
+    /// Events that the sender has verified, and that the receivers may not have.
+    Events {
+        /// The salt of `tags`.
+        salt: [u8; 8],
+        /// The last events of some voters.
+        tags: Vec<EventTag>,
+        /// Whether it answers the tags of later events, which the sender lacks.
+        is_answer: bool,
+    },
+    /// The headers that conflict with a [`BranchMessage::Events`].
+    Headers(Vec<SignedHeader>),
 }
 
 /// What a node cannot put into an event of its own.

@@ -184,7 +184,13 @@ impl Ledger {
         })
     }
 
-    pub(crate) fn compute_fingerprint(&self, key: &PublicKey) -> Fingerprint {
+    /// Returns [`Self::compute_fingerprint`] of each blocked ticket's key.
+    pub fn get_blocked_tickets(&self) -> &BTreeSet<Fingerprint> {
+        &self.state.blocked_tickets
+    }
+
+    /// Returns the short hash by which the state names `key`.
+    pub fn compute_fingerprint(&self, key: &PublicKey) -> Fingerprint {
         Fingerprint::compute(&self.group, &key.0)
     }
 }

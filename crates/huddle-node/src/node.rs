@@ -28,7 +28,7 @@ use crate::directory::{
 };
 use crate::error::{Error, PathContext, Result};
 use crate::group::{Group, MIN_PAUSE};
-use crate::proof_carrier::ProofCarrier;
+use crate::proof_carrier::{ProofCarrier, request_evidence};
 use crate::quota::enforce_quota;
 use crate::runtime::Runtime;
 use crate::ticket_file::TicketFile;
@@ -159,13 +159,14 @@ impl Node {
     ///
     /// If the node is already in that group, this returns it. A store that did not open is tried again. Only if it is
     /// damaged, or an earlier join was rejected, is it renamed to `GROUP_ID.failed`, and the node catches up from the
-    /// other members.
+    /// other members. A join that has fetched no ledger continues with the latest `invite`.
     pub fn join_group(&self, invite: &Invite, name: &str) -> Result<Group> {
         let config = self.device.runtime.create_engine_config();
         let start_engine = |config, store, now| {
             Engine::join_with_admission(config, store, invite, name, self.create_admission(invite)?, now)
         };
         let group = self.add_group(invite.genesis.compute_group_id(), config, start_engine)?;
+        self.replace_invite(&group, invite)?;
         if invite.secret.is_some() || group.read(|engine, _| Ok(engine.get_phase()))? == Phase::Left {
             let admission = self.create_admission(invite)?;
             group.update(|engine, now| engine.rejoin(now, name, admission))?;
@@ -174,7 +175,29 @@ impl Node {
             group.update(|engine, now| engine.save_vendor_seed(now, seed))?;
         }
         group.add_addresses(&invite.addresses)?;
+        request_evidence(&group);
+        self.carry_proofs_to(std::slice::from_ref(&group));
         Ok(group)
+    }
+
+    /// Restarts an unanswered join of `group` if `invite` has another group key or pin.
+    fn replace_invite(&self, group: &Group, invite: &Invite) -> Result<()> {
+        let group_id = group.get_id();
+        let _is_open = self.lock_open_node(group_id)?;
+        if group.update(|engine, now| engine.replace_invite(now, invite))? {
+            group.stop("it is starting");
+            let result = self.device.restart_group(group);
+            result.map_err(|error| Error::GroupUnavailable { group_id, reason: error.to_string() })?;
+        }
+        Ok(())
+    }
+
+    /// Passes the device's proofs and blocks to `targets` at once, so that they precede a purchase.
+    fn carry_proofs_to(&self, targets: &[Group]) {
+        let groups = self.device.list_responsive_groups();
+        let mut carrier = self.device.proof_carrier.lock();
+        carrier.scan_device(&groups, &self.device.runtime.tickets);
+        targets.iter().for_each(|group| carrier.submit_proofs(group));
     }
 
     /// Returns the group with `group_id`.

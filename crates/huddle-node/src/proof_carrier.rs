@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use huddle_engine::{Engine, Phase, TicketStore};
 use huddle_ledger::DrawIndex;
-use huddle_types::{DirectVerifier, DoubleDrawProof, GroupId, Instant, PublicKey, TicketRevocation};
+use huddle_types::{DirectVerifier, DoubleDrawProof, GroupId, Instant, Item, PublicKey, TicketRevocation};
 
 use crate::error::Result;
 use crate::group::Group;
@@ -17,11 +17,9 @@ use crate::ticket_file::TicketFile;
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the index to a few megabytes. Settlement finds the double draws that a device misses.
 const MAX_INDEXED_TICKETS: usize = 8192;
-/// Keeps proofs from delaying the entries that a voter carries.
-const MAX_PROOFS_PER_SCAN: usize = 2;
 
-/// What a group's draws, proofs and ability to order a proof depend on.
-type Revision = (Phase, u64, u64);
+/// What a group's draws and proofs depend on.
+type Revision = (Phase, u64, u64, u64);
 
 #[derive(Default)]
 pub(crate) struct ProofCarrier {
@@ -44,17 +42,26 @@ impl ProofCarrier {
         if now < self.next_scan_time {
             return Some(self.next_scan_time);
         }
+        if self.scan_device(groups, tickets) {
+            self.next_scan_time = now + SCAN_INTERVAL;
+            let is_radio_on = |group: &&Group| group.read(|engine, _| Ok(engine.is_radio_on())).unwrap_or(false);
+            groups.iter().filter(is_radio_on).for_each(|group| self.submit_proofs(group));
+        }
+        None
+    }
+
+    /// Collects the proofs and blocks of `groups` and `tickets`. Returns false if the device has nowhere to carry any.
+    pub fn scan_device(&mut self, groups: &[Group], tickets: &TicketFile) -> bool {
         let held_tickets = tickets.list_tickets();
         self.add_revocations(held_tickets.iter().filter_map(|held| held.revocation.clone()));
-        if groups.len() > 1 || !held_tickets.is_empty() || !self.revocations.is_empty() {
-            self.next_scan_time = now + SCAN_INTERVAL;
+        let is_carrier = groups.len() > 1 || !held_tickets.is_empty() || !self.revocations.is_empty();
+        if is_carrier {
             self.collect_proofs(groups);
             if let Err(error) = tickets.block_tickets(self.revocations.values()) {
                 tracing::debug!(%error, "failed to block the device's revoked tickets");
             }
-            groups.iter().for_each(|group| self.submit_proofs(group));
         }
-        None
+        is_carrier
     }
 
     /// A ledger or the ticket file has verified each of `revocations`.
@@ -79,17 +86,23 @@ impl ProofCarrier {
     /// Returns candidate proofs if `group` has changed since its last scan.
     fn scan_group(&mut self, group: &Group) -> Result<Vec<DoubleDrawProof>> {
         let status = group.get_status()?;
-        let revision = (status.phase, status.log_head.length, status.missing_entry_count);
+        let evidence_revision = group.read(|engine, _| Ok(engine.get_ticket_evidence_revision()))?;
+        let revision = (status.phase, status.log_head.length, status.missing_entry_count, evidence_revision);
         let previous = self.revisions.insert(group.get_id(), revision);
         if previous == Some(revision) {
             return Ok(Vec::new());
+        }
+        if previous.is_none_or(|(phase, ..)| phase != status.phase) {
+            request_evidence(group);
         }
         if self.index.get_ticket_count() > MAX_INDEXED_TICKETS {
             self.index = DrawIndex::default();
         }
         // An account that is archived while this node follows the group was indexed while it was active.
-        let is_archive_new = previous.is_none_or(|(phase, _, missing_entry_count)| {
-            phase != status.phase || (missing_entry_count > 0 && status.missing_entry_count == 0)
+        let is_archive_new = previous.is_none_or(|(phase, _, missing_entry_count, previous_evidence)| {
+            phase != status.phase
+                || previous_evidence != evidence_revision
+                || (missing_entry_count > 0 && status.missing_entry_count == 0)
         });
         let ordered = group.read(|engine, _| {
             engine.index_active_draws(&mut self.index);
@@ -102,21 +115,33 @@ impl ProofCarrier {
         Ok(self.index.iter_proofs().chain(ordered).collect())
     }
 
-    fn submit_proofs(&self, group: &Group) {
+    /// Passes `group` the proofs and blocks that it lacks.
+    pub fn submit_proofs(&self, group: &Group) {
         let list_needed = |engine: &Engine, _| {
-            let is_needed = |proof: &&DoubleDrawProof| engine.needs_double_draw_proof(proof);
-            Ok(self.proofs.values().filter(is_needed).take(MAX_PROOFS_PER_SCAN).collect::<Vec<_>>())
+            let revocations = (self.revocations.values())
+                .filter(|revocation| engine.needs_ticket_block(&revocation.issuer, &revocation.key))
+                .map(|revocation| Item::RevokeTicket(Box::new(revocation.clone())));
+            let proofs = (self.proofs.values())
+                .filter(|proof| engine.needs_ticket_block(&proof.ticket.issuer, &proof.ticket.key))
+                .map(|proof| Item::BlockTicket(Box::new(proof.clone())));
+            Ok(Vec::from_iter(revocations.chain(proofs)))
         };
-        for proof in group.read(list_needed).unwrap_or_default() {
-            if let Err(error) = group.update(|engine, now| engine.submit_double_draw_proof(now, proof)) {
-                tracing::debug!(%error, "failed to submit a double-draw proof");
-            }
-        }
-        let find_needed = |engine: &Engine, _| Ok(self.revocations.values().find(|each| engine.needs_revocation(each)));
-        if let Ok(Some(revocation)) = group.read(find_needed)
-            && let Err(error) = group.update(|engine, now| engine.submit_revocation(now, revocation))
-        {
-            tracing::debug!(%error, "failed to submit a ticket revocation");
+        let items = group.read(list_needed).unwrap_or_default();
+        if !items.is_empty() {
+            // It fails only if the group has stopped since.
+            let _ = group.update(|engine, now| {
+                engine.queue_ticket_blocks(now, items);
+                Ok(())
+            });
         }
     }
+}
+
+/// Has `group` fetch the evidence that precedes this device's visit.
+pub(crate) fn request_evidence(group: &Group) {
+    // It fails only if the group has stopped.
+    let _ = group.update(|engine, now| {
+        engine.request_ticket_evidence(now);
+        Ok(())
+    });
 }

@@ -8,6 +8,7 @@ mod proofs;
 mod query;
 mod records;
 mod sync;
+mod tickets;
 
 pub(crate) use self::assembly::is_endorsed;
 pub(crate) use self::exchange::RESPONDER_GROWTH;

@@ -10,6 +10,7 @@ use super::backfill::BackfillClient;
 use super::history::HistoryClient;
 use super::proofs::{ProofClient, ProofSubject};
 use super::query::QueryClient;
+use super::tickets::TicketClient;
 use crate::context::Shared;
 use crate::wire::{Offer, Request, Slot, Subject};
 use crate::{Context, Inventory, Output};
@@ -18,11 +19,25 @@ pub(crate) struct RecordClient {
     proofs: ProofClient,
     history: HistoryClient,
     backfill: BackfillClient,
+    tickets: TicketClient,
 }
 
 impl RecordClient {
     pub fn new(now: Instant) -> Self {
-        Self { proofs: ProofClient::new(), history: HistoryClient::new(), backfill: BackfillClient::new(now) }
+        Self {
+            proofs: ProofClient::new(),
+            history: HistoryClient::new(),
+            backfill: BackfillClient::new(now),
+            tickets: TicketClient::new(),
+        }
+    }
+
+    pub fn request_ticket_evidence(&mut self) {
+        self.tickets.enable_queries();
+    }
+
+    pub fn count_ticket_answers(&self) -> u64 {
+        self.tickets.answer_count
     }
 
     /// Returns whether `subject` is new.
@@ -33,6 +48,7 @@ impl RecordClient {
     /// Notes that `restored` is about to replace the ledger.
     pub fn handle_restore(&mut self, context: &Context, shared: &Shared, restored: &Ledger) {
         self.history.handle_restore(context.ledger, restored, &shared.key);
+        self.tickets.handle_restore();
         self.pause_backfill(context.now);
     }
 
@@ -53,8 +69,8 @@ impl RecordClient {
         }
     }
 
-    fn list_clients(&mut self) -> [&mut QueryClient; 3] {
-        [&mut self.proofs.client, &mut self.history.client, &mut self.backfill.client]
+    fn list_clients(&mut self) -> [&mut QueryClient; 4] {
+        [&mut self.proofs.client, &mut self.history.client, &mut self.backfill.client, &mut self.tickets.client]
     }
 
     pub fn handle_offer(&mut self, context: &Context, shared: &mut Shared, sender: Sender, offer: &Offer) {
@@ -69,7 +85,8 @@ impl RecordClient {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let timeouts = [&self.proofs.client, &self.history.client].map(|client| client.exchange.poll_timeout());
+        let timeouts = [&self.proofs.client, &self.history.client, &self.tickets.client]
+            .map(|client| client.exchange.poll_timeout());
         timeouts.into_iter().chain([self.backfill.poll_timeout()]).flatten().min()
     }
 
@@ -79,6 +96,7 @@ impl RecordClient {
         while self.proofs.advance(context, shared, ledger)?
             || self.backfill.advance(context, shared, ledger.roster().voters.len())?
             || self.history.advance(context, shared)?
+            || self.tickets.advance(context, shared, ledger)?
         {
             has_answer = true;
         }

@@ -6,7 +6,7 @@ use huddle_ledger::Ledger;
 use huddle_store::{EpochRun, Result, Store};
 use huddle_types::{Epoch, codec};
 
-use crate::wire::{Answer, Query};
+use crate::wire::{Answer, MAX_QUERY_LENGTH, Query};
 
 /// A list of certificates or runs ends with the element that takes it past this size.
 pub(super) const PAGE_BYTES: usize = 32 * 1024;
@@ -19,6 +19,18 @@ pub(super) fn answer_query(store: &Store, ledger: &Ledger, query: &Query) -> Res
         Query::Slice(query) => Ok(store.read_slice(query)?.map(Answer::Slice)),
         Query::RevivalProof(id) => Ok(store.find_revival_proof(ledger, *id)?.map(Box::new).map(Answer::RevivalProof)),
         Query::GenesisChain => Ok(store.read_genesis_chain()?.map(Answer::GenesisChain)),
+        Query::TicketBlocks(fingerprints) => {
+            let fingerprints = &fingerprints[..fingerprints.len().min(MAX_QUERY_LENGTH)];
+            let mut blocks = store.list_ticket_blocks()?;
+            blocks.retain(|key, _| fingerprints.contains(&ledger.compute_fingerprint(key)));
+            Ok((!blocks.is_empty()).then(|| Answer::TicketBlocks(blocks.into_values().collect())))
+        }
+        Query::ArchivedAccounts(ids) => {
+            let held =
+                ids.iter().take(MAX_QUERY_LENGTH).filter_map(|&id| store.find_revival_proof(ledger, id).transpose());
+            let accounts = held.collect::<Result<Vec<_>>>()?;
+            Ok((!accounts.is_empty()).then_some(Answer::ArchivedAccounts(accounts)))
+        }
         Query::EpochRuns(epochs) => read_epoch_runs(store, epochs.clone()),
         Query::RosterChanges(epochs) if epochs.len() >= EpochRun::MAX_LENGTH => Ok(None),
         Query::RosterChanges(epochs) => Ok(store.read_changes(epochs.clone())?.map(Answer::RosterChanges)),

@@ -1,7 +1,10 @@
-//! Keeps and orders proofs of forks.
+//! Keeps and orders proofs of forks, and runs the other exchanges of evidence.
 
 mod branches;
 mod conflicts;
+mod headers;
+mod history;
+mod ticket_blocks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,6 +30,8 @@ pub(super) struct Evidence {
     /// The keys whose submission was postponed, which happens once only.
     postponed: BTreeSet<PublicKey>,
     branches: branches::Branches,
+    headers: headers::Headers,
+    ticket_blocks: ticket_blocks::TicketBlocks,
 }
 
 impl Engine {
@@ -58,6 +63,7 @@ impl Engine {
         for (_, proof) in self.store.read_rows(&FORK_PROOFS, .., Direction::Ascending, usize::MAX)? {
             self.schedule_fork_proof(proof);
         }
+        self.load_headers()?;
         self.load_conflict()
     }
 
@@ -101,16 +107,22 @@ impl Engine {
         Ok(())
     }
 
+    fn record_fork_proof(&mut self, proof: ForkProof) {
+        self.consensus.expose_voter(proof.headers[0].header.id.voter);
+        if !self.evidence.proofs.contains_key(&proof.key) {
+            tracing::warn!(key = %proof.key, "a voter signed two events with one sequence number");
+            self.store.put_row(&FORK_PROOFS, &proof.key, &proof);
+            self.report.request_sync(self.now);
+            self.schedule_fork_proof(proof);
+        }
+    }
+
     pub(super) fn submit_fork_proofs(&mut self) {
         self.watch_for_branches();
+        self.announce_skipped_tips();
+        self.submit_ticket_block();
         while let Some(proof) = self.gossip.poll_fork_proof().or_else(|| self.consensus.poll_fork_proof()) {
-            self.consensus.expose_voter(proof.headers[0].header.id.voter);
-            if !self.evidence.proofs.contains_key(&proof.key) {
-                tracing::warn!(key = %proof.key, "a voter signed two events with one sequence number");
-                self.store.put_row(&FORK_PROOFS, &proof.key, &proof);
-                self.report.request_sync(self.now);
-                self.schedule_fork_proof(proof);
-            }
+            self.record_fork_proof(proof);
         }
         for (key, mut submit_at) in std::mem::take(&mut self.evidence.submit_at) {
             if submit_at <= self.now {

@@ -37,6 +37,8 @@ pub(super) struct Lifecycle {
     pub revival: Option<Box<huddle_types::ArchivedAccount>>,
     /// Why each request got no nonce in the last [`Engine::update_outbox`].
     pub wait_reasons: BTreeMap<SubmissionId, WaitReason>,
+    /// When the `Leave` stops waiting for the blocks of tickets.
+    pub ticket_block_deadline: Option<Instant>,
     host_deadline: Option<Instant>,
     pub sleep_deadline: Option<Instant>,
     /// The height of the first block after the `Leave` became due.
@@ -61,6 +63,7 @@ impl Default for Lifecycle {
             prerequisites: Prerequisites::default(),
             wait_reasons: BTreeMap::new(),
             revival: None,
+            ticket_block_deadline: None,
             host_deadline: None,
             sleep_deadline: None,
             leave_height: None,
@@ -199,6 +202,7 @@ impl Engine {
             return Err(Error::for_parameter("group")("the account is still a member"));
         }
         self.store.discard_foreign_records()?;
+        self.delete_headers();
         Ok(self.sync_store()?)
     }
 
@@ -319,6 +323,9 @@ impl Engine {
 
     /// Before version 4, the ledger would remove a voter that the quorum needs, so that voter postpones its `Leave`.
     fn queue_leave(&mut self) {
+        if self.await_ticket_blocks() {
+            return;
+        }
         let height = *self.lifecycle.leave_height.get_or_insert(self.ledger.height() + 1);
         let voter_account = self.order.own_account.filter(|_| self.creator.voter.is_some());
         if self.ledger.genesis().is_v4() || voter_account.is_none_or(|id| self.ledger.has_quorum_without(id, height)) {
@@ -468,6 +475,10 @@ impl Engine {
         // `min_voters` can keep a voter in the roster, and then the ledger needs no further block.
         let is_needed =
             self.creator.voter.is_some() && (self.order.needs_blocks || self.consensus.has_unordered_payload());
-        !self.recovery.is_ready || !(has_pending_entries || is_needed || self.is_handover_unconfirmed())
+        !self.recovery.is_ready
+            || !(has_pending_entries
+                || self.has_unordered_ticket_block()
+                || is_needed
+                || self.is_handover_unconfirmed())
     }
 }

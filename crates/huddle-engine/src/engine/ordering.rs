@@ -61,6 +61,7 @@ impl Engine {
     }
 
     pub(super) fn insert_stored_event(&mut self, event: Arc<Event>) -> StoreResult<()> {
+        self.record_header(&event);
         self.catch_up.handle_event(self.now, &event);
         self.gossip.insert_stored_event(self.now, event.clone());
         self.consensus.insert_trusted_event(event);
@@ -101,6 +102,7 @@ impl Engine {
         match insertion {
             Insertion::Accepted => {
                 self.store.append_event(event);
+                self.record_header(event);
                 self.catch_up.handle_event(self.now, event);
             }
             Insertion::Refused => self.record_refused_event(event.id()),
@@ -200,6 +202,7 @@ impl Engine {
             self.confirm_handover(&certificate.checkpoint.change);
             // The journal has just dropped the ordered events, and the last own event may be one of them.
             self.save_local_state();
+            self.save_headers();
         }
         if outcome.snapshot.is_some()
             && let Some(roster) = self.find_next_roster()

@@ -69,6 +69,23 @@ impl Engine {
         Self::initialize(config, store, invite.genesis.clone(), &local, now)
     }
 
+    /// Stores the group key and the pin of `invite` if they differ from those of a join that has fetched no ledger. Nothing
+    /// authenticates them before that, so the earlier invite may have been altered. Returns whether they differed: the
+    /// caller must then drop this engine and [`open`](Self::open) its store.
+    pub fn replace_invite(&mut self, now: Instant, invite: &Invite) -> Result<bool> {
+        let previous = (self.local.group_key, self.local.pin);
+        if self.has_ledger() || previous == (invite.group_key, invite.pin) {
+            return Ok(false);
+        }
+        self.begin_call(now);
+        let save_fields = |engine: &mut Self, fields| {
+            (engine.local.group_key, engine.local.pin) = fields;
+            engine.save_local_state();
+        };
+        save_fields(self, (invite.group_key, invite.pin));
+        self.sync_for_client(|engine| save_fields(engine, previous)).map(|()| true)
+    }
+
     fn initialize(
         config: Config,
         mut store: Store,

@@ -14,7 +14,7 @@ use huddle_types::{
 
 use super::Engine;
 use crate::ticket_store::FinalState;
-use crate::{Error, HeldTicket, Phase, Result, TicketStore};
+use crate::{Error, HeldTicket, Result, TicketStore};
 
 /// The evidence for a return may await certificates from catch-up, whose arrival changes no block.
 const RETURN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -311,6 +311,17 @@ impl Engine {
             .update_tickets(&mut |tickets| tickets.iter_mut().for_each(|held| held.record_return(&group, state)))
     }
 
+    /// Has a customer, which skips backfill, fetch the group's blocks of tickets and its newest archived accounts.
+    pub fn request_ticket_evidence(&mut self, now: Instant) {
+        self.begin_call(now);
+        self.catch_up.request_ticket_evidence(self.now);
+    }
+
+    /// Returns a number that rises whenever [`Self::request_ticket_evidence`] has fetched something.
+    pub fn get_ticket_evidence_revision(&self) -> u64 {
+        self.catch_up.count_ticket_answers()
+    }
+
     /// Adds the draws of the accounts that are not archived to `index`.
     pub fn index_active_draws(&self, index: &mut DrawIndex) {
         self.ledger.iter_accounts().for_each(|account| index.add_account(self.ledger.group(), account));
@@ -336,18 +347,6 @@ impl Engine {
     /// Returns whether the group refuses the ticket with this `key`.
     pub fn is_ticket_blocked(&self, key: &PublicKey) -> bool {
         self.ledger.is_ticket_blocked(key)
-    }
-
-    /// Returns whether this node is voting or following, and ordering `proof` would block its ticket.
-    pub fn needs_double_draw_proof(&self, proof: &DoubleDrawProof) -> bool {
-        matches!(self.lifecycle.phase, Phase::Voting | Phase::Following)
-            && self.ledger.check_double_draw_proof(proof).is_ok()
-    }
-
-    /// Returns whether ordering `revocation` would block its ticket.
-    pub fn needs_revocation(&self, revocation: &TicketRevocation) -> bool {
-        matches!(self.lifecycle.phase, Phase::Voting | Phase::Following)
-            && self.ledger.check_revocation(revocation).is_ok()
     }
 
     /// Like [`Self::submit_double_draw_proof`], for the issuer's order to refuse a ticket. Returns whether the ticket is

@@ -1,5 +1,7 @@
 //! Three of four voters run clones of themselves, and the fourth meets the clones' history.
 
+mod forks;
+
 use std::time::Duration;
 
 use huddle_engine::{Engine, Phase};
@@ -144,6 +146,16 @@ fn run_payments(network: &mut Network, payers: &[usize], duration_s: u64) {
 
 #[test]
 fn branches_that_suspended_each_others_members_both_halt_when_they_meet() {
+    check_branches_halt([0, 0]);
+}
+
+#[test]
+fn branches_that_parted_many_epochs_ago_both_halt_when_they_meet() {
+    check_branches_halt([20, 20]);
+}
+
+/// A voter of each branch sleeps and wakes `sleep_counts` times before they meet, which takes two epochs each time.
+fn check_branches_halt(sleep_counts: [usize; 2]) {
     let mut first = Network::form_group(7);
     first.run_for(Duration::from_secs(5));
     let mut second = Network { now: first.now, devices: Vec::new() };
@@ -153,6 +165,17 @@ fn branches_that_suspended_each_others_members_both_halt_when_they_meet() {
         run_payments(side, &[4], 30);
         assert_eq!(side.devices[4].engine.get_status(side.now).voter_count, 5);
     }
+    for (side, sleep_count) in [&mut first, &mut second].into_iter().zip(sleep_counts) {
+        for _ in 0..sleep_count {
+            side.devices[3].engine.sleep(side.now).unwrap();
+            side.wait_for_phase(3, Phase::Asleep);
+            side.devices[3].engine.wake(side.now).unwrap();
+            side.wait_for_phase(3, Phase::Voting);
+        }
+        assert!(side.devices[4].engine.get_status(side.now).epoch as usize > 2 * sleep_count);
+    }
+    first.run_for(second.now - first.now);
+    second.run_for(first.now - second.now);
 
     first.devices.append(&mut second.devices);
     run_payments(&mut first, &[4, 9], 30);

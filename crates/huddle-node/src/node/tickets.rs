@@ -60,6 +60,9 @@ impl Node {
             Some(stored) => stored.revocation = stored.revocation.take().or(held.revocation.clone()),
             None => tickets.push(held.clone()),
         })?;
+        if held.revocation.is_some() {
+            self.carry_proofs_to(&self.list_groups());
+        }
         Ok(self.list_tickets().into_iter().find(is_same).unwrap_or(held))
     }
 
@@ -106,6 +109,8 @@ impl Node {
         if let Ok(group) = self.get_group(code.genesis.compute_group_id())
             && let Ok(existing) = group.read(|engine, _| engine.get_submission(&id))
         {
+            self.replace_invite(&group, code)?;
+            group.add_addresses(&code.addresses)?;
             // Release 0.1 stored a purchase as a transfer.
             let is_transfer = existing.request == request.clone().into_plain_form();
             return group.submit(id, if is_transfer { existing.request } else { request });

@@ -6,4 +6,5 @@ mod groups;
 mod polling;
 mod store_files;
 mod support;
+mod tickets;
 mod transports;

@@ -12,6 +12,7 @@ mod read;
 mod slice;
 mod tree;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use huddle_ledger::{Ledger, merkle};
@@ -189,13 +190,25 @@ impl Store {
         self.database.put_row(&STATE, &(), state);
     }
 
-    fn index_record(&mut self, record: &LogRecord) -> Result<()> {
-        if let RecordBody::TicketBlocked(proof) = &record.body {
+    /// Saves the proof or revocation in `body`, if it blocks a ticket. The caller must have verified it.
+    pub fn insert_ticket_block(&mut self, body: &RecordBody) {
+        if let RecordBody::TicketBlocked(proof) = body {
             self.database.put_row(&DOUBLE_DRAW_PROOFS, &proof.ticket.key, proof);
         }
-        if let RecordBody::TicketRevoked(revocation) = &record.body {
+        if let RecordBody::TicketRevoked(revocation) = body {
             self.database.put_row(&REVOCATIONS, &revocation.key, revocation);
         }
+    }
+
+    /// Returns the body of each record that has blocked a ticket, by ticket key.
+    pub fn list_ticket_blocks(&self) -> Result<BTreeMap<PublicKey, RecordBody>> {
+        let (proofs, revocations) = (self.list_double_draw_proofs()?.into_iter(), self.list_revocations()?.into_iter());
+        let revoked = revocations.map(|revocation| (revocation.key, RecordBody::TicketRevoked(revocation.into())));
+        Ok(proofs.map(|proof| (proof.ticket.key, RecordBody::TicketBlocked(proof.into()))).chain(revoked).collect())
+    }
+
+    fn index_record(&mut self, record: &LogRecord) -> Result<()> {
+        self.insert_ticket_block(&record.body);
         let RecordBody::Archived(archived) = &record.body else { return Ok(()) };
         let account = &archived.account;
         if self.get_archived_account(account.id)?.is_none_or(|held| held.account.record_count < account.record_count) {

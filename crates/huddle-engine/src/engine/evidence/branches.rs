@@ -2,20 +2,22 @@
 //! serve both, and each then suspends the other's members. Neither stalls, so neither would ever sync.
 //!
 //! One voter per checkpoint announces its roster. If that differs from the other side's of the same epoch, the sides
-//! exchange the certificates that follow their last common roster, and halt.
+//! search for their last common roster, exchange the certificates that follow it, and halt.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_link::Recipient;
 use huddle_store::Result as StoreResult;
 use huddle_types::{Certificate, CertificateConflict, Epoch, Genesis, Hash, Height, Instant, Roster, codec};
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 
 use crate::engine::Engine;
 use crate::message::{BranchMessage, Message, RosterTag};
 
-/// How many epochs back two branches may have parted.
-const MAX_EPOCH_COUNT: Epoch = 32;
+/// Each answer divides the epochs in which the branches may have parted into this many intervals.
+const INTERVAL_COUNT: Epoch = 32;
 /// Limits the answers to unsigned announcements. A node also waits this long to halt, so that its answer gets out.
 const ANSWER_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -23,7 +25,8 @@ const ANSWER_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) struct Branches {
     announced_height: Height,
     next_announcement_at: Instant,
-    next_answer_at: Instant,
+    /// By the number of answers that the search still needs.
+    next_answer_times: BTreeMap<u32, Instant>,
     halt_at: Option<Instant>,
 }
 
@@ -41,7 +44,7 @@ impl Engine {
     }
 
     /// The announcer may be one of the dishonest voters, so about five random voters answer too.
-    fn should_answer_branch(&mut self) -> bool {
+    pub(super) fn should_answer_branch(&mut self) -> bool {
         self.get_announcer_height().is_some()
             || self.creator.voter.is_some() && self.rng.random_range(0..self.ledger.roster().voters.len()) < 5
     }
@@ -65,7 +68,7 @@ impl Engine {
         }
     }
 
-    fn send_branch_message(&mut self, message: BranchMessage) {
+    pub(super) fn send_branch_message(&mut self, message: BranchMessage) {
         self.send_message(Recipient::All, &Message::Branch(message));
     }
 
@@ -74,56 +77,84 @@ impl Engine {
             _ if self.evidence.branches.halt_at.is_some() => Ok(()),
             BranchMessage::Rosters(tags) => self.answer_rosters(&tags),
             BranchMessage::Successor(epoch, certificate) => self.check_successor(epoch, *certificate),
+            BranchMessage::Events { salt, tags, is_answer } => {
+                self.answer_event_tags(salt, &tags, is_answer);
+                Ok(())
+            }
+            BranchMessage::Headers(headers) => {
+                self.compare_headers(&headers);
+                Ok(())
+            }
         }
     }
 
-    /// Returns the own roster of `epoch` if it is recent. A roster that tolerates no dishonest voter counts only while
-    /// the group is that small, or the founder alone could halt it later.
-    fn read_recent_roster(&self, epoch: Epoch) -> StoreResult<Option<Roster>> {
-        let current = self.ledger.roster();
-        let min_length = current.voters.len().min(Genesis::DEFAULT_MIN_VOTERS.into());
-        Ok(match current.epoch.checked_sub(epoch) {
-            Some(0) => Some(current.clone()),
-            Some(1..MAX_EPOCH_COUNT) => self.store.read_roster(epoch)?.filter(|own| own.voters.len() >= min_length),
-            _ => None,
-        })
+    fn read_own_roster(&self, epoch: Epoch) -> StoreResult<Option<Roster>> {
+        match self.ledger.roster().epoch.checked_sub(epoch) {
+            Some(0) => Ok(Some(self.ledger.roster().clone())),
+            Some(_) => self.store.read_roster(epoch),
+            None => Ok(None),
+        }
     }
 
     fn answer_rosters(&mut self, tags: &[RosterTag]) -> StoreResult<()> {
-        if self.now < self.evidence.branches.next_answer_at || !self.should_answer_branch() {
+        if !self.should_answer_branch() {
             return Ok(());
         }
-        let (mut has_diverged, mut common) = (false, None);
-        for tag in tags.iter().take(MAX_EPOCH_COUNT as usize) {
-            let Some(own) = self.read_recent_roster(tag.0)? else { continue };
+        let (mut diverged_epoch, mut common) = (None, None);
+        for tag in tags.iter().take(INTERVAL_COUNT as usize + 1) {
+            let Some(own) = self.read_own_roster(tag.0)? else { continue };
             if compute_tag(&own) == *tag {
                 common = Some(own);
                 break;
             }
-            has_diverged = true;
+            diverged_epoch = Some(own.epoch);
         }
-        if !has_diverged {
+        let Some(last_epoch) = diverged_epoch else { return Ok(()) };
+        let first_epoch = common.as_ref().map_or(0, |common| common.epoch);
+        let epoch_count = last_epoch.saturating_sub(first_epoch).max(1);
+        let remaining_count = (epoch_count - 1).checked_ilog(INTERVAL_COUNT).map_or(0, |count| count + 1);
+        let next_answer_at = self.evidence.branches.next_answer_times.entry(remaining_count).or_default();
+        if self.now < *next_answer_at {
             return Ok(());
         }
-        self.evidence.branches.next_answer_at = self.now + ANSWER_INTERVAL;
-        if let Some(common) = common {
-            let successor = self.store.read_chain(&common)?.into_iter().flatten().next();
-            successor
-                .into_iter()
-                .for_each(|own| self.send_branch_message(BranchMessage::Successor(common.epoch, own.into())));
-        } else {
-            let epochs = (0..=self.ledger.roster().epoch).rev().take(MAX_EPOCH_COUNT as usize);
-            let rosters = epochs.map(|epoch| self.read_recent_roster(epoch)).collect::<StoreResult<Vec<_>>>()?;
-            self.send_branch_message(BranchMessage::Rosters(rosters.iter().flatten().map(compute_tag).collect()));
+        *next_answer_at = self.now + ANSWER_INTERVAL;
+        // A gap in either side's rosters can end the search early, so every common roster gets its successor.
+        if let Some(common) = common
+            && let Some(own) = self.choose_successor(&common)?
+        {
+            self.send_branch_message(BranchMessage::Successor(common.epoch, own.into()));
+        }
+        let epochs = (first_epoch..last_epoch).step_by(epoch_count.div_ceil(INTERVAL_COUNT) as usize);
+        let bounds = tags.last().zip(tags.first()).map(|(first, last)| (first.0, last.0));
+        if remaining_count > 0 && bounds != Some((first_epoch, last_epoch)) {
+            let rosters = epochs.chain([last_epoch]).map(|epoch| self.read_own_roster(epoch));
+            let rosters = rosters.collect::<StoreResult<Vec<_>>>()?;
+            self.send_branch_message(BranchMessage::Rosters(rosters.iter().rev().flatten().map(compute_tag).collect()));
         }
         Ok(())
     }
 
+    /// Returns the earliest or the latest held certificate that `common` endorses, at random. Two checkpoints of different
+    /// branches do not always show that they conflict.
+    fn choose_successor(&mut self, common: &Roster) -> StoreResult<Option<Certificate>> {
+        let successors = self.list_successors(common)?.into_iter().filter(|own| own.is_endorsed_by(common));
+        Ok(successors.choose(&mut self.rng))
+    }
+
+    fn list_successors(&self, common: &Roster) -> StoreResult<Vec<Certificate>> {
+        let earliest = self.store.read_epoch_run(common.epoch)?.map(|run| run.certificate);
+        Ok(earliest.into_iter().chain(self.store.read_chain(common)?.into_iter().flatten()).collect())
+    }
+
     fn check_successor(&mut self, epoch: Epoch, other: Certificate) -> StoreResult<()> {
-        let Some(common) = self.read_recent_roster(epoch)?.filter(|common| other.is_endorsed_by(common)) else {
+        // A roster that tolerates no dishonest voter counts only while the group is that small, or the founder alone
+        // could halt it later.
+        let min_length = self.ledger.roster().voters.len().min(Genesis::DEFAULT_MIN_VOTERS.into());
+        let is_trusted = |common: &Roster| common.voters.len() >= min_length && other.is_endorsed_by(common);
+        let Some(common) = self.read_own_roster(epoch)?.filter(is_trusted) else {
             return Ok(());
         };
-        let mut own_chain = self.store.read_chain(&common)?.into_iter().flatten();
+        let mut own_chain = self.list_successors(&common)?.into_iter();
         let Some(own) = own_chain.find(|own| own.checkpoint.conflicts_with(&other.checkpoint)) else { return Ok(()) };
         let group = *self.ledger.group();
         if other.check_signatures(&group, &*self.verifier).is_ok() {

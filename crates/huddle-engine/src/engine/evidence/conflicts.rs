@@ -52,6 +52,7 @@ impl Engine {
         let own = self.build_certified_statement(own_certified, own_chain.clone())?;
         let own = self.append_journal(own, &[])?;
         let Some(contradiction) = self.ledger.find_contradiction(ledger, certificates) else {
+            self.save_skipped_tips();
             return self.save_replaced_statement(&own).map(|()| false);
         };
         let next_rosters = own_chain.iter().map(|certificate| &certificate.checkpoint).map(Checkpoint::get_next_roster);

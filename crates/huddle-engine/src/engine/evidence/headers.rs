@@ -1,0 +1,158 @@
+//! Finds a fork of which each side of a partition has verified one side.
+//!
+//! A member that returns by a checkpoint drops its unordered events, so no voter ever cites them. Instead it broadcasts a
+//! short hash of each voter's last one. A member that holds another event with that id answers with its signed header.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use huddle_store::{Result as StoreResult, Table};
+use huddle_types::{Event, EventId, ForkProof, Hash, Instant, MAX_VOTERS, Sequence, SignedHeader};
+use rand::RngExt;
+
+use super::history::HeaderHistory;
+use crate::engine::Engine;
+use crate::message::{BranchMessage, EventTag};
+
+/// The skipped events whose announcements are not finished.
+const SKIPPED_TIPS: Table<(), BTreeSet<EventId>> = Table::new("engine.skipped_tips");
+const MAX_TAG_COUNT: usize = 2 * MAX_VOTERS;
+const MAX_HEADER_COUNT: usize = 10;
+/// Agreement gets no answer, so an announcement is repeated against loss.
+const ANNOUNCEMENT_COUNT: u32 = 4;
+/// The delay of the first announcement, which leaves the channel to the sync. It doubles with each one.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(4);
+/// Times the number of members, the interval between a node's answers. Announcements are not signed.
+const ANSWER_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Headers {
+    history: HeaderHistory,
+    skipped_tips: BTreeSet<EventId>,
+    sent_count: u32,
+    announce_at: Option<Instant>,
+    next_headers_at: Instant,
+    next_tags_at: Instant,
+}
+
+/// The `salt` keeps a forker from choosing two events with one tag.
+fn compute_tag(salt: [u8; 8], signed: &SignedHeader) -> EventTag {
+    (signed.header.id, Hash::compute("huddle/event-tag", &(salt, signed.header)).truncate())
+}
+
+impl Engine {
+    pub(super) fn load_headers(&mut self) -> StoreResult<()> {
+        self.evidence.headers.history = HeaderHistory::load(&self.store)?;
+        self.evidence.headers.skipped_tips = self.store.get_row(&SKIPPED_TIPS, &())?.unwrap_or_default();
+        Ok(())
+    }
+
+    /// Keeps the header of `event`, which the journal holds.
+    pub(in crate::engine) fn record_header(&mut self, event: &Event) {
+        let roster = self.ledger.roster();
+        let (key, voter_count) = (roster.find_voter(event.id().voter).map(|voter| voter.key), roster.voters.len());
+        if let Some(key) = key.filter(|&key| key != self.key)
+            && !self.compare_header(*event.signed_header())
+        {
+            self.evidence.headers.history.insert_header(*event.signed_header(), key, voter_count);
+        }
+    }
+
+    /// Stores the headers, because the journal drops their events in the next commit.
+    pub(in crate::engine) fn save_headers(&mut self) {
+        self.evidence.headers.history.save_changes(&mut self.store);
+    }
+
+    pub(in crate::engine) fn delete_headers(&mut self) {
+        self.evidence.headers.history.delete_batches(&mut self.store);
+    }
+
+    /// Plans to announce each voter's last unordered event, because a checkpoint is about to replace the ledger.
+    pub(super) fn save_skipped_tips(&mut self) {
+        for voter in self.ledger.roster().voters.iter().map(|voter| voter.id) {
+            let last = self.evidence.headers.history.find_last_header(EventId { voter, sequence: Sequence::MAX });
+            let tip =
+                last.map(|(signed, _)| signed.header.id).filter(|id| id.sequence > self.get_ordered_sequence(voter));
+            self.evidence.headers.skipped_tips.extend(tip);
+        }
+        let headers = &mut self.evidence.headers;
+        (headers.sent_count, headers.announce_at) = (0, None);
+        if !headers.skipped_tips.is_empty() {
+            headers.history.pin_latest_batches();
+            self.store.put_row(&SKIPPED_TIPS, &(), &headers.skipped_tips);
+        }
+        self.save_headers();
+    }
+
+    pub(super) fn announce_skipped_tips(&mut self) {
+        if self.evidence.headers.skipped_tips.is_empty() || !self.is_current() || self.progress.is_stalled(self.now) {
+            return;
+        }
+        let headers = &mut self.evidence.headers;
+        let delay = ANNOUNCEMENT_DELAY * (1 << headers.sent_count);
+        let announce_at = *headers.announce_at.get_or_insert(self.now + delay);
+        if !self.check_timer(announce_at) {
+            return;
+        }
+        let tips = self.list_last_headers(self.evidence.headers.skipped_tips.iter().copied());
+        self.send_event_tags(&tips, false);
+        let headers = &mut self.evidence.headers;
+        headers.sent_count += 1;
+        headers.announce_at = (headers.sent_count < ANNOUNCEMENT_COUNT).then_some(self.now + 2 * delay);
+        if headers.announce_at.is_none() {
+            headers.skipped_tips.clear();
+            self.store.delete_row(&SKIPPED_TIPS, &());
+        }
+        self.set_deadline(self.evidence.headers.announce_at);
+    }
+
+    /// Returns the last held header up to each of `ids`, unless its voter is exposed.
+    fn list_last_headers(&self, ids: impl Iterator<Item = EventId>) -> Vec<SignedHeader> {
+        let held = ids.take(MAX_TAG_COUNT).filter_map(|id| self.evidence.headers.history.find_last_header(id));
+        held.filter(|(_, key)| !self.evidence.proofs.contains_key(key)).map(|(signed, _)| signed).collect()
+    }
+
+    fn send_event_tags(&mut self, headers: &[SignedHeader], is_answer: bool) {
+        if !headers.is_empty() {
+            let salt = self.rng.random();
+            let tags = headers.iter().map(|signed| compute_tag(salt, signed)).collect();
+            self.send_branch_message(BranchMessage::Events { salt, tags, is_answer });
+        }
+    }
+
+    pub(super) fn answer_event_tags(&mut self, salt: [u8; 8], tags: &[EventTag], is_answer: bool) {
+        let held = self.list_last_headers(tags.iter().map(|&(id, _)| id));
+        let (mut conflicting, earlier): (Vec<_>, Vec<_>) = (held.into_iter())
+            .filter(|signed| !tags.contains(&compute_tag(salt, signed)))
+            .partition(|signed| tags.iter().any(|&(id, _)| id == signed.header.id));
+        let next_answer_at = self.now + ANSWER_INTERVAL_PER_MEMBER * self.link.count_members() as u32;
+        if !conflicting.is_empty() && self.now >= self.evidence.headers.next_headers_at {
+            self.evidence.headers.next_headers_at = next_answer_at;
+            conflicting.truncate(MAX_HEADER_COUNT);
+            self.send_branch_message(BranchMessage::Headers(conflicting));
+        }
+        // The sender's side of a fork may be the longer one, and then only the sender can compare them.
+        let is_due = !earlier.is_empty() && !is_answer && self.now >= self.evidence.headers.next_tags_at;
+        if is_due && self.should_answer_branch() {
+            self.evidence.headers.next_tags_at = next_answer_at;
+            self.send_event_tags(&earlier, true);
+        }
+    }
+
+    pub(super) fn compare_headers(&mut self, headers: &[SignedHeader]) {
+        for &signed in headers.iter().take(MAX_HEADER_COUNT) {
+            self.compare_header(signed);
+        }
+    }
+
+    /// Keeps the proof if `signed` is authentic and conflicts with a held header. Returns whether one has its id.
+    fn compare_header(&mut self, signed: SignedHeader) -> bool {
+        let last = self.evidence.headers.history.find_last_header(signed.header.id);
+        let Some((held, key)) = last.filter(|(held, _)| held.header.id == signed.header.id) else { return false };
+        let proof = ForkProof::new(*self.ledger.group(), key, [held, signed]);
+        if !self.evidence.proofs.contains_key(&key) && proof.verify(&*self.verifier) {
+            self.record_fork_proof(proof);
+        }
+        true
+    }
+}

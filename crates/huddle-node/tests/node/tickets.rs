@@ -1,0 +1,86 @@
+//! What a customer's device brings to a stall: its code, and the blocks of tickets.
+
+use huddle_node::Group;
+use huddle_node::engine::{GroupSettings, Phase, SubmissionState};
+use huddle_node::types::{BearerTicket, Currency, Invite, KeySeed, ReplacementTicket, SecretKey, TicketRevocation};
+
+use crate::support::{Device, LOOPBACK_UNICAST, await_with_timeout, open_transport, wait_for_phase};
+
+fn get_issuer() -> SecretKey {
+    SecretKey::from_seed([1; 32])
+}
+
+fn issue_ticket(index: u8) -> BearerTicket {
+    BearerTicket::issue(Currency::default(), 100, KeySeed([100 + index; 32]), &get_issuer())
+}
+
+fn open_stall() -> (Device, Invite) {
+    let till = Device::open(open_transport(LOOPBACK_UNICAST));
+    let settings = GroupSettings { issuer: Some(get_issuer().get_public_key()), ..GroupSettings::default() };
+    let code = till.node.create_group(settings).unwrap().create_stall_code().unwrap();
+    (till, code)
+}
+
+fn submit_purchase(customer: &Device, code: &Invite, id: &str) -> Group {
+    customer.node.pay_stall(code, "customer", id.parse().unwrap(), 5, String::new()).unwrap();
+    customer.node.get_group(code.genesis.compute_group_id()).unwrap()
+}
+
+async fn complete_purchase(customer: &Device, code: &Invite, id: &str) -> Group {
+    let group = submit_purchase(customer, code, id);
+    let submission = await_with_timeout(group.wait_for_submission(&id.parse().unwrap())).await.unwrap();
+    assert_eq!(submission.state, SubmissionState::Applied, "{submission:?}");
+    group
+}
+
+fn is_blocked(till: &Device, ticket_index: u8) -> bool {
+    till.get_group().read(|engine, _| Ok(engine.is_ticket_blocked(&issue_ticket(ticket_index).ticket.key))).unwrap()
+}
+
+#[tokio::test]
+async fn genuine_code_pays_after_an_altered_one() {
+    let (_till, code) = open_stall();
+    for index in 0..4 {
+        let (mut altered, mut customer) = (code.clone(), Device::open(open_transport(LOOPBACK_UNICAST)));
+        match index % 2 {
+            0 => altered.group_key.0[0] ^= 1,
+            _ => altered.pin.hash.0[0] ^= 1,
+        }
+        customer.node.add_ticket(issue_ticket(index)).unwrap();
+        submit_purchase(&customer, &altered, "altered");
+        if index >= 2 {
+            customer.restart_node(LOOPBACK_UNICAST);
+        }
+        // With the genuine key the first purchase may be signed already, and then only its id can be repeated.
+        if index > 0 {
+            complete_purchase(&customer, &code, "altered").await;
+        }
+        complete_purchase(&customer, &code, "genuine").await;
+        // The device keeps a key with which it has reached the stall.
+        complete_purchase(&customer, &altered, "altered-again").await;
+    }
+}
+
+#[tokio::test]
+async fn blocks_reach_the_stall_before_their_carrier_stops_sleeps_or_leaves() {
+    let (till, code) = open_stall();
+    for (departure, lost_indices) in [("stop", 0..1), ("sleep", 1..3), ("leave", 3..5)] {
+        let customer = Device::open(open_transport(LOOPBACK_UNICAST));
+        for index in lost_indices.clone() {
+            let revocation = TicketRevocation::sign(issue_ticket(index).ticket.key, &get_issuer());
+            let replacement = ReplacementTicket { bearer: issue_ticket(10 + index), revocation };
+            customer.node.add_ticket_text(&replacement.to_string()).unwrap();
+        }
+        let group = complete_purchase(&customer, &code, "order").await;
+        match departure {
+            "sleep" => customer.node.enter_background().await,
+            "leave" => {
+                group.update(|engine, now| engine.leave(now)).unwrap();
+                wait_for_phase(&group, Phase::Left).await;
+            }
+            _ => {}
+        }
+        customer.node.close();
+        assert!(lost_indices.into_iter().all(|index| is_blocked(&till, index)), "{departure}");
+    }
+}
