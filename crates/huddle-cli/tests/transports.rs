@@ -22,7 +22,9 @@ async fn check_payments_across_restart(transport: &str) {
 
 #[tokio::test]
 async fn multicast_needs_no_other_process() {
-    let port = std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    // Reserves the port for the whole test. The nodes bind it on the multicast address.
+    let reservation = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let port = reservation.local_addr().unwrap().port();
     check_payments_across_restart(&format!("multicast:239.255.72.85:{port}@127.0.0.1")).await;
 }
 

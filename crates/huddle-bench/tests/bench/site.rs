@@ -1,6 +1,7 @@
 //! A small site on two shards, and the checks of `merge`.
 
 use std::fs::File;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::path::Path;
 use std::process::{Child, Command, Output};
 use std::time::{Duration, UNIX_EPOCH};
@@ -16,23 +17,32 @@ const SCENARIO: &str = "group_count = 2\nmembers_min = 4\nmembers_mean = 4\nmemb
     quiet_transfers_per_s = 10\nsecond_group_ratio = 0.4\nramp_s = 1\nformation_s = 8\nduration_s = 4\ndrain_s = 8\n\
     [radio]\nlatency_ms = 5\nloss = 0.05\n";
 
-/// Starts two shards, and returns them with their start time.
-fn start_shards(directory: &Path, scenario: &str) -> ([Child; 2], u64) {
+struct Shards {
+    processes: [Child; 2],
+    start_unix_s: u64,
+    /// Reserves the emulator's port for the whole run.
+    _reservation: UdpSocket,
+}
+
+fn start_shards(directory: &Path, scenario: &str) -> Shards {
     std::fs::write(directory.join("site.toml"), scenario).unwrap();
-    let port = std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let reservation = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let port = reservation.local_addr().unwrap().port();
+    // The emulator binds `port` on a loopback address that is derived from it, and so is unique to this run.
+    let ip = Ipv4Addr::new(127, 1, 0, 0) | Ipv4Addr::from_bits(port.into());
     let start_unix_s = UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
-    let shards = [0, 1].map(|index| {
+    let processes = [0, 1].map(|index| {
         let arguments = format!(
-            "shard site.toml --index {index} --hosts 127.0.0.1,127.0.0.1 --bind 127.0.0.1 --base-port {port} \
+            "shard site.toml --index {index} --hosts {ip},{ip} --bind {ip} --base-port {port} \
              --start-at {start_unix_s} --node-niceness 0 --data data --output results"
         );
         Command::new(PROGRAM).current_dir(directory).args(arguments.split(' ')).spawn().unwrap()
     });
-    (shards, start_unix_s)
+    Shards { processes, start_unix_s, _reservation: reservation }
 }
 
-fn wait_for_shards(shards: [Child; 2]) {
-    assert_eq!(shards.map(|mut shard| shard.wait().unwrap().code()), [Some(0); 2]);
+fn wait_for_shards(shards: Shards) {
+    assert_eq!(shards.processes.map(|mut shard| shard.wait().unwrap().code()), [Some(0); 2]);
 }
 
 fn merge_results(directory: &Path, paths: &[&str]) -> (Option<i32>, String) {
@@ -56,7 +66,7 @@ fn merge_altered_result(directory: &Path, pointer: &str, value: Value) -> (Optio
 fn site_settles_and_merge_detects_altered_or_missing_results() {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
-    wait_for_shards(start_shards(directory, SCENARIO).0);
+    wait_for_shards(start_shards(directory, SCENARIO));
     let (exit_code, text) = merge_results(directory, &["results"]);
     assert!(exit_code == Some(0) && text.contains("closed=2 ") && text.contains("failed_nodes=0"), "{text}");
 
@@ -82,10 +92,12 @@ fn shard_that_reads_its_streams_late_reports_no_violation() {
     let directory = tempfile::tempdir().unwrap();
     // With five members per group, each shard has one of the founders.
     let scenario = SCENARIO.replace("members_min = 4\nmembers_mean = 4", "members_min = 5\nmembers_mean = 5");
-    let (shards, start_unix_s) = start_shards(directory.path(), &scenario);
+    let shards = start_shards(directory.path(), &scenario);
     for (time_s, signal) in [(11, Signal::STOP), (30, Signal::CONT)] {
-        std::thread::sleep(Duration::from_secs(start_unix_s + time_s).saturating_sub(UNIX_EPOCH.elapsed().unwrap()));
-        kill_process(Pid::from_child(&shards[1]), signal).unwrap();
+        std::thread::sleep(
+            Duration::from_secs(shards.start_unix_s + time_s).saturating_sub(UNIX_EPOCH.elapsed().unwrap()),
+        );
+        kill_process(Pid::from_child(&shards.processes[1]), signal).unwrap();
     }
     wait_for_shards(shards);
     let (exit_code, text) = merge_results(directory.path(), &["results"]);
