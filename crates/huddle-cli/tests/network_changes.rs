@@ -71,17 +71,20 @@ impl Site {
         device.set_address(name, address).await;
     }
 
-    /// Starts Ann and Ben on `wifi` with no default route. Both vote, so each payment needs traffic both ways.
-    async fn form_group(&self, transports: [&str; 2]) -> [Device; 2] {
+    /// Starts Ann and Ben on `wifi` with no default route.
+    async fn start_devices(&self, transports: [&str; 2]) -> [Device; 2] {
         let mut devices = [self.create_device("Ann").await, self.create_device("Ben").await];
         for (index, device) in devices.iter_mut().enumerate() {
             self.attach_device(device, "wlan0", "wifi", &format!("192.0.2.{}", index + 1)).await;
             device.start_node(transports[index]).await;
         }
-        let [ann, ben] = &devices;
-        ann.run_json("create Camp --name Ann --credit-limit 100").await;
-        ben.run_json(&format!("join {} --name Ben", ann.run_json("invite").await["invite"].as_str().unwrap())).await;
-        wait_until(async || ben.run_json("status").await["phase"] == "voting").await;
+        devices
+    }
+
+    /// Both members vote, so each payment needs traffic both ways.
+    async fn form_group(&self, transports: [&str; 2]) -> [Device; 2] {
+        let devices = self.start_devices(transports).await;
+        devices[1].join_group(&devices[0].create_group().await).await;
         devices
     }
 }
@@ -112,6 +115,21 @@ impl Device {
 
     async fn run_json(&self, arguments: &str) -> Value {
         self.run_command(&format!("{arguments} --json")).await.expect_json(0)
+    }
+
+    /// Returns an invite to the new group.
+    async fn create_group(&self) -> String {
+        self.run_json(&format!("create Camp --name {} --credit-limit 100", self.name)).await;
+        self.create_invite().await
+    }
+
+    async fn create_invite(&self) -> String {
+        self.run_json("invite").await["invite"].as_str().unwrap().to_owned()
+    }
+
+    async fn join_group(&self, invite: &str) {
+        self.run_json(&format!("join {invite} --name {}", self.name)).await;
+        wait_until(async || self.run_json("status").await["phase"] == "voting").await;
     }
 
     async fn pay_ann(&self) {
@@ -167,4 +185,45 @@ async fn unicast_members_find_each_other_on_a_new_subnet() {
     ann.set_address("wlan0", "203.0.113.1").await;
     ben.set_address("wlan0", "203.0.113.2").await;
     ben.pay_ann().await;
+}
+
+#[tokio::test]
+async fn unicast_invite_without_an_address_works_on_a_shared_lan() {
+    let other_port = "unicast:0.0.0.0:7300";
+    for transports in [["unicast"; 2], [other_port; 2], ["unicast", other_port], ["unicast:[::]:7286"; 2]] {
+        let site = Site::create().await;
+        let [mut ann, mut ben] = [site.create_device("Ann").await, site.create_device("Ben").await];
+        ann.start_node(transports[0]).await;
+        let invite = ann.create_group().await;
+        site.attach_device(&ann, "wlan0", "wifi", "192.0.2.1").await;
+        site.attach_device(&ben, "wlan0", "wifi", "192.0.2.2").await;
+        ben.start_node(transports[1]).await;
+        ben.join_group(&invite).await;
+        ben.pay_ann().await;
+    }
+}
+
+#[tokio::test]
+async fn dual_stack_unicast_uses_an_ipv4_lan() {
+    for transport in ["unicast:[::]:7301", "unicast:0.0.0.0:7301"] {
+        let site = Site::create().await;
+        let [ann, ben] = &site.start_devices(["unicast:[::]:7300", transport]).await;
+        ann.create_group().await;
+        wait_until(async || ann.run_json("status").await["is_offline"] == false).await;
+        ben.join_group(&ann.create_invite().await).await;
+        ben.pay_ann().await;
+    }
+}
+
+#[tokio::test]
+async fn unicast_backfills_over_a_path_with_the_minimum_ipv6_mtu() {
+    let site = Site::create().await;
+    let [ann, ben] = &site.start_devices(["unicast"; 2]).await;
+    site.namespace.run_ip("link set Ben-wlan0 mtu 1280").await;
+    let invite = ann.create_group().await;
+    for _ in 0..150 {
+        ann.run_json("deposit 1").await;
+    }
+    ben.join_group(&invite).await;
+    wait_until(async || ben.run_json("status").await["missing_entry_count"] == 0).await;
 }

@@ -360,12 +360,16 @@ impl Group {
     /// Keeps peer discovery running exactly while the engine may send.
     fn update_discovery(&self, engine: &Engine, addresses: &[SocketAddr]) {
         let Shared { id: group_id, runtime, .. } = &*self.0;
-        if !engine.is_radio_on() {
-            runtime.transport.stop_discovery(*group_id);
-        } else {
-            let cache_path = &runtime.directory.get_path(*group_id, GroupFile::Peers);
-            let discovery = Discovery { group_id: *group_id, group_key: engine.get_group_key(), addresses, cache_path };
+        let cache_path = &runtime.directory.get_path(*group_id, GroupFile::Peers);
+        let discovery = Discovery { group_id: *group_id, group_key: engine.get_group_key(), addresses, cache_path };
+        if engine.is_radio_on() {
             runtime.transport.start_discovery(discovery);
+            runtime.transport.set_stalled(*group_id, engine.is_stalled());
+        } else {
+            runtime.transport.stop_discovery(*group_id);
+            if !addresses.is_empty() {
+                runtime.transport.store_addresses(discovery);
+            }
         }
     }
 

@@ -132,6 +132,12 @@ impl Engine {
         }
     }
 
+    /// Returns whether work has waited for some seconds with no progress in ordering. A
+    /// [`StatusChanged`](crate::Notification::StatusChanged) follows each change.
+    pub fn is_stalled(&self) -> bool {
+        !self.ledger.is_closed() && self.progress.is_stalled(self.now)
+    }
+
     /// Returns how many of the missing voters a quorum needs.
     pub(super) fn count_needed_voters(&self, now: Instant) -> usize {
         let roster = &self.report.roster;

@@ -15,7 +15,7 @@ use crate::error::{Error, Result};
 
 /// In the administratively scoped range, which routers do not forward beyond the site.
 const DEFAULT_MULTICAST_GROUP: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(239, 255, 72, 85), 7285);
-const DEFAULT_UNICAST_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 7286));
+pub(super) const DEFAULT_UNICAST_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 7286));
 
 /// Selects a built-in transport. The default is multicast on every LAN.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -18,7 +18,7 @@ use huddle_types::{GroupId, GroupKey, Medium, PeerId, Transmit};
 pub use self::config::{ParseTransportError, TransportConfig};
 pub use self::host::HostTransport;
 
-/// The payload limit of the UDP transports, which fits a 1,500-byte MTU.
+/// The payload limit of UDP multicast, which fits a 1,500-byte MTU.
 const UDP_MAX_PAYLOAD_BYTES: usize = 1400;
 
 /// All that the protocol is told about a transport.
@@ -95,6 +95,13 @@ pub trait Transport: Send + Sync {
 
     /// Stops all traffic that [`Self::start_discovery`] causes for the group.
     fn stop_discovery(&self, _group_id: GroupId) {}
+
+    /// Keeps `discovery.addresses` for the next [`Self::start_discovery`], and sends nothing. The node calls this only
+    /// while the group's discovery is stopped.
+    fn store_addresses(&self, _discovery: Discovery<'_>) {}
+
+    /// Sets whether the group has work that makes no progress, which justifies more discovery traffic.
+    fn set_stalled(&self, _group_id: GroupId, _is_stalled: bool) {}
 
     /// Lists addresses at which a newcomer can reach the group.
     fn list_invite_addresses(&self, _group_id: GroupId) -> Vec<SocketAddr> {

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, IoSliceMut};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -39,6 +39,7 @@ pub(super) struct Socket {
     socket: RwLock<Option<mio::net::UdpSocket>>,
     reader: Mutex<Reader>,
     waker: Waker,
+    is_ipv6: bool,
 }
 
 struct Reader {
@@ -68,9 +69,19 @@ pub(super) fn convert_address(address: SockaddrStorage) -> Option<SocketAddr> {
     ipv4.or_else(|| address.as_sockaddr_in6().map(|&ipv6| ipv6.into()))
 }
 
+/// Converts an IPv4-mapped IPv6 `address` to IPv4, so that a peer has one address on every kind of socket.
+pub(super) fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
+    address.set_ip(address.ip().to_canonical());
+    address
+}
+
 impl Socket {
+    /// A socket on `[::]` also carries IPv4, whatever the host's default is.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = create_udp_socket(address)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
         socket.bind(&address.into())?;
         Self::new(socket)
     }
@@ -82,6 +93,7 @@ impl Socket {
         let poll = Poll::new()?;
         poll.registry().register(&mut socket, Token(0), Interest::READABLE)?;
         Ok(Self {
+            is_ipv6: socket.local_addr()?.is_ipv6(),
             socket: RwLock::new(Some(socket)),
             waker: Waker::new(poll.registry(), Token(1))?,
             reader: Mutex::new(Reader {
@@ -105,7 +117,12 @@ impl Socket {
         self.get_open_socket()?.local_addr()
     }
 
-    pub fn send_datagram(&self, address: SocketAddr, datagram: &[u8]) -> io::Result<()> {
+    pub fn send_datagram(&self, mut address: SocketAddr, datagram: &[u8]) -> io::Result<()> {
+        if self.is_ipv6
+            && let IpAddr::V4(ip) = address.ip()
+        {
+            address.set_ip(ip.to_ipv6_mapped().into());
+        }
         self.get_open_socket()?.send_to(datagram, address).map(drop)
     }
 
@@ -157,7 +174,7 @@ impl Socket {
         let socket = self.get_open_socket()?;
         let message =
             recvmsg::<SockaddrStorage>(socket.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
-        let source = message.address.and_then(convert_address);
+        let source = message.address.and_then(convert_address).map(canonicalize_address);
         let age = message.cmsgs()?.find_map(|control| match control {
             ControlMessageOwned::ScmTimestamp(time) => {
                 (UNIX_EPOCH + Duration::from_micros(time.num_microseconds().try_into().ok()?)).elapsed().ok()

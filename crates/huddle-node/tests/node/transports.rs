@@ -21,7 +21,9 @@ async fn check_payments(devices: &[Device; 4]) {
 
 #[tokio::test]
 async fn multicast_carries_payments() {
-    let port = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    // Reserves the port for the whole test. The nodes bind it on the multicast address.
+    let reservation = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let port = reservation.local_addr().unwrap().port();
     let transport = format!("multicast:239.255.72.85:{port}@127.0.0.1");
     check_payments(&[(); 4].map(|()| Device::open(open_transport(&transport)))).await;
 }
@@ -69,6 +71,29 @@ async fn unicast_invite_works_after_its_host_has_stopped() {
     let group = newcomer.node.join_group(&invite, "newcomer").unwrap();
     wait_for_phase(&group, Phase::Voting).await;
     complete_transfer(&group, &groups[1], 1).await;
+}
+
+#[tokio::test]
+async fn sleeping_member_keeps_the_addresses_of_a_new_invite() {
+    for is_restarted in [false, true] {
+        let mut devices = [(); 2].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
+        let groups = form_group(&devices).await;
+        await_with_timeout(devices[1].node.enter_background()).await;
+        wait_for_phase(&groups[1], Phase::Asleep).await;
+
+        // The host moves and loses its address cache, so only the invite can connect the two.
+        let cache_path = devices[0].get_store_path().with_extension("peers");
+        devices[0].node.close();
+        std::fs::remove_file(cache_path).unwrap();
+        devices[0].restart_node("unicast:127.0.0.2:0");
+        let host = devices[0].get_group();
+        devices[1].node.join_group(&host.create_invite().unwrap(), "member").unwrap();
+        if is_restarted {
+            devices[1].restart_node(LOOPBACK_UNICAST);
+        }
+        devices[1].node.enter_foreground();
+        complete_transfer(&devices[1].get_group(), &host, 1).await;
+    }
 }
 
 #[test]

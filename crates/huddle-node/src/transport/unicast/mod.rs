@@ -16,12 +16,14 @@ use self::network::Network;
 use self::peers::PROBE_INTERVAL;
 use super::interface::{Interface, REFRESH_INTERVAL, list_interfaces};
 use super::socket::{Datagram, Socket, compute_peer_id};
-use super::{Discovery, FrameHandler, NextRead, ReceivedFrame, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
+use super::{Discovery, FrameHandler, NextRead, ReceivedFrame, Transport, TransportProperties};
 
 /// First byte of a datagram that carries a frame.
 const FRAME_PREFIX: u8 = 1;
 /// First byte of a datagram that carries a discovery message.
 const DISCOVERY_PREFIX: u8 = 2;
+/// With its headers a datagram fits IPv6's minimum MTU of 1,280 bytes. A path may drop larger ones with no error.
+const MAX_PAYLOAD_BYTES: usize = 1200;
 /// Keeps an invite small enough for a QR code.
 const MAX_INVITE_ADDRESSES: usize = 4;
 
@@ -49,7 +51,7 @@ impl UnicastTransport {
         }
         let mut interfaces = list_interfaces()?;
         interfaces.retain(|interface| {
-            !interface.address.is_loopback() && interface.address.is_ipv4() == self.local_address.is_ipv4()
+            !interface.address.is_loopback() && (interface.address.is_ipv4() || self.local_address.is_ipv6())
         });
         Ok(std::mem::replace(&mut *self.interfaces.lock(), interfaces.clone()) != interfaces)
     }
@@ -73,7 +75,7 @@ impl UnicastTransport {
             }
             network.peers.handle_tick(Instant::now());
             network.send_messages(&self.socket);
-            network.broadcast_probes(&self.socket, &subnets);
+            network.broadcast_probes(&self.socket, &subnets, self.local_address.port());
             network.update_cache();
         });
     }
@@ -83,7 +85,10 @@ impl UnicastTransport {
         let source = datagram.source;
         match &datagram.bytes[..] {
             [FRAME_PREFIX, frame @ ..] => {
-                self.update_networks(|network| network.peers.record_frame(Instant::now(), source));
+                self.update_networks(|network| {
+                    network.peers.record_frame(Instant::now(), source);
+                    network.send_messages(&self.socket);
+                });
                 return Some(datagram.create_frame(compute_peer_id(source), frame));
             }
             [DISCOVERY_PREFIX, message @ ..] => {
@@ -101,7 +106,7 @@ impl UnicastTransport {
 
 impl Transport for UnicastTransport {
     fn get_properties(&self) -> TransportProperties {
-        TransportProperties { medium: Medium::Unicast, max_payload_bytes: UDP_MAX_PAYLOAD_BYTES }
+        TransportProperties { medium: Medium::Unicast, max_payload_bytes: MAX_PAYLOAD_BYTES }
     }
 
     fn send_frame(&self, group_id: GroupId, transmit: &Transmit) -> io::Result<()> {
@@ -152,7 +157,7 @@ impl Transport for UnicastTransport {
     fn start_discovery(&self, discovery: Discovery<'_>) {
         let mut networks = self.networks.lock();
         let network = networks.entry(discovery.group_id).or_insert_with(|| Network::load(discovery));
-        discovery.addresses.iter().for_each(|&address| network.peers.add_address(address, None));
+        network.add_addresses(discovery.addresses);
         network.send_messages(&self.socket);
         network.update_cache();
     }
@@ -160,6 +165,18 @@ impl Transport for UnicastTransport {
     fn stop_discovery(&self, group_id: GroupId) {
         if let Some(mut network) = self.networks.lock().remove(&group_id) {
             network.update_cache();
+        }
+    }
+
+    fn store_addresses(&self, discovery: Discovery<'_>) {
+        let mut network = Network::load(discovery);
+        network.add_addresses(discovery.addresses);
+        network.update_cache();
+    }
+
+    fn set_stalled(&self, group_id: GroupId, is_stalled: bool) {
+        if let Some(network) = self.networks.lock().get_mut(&group_id) {
+            network.peers.set_stalled(is_stalled);
         }
     }
 

@@ -1,5 +1,6 @@
 //! One group's peers, with the encryption of discovery messages and the address cache.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Instant;
@@ -12,7 +13,8 @@ use super::DISCOVERY_PREFIX;
 use super::peers::{Message, PeerTable};
 use crate::directory::write_private_file;
 use crate::transport::Discovery;
-use crate::transport::socket::Socket;
+use crate::transport::config::DEFAULT_UNICAST_ADDRESS;
+use crate::transport::socket::{Socket, canonicalize_address};
 
 const NONCE_BYTES: usize = 24;
 
@@ -25,11 +27,17 @@ pub(super) struct Network {
 impl Network {
     /// Starts with the cached addresses. A missing or damaged cache only means fewer addresses to try.
     pub fn load(discovery: Discovery<'_>) -> Self {
-        let mut peers = PeerTable::new(Instant::now());
-        let cache = std::fs::read_to_string(discovery.cache_path).unwrap_or_default();
-        cache.lines().flat_map(str::parse).for_each(|address| peers.add_address(address, None));
         let key = Hash::compute("huddle unicast discovery", &discovery.group_key);
-        Self { peers, cipher: XChaCha20Poly1305::new(&key.0.into()), cache_path: discovery.cache_path.to_owned() }
+        let (peers, cipher) = (PeerTable::new(Instant::now()), XChaCha20Poly1305::new(&key.0.into()));
+        let mut network = Self { peers, cipher, cache_path: discovery.cache_path.to_owned() };
+        let cache = std::fs::read_to_string(discovery.cache_path).unwrap_or_default();
+        network.add_addresses(&Vec::from_iter(cache.lines().flat_map(str::parse)));
+        network
+    }
+
+    /// Adds `addresses` from an invite or the cache. Their probes wait for [`Self::send_messages`].
+    pub fn add_addresses(&mut self, addresses: &[SocketAddr]) {
+        addresses.iter().for_each(|&address| self.peers.add_address(canonicalize_address(address), None));
     }
 
     /// Processes `sealed_message` if it is encrypted with this group's key.
@@ -46,9 +54,11 @@ impl Network {
         }
     }
 
-    /// Sends the broadcast probe, if one is due, to each of the broadcast addresses `subnets`.
-    pub fn broadcast_probes(&mut self, socket: &Socket, subnets: &[Ipv4Addr]) {
+    /// Sends the broadcast probe, if one is due, to each of the broadcast addresses `subnets`. Besides members' ports
+    /// it goes to `local_port` and the default port, because an invite may have no address.
+    pub fn broadcast_probes(&mut self, socket: &Socket, subnets: &[Ipv4Addr], local_port: u16) {
         let Some((ports, message)) = self.peers.poll_broadcast().filter(|_| !subnets.is_empty()) else { return };
+        let ports = BTreeSet::from_iter(ports.into_iter().chain([local_port, DEFAULT_UNICAST_ADDRESS.port()]));
         // Only for these datagrams, so that the kernel refuses a broadcast address that a member lists as a peer.
         let allow_broadcast = |is_allowed| {
             if let Err(error) = socket.set_broadcast(is_allowed) {
