@@ -83,3 +83,15 @@ async fn group_whose_store_is_damaged_is_deleted_by_its_id() {
     ann.run_json(&["delete", "--discard-records", "--group", &group_id]).await;
     assert_eq!(count_group_files(&ann), 0);
 }
+
+#[tokio::test]
+async fn a_leaver_that_the_quorum_needs_keeps_its_store() {
+    let network = Network::start().await;
+    let [ann, ben, _cy, di] = network.form_group(["Ann", "Ben", "Cy", "Di"]).await;
+    drop(di);
+    ben.run_text(&["leave", "--no-wait"]).await;
+    ann.run_json(&["pay", "Cy", "1"]).await;
+    let leave_group = async || ben.run_command(&["leave", "--timeout", "1"]).await.expect_text(4);
+    common::wait_until(async || leave_group().await.contains("keeps voting")).await;
+    ben.expect_error(&["delete", "--discard-records"], "group_active").await;
+}

@@ -173,7 +173,9 @@ impl Ledger {
     /// A customer with a balance stays, so that members keep seeing it.
     fn archive_departed_customers(&mut self) {
         let (previous, block_time_ms) = (self.state.extension.customer_sweep, self.state.ordering.block_time_ms);
-        let is_spent = |account: &&Account| account.balance == 0 && self.is_customer(account.id);
+        let is_spent = |account: &&Account| {
+            account.balance == 0 && self.is_customer(account.id) && !self.is_vendor_account(account.id)
+        };
         let mut customers = Vec::from_iter(self.iter_accounts().filter(is_spent));
         if customers.is_empty() || block_time_ms.abs_diff(previous.block_time_ms) < CUSTOMER_INTERVAL_MS {
             return;

@@ -204,9 +204,10 @@ impl Ledger {
     pub fn has_quorum_without(&self, account: AccountId, height: Height) -> bool {
         let (mut open_count, mut heard_count) = (0, 0);
         for voter in self.roster.voters.iter().filter(|voter| voter.account != account) {
-            let reason = self.find_removal_reason(voter);
-            open_count += usize::from(!matches!(reason, Some(RemovalReason::Left | RemovalReason::Expelled)));
-            heard_count += usize::from(reason.is_none() && self.is_heard_since(voter, height));
+            if !matches!(self.find_removal_reason(voter), Some(RemovalReason::Left | RemovalReason::Expelled)) {
+                open_count += 1;
+                heard_count += usize::from(self.is_heard_since(voter, height));
+            }
         }
         is_quorum(heard_count, open_count.min(self.genesis.min_voters.into()))
     }

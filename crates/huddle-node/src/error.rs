@@ -31,7 +31,7 @@ pub enum Error {
     UnknownGroup(GroupId),
     #[error("group {group_id} is not running: {reason}")]
     GroupUnavailable { group_id: GroupId, reason: String },
-    #[error("this device is still a member of the group; leave or dissolve it before deleting it")]
+    #[error("this device is still a member of the group; delete it once a leave or a dissolution is complete")]
     GroupActive,
     #[error(
         "deleting the group discards this device's history, receipts and statement; save what you need, then confirm"

@@ -48,6 +48,9 @@ pub fn describe_wait_reason(status: &Status) -> Option<String> {
         _ if status.store_notice.is_some() => status.store_notice.as_ref()?.message.clone(),
         (Phase::Joining, _) => "The group has not admitted this node yet; its members must be in range.".into(),
         (Phase::CatchingUp, 0) => "This node is catching up with the group.".into(),
+        (Phase::Leaving, 0) if status.voters.contains(&status.key) => {
+            "This device keeps voting until the others have a quorum without it. Keep it running and in range.".into()
+        }
         (_, 0) => return None,
         (_, needed_count) => {
             let noun = if needed_count == 1 { "member" } else { "members" };

@@ -72,6 +72,8 @@ async fn node_starts_on_a_full_disk_and_opens_its_group_once_there_is_space() {
 
     let ann = network.start_phone("Ann").await;
     assert!(ann.expect_error(&["balance"], "group_unavailable").await.contains("the disk is full"));
+    ann.expect_error(&["delete", "--discard-records", "--group", &status.group_id.to_string()], "group_unavailable")
+        .await;
     std::fs::remove_file(&volume.filler_path).unwrap();
     wait_until(async || ann.run_command(&["balance"]).await.exit_code == 0).await;
     ann.run_json(&["deposit", "1"]).await;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_types::{
-    AccountId, AccountStatus, Admission, Credential, Height, Instant, Invite, InviteSecret, Item, Join, KeySeed,
-    MAX_VOTERS, Name, Operation, Rejection, RosterPin, Voter,
+    AccountId, AccountStatus, Admission, Credential, EventId, Height, Instant, Invite, InviteSecret, Item, Join,
+    KeySeed, MAX_VOTERS, Name, Operation, Rejection, RosterPin, Voter,
 };
 use rand::RngExt;
 
@@ -41,7 +41,8 @@ pub(super) struct Lifecycle {
     pub ticket_block_deadline: Option<Instant>,
     host_deadline: Option<Instant>,
     pub sleep_deadline: Option<Instant>,
-    /// The height of the first block after the `Leave` became due.
+    /// The first own event after the `Leave` became due, and the height of the block that ordered it.
+    leave_barrier: Option<EventId>,
     leave_height: Option<Height>,
     /// Present while a node that has left fetches later entries, such as refunds.
     pub refresh_deadline: Option<Instant>,
@@ -66,6 +67,7 @@ impl Default for Lifecycle {
             ticket_block_deadline: None,
             host_deadline: None,
             sleep_deadline: None,
+            leave_barrier: None,
             leave_height: None,
             refresh_deadline: None,
             was_ready: false,
@@ -326,16 +328,27 @@ impl Engine {
         if self.await_ticket_blocks() {
             return;
         }
-        let height = *self.lifecycle.leave_height.get_or_insert(self.ledger.height() + 1);
-        let voter_account = self.order.own_account.filter(|_| self.creator.voter.is_some());
-        if self.ledger.genesis().is_v4() || voter_account.is_none_or(|id| self.ledger.has_quorum_without(id, height)) {
+        if self.ledger.genesis().is_v4() || self.check_quorum_after_leave() {
             return self.queue_operation(Operation::Leave);
-        }
-        if self.ledger.has_unheard_voter(height) && !self.order.needs_blocks {
-            self.submit_item(Item::RequestCheckpoint);
         }
         self.lifecycle.outbox_retry_at = Some(self.now + self.gossip.get_period());
         self.set_deadline(self.lifecycle.outbox_retry_at);
+    }
+
+    /// Returns whether the group has a quorum without this node, and wakes it to find out. Voters count from the block
+    /// that orders a new own event, as they would from that of the notice.
+    fn check_quorum_after_leave(&mut self) -> bool {
+        let Some((account, next_event)) = self.order.own_account.zip(self.create_barrier()) else { return true };
+        self.lifecycle.leave_barrier.take_if(|barrier| barrier.voter != next_event.voter);
+        let barrier = *self.lifecycle.leave_barrier.get_or_insert(next_event);
+        if !self.check_barrier(barrier) {
+            return false;
+        }
+        let height = *self.lifecycle.leave_height.get_or_insert(self.ledger.height() + 1);
+        if self.ledger.has_unheard_voter(height) && !self.order.needs_blocks {
+            self.submit_item(Item::RequestCheckpoint);
+        }
+        self.ledger.has_quorum_without(account, height)
     }
 
     /// Returns whether the ledger expects this node to vote.

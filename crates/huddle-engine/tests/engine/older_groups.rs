@@ -22,15 +22,30 @@ fn open_version_3_group() -> Network {
 
 #[test]
 fn a_voter_postpones_its_leave_while_the_quorum_needs_it() {
+    for payment_count in 0..12 {
+        let mut network = open_version_3_group();
+        // Each count leaves other events unordered when the group becomes idle.
+        (0..payment_count)
+            .for_each(|index| network.complete_transfer(index % 4, &format!("before-{index}"), (index + 1) % 4, 1));
+        network.run_for(Duration::from_secs(8));
+        let is_delivered = |source, destination| source != 3 && destination != 3;
+        network.devices[2].engine.leave(network.now).unwrap();
+        network.run_with_filter(Duration::from_secs(30), is_delivered);
+        let id = network.submit_transfer(0, "after-leave", 1, 1);
+        network.run_with_filter(Duration::from_secs(10), is_delivered);
+        assert_eq!(network.devices[0].engine.get_submission(&id).unwrap().state, SubmissionState::Applied);
+        network.complete_transfer(3, "returned", 0, 1);
+        network.wait_for_phase(2, Phase::Left);
+    }
+}
+
+#[test]
+fn two_retained_sleepers_can_leave() {
     let mut network = open_version_3_group();
-    let is_delivered = |source, destination| source != 3 && destination != 3;
-    network.devices[2].engine.leave(network.now).unwrap();
-    network.run_with_filter(Duration::from_secs(30), is_delivered);
-    let id = network.submit_transfer(0, "after-leave", 1, 1);
-    network.run_with_filter(Duration::from_secs(10), is_delivered);
-    assert_eq!(network.devices[0].engine.get_submission(&id).unwrap().state, SubmissionState::Applied);
-    network.complete_transfer(3, "returned", 0, 1);
-    network.wait_for_phase(2, Phase::Left);
+    (2..4).for_each(|index| network.devices[index].engine.sleep(network.now).unwrap());
+    (2..4).for_each(|index| network.wait_for_phase(index, Phase::Asleep));
+    (2..4).for_each(|index| network.devices[index].engine.leave(network.now).unwrap());
+    (2..4).for_each(|index| network.wait_for_phase(index, Phase::Left));
 }
 
 #[test]

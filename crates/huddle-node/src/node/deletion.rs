@@ -8,7 +8,8 @@ use crate::error::{Error, PathContext, Result};
 
 impl Node {
     /// Deletes the files of a group that this node has left or asked to leave, or that has ended, halted for good or failed
-    /// to open. The other members are not told.
+    /// to open. The other members are not told. It refuses a leaver that still votes in a quorum, and a store that
+    /// awaits free space.
     ///
     /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
     /// but a cancelled join needs `should_discard_records`.
@@ -23,8 +24,13 @@ impl Node {
                 phase => matches!(phase, Phase::Leaving | Phase::Left | Phase::Expelled | Phase::Dissolved),
             })
         });
-        if matches!(is_deletable, Ok(false)) {
-            return Err(Error::GroupActive);
+        let is_needed_voter = status.as_ref().is_some_and(|status| {
+            status.phase == Phase::Leaving && status.needed_voter_count == 0 && status.voters.contains(&status.key)
+        });
+        match is_deletable {
+            Ok(is_deletable) if !is_deletable || is_needed_voter => return Err(Error::GroupActive),
+            Err(error) if self.device.groups_awaiting_space.lock().contains(&group_id) => return Err(error),
+            _ => {}
         }
         let empty_status = status.filter(|status| status.log_head.length == 0 && status.pending_count == 0);
         let has_failed_store = !self.device.runtime.directory.list_failed_stores(group_id)?.is_empty();
