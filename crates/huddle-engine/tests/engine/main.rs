@@ -7,6 +7,7 @@ mod gaps;
 mod handover;
 mod lag;
 mod network;
+mod newcomers;
 mod older_groups;
 mod payment_requests;
 mod purchases;
