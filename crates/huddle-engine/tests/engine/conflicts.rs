@@ -151,11 +151,19 @@ fn branches_that_suspended_each_others_members_both_halt_when_they_meet() {
 
 #[test]
 fn branches_that_parted_many_epochs_ago_both_halt_when_they_meet() {
-    check_branches_halt([20, 20]);
+    [[20, 20], [25, 0]].into_iter().for_each(check_branches_halt);
+}
+
+/// The longer branch retains no certificate whose fields contradict one of the shorter branch's.
+#[test]
+#[should_panic(expected = "bug 307")]
+fn branch_halts_on_meeting_a_much_longer_one_that_kept_the_newest_voters() {
+    let network = merge_branches([0, 25]);
+    assert_eq!(network.devices[3].engine.get_phase(), Phase::Halted, "bug 307");
 }
 
 /// A voter of each branch sleeps and wakes `sleep_counts` times before they meet, which takes two epochs each time.
-fn check_branches_halt(sleep_counts: [usize; 2]) {
+fn merge_branches(sleep_counts: [usize; 2]) -> Network {
     let mut first = Network::form_group(7);
     first.run_for(Duration::from_secs(5));
     let mut second = Network { now: first.now, devices: Vec::new() };
@@ -179,8 +187,13 @@ fn check_branches_halt(sleep_counts: [usize; 2]) {
 
     first.devices.append(&mut second.devices);
     run_payments(&mut first, &[4, 9], 30);
+    first
+}
+
+fn check_branches_halt(sleep_counts: [usize; 2]) {
+    let network = merge_branches(sleep_counts);
     for honest in [3, 4, 8, 9] {
-        let engine = &first.devices[honest].engine;
+        let engine = &network.devices[honest].engine;
         assert_eq!(engine.get_phase(), Phase::Halted, "device {honest}");
         verify_proof_file(engine.export_conflict_proof().unwrap().unwrap().as_bytes(), None, &DirectVerifier).unwrap();
     }

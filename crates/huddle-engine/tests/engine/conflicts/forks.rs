@@ -41,8 +41,8 @@ fn check_exposure(start_delay: Duration, partition_s: u64, restarted: &[usize]) 
 }
 
 #[test]
-fn fork_is_exposed_after_a_short_partition() {
-    (7..16).step_by(2).for_each(|partition_s| check_exposure(Duration::from_secs(5), partition_s, &[]));
+fn fork_is_exposed_after_a_partition() {
+    (7..48).step_by(8).for_each(|partition_s| check_exposure(Duration::from_secs(5), partition_s, &[]));
 }
 
 #[test]
