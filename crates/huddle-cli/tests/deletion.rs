@@ -1,4 +1,4 @@
-//! Cancelling a join, and deleting a group.
+//! Cancelling a join, retiring a device, and exporting and deleting a group.
 
 mod common;
 
@@ -32,6 +32,50 @@ async fn leave_cancels_a_join_that_the_group_has_not_answered() {
     ben.run_text(&["join", &invite, "--name", "Ben"]).await;
     ben.wait_for_status(|status| status.phase == Phase::Voting).await;
     ann.run_json(&["pay", "Ben", "1"]).await;
+}
+
+#[tokio::test]
+async fn retired_device_halts_and_its_member_votes_on_the_new_device() {
+    let network = Network::start().await;
+    let [ann, _ben, _cleo, mut dev] = network.form_group(["Ann", "Ben", "Cleo", "Dev"]).await;
+    dev.run_text(&["retire-device"]).await;
+    let status = dev.run_json(&["status"]).await;
+    assert!(status["phase"] == "halted" && status["fault"]["code"] == "device_retired", "{status}");
+    dev.expect_error(&["pay", "Ann", "1"], "halted").await;
+    ann.run_text(&["pay", "Dev", "5"]).await;
+    dev.process.kill().await.unwrap();
+
+    std::fs::rename(&dev.data_directory, network.directory.path().join("Replacement")).unwrap();
+    let replacement = network.start_phone("Replacement").await;
+    replacement.wait_for_status(|status| status.phase == Phase::Voting).await;
+    replacement.run_text(&["pay", "Ann", "2"]).await;
+    replacement.wait_for_balance(300).await;
+}
+
+#[tokio::test]
+async fn retire_device_keeps_a_group_of_which_it_is_the_only_voter() {
+    let network = Network::start().await;
+    let [ann] = network.form_group(["Ann"]).await;
+    ann.run_text(&["retire-device"]).await;
+    ann.run_text(&["deposit", "5"]).await;
+    ann.wait_for_balance(10_500).await;
+}
+
+#[tokio::test]
+async fn export_with_json_prints_one_line() {
+    let network = Network::start().await;
+    let [ann] = network.form_group(["Ann"]).await;
+    for amount in ["5", "6"] {
+        ann.run_text(&["deposit", amount]).await;
+    }
+    let printed = ann.run_command(&["export", "--json"]).await;
+    assert_eq!(printed.stdout.lines().count(), 1, "{}", printed.stdout);
+    let path = network.directory.path().join("history.json");
+    let saved = ann.run_command(&["export", "--json", "--output", path.to_str().unwrap()]).await;
+    assert_eq!(saved.stdout.lines().count(), 1, "{}", saved.stdout);
+    assert_eq!(saved.expect_json(0), serde_json::json!({ "path": path, "is_current": true }));
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), printed.stdout);
+    assert_eq!(printed.expect_json(0).as_array().unwrap().last().unwrap()["amount"], 600);
 }
 
 #[tokio::test]

@@ -172,6 +172,10 @@ impl ExportCommand {
             }
             eprintln!("{NOT_CURRENT_NOTICE}");
         }
-        file.map_or(Ok(()), OutputFile::commit)
+        file.map_or(Ok(()), OutputFile::commit)?;
+        if let Some(path) = self.output_file.filter(|_| context.output.is_json) {
+            context.output.print_value(&json!({ "path": path.to_string_lossy(), "is_current": is_current }), "")?;
+        }
+        Ok(())
     }
 }

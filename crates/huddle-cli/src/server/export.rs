@@ -34,7 +34,7 @@ async fn export_entries(
 ) -> ApiResult<impl IntoResponse> {
     let (content_type, prefix, suffix) = match query.format {
         ExportFormat::Csv => ("text/csv; charset=utf-8", [BYTE_ORDER_MARK, CSV_HEADER].concat(), Vec::new()),
-        ExportFormat::Json => ("application/json", b"[".to_vec(), b"\n]\n".to_vec()),
+        ExportFormat::Json => ("application/json", b"[".to_vec(), b"]\n".to_vec()),
     };
     let export = Export::new(group, query)?;
     let headers =
@@ -90,8 +90,8 @@ impl Export {
             ExportFormat::Csv => encode_rows(page.entries.iter().map(|entry| self.build_row(entry))),
             ExportFormat::Json => {
                 let encode = |entry| serde_json::to_string(entry).expect("an entry has no map");
-                let lines: Vec<_> = page.entries.iter().map(encode).collect();
-                format!("{}\n{}", if is_first_page { "" } else { "," }, lines.join(",\n")).into_bytes()
+                let objects: Vec<_> = page.entries.iter().map(encode).collect();
+                format!("{}{}", if is_first_page { "" } else { "," }, objects.join(",")).into_bytes()
             }
         }))
     }

@@ -176,3 +176,25 @@ async fn version_2_stall_refuses_returned_value_before_a_draw_is_signed() {
     assert_eq!(result.expect_json(3)["reason"], "returned_value_refused");
     assert!(has_whole_value().await);
 }
+
+#[tokio::test]
+async fn confirm_upgrade_durably_enables_a_version_2_store_and_its_tickets() {
+    let fixture = Fixture::unpack(&["v2"]).await;
+    let mut till = fixture.0.start_phone("Tia").await;
+    common::wait_until(async || till.run_json(&["status"]).await["store_notice"]["code"] == "upgrade_unconfirmed")
+        .await;
+    assert_ne!(till.run_json(&["status"]).await["phase"], "voting");
+    till.run_json(&["confirm-upgrade"]).await;
+    assert_eq!(till.run_json(&["status"]).await["store_notice"], Value::Null);
+    till.process.kill().await.unwrap();
+
+    let till = fixture.0.start_phone("Tia").await;
+    assert_eq!(till.run_json(&["status"]).await["store_notice"], Value::Null);
+    let ada = fixture.0.start_phone("Ada").await;
+    assert_eq!(ada.run_json(&["ticket", "list"]).await[0]["is_unconfirmed"], true);
+    ada.run_json(&["confirm-upgrade"]).await;
+    assert_eq!(ada.run_json(&["ticket", "list"]).await[0]["is_unconfirmed"], false);
+    ada.run_json(&["wait", "pending"]).await;
+    ada.run_json(&["buy", &fixture.read_text("code.txt"), "1"]).await;
+    till.wait_for_balance(1600 + 100 + 100).await;
+}
