@@ -28,7 +28,7 @@ pub struct Genesis {
     pub currency: Currency,
     /// How far below zero a balance may go.
     pub credit_limit: Amount,
-    /// The most that one ticket may draw in this group.
+    /// The most that one payment may draw from tickets. In version 2, the most that one ticket may draw in all.
     pub draw_limit: Amount,
     /// Suspension never reduces the roster below this size.
     pub min_voters: u8,

@@ -36,7 +36,7 @@ pub struct CreateCommand {
     /// The public key that signs deposits and tickets [default: this node's]
     #[arg(long, value_name = "KEY")]
     issuer: Option<PublicKey>,
-    /// The most that one prepaid ticket may spend in this group, in major units
+    /// The most that one payment may draw from prepaid tickets, in major units
     #[arg(long, value_name = "AMOUNT")]
     draw_limit: Option<String>,
     /// Suspension never takes the roster below this size
@@ -133,7 +133,7 @@ impl JoinCommand {
     }
 }
 
-/// Let another member issue invites
+/// Let another member invite and dissolve, and in a stall refund any sale
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  huddle appoint-host Ben")]
 pub struct AppointHostCommand {
@@ -215,7 +215,7 @@ pub async fn leave_group(context: &Context, wait: WaitOptions) -> Result<()> {
     wait.report_status(&group, |status| matches!(status.phase, Phase::Left | Phase::Dissolved), &text).await
 }
 
-/// Delete this device's files of a group that it has left, or that has ended
+/// Delete this device's files of a group that it has left or is leaving, or that has ended, halted or failed to open
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  huddle statement --group Ride --output ride.json\n  \
                         huddle delete --group Ride --discard-records")]
