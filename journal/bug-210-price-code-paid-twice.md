@@ -16,3 +16,4 @@ vendor's card lists every order of the code.
 ## Tests
 
 `retries.test.js` and `updates.test.js`.
+`second_customer_cannot_pay_a_paid_price_code` is expected to fail.

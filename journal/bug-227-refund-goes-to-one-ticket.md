@@ -9,3 +9,4 @@
 - **Cost.** One more range in the state per ticket of such a purchase. `tickets_combine_and_a_refund_is_spent_at_another_stall` had
   expected a ticket that paid 10.00 to get 30.00, and was corrected.
 - **Test.** `each_ticket_gets_back_what_it_paid_of_a_refunded_purchase`.
+  `each_ticket_gets_back_what_it_paid_at_a_version_3_stall` is expected to fail.

@@ -13,3 +13,4 @@ In version 4 they move to `former_hosts`. That list keeps the latest 128, so an 
 ## Tests
 
 `a_successor_is_appointed_after_any_number_of_hosts_have_left`.
+`a_version_3_group_appoints_a_successor_after_any_number_of_hosts_have_left` is expected to fail.

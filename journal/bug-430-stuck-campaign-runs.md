@@ -20,7 +20,7 @@ then converged within 40 s on 5 of 6 seeds, against 2 of 4.
 | 9880845 | Stuck. After the departures, no member answers any request of a needed voter, which appears to be out of everyone's range. |
 | 81 new seeds with 5 members | None stuck or slow |
 
-The mesh that joiners can cut was not worked on.
+The mesh that joiners can cut did not stall with [today's invites](bug-408-new-invite-cannot-recover-store.md): `voters_that_only_joiners_connect_keep_ordering` passes on four seeds.
 
 **Tests.** `fewer_than_a_third_of_the_voters_are_flooders` and `relayed_messages_of_many_neighbors_do_not_delay_an_own_one` pass. `newcomers_join_over_two_lossy_hops_among_flooders` is expected to fail: on 6 of 8 seeds, the group has not
 converged 90 s after the load. In the one that was traced, the journal grew faster than the newcomers' stream.

@@ -10,3 +10,4 @@
 - **Cost.** A true refusal takes one ordering and wakes an idle group. A non-voter's leaves a `Barrier` entry in the log.
 - **Tests.** `requests_that_name_a_missed_entry_are_applied`, `member_that_missed_a_join_pays_the_newcomer`,
   `unknown_payee_fails_at_voters_and_followers_and_delays_no_later_request` and `barrier_passes_only_with_every_earlier_final_entry`.
+- **Still open.** `ticket_exhausted` waits for no barrier, so `purchase_spends_a_final_refund_that_the_customer_has_not_received_yet` is expected to fail.

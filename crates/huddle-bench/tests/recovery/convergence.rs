@@ -1,5 +1,7 @@
 //! Formation and convergence on crowded or poor channels. A test that is expected to fail stops at the first seed that does.
 
+use std::time::Duration;
+
 use huddle_bench::scenario::Scenario;
 use huddle_bench::sim::create_driver;
 
@@ -24,6 +26,57 @@ fn forty_stalls_form_at_once_on_one_channel() {
         group = { members = 6, count = 40, staff_count = 4 }
         load.transfers_per_s = 0.2";
     assert_eq!(find_stalled_seed(settings, 2), None);
+}
+
+#[test]
+fn eighty_members_converge_after_partitions_crashes_and_cheats() {
+    let settings = "
+        duration_s = 70
+        drain_s = 120
+        group.members = 80
+        load.transfers_per_s = 50
+        fault = [
+            { at_s = 3, kind = 'partition', count = 40, duration_s = 6 },
+            { at_s = 14, kind = 'partition', count = 15, duration_s = 8, one_way = true },
+            { at_s = 28, kind = 'kill', count = 12, duration_s = 6 },
+            { at_s = 40, kind = 'wipe_disk', count = 2, duration_s = 2 },
+            { at_s = 44, kind = 'rollback_disk', count = 2, duration_s = 2, age_s = 20 },
+            { at_s = 60, kind = 'power_loss', count = 40, duration_s = 3 },
+        ]
+        byzantine = [
+            { behavior = 'equivocate', count = 3, at_s = 12 },
+            { behavior = 'double_spend', count = 2, at_s = 4 },
+            { behavior = 'rewrite_history', count = 2, at_s = 0 },
+            { behavior = 'withhold', count = 2, at_s = 0 },
+            { behavior = 'corrupt_repair', count = 1, at_s = 0 },
+        ]";
+    let report = create_driver(&parse_scenario(settings, 1)).unwrap().run_scenario().unwrap();
+    let findings = &report.findings;
+    assert!(report.is_clean() && findings.transfers.pending == 0, "{report}");
+    assert!(findings.transfers.applied > 1000 && findings.exposed_count >= 3, "{report}");
+}
+
+#[test]
+fn voters_that_only_joiners_connect_keep_ordering() {
+    let settings = "
+        duration_s = 10
+        drain_s = 300
+        group.members = 4
+        radio.medium = 'unicast'
+        load.transfers_per_s = 1
+        fault = [{ at_s = 1, kind = 'join', count = 2 }]";
+    for seed in 1..=4 {
+        let mut driver = create_driver(&parse_scenario(settings, seed)).unwrap();
+        driver.form_groups().unwrap();
+        driver.backend.set_delivery_filter(Some(Box::new(|delivery| {
+            let (source, receiver) = (delivery.source.0, delivery.receiver.0);
+            (source / 2 == receiver / 2 || source.max(receiver) >= 4).then_some(Duration::ZERO)
+        })));
+        driver.run_for(Duration::from_secs(10)).unwrap();
+        let report = driver.finish_run().unwrap();
+        let transfers = &report.findings.transfers;
+        assert!(report.is_clean() && transfers.applied > 0 && transfers.pending == 0, "{report}");
+    }
 }
 
 #[test]

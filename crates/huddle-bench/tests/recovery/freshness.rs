@@ -141,3 +141,18 @@ fn one_of_many_customers_learns_of_the_closing_over_unicast() {
         assert_customer_learns_of_closing(TestGroup(driver), 13, 30.0);
     }
 }
+
+#[test]
+fn customers_that_stay_in_range_learn_of_the_closing_over_unicast() {
+    for (seed, medium) in (1..=4).zip(["unicast", "shared_unicast"].into_iter().cycle()) {
+        let text = format!(
+            "name = 'stall'\nseed = {seed}\nduration_s = 1000\nradio.medium = '{medium}'\n\
+             group = {{ members = 12, staff_count = 4 }}\nload.transfers_per_s = 0"
+        );
+        let mut group = TestGroup(create_driver(&Scenario::parse(&text, &[]).unwrap()).unwrap());
+        group.0.form_groups().unwrap();
+        group.run_for(30.0);
+        group.dissolve_group();
+        group.wait_until(60.0, |group| (0..12).all(|node| group.get_engine(node).get_phase() == Phase::Dissolved));
+    }
+}

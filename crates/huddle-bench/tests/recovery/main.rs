@@ -6,6 +6,7 @@ mod convergence;
 mod customers;
 mod departures;
 mod freshness;
+mod latency_limits;
 mod one_way;
 mod quorum;
 mod restarts;

@@ -195,7 +195,7 @@ fn a_busy_group_that_loses_power_is_current_within_four_seconds_and_a_lone_voter
     group.run_for(2.0);
     group.start_fault(FaultKind::PowerLoss, 1.0, 0..40);
     group.run_for(1.6);
-    assert!((0..40).filter(|&node| group.get_counter(node, "catch_up_request_count") > 0).count() < 10);
+    assert!((0..40).all(|node| group.get_counter(node, "catch_up_request_count") == 0));
     group.wait_until(3.35, |group| (0..40).all(|node| group.get_status(node).is_current));
 
     group.start_fault(FaultKind::PowerLoss, 0.5, [1]);

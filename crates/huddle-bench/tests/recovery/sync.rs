@@ -36,9 +36,10 @@ impl TestGroup {
 fn a_member_that_hears_two_voters_follows_the_group() {
     let mut group = TestGroup::form(24, 20.0, 1);
     group.set_links(|source, receiver| source.min(receiver) > 0 || source.max(receiver) <= 2);
-    for _ in 0..2 {
+    for _ in 0..3 {
         let start_length = group.get_log_length(1);
         group.run_for(12.0);
+        assert!(group.get_log_length(0) >= start_length, "node 0 is more than 12 s behind");
         let log_length = group.get_log_length(1);
         group.run_for(8.0);
         assert!(log_length > start_length + 50, "the group must keep ordering");
@@ -87,17 +88,30 @@ impl Hook for HonestMember {}
 
 #[test]
 fn a_member_that_restores_with_false_anchors_follows_the_group() {
-    const RETURNER: u32 = 11;
-    let mut group = TestGroup::form(12, 20.0, 1);
+    assert_following_after_false_anchors::<11>();
+}
+
+#[test]
+#[should_panic(expected = "bug 602")]
+fn a_member_that_restores_with_false_anchors_follows_a_group_of_forty() {
+    assert_following_after_false_anchors::<39>();
+}
+
+/// `RETURNER` is the index of the group's last member.
+fn assert_following_after_false_anchors<const RETURNER: u32>() {
+    let mut group = TestGroup::form(RETURNER as usize + 1, 20.0, 1);
     group.start_fault(FaultKind::Pause, 15.0, [RETURNER]);
     let restored_count = group.get_counter(RETURNER, "catch_up_restored_count");
     (0..RETURNER).for_each(|node| group.set_hook(node, FalseAnchorServer));
     group.wait_until(30.0, |group| group.get_counter(RETURNER, "catch_up_restored_count") > restored_count);
     (0..RETURNER).for_each(|node| group.set_hook(node, HonestMember));
     let log_length = group.get_log_length(0);
-    group.wait_until(10.0, |group| group.get_log_length(RETURNER) > log_length + 50);
+    let start = group.0.get_time();
+    group.wait_until(120.0, |group| group.get_log_length(RETURNER) > log_length + 50);
+    let elapsed = group.0.get_time() - start;
     group.wait_for_phase(RETURNER, Phase::Voting);
     group.assert_convergence();
+    assert!(elapsed <= Duration::from_secs(10), "bug 602: the member follows only after {elapsed:?}");
 }
 
 /// Sends its next event until `switch_time`, and from then on another side of it and a child of that side.

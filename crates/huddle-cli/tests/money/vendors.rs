@@ -100,3 +100,25 @@ async fn unsigned_purchase_holds_back_one_at_the_reopened_stall_and_is_supersede
     let result = customer.run_command(&["wait", "order", "--group", old_group, "--json"]).await;
     assert_eq!(result.expect_json(3)["reason"], "superseded");
 }
+
+#[tokio::test]
+#[should_panic(expected = "bug 210")]
+async fn second_customer_cannot_pay_a_paid_price_code() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    operator.write_file("applications.csv", "name\nTacos\n");
+    operator.run_text("issuer vendor --csv applications.csv --output vendors.csv --key issuer.key").await;
+    operator.write_file("orders.csv", "amount\n50\n50\n");
+    operator.run_text("issuer ticket --csv orders.csv --output tickets.csv --key issuer.key").await;
+    let tickets = operator.read_csv("tickets.csv");
+    let ada = start_customer(&network, "Ada", &tickets[0]["ticket"]).await;
+    let ben = start_customer(&network, "Ben", &tickets[1]["ticket"]).await;
+    let till = network.start_phone("Till").await;
+    till.run_line(format!("stall open {}", operator.read_csv("vendors.csv")[0]["vendor"])).await;
+    let price = till.run_line("stall price 4.50").await;
+    let code = price["code"].as_str().unwrap();
+    ada.run_line(format!("buy {code} 4.50")).await;
+
+    let output = ben.run_command(&["buy", code, "4.50"]).await;
+    assert_ne!(output.exit_code, 0, "bug 210: one price code was paid twice");
+    assert_eq!(till.run_line("balance").await["final"], 450);
+}

@@ -80,14 +80,25 @@ fn no_voter_of_an_older_stall_carries_the_ticket_join_of_former_staff() {
 
 #[test]
 fn a_successor_is_appointed_after_any_number_of_hosts_have_left() {
-    let mut group = TestGroup::with_voters(create_genesis(0), 2);
+    assert!(has_successor_after_140_hosts(GroupVersion::V4));
+}
+
+#[test]
+#[should_panic(expected = "bug 425")]
+fn a_version_3_group_appoints_a_successor_after_any_number_of_hosts_have_left() {
+    assert!(has_successor_after_140_hosts(GroupVersion::V3), "bug 425: the remaining voter is not a host");
+}
+
+fn has_successor_after_140_hosts(version: GroupVersion) -> bool {
+    let mut group = TestGroup::with_voters(Genesis { version, ..create_genesis(0) }, 2);
     for _ in 0..140 {
         let host = group.join_by_invite();
-        group.submit_operation(FOUNDER, Operation::AppointHost(host)).unwrap();
+        let result = group.submit_operation(FOUNDER, Operation::AppointHost(host));
+        assert!(result.is_ok() || (version, result) == (GroupVersion::V3, Err(Rejection::LimitReached)), "{result:?}");
         group.submit_operation(host, Operation::Leave).unwrap();
     }
     group.submit_operation(FOUNDER, Operation::Leave).unwrap();
-    assert!(group.ledger.is_host(ALICE));
+    group.ledger.is_host(ALICE)
 }
 
 proptest! {

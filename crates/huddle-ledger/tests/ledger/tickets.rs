@@ -4,8 +4,8 @@ use huddle_ledger::DrawIndex;
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed, issue_ticket};
 use huddle_types::{
     Admission, BearerTicket, Currency, DirectVerifier, DoubleDrawProof, Draw, Entries, EntryTag, Genesis, GroupDraw,
-    GroupVersion, Item, Join, Operation, Purchase, PurchaseTerms, Rejection, SignedEntries, TicketRevocation, Transfer,
-    TransferDetails, codec,
+    GroupVersion, Item, Join, Memo, Operation, Purchase, PurchaseTerms, Rejection, SignedEntries, TicketRevocation,
+    Transfer, TransferDetails, codec,
 };
 
 use crate::support::{ALICE, assert_every_snapshot_resumes, list_balances};
@@ -213,4 +213,34 @@ fn abridged_purchase_has_the_effect_of_its_full_form_and_only_for_its_signer() {
     let mut twin = group.clone();
     assert_eq!(group.carry_item(abridged), twin.carry_item(full));
     assert_eq!((list_balances(&group), group.get_account(ALICE)), (vec![250, 0, 0], twin.get_account(ALICE)));
+}
+
+/// Returns the refunds of two tickets that paid 1000 and 100 of one purchase. The second had paid 2000 before.
+fn refund_purchase_from_two_tickets(version: GroupVersion) -> [u64; 2] {
+    let mut group = TestGroup::new(Genesis { version, draw_limit: 5000, ..create_genesis(0) });
+    let tickets = [issue_ticket(0, 1000), issue_ticket(1, 5000)];
+    group.join_by_ticket(&tickets[0]).unwrap();
+    group.pay_from_ticket(ALICE, &tickets[1], 0..2000, 2000).unwrap();
+    let (key, position) = (group.get_account(ALICE).key, group.log.len() as u64);
+    let draws = tickets.iter().zip([0..1000, 2000..2100]);
+    let draws = draws.map(|(ticket, offsets)| ticket.sign_draw(group.ledger.group(), &key, offsets)).collect();
+    let transfer = Transfer { payee: FOUNDER, amount: 1100, details: None };
+    let purchase = Purchase { transfer, terms: PurchaseTerms { draws, deadline_s: 60 } };
+    group.submit_operation(ALICE, Operation::Purchase(Box::new(purchase))).unwrap();
+    group.certify_checkpoint();
+    let proof = group.build_proof(position, group.ledger.get_checkpointed_length());
+    let original = (position, &group.log[position as usize], proof);
+    let refund = group.ledger.prepare_refund(FOUNDER, original, None, Memo::default(), []).unwrap();
+    group.submit_operation(FOUNDER, refund).unwrap();
+    let returns = &group.get_account(ALICE).extension.ticket_returns;
+    tickets.map(|bearer| returns.get(&bearer.ticket.key).map_or(0, |returned| returned.refunded))
+}
+
+#[test]
+#[should_panic(expected = "bug 227")]
+fn each_ticket_gets_back_what_it_paid_at_a_version_3_stall() {
+    assert_eq!(refund_purchase_from_two_tickets(GroupVersion::V4), [1000, 100]);
+    let refunds = refund_purchase_from_two_tickets(GroupVersion::V3);
+    assert_eq!(refunds.iter().sum::<u64>(), 1100);
+    assert_eq!(refunds, [1000, 100], "bug 227: a ticket got the other ticket's part");
 }

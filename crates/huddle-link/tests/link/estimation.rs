@@ -99,6 +99,14 @@ fn groups_share_the_channel_by_their_size() {
 }
 
 #[test]
+#[should_panic(expected = "bug 602")]
+fn several_groups_keep_to_the_target_of_one_group() {
+    let ratio = start_network(RadioConfig::default(), &[30, 20, 20, 10]).measure_airtime_ratio(20.0);
+    assert!(ratio >= *TARGET_RANGE.start(), "airtime is {ratio}");
+    assert!(ratio <= *TARGET_RANGE.end(), "bug 602: airtime is {ratio}");
+}
+
+#[test]
 fn airtime_that_other_groups_release_is_used_within_a_second() {
     let mut network = start_network(RadioConfig::default(), &[20, 20, 20]);
     network.stop_gossip();

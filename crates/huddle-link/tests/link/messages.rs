@@ -113,17 +113,30 @@ fn unicast_message_to_a_neighbor_or_a_requester_is_one_frame() {
     }
 }
 
+/// Returns the airtime ratio while 12 members together send `requests_per_s`.
+fn measure_request_airtime(network: &mut Network, requests_per_s: usize, duration_s: usize) -> f64 {
+    let start = network.get_statistics();
+    for index in (0..12).cycle().take(duration_s * requests_per_s) {
+        send_message(network, index, Recipient::Neighbors, &[0; 40]);
+        network.run_for(1.0 / requests_per_s as f64);
+    }
+    network.get_statistics().compute_airtime_ratio(&start)
+}
+
+#[test]
+#[should_panic(expected = "bug 602")]
+fn requests_of_an_idle_group_take_a_fifth_of_a_shared_unicast_channel_at_most() {
+    let mut network = create_unicast_network(Medium::SharedUnicast, 12);
+    measure_request_airtime(&mut network, 50, 5);
+    let airtime_ratio = measure_request_airtime(&mut network, 50, 20);
+    assert!(airtime_ratio >= 0.05, "airtime is {airtime_ratio}");
+    assert!(airtime_ratio < 0.2, "bug 602: airtime is {airtime_ratio}, and would be 0.7 without a limit");
+}
+
 #[test]
 fn requests_of_all_members_take_a_bounded_part_of_a_shared_unicast_channel() {
     let mut network = create_unicast_network(Medium::SharedUnicast, 12);
-    let run_requests = |network: &mut Network, duration_s: usize| {
-        let start = network.get_statistics();
-        for index in (0..12).cycle().take(duration_s * 100) {
-            send_message(network, index, Recipient::Neighbors, &[0; 40]);
-            network.run_for(0.01);
-        }
-        network.get_statistics().compute_airtime_ratio(&start)
-    };
+    let run_requests = |network: &mut Network, duration_s| measure_request_airtime(network, 100, duration_s);
     run_requests(&mut network, 5);
     let airtime_ratio = run_requests(&mut network, 20);
     assert!((0.05..0.72).contains(&airtime_ratio), "airtime is {airtime_ratio}, and the offered load is 1.4");

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use huddle_engine::PageQuery;
+use huddle_engine::{Error, PageQuery};
+use huddle_ledger::PrepareError;
 use rand::rngs::ChaCha20Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -376,4 +377,22 @@ fn join_after_a_deletion_outlasts_a_ledger_that_precedes_the_leave() {
     stall.submit_purchase("second", 10, None);
     stall.run_without(&[0, 1, 2], 5);
     assert_eq!(stall.wait_for_result("second"), "applied");
+}
+
+#[test]
+#[should_panic(expected = "bug 510")]
+fn purchase_spends_a_final_refund_that_the_customer_has_not_received_yet() {
+    let mut stall = open_stall();
+    stall.complete_purchase("refunded", 5000);
+    let position = stall.get_submission("refunded").position.unwrap();
+    stall.submit_request(0, "refund", Request::Refund { position, amount: None, reference: String::new() });
+    stall.run_without(&[stall.customer], 5);
+    let refund = stall.network.devices[0].engine.get_submission(&"refund".parse().unwrap()).unwrap();
+    assert_eq!(refund.state, SubmissionState::Applied);
+
+    let result = stall.try_purchase("next", 400);
+    let is_exhausted = matches!(result, Err(Error::Refused(PrepareError::TicketExhausted { .. })));
+    assert!(!is_exhausted, "bug 510: the purchase is refused by a ledger that lacks the refund");
+    result.unwrap();
+    assert_eq!(stall.wait_for_result("next"), "applied");
 }

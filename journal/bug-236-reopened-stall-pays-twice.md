@@ -1,4 +1,4 @@
-# Bug: one order was paid at a stall and at its replacement
+# Bug 236: one order was paid at a stall and at its replacement
 
 - **Found by** the interfaces tester, a model.
 - **Symptom.** An order of 10.00 took 20.00 once the old till was back in range.

@@ -1,4 +1,4 @@
-# Bug: a refund did not reach the ticket of an archived customer
+# Bug 234: a refund did not reach the ticket of an archived customer
 
 - **Found by** the interfaces tester, a model.
 - **Symptom.** The history showed 50.00 returned, and the ticket 0.00 until a restart.
