@@ -22,10 +22,6 @@ impl Group {
             self.add_newcomer();
             return self.plan_membership_change(false);
         }
-        // The last newcomer has yet to join if every host is away.
-        if self.joining.waiting_count > 0 {
-            return self.plan_membership_change(false);
-        }
         let node = self.exclude_residents(self.list_active_nodes()).choose(&mut self.churn_rng).copied();
         if let Some(node) = node {
             self.start_absence(node, FaultKind::Kill, FaultKind::Leave, None);
@@ -56,19 +52,14 @@ impl Group {
 
     fn plan_membership_change(&mut self, is_join: bool) {
         let rate_per_s = self.scenario.churn.hourly_ratio * self.scenario.group.members as f64 / 3600.0;
-        self.agenda.insert_arrival(
-            self.now,
-            rate_per_s,
-            &mut self.change_time_rng,
-            Action::ChangeMembership { is_join },
-        );
+        self.agenda.insert_arrival(self.now, rate_per_s, &mut self.churn_rng, Action::ChangeMembership { is_join });
     }
 
     fn plan_random_sleep(&mut self) {
         let churn = self.scenario.churn;
         let member_rate_per_s = churn.asleep_ratio / (1.0 - churn.asleep_ratio) / churn.sleep_mean_s;
         let rate_per_s = member_rate_per_s * self.list_possible_sleepers().len() as f64;
-        self.agenda.insert_arrival(self.now, rate_per_s, &mut self.sleep_time_rng, Action::StartRandomSleep);
+        self.agenda.insert_arrival(self.now, rate_per_s, &mut self.churn_rng, Action::StartRandomSleep);
     }
 
     fn start_absence(&mut self, node: NodeId, silent_kind: FaultKind, notice_kind: FaultKind, duration_s: Option<f64>) {

@@ -57,9 +57,6 @@ pub struct Group {
     pub(super) audit: Audit,
     pub(super) fault_rng: Xoshiro256PlusPlus,
     pub(super) churn_rng: Xoshiro256PlusPlus,
-    /// These draw only times, which therefore do not depend on what the nodes do.
-    pub(super) change_time_rng: Xoshiro256PlusPlus,
-    pub(super) sleep_time_rng: Xoshiro256PlusPlus,
     pub(super) fault_count: u32,
     pub(super) started_fault_counts: BTreeMap<FaultKind, u64>,
     pub(super) analysis: GroupAnalysis,
@@ -94,8 +91,6 @@ impl Group {
             audit: Audit::default(),
             fault_rng: create_rng("faults"),
             churn_rng: create_rng("churn"),
-            change_time_rng: create_rng("membership changes"),
-            sleep_time_rng: create_rng("sleeps"),
             fault_count: 0,
             started_fault_counts: BTreeMap::new(),
             analysis: GroupAnalysis::default(),

@@ -146,10 +146,12 @@ fn newcomers_join_after_the_founder_has_left() {
     assert!(departed[..8].contains(&NodeId(0)), "{departed:?}");
 }
 
-#[test]
-fn churn_keeps_its_rates_and_the_size_of_the_group() {
+/// Checks the group's size, and returns the number of joins and departures, and of sleeps.
+fn count_churn(seed: u64) -> (u32, u32) {
+    let seed = format!("seed={seed}");
     let churn = "churn={hourly_ratio=60,silent_ratio=0,asleep_ratio=0.2,sleep_mean_s=10}";
-    let (_, history) = record_history(&["duration_s=240", "group.members=10", "load.transfers_per_s=0", churn], 1);
+    let (_, history) =
+        record_history(&["duration_s=240", "group.members=10", "load.transfers_per_s=0", churn, &seed], 1);
     let (mut member_count, mut change_count, mut sleep_count) = (10, 0, 0);
     let mut notice_times_us = std::collections::BTreeMap::new();
     for record in history.iter().skip_while(|record| record.content != Content::LoadStart) {
@@ -165,10 +167,20 @@ fn churn_keeps_its_rates_and_the_size_of_the_group() {
             Content::Return { .. } => sleep_count += 1,
             _ => {}
         }
-        assert!((9..=10).contains(&member_count), "{member_count} members have not given notice at {record:?}");
+        // A newcomer joins late while every host is away.
+        assert!((8..=10).contains(&member_count), "{member_count} members have not given notice at {record:?}");
     }
-    assert!((25..55).contains(&change_count), "expected about 40 joins and departures, found {change_count}");
-    assert!((30..66).contains(&sleep_count), "expected about 48 sleeps, found {sleep_count}");
+    (change_count, sleep_count)
+}
+
+/// One run's counts have a standard deviation of 16%, and any change of the protocol draws them again.
+#[test]
+fn churn_keeps_its_rates_and_the_size_of_the_group() {
+    let counts = [1, 2, 3, 4].map(count_churn);
+    let change_count = counts.iter().map(|count| count.0).sum::<u32>() / 4;
+    let sleep_count = counts.iter().map(|count| count.1).sum::<u32>() / 4;
+    assert!((30..50).contains(&change_count), "expected about 40 joins and departures per run, found {change_count}");
+    assert!((36..60).contains(&sleep_count), "expected about 48 sleeps per run, found {sleep_count}");
 }
 
 #[test]
