@@ -16,23 +16,19 @@ use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text};
 const AMOUNT_COLUMN: &str = "amount";
 const TOTAL_LABELS: [&str; 9] =
     ["total", "totals", "grand total", "subtotal", "sum", "summe", "gesamt", "totaal", "totale"];
-/// Parts of longer labels, such as `Total Result`. Names contain them too, so the row must also be a sum.
-const TOTAL_STEMS: [&str; 16] = [
-    "total",
-    "totaal",
-    "summ",
-    "suma",
+/// These and [`TOTAL_LABELS`] also occur in longer labels and in names, so such a row must be a sum too.
+const TOTAL_WORDS: [&str; 12] = [
+    "gesamtergebnis",
+    "gesamtsumme",
+    "zwischensumme",
     "somme",
-    "gesamt",
-    "ergebnis",
+    "suma",
     "razem",
     "celkem",
     "toplam",
-    "итог",
-    "всего",
+    "итого",
     "合計",
     "合计",
-    "总计",
     "합계",
 ];
 /// A last row that sums fewer rows, as in 10, 20 and 30, is too often an order.
@@ -280,7 +276,8 @@ pub fn is_total_label(cell: &str) -> bool {
 
 fn has_total_word(cell: &str) -> bool {
     let text = cell.to_lowercase();
-    TOTAL_STEMS.iter().any(|stem| text.contains(stem))
+    text.split(|character: char| !character.is_alphabetic())
+        .any(|word| is_total_label(word) || TOTAL_WORDS.contains(&word))
 }
 
 /// Returns how many of the first `amounts`, which are positive, sum to `total`.
@@ -297,12 +294,18 @@ fn find_total_row<'a>(sheet: &'a Sheet, amounts: &[Amount]) -> Option<&'a Row> {
     let count_filled = |row: &Row| row.cells.iter().filter(|cell| !cell.is_empty()).count();
     let is_total = |&(index, row): &(usize, &Row)| {
         let above_count = count_summands(amounts[..index].iter().rev(), amounts[index]);
-        let is_sum = above_count.max(count_summands(amounts[index + 1..].iter(), amounts[index])) > Some(1)
-            || above_count == Some(index);
-        let is_footer = index >= MIN_UNLABELED_SUMMAND_COUNT && index + 1 == amounts.len();
-        row.cells.iter().any(|cell| is_total_label(cell) || is_sum && has_total_word(cell))
+        let is_sum = above_count.max(count_summands(amounts[index + 1..].iter(), amounts[index])) > Some(1);
+        // A label that the adjacent row shares is, for example, the event's name.
+        let has_own_label = || {
+            let adjacent_row = &sheet.rows[index.checked_sub(1).unwrap_or(1)];
+            row.cells.iter().any(|cell| has_total_word(cell) && !adjacent_row.cells.contains(cell))
+        };
+        let is_sparse = || sheet.rows[..index].iter().all(|other| count_filled(other) > count_filled(row));
+        let (is_last, has_many_summands) = (index + 1 == amounts.len(), index >= MIN_UNLABELED_SUMMAND_COUNT);
+        row.cells.iter().any(|cell| is_total_label(cell))
+            || (is_sum || above_count == Some(index)) && has_own_label()
             || above_count == Some(index)
-                && (is_footer || sheet.rows[..index].iter().all(|other| count_filled(other) > count_filled(row)))
+                && (is_last && has_many_summands || (is_last || has_many_summands) && is_sparse())
     };
     sheet.rows.iter().enumerate().find(is_total).map(|(_, row)| row)
 }

@@ -9,6 +9,7 @@ use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
 const DELIMITERS: [u8; 4] = *b";\t,|";
 /// The header may follow this many title rows.
 const MAX_TITLE_ROWS: usize = 50;
+const MAX_UNIT_BYTES: usize = 3;
 
 /// The cells of one row, without surrounding whitespace.
 pub struct Row {
@@ -16,6 +17,7 @@ pub struct Row {
     pub number: usize,
     pub cells: Vec<String>,
     has_unclosed_quote: bool,
+    unquoted_text: String,
 }
 
 impl Row {
@@ -47,8 +49,15 @@ fn split_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
         let has_unclosed_quote = record
             .iter()
             .any(|cell| cell.contains('\n') && !text[offset..].contains(&format!("\"{}\"", cell.replace('"', "\"\""))));
-        cells.iter().any(|cell| !cell.is_empty()).then_some(Row { number, cells, has_unclosed_quote })
+        let unquoted_text = Vec::from_iter(&record).join(&char::from(delimiter).to_string());
+        cells.iter().any(|cell| !cell.is_empty()).then_some(Row { number, cells, has_unclosed_quote, unquoted_text })
     })
+}
+
+/// Returns whether `cell`, in any code page, has a digit and no more text than a currency's code or sign.
+fn resembles_amount(cell: &[u8]) -> bool {
+    let text_bytes = cell.iter().filter(|byte| byte.is_ascii_alphabetic() || !byte.is_ascii()).count();
+    text_bytes <= MAX_UNIT_BYTES && cell.iter().any(u8::is_ascii_digit)
 }
 
 /// Spreadsheets on Windows save CSV in the system's code page. A byte order mark takes precedence. `country_code`
@@ -63,7 +72,7 @@ fn decode_text(bytes: &[u8], country_code: Option<&str>) -> String {
         let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
         // The currency sign of an amount is a letter in other code pages, and would mislead the detector.
         let cells = bytes.split_inclusive(|byte| DELIMITERS.contains(byte) || byte.is_ascii_control());
-        detector.feed(&Vec::from_iter(cells.filter(|cell| !cell.iter().any(u8::is_ascii_digit))).concat(), true);
+        detector.feed(&Vec::from_iter(cells.filter(|cell| !resembles_amount(cell))).concat(), true);
         encoding = detector.guess(country_code.map(str::as_bytes), Utf8Detection::Deny);
     }
     encoding.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n")
@@ -106,7 +115,7 @@ impl Sheet {
             *cell = if is_required(cell) { required_column.to_owned() } else { cell.to_lowercase() };
         }
         let rows = split_rows(&text, delimiter).filter(|row| row.number > header.number);
-        let rows: Vec<_> = rows.map(|row| fit_row(row, &header, delimiter)).collect::<Result<_>>()?;
+        let rows: Vec<_> = rows.map(|row| fit_row(row, &header, required_column, delimiter)).collect::<Result<_>>()?;
         ensure!(!rows.is_empty(), header.build_error("no rows follow the header"));
         Ok(Self { header, rows })
     }
@@ -132,7 +141,7 @@ impl Sheet {
 }
 
 /// Pads or trims `row` to the width of `header`.
-fn fit_row(mut row: Row, header: &Row, delimiter: u8) -> Result<Row> {
+fn fit_row(mut row: Row, header: &Row, required_column: &str, delimiter: u8) -> Result<Row> {
     let is_unnamed = |index| header.cells.get(index).is_none_or(String::is_empty);
     let last_named_index = header.cells.iter().rposition(|name| !name.is_empty()).unwrap_or(0);
     let has_surplus =
@@ -143,11 +152,20 @@ fn fit_row(mut row: Row, header: &Row, delimiter: u8) -> Result<Row> {
     };
     let is_misaligned =
         delimiter == b',' && row.cells.len() != header.cells.len() && row.cells.windows(2).any(may_split_number);
+    // A second stray quote closes the first. Read without quotes, the text between them then gives whole rows.
+    let required_index = header.cells.iter().position(|name| name == required_column).unwrap_or(0);
+    let has_digit = |cell: &str| cell.contains(char::is_numeric);
+    let is_numeric = row.cells.get(required_index).is_some_and(|cell| has_digit(cell));
+    let is_whole_row = |line: &&str| {
+        let cells = Vec::from_iter(line.split(char::from(delimiter)));
+        cells.len() > last_named_index && (!is_numeric || has_digit(cells[required_index]))
+    };
+    let holds_rows = row.unquoted_text.lines().filter(is_whole_row).count() > 1;
     let cause = if row.cells.iter().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
         "the text is not UTF-8; save the file as \"CSV UTF-8\""
     } else if has_surplus || is_misaligned {
         "the cells do not match the header's columns; put a value that contains the delimiter in double quotes"
-    } else if row.has_unclosed_quote {
+    } else if row.has_unclosed_quote || holds_rows {
         "a quoted cell contains further rows; close its double quote"
     } else {
         row.cells.resize(header.cells.len(), String::new());
@@ -213,6 +231,7 @@ mod tests {
             (WINDOWS_1250, "PLN", "Ann;12,50 zł"),
             (WINDOWS_1250, "EUR", "Łukasz Wałęsa;5"),
             (WINDOWS_1251, "EUR", "Иван Петров;5"),
+            (WINDOWS_1251, "EUR", "Шашлычная 1;5"),
             (SHIFT_JIS, "EUR", "山田さくら;5"),
         ] {
             for row_count in [1, 100] {
@@ -229,7 +248,12 @@ mod tests {
     #[test]
     fn a_cell_of_several_lines_needs_its_closing_quote() {
         assert_eq!(read_amounts("amount,address\n5,\"12 \"\"High\"\" St\nLondon, UK\"\n").unwrap(), [500]);
-        for text in ["amount,name,note\n5,\"Ann\n6,Ben\n7,Cy\n", "amount,name,note\n5,\"Ann\n6,\"Ben\n7,Cy"] {
+        for text in [
+            "amount,name,note\n20,Ben,\"\n40,Di,\"\n",
+            "name,note,amount\nBen,\",20\nDi,\",40\n",
+            "amount,name,note\n5,\"Ann\n6,Ben\n7,Cy\n",
+            "amount,name,note\n5,\"Ann\n6,\"Ben\n7,Cy",
+        ] {
             assert!(read_amounts(text).unwrap_err().to_string().contains("close its double quote"), "{text:?}");
         }
     }

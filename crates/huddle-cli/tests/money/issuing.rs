@@ -77,3 +77,16 @@ async fn a_total_row_is_refused_in_any_language_and_position() {
     operator.write_file("orders.csv", "name,amount\nAnn,10\nBen,20\nCy,30\nDi Summers,30\n");
     assert_eq!(operator.run_text(ISSUE_TICKETS).await, "Issued 90.00 EUR for 4 rows to tickets.csv.");
 }
+
+#[tokio::test]
+async fn orders_that_happen_to_sum_their_neighbors_are_issued() {
+    for rows in [
+        "Ann,Total Fest,50\nBen,Total Fest,50\nCy,Total Fest,100\nDi,Total Fest,5\n",
+        "Ann,paid,50\nBen,,50\nCy,paid,20\nDi,paid,30\n",
+        "Ann,paid,50\nBen,paid,50\nEva Sommer,paid,100\nDi,paid,30\n",
+    ] {
+        let operator = Operator::create().await;
+        operator.write_file("orders.csv", format!("name,note,amount\n{rows}"));
+        assert!(operator.run_text(ISSUE_TICKETS).await.contains("for 4 rows"));
+    }
+}
