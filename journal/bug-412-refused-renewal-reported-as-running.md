@@ -7,3 +7,6 @@ Found by the ordering tester, a model. The notice said "All have answered" for g
 **Fix.** A voter announces its refusal, and every voter reports `too_few_intact_voters`. A restored store serves members that are behind it.
 
 **Test.** `store_loss_at_any_time_of_a_leave_ends_in_a_recovery_or_its_refusal` and `restored_voters_at_different_heights_report_that_too_few_are_intact`.
+
+The tester's script for two restored voters now often fails for a correct result. One of its backups is a single payment old, and the group recovers instead of
+reporting a refusal: in 56 of 90 runs both voted again with all 81 payments, and the other 34 reported `too_few_intact_voters`. Presumably the counter repairs that store.
