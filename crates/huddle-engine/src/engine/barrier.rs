@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_types::{EventId, Instant, Item};
+use huddle_types::{EventId, Height, Instant, Item, Sequence};
 
 use super::Engine;
 use crate::outbox::SubmissionIndex;
@@ -14,6 +14,11 @@ use crate::{Error, Notification, Result};
 
 /// How long a client's call waits for its [`Barrier`].
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
+/// The interval between the barriers with which a replaced device checks whether its replacement still votes.
+const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// That check also starts when the replacement has no event in this many blocks. Fewer blocks after an idle period may
+/// order only events from before it.
+const PROBE_BLOCK_COUNT: Height = 3;
 
 /// The moment of a call to [`Engine::request_barrier`].
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +42,11 @@ pub(super) struct Barriers {
     awaited: VecDeque<Barrier>,
     /// A barrier that is newer than the submissions up to this index.
     submission_barrier: Option<(SubmissionIndex, u64)>,
+    /// The height at which this device, with a fresh ledger, found that it is replaced.
+    replaced_height: Option<Height>,
+    /// The replacement's ordered sequence, and the height at which this node first saw it.
+    replacement_progress: Option<(Sequence, Height)>,
+    next_probe_at: Instant,
 }
 
 impl Engine {
@@ -72,8 +82,33 @@ impl Engine {
         (!self.recovery.is_fresh || self.barriers.last_covered.is_some()) && !self.recovery.has_ordered_entry
     }
 
+    /// Requests barriers until the order shows that the device which replaced this one is live or silent. Silence is
+    /// measured in blocks, and an idle roster of `min_voters` orders none by itself.
+    fn probe_replacement(&mut self) {
+        let voter = (self.creator.voter.is_none() && self.is_replaced_device() && !self.local.is_leaving)
+            .then(|| self.ledger.roster().find_voter_by_key(&self.key));
+        let Some(voter) = voter.flatten().filter(|_| self.lifecycle.sleep_deadline.is_none()) else {
+            (self.barriers.replaced_height, self.barriers.replacement_progress) = (None, None);
+            return;
+        };
+        let height = self.ledger.height();
+        let sequence = self.get_ordered_sequence(voter.id);
+        self.barriers.replacement_progress.take_if(|(previous, _)| *previous != sequence);
+        let (_, heard_height) = *self.barriers.replacement_progress.get_or_insert((sequence, height));
+        let replaced_height = *self.barriers.replaced_height.get_or_insert(height);
+        let is_live = heard_height >= replaced_height + PROBE_BLOCK_COUNT && height < heard_height + PROBE_BLOCK_COUNT;
+        if self.barriers.last_passed == self.barriers.last_requested
+            && !is_live
+            && self.check_timer(self.barriers.next_probe_at)
+        {
+            self.barriers.last_requested += 1;
+            self.barriers.next_probe_at = self.now + PROBE_INTERVAL;
+        }
+    }
+
     /// Starts or completes the proof for the requested barriers. The node must be fresh.
     pub(super) fn advance_barriers(&mut self) {
+        self.probe_replacement();
         while self.barriers.last_passed < self.barriers.last_requested {
             if self.barriers.last_covered.is_none() {
                 self.recovery.restart_proof();

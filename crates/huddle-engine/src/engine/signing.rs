@@ -42,6 +42,8 @@ struct CounterExtension {
     watermark: Watermark,
     /// The generation of a rolled-back store that was opened after the mark was written.
     unverified: Option<Generation>,
+    /// Whether the mark is that of a [provisional](Signer::is_provisional) store. Any other such store may replace it.
+    is_provisional: bool,
 }
 
 fn decode_counter(mut bytes: &[u8]) -> Option<(CounterValue, CounterExtension)> {
@@ -57,7 +59,7 @@ impl Engine {
     /// Compares the store, whose journal has been replayed, with its counter, and makes the result durable.
     pub(super) fn verify_store(&mut self, is_new: bool) -> StoreResult<()> {
         let (counter, extension) = self.store.get_initial_counter().and_then(decode_counter).unzip();
-        let CounterExtension { watermark, unverified } = extension.unwrap_or_default();
+        let CounterExtension { watermark, unverified, is_provisional } = extension.unwrap_or_default();
         self.watermark = watermark;
         if self.store.get_row(&SIGNER, &())?.is_some() {
             self.signer.extension = self.store.get_row(&SIGNER_EXTENSION, &())?.unwrap_or_default();
@@ -69,6 +71,7 @@ impl Engine {
         let mark = match &counter {
             None if is_new || self.signer.is_unconfirmed() => Some(self.signer.create_counter()),
             None => None,
+            Some(_) if is_provisional && self.signer.is_provisional() => Some(self.signer.create_counter()),
             Some(CounterValue { mark, .. }) => Some(*mark)
                 .filter(|mark| mark.generation != compute_shared_generation() || *mark == self.signer.get_mark()),
         };
@@ -117,16 +120,21 @@ impl Engine {
             self.store.put_row(&SIGNER_EXTENSION, &(), &self.signer.extension);
         }
         if self.signer.is_counter_foreign()
-            && let Some((value, _)) = self.store.get_initial_counter().and_then(decode_counter)
+            && let Some((value, previous)) = self.store.get_initial_counter().and_then(decode_counter)
         {
-            let extension = CounterExtension { watermark: self.watermark, unverified: Some(mark.generation) };
+            let extension =
+                CounterExtension { watermark: self.watermark, unverified: Some(mark.generation), ..previous };
             return self.store.set_counter(codec::encode(&(value, extension)), CounterOrder::AfterStore);
         }
         if let Some(event) = &own_event {
             let log_head = Some((self.ledger.log().length(), self.ledger.log().compute_root()));
             self.watermark = Watermark { log_head, end_voter: VoterId(event.id().voter.0.saturating_add(1)) };
         }
-        let extension = CounterExtension { watermark: self.watermark, unverified: None };
+        let extension = CounterExtension {
+            watermark: self.watermark,
+            unverified: None,
+            is_provisional: self.signer.is_provisional(),
+        };
         let mut value = CounterValue { mark, events: Vec::new() };
         if let Some(own_event) = own_event.filter(|_| mark.redo_from.is_some()) {
             let others = self.consensus.iter_live_events().filter(|event| event.hash() != own_event.hash());

@@ -138,6 +138,11 @@ impl Signer {
         self.extension.is_unconfirmed
     }
 
+    /// Returns whether this store is unconfirmed, and has recorded nothing that a rollback must not hide.
+    pub fn is_provisional(&self) -> bool {
+        self.is_unconfirmed() && self.generation == self.previous_generation
+    }
+
     /// Records that the other voters or the user have vouched for an unconfirmed store.
     pub fn confirm_store(&mut self) {
         (self.extension.is_unconfirmed, self.change) = (false, Change::State);

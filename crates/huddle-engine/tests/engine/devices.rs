@@ -415,3 +415,85 @@ fn backup_from_between_a_leave_and_a_rejoin_returns_to_the_roster() {
         network.wait_for_phase(2, Phase::Voting);
     }
 }
+
+/// Moves the last member to a new device, runs both devices for `overlap_s`, and idles for 25 s without the new one.
+fn return_to_old_device(member_count: usize, overlap_s: u64) -> Network {
+    let (mut network, index) = (form_idle_group(member_count), member_count - 1);
+    let old_device = network.replace_device(index, network.copy_store(index));
+    network.wait_for_phase(index, Phase::Voting);
+    network.complete_transfer(index, "on-new-device", 0, 1);
+    network.add_second_device(index, old_device);
+    network.run_for(Duration::from_secs(overlap_s / 2));
+    let count_events = |network: &Network| network.devices[0].engine.get_metrics().counters["gossip_sent_events"];
+    let expected_count = count_events(&network);
+    network.run_for(Duration::from_secs(overlap_s / 2));
+    assert_eq!(count_events(&network), expected_count, "two running devices keep {member_count} voters awake");
+    network.devices.remove(index);
+    network.run_for(Duration::from_secs(25));
+    network
+}
+
+#[test]
+fn old_device_takes_over_in_an_idle_group_when_it_starts_after_its_replacement_stopped() {
+    for member_count in 2..=5 {
+        let mut network = return_to_old_device(member_count, 0);
+        assert_eq!(network.devices[member_count - 1].engine.get_phase(), Phase::Voting, "{member_count} voters");
+        if member_count >= 4 {
+            network.devices.remove(2);
+        }
+        network.complete_transfer(0, "second", 1, 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 441")]
+fn running_old_device_takes_over_when_its_replacement_stops_in_an_idle_group() {
+    assert_eq!(return_to_old_device(4, 40).devices[3].engine.get_phase(), Phase::Voting, "bug 441");
+}
+
+/// Returns a copy of the founder's store without the signer's row, which format version 2 lacks.
+fn copy_as_version_2(network: &Network) -> MemoryDisk {
+    let disk = network.copy_store(0).store;
+    let mut store = Store::open_memory(&disk).unwrap();
+    store.delete_row(&Table::<(), ()>::new("engine.signer"), &());
+    store.commit().unwrap();
+    disk
+}
+
+#[test]
+fn only_the_first_confirmed_store_of_version_2_votes_whichever_was_opened_first() {
+    for opened_indices in [&[1, 0][..], &[0, 1, 0], &[1, 0, 1, 1, 0]] {
+        let mut network = Network::form_group(1);
+        network.deposit_alone("first");
+        let stores = [copy_as_version_2(&network), copy_as_version_2(&network)];
+        let (unopened_backup, counter) = (copy_as_version_2(&network), MemoryDisk::new());
+        for &index in opened_indices {
+            network.replace_device(0, Disk { store: stores[index].clone(), counter: counter.clone() });
+            network.run_for(Duration::from_secs(10));
+            assert_eq!(network.get_notice_code(0).as_deref(), Some("upgrade_unconfirmed"), "{opened_indices:?}");
+        }
+        network.devices[0].engine.confirm_upgrade(network.now).unwrap();
+        assert_eq!(network.deposit_alone("second"), SubmissionState::Applied);
+        for backup in [stores[1].clone(), unopened_backup] {
+            network.restore_store(0, backup);
+            network.devices[0].engine.confirm_upgrade(network.now).unwrap();
+            assert_eq!(network.deposit_alone("on-backup"), SubmissionState::Pending);
+        }
+        network.restore_store(0, stores[0].clone());
+        assert_eq!(network.deposit_alone("third"), SubmissionState::Applied);
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 413")]
+fn only_voter_keeps_its_vote_after_a_current_copy_ran_without_a_request() {
+    let mut network = Network::form_group(1);
+    assert_eq!(network.deposit_alone("first"), SubmissionState::Applied);
+    network.devices[0].engine.sleep(network.now).unwrap();
+    network.wait_for_phase(0, Phase::Asleep);
+    network.run_for(Duration::from_secs(2));
+    let original = network.restore_store(0, network.copy_store(0).store);
+    network.run_for(Duration::from_secs(2));
+    network.restore_store(0, original.store);
+    assert_eq!(network.deposit_alone("second"), SubmissionState::Applied, "bug 413");
+}
