@@ -13,3 +13,5 @@ Found by the storage tester, a model. An operator started a copy once to check i
 **Stores of format version 2.** The tester of the recovery fixes, a model, found that the first such store to open took the counter, although it signed nothing. Its mark is now provisional until the store is confirmed or its signer changes, and another such store may replace that mark. Test: `only_the_first_confirmed_store_of_version_2_votes_whichever_was_opened_first`.
 
 **Open.** An up-to-date copy of an only voter's store matches the counter, and signs its `Resume` as it starts, so the original then lacks a released event. Postponing that `Resume` would leave the `Suspend` in force while the voter orders others' entries, which could remove it from the roster. That was not built. Test: `only_voter_keeps_its_vote_after_a_current_copy_ran_without_a_request`.
+
+A copy of format version 2 that was stopped in order still takes the counter, probably because it queues a `Resume`, which changes its signer. The first test missed that. Test: `suspended_store_of_version_2_keeps_its_vote_after_its_copy_was_opened`.

@@ -497,3 +497,18 @@ fn only_voter_keeps_its_vote_after_a_current_copy_ran_without_a_request() {
     network.restore_store(0, original.store);
     assert_eq!(network.deposit_alone("second"), SubmissionState::Applied, "bug 413");
 }
+
+#[test]
+#[should_panic(expected = "bug 413")]
+fn suspended_store_of_version_2_keeps_its_vote_after_its_copy_was_opened() {
+    let mut network = Network::form_group(1);
+    network.devices[0].engine.sleep(network.now).unwrap();
+    network.run_for(Duration::from_secs(6));
+    let counter = MemoryDisk::new();
+    for store in [copy_as_version_2(&network), copy_as_version_2(&network)] {
+        network.replace_device(0, Disk { store, counter: counter.clone() });
+        network.run_for(Duration::from_secs(2));
+    }
+    network.devices[0].engine.confirm_upgrade(network.now).unwrap();
+    assert_eq!(network.deposit_alone("first"), SubmissionState::Applied, "bug 413");
+}
