@@ -59,7 +59,7 @@ impl Ledger {
         self.schedule.block_count += 1;
         self.state.planner.drain_resume_buckets(elapsed_ms.max(step_ms));
         self.set_record_time(ordering.block_time_ms);
-        self.state.extension.clock.finish_block(&self.roster, std::mem::take(&mut self.block_times));
+        self.state.extension.clock.finish_block(&self.genesis, &self.roster, std::mem::take(&mut self.block_times));
         self.state.ordering = ordering;
         self.state.height += 1;
 

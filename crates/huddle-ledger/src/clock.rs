@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use huddle_types::{AccountId, PurchaseTerms, Rejection, Roster, TimestampMs};
+use huddle_types::{AccountId, Genesis, PurchaseTerms, Rejection, Roster, TimestampMs};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
@@ -13,6 +13,11 @@ use crate::execution::ensure;
 
 /// A voter whose reading differs from the group's clock by more gets a new offset. It exceeds the usual ordering delay.
 pub const CLOCK_TOLERANCE_S: u32 = 10;
+/// A voter whose reading is further ahead of the last block has a block ordered before it answers a query.
+pub const MAX_CLOCK_LEAD_S: u32 = 7 * 86_400;
+/// From version 4 on, one block adds at most this, or a few corrections by decades would exhaust the clock's range. Such
+/// a step passes every deadline that was derived from an earlier answer.
+const MAX_STEP_S: u32 = MAX_CLOCK_LEAD_S + 86_400;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GroupClock {
@@ -37,12 +42,17 @@ impl GroupClock {
     }
 
     /// Advances to the latest reading that an honest voter vouches for, and aligns the voters that disagree with it.
-    pub fn finish_block(&mut self, roster: &Roster, BlockTimes { samples_s, .. }: BlockTimes) {
+    pub fn finish_block(&mut self, genesis: &Genesis, roster: &Roster, BlockTimes { samples_s, .. }: BlockTimes) {
         let mut readings_s: Vec<_> = samples_s.iter().map(|(&voter, &each)| self.get_reading_s(voter, each)).collect();
         readings_s.sort_unstable_by(|left, right| right.cmp(left));
         let Some(&reading_s) = readings_s.get(roster.voters.len().saturating_sub(1) / 3) else { return };
         let previous_s = self.elapsed_s;
-        self.elapsed_s = reading_s.clamp(previous_s.into(), u32::MAX.into()) as u32;
+        let max_reading_s = if genesis.is_v4() { i64::from(previous_s) + i64::from(MAX_STEP_S) } else { i64::MAX };
+        for voter in roster.voters.iter().filter(|_| reading_s > max_reading_s) {
+            let offset_s = self.offsets_s.entry(voter.account).or_default();
+            *offset_s = offset_s.saturating_sub(reading_s - max_reading_s);
+        }
+        self.elapsed_s = reading_s.min(max_reading_s).clamp(previous_s.into(), u32::MAX.into()) as u32;
         // A block that ends an outage mixes events from before and after it.
         if self.elapsed_s - previous_s <= CLOCK_TOLERANCE_S {
             for (voter, sample_s) in samples_s {

@@ -41,7 +41,7 @@ pub use audit::AuditError;
 pub use block::BlockOutcome;
 pub use chain::{ChainError, select_chain, verify_chain};
 pub use clearing::{ClearedAccount, Clearing, Payment};
-pub use clock::CLOCK_TOLERANCE_S;
+pub use clock::{CLOCK_TOLERANCE_S, MAX_CLOCK_LEAD_S};
 pub use conflict::{Contradiction, HistoryConflict};
 pub use draw_index::DrawIndex;
 pub use identity::Identity;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use huddle_ledger::{CLOCK_TOLERANCE_S, PrepareError};
+use huddle_ledger::{CLOCK_TOLERANCE_S, MAX_CLOCK_LEAD_S, PrepareError};
 use huddle_link::{MemberId, Recipient, Sender};
 use huddle_store::Result as StoreResult;
 use huddle_types::{
@@ -297,8 +297,9 @@ impl Engine {
     }
 
     pub(super) fn handle_clock_query(&mut self, sender: Sender, query: &ClockQuery) {
-        if self.get_clock_lead_s().is_some_and(|lead_s| lead_s < -i64::from(CLOCK_TOLERANCE_S)) {
-            // The wall clock was set back. Once this event is ordered, the group has a new offset for it.
+        let usable_leads_s = -i64::from(CLOCK_TOLERANCE_S)..=MAX_CLOCK_LEAD_S.into();
+        if self.get_clock_lead_s().is_some_and(|lead_s| !usable_leads_s.contains(&lead_s)) {
+            // The wall clock has jumped. Once this event is ordered, the group has a new offset for it.
             self.submit_item(Item::RequestCheckpoint);
         } else if let Some(reply) = self.build_clock_reply(query.salt)
             && !query.answered.contains(&(&self.key).into())

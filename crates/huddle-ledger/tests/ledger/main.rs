@@ -2,6 +2,7 @@
 
 mod archive;
 mod certificates;
+mod clock;
 mod hosts;
 mod membership;
 mod merkle;

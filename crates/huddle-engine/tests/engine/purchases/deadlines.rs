@@ -69,6 +69,25 @@ fn purchase_lapses_although_the_clocks_of_the_staff_are_set_back() {
 }
 
 #[test]
+fn purchases_apply_after_repeated_resets_of_the_clocks_of_the_staff() {
+    for staff_count in [1, 4] {
+        let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
+        for (index, base_ms) in [0, 1_800_000_000_000].repeat(5).into_iter().enumerate() {
+            let now = stall.network.now;
+            for device in &mut stall.network.devices[..staff_count] {
+                device.engine.set_wall_clock(now, base_ms + now.0 / 1000);
+            }
+            stall.network.run_for(Duration::from_secs(30));
+            stall.complete_purchase(&index.to_string(), 100);
+        }
+        stall.network.run_for(Duration::from_secs(30));
+        stall.lose_purchase("abandoned", 100);
+        stall.run_without(&[stall.customer], 62);
+        assert_eq!(stall.wait_for_result("abandoned"), "Rejected: lapsed");
+    }
+}
+
+#[test]
 fn replayed_datagrams_neither_lock_ticket_value_nor_falsify_the_clock() {
     for (is_till_running, delay_s, expected) in [(false, 5, "Failed: lapsed"), (true, 75, "applied")] {
         let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[5000]));
