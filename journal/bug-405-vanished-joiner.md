@@ -14,4 +14,4 @@ Still open: older groups keep their rule, and a roster of one or two still depen
 
 ## Tests
 
-`roster_changes.rs` in huddle-ledger.
+`roster_changes.rs` in huddle-ledger, with an expected failure for each open case.

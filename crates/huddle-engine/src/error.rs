@@ -47,6 +47,8 @@ pub enum Error {
     Refused(#[from] PrepareError),
     #[error("this account is no longer a member of the group; join again with an invite")]
     NotMember,
+    #[error("this device can join with a ticket only after its leave as a member has finished; retry later")]
+    LeavePending,
     #[error("an earlier purchase at this stall went through, so this one was not paid; repeat it to pay again")]
     AlreadyPaid,
     #[error(
@@ -145,6 +147,7 @@ impl Error {
             Self::ChainUnavailable => ("chain_unavailable", ErrorClass::Retryable),
             Self::Refused(error) => (error.get_code(), ErrorClass::Conflict),
             Self::NotMember => ("not_member", ErrorClass::Conflict),
+            Self::LeavePending => ("leave_pending", ErrorClass::Retryable),
             Self::PurchasePending(_) => ("purchase_pending", ErrorClass::Conflict),
             Self::AlreadyPaid => ("already_paid", ErrorClass::Conflict),
             Self::Superseded => ("superseded", ErrorClass::Conflict),

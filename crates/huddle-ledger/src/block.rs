@@ -55,6 +55,7 @@ impl Ledger {
         let elapsed_ms = ordering.block_time_ms.saturating_sub(self.state.ordering.block_time_ms);
         let step_ms = elapsed_ms.clamp(STEP_RANGE_MS.0, STEP_RANGE_MS.1);
         self.update_silences(&ordering.frontier, step_ms);
+        self.advance_stall_timeouts(elapsed_ms, step_ms);
         self.schedule.active_time_ms += step_ms;
         self.schedule.block_count += 1;
         self.state.planner.drain_resume_buckets(elapsed_ms.max(step_ms));

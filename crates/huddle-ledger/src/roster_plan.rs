@@ -1,5 +1,7 @@
 //! Derives the next roster from the order: who asked to be added or removed, and who is silent.
 
+mod stall;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_types::{
@@ -7,6 +9,7 @@ use huddle_types::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::stall::StallPlanner;
 use crate::Ledger;
 
 /// A voter that no majority reports is suspended once both spans have passed. The time dominates on a fast channel, the
@@ -132,6 +135,7 @@ impl Ledger {
         if self.genesis.is_v4() && !self.is_voter(account) && !self.has_waiting_additions() {
             self.state.v4_extension.addition_height = self.state.height + 1;
         }
+        self.state.stall_planner.expired_requests.clear();
         self.state.planner.request_addition(account);
     }
 
@@ -179,6 +183,7 @@ impl Ledger {
             || self.state.extension.arrival_silence.is_some()
             || !self.list_deferred_removals().is_empty()
             || self.genesis.is_v4() && self.awaits_voters()
+            || self.has_running_stall_timeout()
             || !self.plan_roster_change().is_empty()
     }
 
@@ -278,8 +283,11 @@ impl Ledger {
             }
             _ => false,
         };
-        let roster_size = self.roster.voters.len() - change.removed.len() + change.added.len();
-        is_quorum(self.roster.voters.iter().filter(is_present).count(), roster_size)
+        is_quorum(self.roster.voters.iter().filter(is_present).count(), self.count_voters_after(change))
+    }
+
+    fn count_voters_after(&self, change: &RosterChange) -> usize {
+        self.roster.voters.len() - change.removed.len() + change.added.len()
     }
 
     /// Returns the change for a checkpoint that starts now. It empties the roster only if every voter's account is
@@ -289,7 +297,8 @@ impl Ledger {
         let mut change = self.plan_change_retaining(&retained);
         // `min_voters` and additions put absent voters into the result, so it may need some of those that have left.
         for id in self.list_leaving_voters() {
-            if !self.genesis.is_v4() || retained.contains(&id) || self.has_quorum_after(&change) {
+            let is_viable = self.has_quorum_after(&change) && !self.must_await_successor(&change);
+            if !self.genesis.is_v4() || retained.contains(&id) || is_viable {
                 break;
             }
             retained.push(id);
@@ -350,7 +359,8 @@ impl Ledger {
         for id in suspended.iter().take(min_size.saturating_sub(base_size + additions.len())) {
             removed.remove(id);
         }
-        RosterChange { removed, added: self.assign_voter_ids(replacements.into_iter().chain(additions)) }
+        let added = self.assign_voter_ids(replacements.into_iter().chain(additions));
+        self.restrict_stall_change(RosterChange { removed, added })
     }
 
     fn assign_voter_ids(&self, accounts: impl Iterator<Item = AccountId>) -> Vec<Voter> {

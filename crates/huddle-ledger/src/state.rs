@@ -10,7 +10,7 @@ use crate::archive::{Archive, CustomerSweep};
 use crate::clock::GroupClock;
 use crate::merkle::Accumulator;
 use crate::requests::OpenRequests;
-use crate::roster_plan::{RosterPlanner, Silence};
+use crate::roster_plan::{RosterPlanner, Silence, StallPlanner};
 
 /// Everything that ordering and execution read, except the genesis record and the roster.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,9 @@ pub(crate) struct State {
     pub extension: StateExtension,
     #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
     pub v4_extension: StateExtensionV4,
+    /// The default takes no bytes, and is the only value outside a vendor's version-4 stall.
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub stall_planner: StallPlanner,
 }
 
 /// The version-3 state of a group. The default takes no bytes, and is the only value in a version-2 group.
@@ -65,7 +68,9 @@ impl State {
     /// Returns the bytes of a snapshot: the version-2 fields, and then the extensions up to the last that is not the
     /// default.
     pub fn encode(&self) -> Vec<u8> {
-        if self.v4_extension != StateExtensionV4::default() {
+        if self.stall_planner != StallPlanner::default() {
+            codec::encode(&(self, &self.extension, &self.v4_extension, &self.stall_planner))
+        } else if self.v4_extension != StateExtensionV4::default() {
             codec::encode(&(self, &self.extension, &self.v4_extension))
         } else if self.extension == StateExtension::default() {
             codec::encode(self)
@@ -83,6 +88,9 @@ impl State {
         }
         if !remainder.is_empty() {
             state.v4_extension = codec::decode_prefix(&mut remainder)?;
+        }
+        if !remainder.is_empty() {
+            state.stall_planner = codec::decode_prefix(&mut remainder)?;
         }
         if state.encode() == bytes { Ok(state) } else { Err(DecodeError::NotCanonical) }
     }

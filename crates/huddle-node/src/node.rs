@@ -167,7 +167,7 @@ impl Node {
         };
         let group = self.add_group(invite.genesis.compute_group_id(), config, start_engine)?;
         self.replace_invite(&group, invite)?;
-        if invite.secret.is_some() || group.read(|engine, _| Ok(engine.get_phase()))? == Phase::Left {
+        if invite.secret.is_some() || group.read(|engine, _| Ok(engine.needs_rejoin()))? {
             let admission = self.create_admission(invite)?;
             group.update(|engine, now| engine.rejoin(now, name, admission))?;
         }

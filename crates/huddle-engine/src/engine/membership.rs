@@ -24,6 +24,7 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
 const OLD_CUSTOMER_MESSAGE: &str = "this device is a customer of a group that an earlier release founded; a host must appoint it before it joins again";
 const OLD_MEMBER_MESSAGE: &str =
     "this device was a member of a group that an earlier release founded, and can return to it only with an invite";
+const OLD_TILL_MESSAGE: &str = "an earlier release opened this stall, so it would end for the other staff if its till left; reopen the stall on another staff device, and then dissolve this one";
 
 pub(super) struct Lifecycle {
     pub phase: Phase,
@@ -153,6 +154,9 @@ impl Engine {
         self.end_sleep()?;
         if !self.local.is_leaving {
             self.check_can_submit()?;
+            if self.ledger.would_abandon_staff(&self.key) {
+                return Err(Error::for_parameter("group")(OLD_TILL_MESSAGE));
+            }
             self.local.is_leaving = true;
             self.save_pending_handover();
             self.save_local_state();
@@ -165,13 +169,25 @@ impl Engine {
         Ok(())
     }
 
-    /// Reopens the account, with its closing balance and the role of `admission`, if the phase is [`Phase::Left`]. An
-    /// invite also makes a customer a member.
+    /// Returns whether this device has left the group or is leaving it.
+    pub fn needs_rejoin(&self) -> bool {
+        self.lifecycle.phase == Phase::Left
+            || matches!(self.check_can_submit(), Err(Error::NotMember))
+                && !self.find_own_account_state().is_some_and(|account| account.is_expelled())
+    }
+
+    /// Reopens the account, with its closing balance and the role of `admission`, if it [needs that](Self::needs_rejoin).
+    /// The join follows a `Leave` that is signed, and cancels one that is not. An invite also makes a customer a member.
     pub fn rejoin(&mut self, now: Instant, name: &str, admission: Admission) -> Result<()> {
         self.begin_call(now);
         let is_promotion = matches!(admission.credential, Credential::Invite(_)) && self.is_customer();
-        if self.lifecycle.phase != Phase::Left && (!is_promotion || self.has_ended()) {
+        if !self.needs_rejoin() && (!is_promotion || self.has_ended()) {
             return Ok(());
+        }
+        // Only a whole leave ends a member's role and hands over its history.
+        let is_demotion = !self.is_customer() && self.ledger.genesis().admits_as_customer(&admission.credential);
+        if is_demotion && self.lifecycle.phase != Phase::Left {
+            return Err(Error::LeavePending);
         }
         if is_promotion && !self.ledger.genesis().is_v4() {
             return Err(Error::InvalidInvite(OLD_CUSTOMER_MESSAGE.to_owned()));
@@ -216,6 +232,10 @@ impl Engine {
         }
     }
 
+    pub(super) fn has_pending_leave(&self) -> bool {
+        self.find_pending_membership_operation() == Some(&Operation::Leave)
+    }
+
     /// Queues the `Join` if the account is not open yet. Halts if the ledger would refuse it.
     pub(super) fn queue_join(&mut self) {
         let Some(join) = self.local.join.clone() else { return };
@@ -232,6 +252,7 @@ impl Engine {
             Ok(()) => {}
             // The ledger may precede a `Leave` from a store that was deleted since.
             Err(Rejection::AlreadyMember) if !is_fresh && !self.local.is_leaving => {}
+            Err(Rejection::AlreadyMember) if self.has_pending_leave() && !self.local.is_leaving => {}
             Err(Rejection::AlreadyMember | Rejection::SenderClosed) => {
                 self.local.join = None;
                 self.save_local_state();
@@ -431,6 +452,7 @@ impl Engine {
         }
         let is_admitted = |join: &Join| {
             self.recovery.is_ready
+                && !self.has_pending_leave()
                 && self.get_own_account().is_some_and(|account| account.is_open())
                 && self.ledger.check_join(&self.key, &join.admission) == Err(Rejection::AlreadyMember)
         };

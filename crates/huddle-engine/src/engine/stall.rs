@@ -16,10 +16,7 @@ impl Engine {
     /// Returns whether this device leaves the vote to the one voter of a vendor's stall. Two or three voters must all
     /// stay up, so the staff ask for a vote only once there are `min_voters` of them.
     pub(super) fn is_nonvoting_staff(&self) -> bool {
-        let (genesis, ledger) = (self.ledger.genesis(), &self.ledger);
-        let ([voter], Some(_)) = (&ledger.roster().voters[..], &genesis.extension.vendor) else { return false };
-        let staff = ledger.iter_accounts().filter(|account| account.is_open() && ledger.is_host(account.id));
-        voter.key != self.key && staff.count() < genesis.min_voters.into()
+        self.ledger.is_nonvoting_staff(&self.key)
     }
 
     /// Returns whether this device can submit nothing more. After a dissolution that is so before the phase shows it.

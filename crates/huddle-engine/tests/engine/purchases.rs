@@ -3,6 +3,7 @@
 mod archive;
 mod deadlines;
 mod faults;
+mod rejoining;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};

@@ -6,7 +6,7 @@ use huddle_engine::{Engine, NewGroup, Phase};
 use huddle_store::MemoryDisk;
 use huddle_types::{Currency, KeySeed, SecretKey, VendorIdentity};
 
-use crate::network::Network;
+use crate::network::{Network, derive_key};
 
 /// Returns a vendor's stall with its till and two more staff devices.
 pub fn open_stall() -> Network {
@@ -45,4 +45,77 @@ fn only_the_till_votes_until_there_are_four_staff_devices() {
     assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 1);
     network.start_member();
     (0..4).for_each(|index| network.wait_for_phase(index, Phase::Voting));
+}
+
+impl Network {
+    fn run_without_devices(&mut self, absent: &[usize], duration_s: u64) {
+        let is_delivered = |source, destination| !absent.contains(&source) && !absent.contains(&destination);
+        self.run_with_filter(Duration::from_secs(duration_s), is_delivered);
+    }
+
+    /// Returns the indices of the voters, once an entry of device `observer` is final without the `absent` devices.
+    #[track_caller]
+    fn list_ordering_voters(&mut self, observer: usize, absent: &[usize]) -> Vec<usize> {
+        let id = self.submit_transfer(observer, &self.now.0.to_string(), 0, 1);
+        self.run_without_devices(absent, 10);
+        let engine = &self.devices[observer].engine;
+        let status = engine.get_status(self.now);
+        assert!(engine.get_submission(&id).unwrap().position.is_some(), "no entry is ordered: {status:?}");
+        (0..self.devices.len()).filter(|&index| status.voters.contains(&derive_key(index).get_public_key())).collect()
+    }
+}
+
+#[test]
+fn leaving_till_passes_its_vote_to_a_present_staff_device() {
+    for (absent, successor, delay_s) in [(1, 2, 0), (2, 1, 0), (1, 2, 30)] {
+        let mut network = open_stall();
+        network.run_for(Duration::from_secs(100));
+        network.devices[0].engine.leave(network.now).unwrap();
+        network.run_without_devices(&[1, 2], delay_s);
+        network.run_without_devices(&[absent], 25);
+        assert_eq!(network.devices[0].engine.get_phase(), Phase::Left);
+        assert_eq!(network.list_ordering_voters(successor, &[0, absent]), [successor]);
+        network.run_for(Duration::from_secs(30));
+        assert_eq!(network.list_ordering_voters(absent, &[0]), [successor]);
+    }
+}
+
+#[test]
+fn stall_dissolves_if_no_staff_device_succeeds_the_till() {
+    let mut network = open_stall();
+    network.devices[0].engine.leave(network.now).unwrap();
+    network.run_without_devices(&[1, 2], 70);
+    assert_eq!(network.devices[0].engine.get_phase(), Phase::Dissolved);
+}
+
+#[test]
+fn one_device_votes_after_one_of_four_leaves() {
+    for (leaver, absent, expected_voter) in [(3, &[][..], 0), (0, &[], 1), (3, &[1], 0), (3, &[0], 1)] {
+        let mut network = open_stall();
+        network.add_member();
+        network.run_for(Duration::from_secs(20));
+        network.devices[leaver].engine.leave(network.now).unwrap();
+        network.run_without_devices(absent, 30);
+        assert_eq!(network.devices[leaver].engine.get_phase(), Phase::Left);
+        assert_eq!(network.devices[2].engine.get_phase(), Phase::Following);
+        let others = Vec::from_iter([0, 1, 3].into_iter().filter(|&index| index != expected_voter));
+        assert_eq!(network.list_ordering_voters(2, &others), [expected_voter]);
+    }
+}
+
+#[test]
+fn roster_grows_only_with_four_staff_devices_that_are_present_together() {
+    let mut network = open_stall();
+    for lost in [&[2][..], &[1, 2], &[1, 2, 3]] {
+        network.start_member();
+        network.run_without_devices(lost, 30);
+        let newcomer = network.devices.len() - 1;
+        assert_eq!(network.devices[newcomer].engine.get_phase(), Phase::Following);
+        let head = network.devices[0].engine.get_log_head();
+        network.run_without_devices(lost, 30);
+        assert_eq!(network.devices[0].engine.get_log_head(), head);
+        assert_eq!(network.list_ordering_voters(newcomer, lost), [0]);
+    }
+    network.run_without_devices(&[1, 3], 60);
+    assert_eq!(network.list_ordering_voters(2, &[1, 3]), [0, 2, 4, 5]);
 }

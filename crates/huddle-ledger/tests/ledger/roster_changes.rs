@@ -46,6 +46,34 @@ fn a_joiner_is_not_admitted_on_the_strength_of_a_voter_that_departed_while_the_g
     }
 }
 
+/// Returns whether a quorum stays present after the `absent` voters depart unnoticed and a joiner vanishes.
+fn survives_vanished_joiner(mut group: TestGroup, absent: &[AccountId]) -> bool {
+    // A voter without an ordered event never counts as live.
+    group.run_block();
+    let joiner = group.join_by_invite();
+    group.resume_account(joiner);
+    group.silent = absent.iter().copied().chain([joiner]).collect();
+    (0..100).all(|_| {
+        group.run_block();
+        has_present_quorum(&group)
+    })
+}
+
+#[test]
+#[should_panic(expected = "bug 405")]
+fn an_idle_version_3_group_survives_a_vanished_joiner_as_in_version_4() {
+    assert!(survives_vanished_joiner(TestGroup::with_voters(create_genesis(0), 4), &[BOB]));
+    let group = TestGroup::with_voters(Genesis { version: GroupVersion::V3, ..create_genesis(0) }, 4);
+    assert!(survives_vanished_joiner(group, &[BOB]), "bug 405");
+}
+
+#[test]
+#[should_panic(expected = "bug 405")]
+fn a_roster_of_one_or_two_survives_a_vanished_joiner() {
+    let results = [1, 2].map(|count| survives_vanished_joiner(TestGroup::with_voters(create_genesis(0), count), &[]));
+    assert_eq!(results, [true; 2], "bug 405");
+}
+
 /// The absent voters depart unnoticed, the leavers keep voting until their removal, and the joiners vanish.
 fn check_changes(mut group: TestGroup, absent_count: u32, leaver_count: u32, joiner_count: u32, join_delay: u32) {
     let case = format!(

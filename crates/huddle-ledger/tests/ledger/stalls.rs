@@ -18,7 +18,11 @@ fn issue_identity(issuer: &SecretKey) -> VendorIdentity {
 }
 
 fn create_vendor_genesis() -> Genesis {
-    issue_identity(&derive_operator_key()).sign_stall(create_genesis(0), None)
+    create_versioned_vendor_genesis(GroupVersion::V4)
+}
+
+fn create_versioned_vendor_genesis(version: GroupVersion) -> Genesis {
+    issue_identity(&derive_operator_key()).sign_stall(Genesis { version, ..create_genesis(0) }, None)
 }
 
 /// Has a new customer pay `amount` to the takings, and returns the position, which a checkpoint then covers.
@@ -110,5 +114,74 @@ fn without_a_vendor_only_hosts_of_a_version_3_stall_refund_from_the_takings() {
             GroupVersion::V3 | GroupVersion::V4 => [Ok(()), Err(Rejection::InsufficientFunds)],
         };
         assert_eq!([(); 2].map(|()| group.submit_operation(ALICE, refund.clone())), expected);
+    }
+}
+
+fn count_voters_after_a_leave(version: GroupVersion) -> usize {
+    let mut group = TestGroup::with_voters(create_versioned_vendor_genesis(version), 4);
+    group.submit_operation(CAROL, Operation::Leave).unwrap();
+    group.run_until_idle();
+    group.ledger.roster().voters.len()
+}
+
+#[test]
+#[should_panic(expected = "bug 406")]
+fn version_3_stall_returns_to_one_voter_as_in_version_4() {
+    assert_eq!(count_voters_after_a_leave(GroupVersion::V4), 1);
+    assert_eq!(count_voters_after_a_leave(GroupVersion::V3), 1, "bug 406");
+}
+
+#[test]
+fn ledger_predicts_whether_a_leave_dissolves_the_stall_of_other_staff() {
+    for version in [GroupVersion::V3, GroupVersion::V4] {
+        let mut group = TestGroup::new(create_versioned_vendor_genesis(version));
+        let till = derive_key(FOUNDER).get_public_key();
+        assert!(!group.ledger.would_abandon_staff(&till));
+        let staff = group.join_by_invite();
+        assert!(!group.ledger.would_abandon_staff(&derive_key(staff).get_public_key()));
+        assert_eq!(group.ledger.would_abandon_staff(&till), version == GroupVersion::V3);
+        group.submit_operation(FOUNDER, Operation::Leave).unwrap();
+        group.run_block();
+        assert_eq!(group.ledger.is_dissolved(), version == GroupVersion::V3);
+    }
+}
+
+#[test]
+fn idle_stall_has_one_voter_or_at_least_four_after_any_joins_sleeps_and_leaves() {
+    for seed in 0..30 {
+        let mut group = TestGroup::new(create_vendor_genesis());
+        group.block_interval_ms = 200;
+        let mut staff = vec![FOUNDER];
+        for bytes in derive_seed("staff changes", seed).0.chunks(2) {
+            let index = usize::from(bytes[1]) % staff.len();
+            match bytes[0] % 8 {
+                0 | 1 if staff.len() > 1 => group.submit_operation(staff.remove(index), Operation::Leave).unwrap(),
+                2 => group.submit_operation(staff[index], Operation::Suspend).unwrap(),
+                _ => staff.push(group.join_by_invite()),
+            }
+            let is_settling = bytes[0] >= 128;
+            for _ in 0..if is_settling { 100 } else { bytes[0] / 8 } {
+                for &account in &staff {
+                    let membership = group.ledger.get_membership(account);
+                    if (membership.voter.is_none() || membership.is_retiring)
+                        && !membership.is_resuming
+                        && !group.ledger.is_nonvoting_staff(&group.get_account(account).key)
+                    {
+                        let result = group.submit_operation(account, group.ledger.prepare_resume(Default::default()));
+                        assert!(matches!(result, Ok(()) | Err(Rejection::ResumeRateExceeded)), "seed {seed}");
+                    }
+                }
+                group.run_block();
+            }
+            assert!(!group.ledger.is_dissolved(), "seed {seed}");
+            if is_settling {
+                let expected_count = if staff.len() < 4 { 1 } else { staff.len() };
+                assert_eq!(group.ledger.roster().voters.len(), expected_count, "seed {seed}");
+                assert!(group.ledger.roster().voters.iter().all(|voter| staff.contains(&voter.account)), "seed {seed}");
+            }
+        }
+        if seed < 3 {
+            assert_every_snapshot_resumes(&group);
+        }
     }
 }

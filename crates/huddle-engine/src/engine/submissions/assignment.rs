@@ -36,7 +36,8 @@ struct DeferredRequests {
 
 impl Engine {
     pub(super) fn assign_nonces(&mut self) -> StoreResult<()> {
-        if self.has_unknown_entries() {
+        // An entry between a `Leave` and the next `Join` would be rejected.
+        if self.has_unknown_entries() || self.has_pending_leave() {
             return Ok(());
         }
         let mut deferred = DeferredRequests::default();
