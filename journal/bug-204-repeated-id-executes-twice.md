@@ -14,3 +14,7 @@ rejected, because a script may reuse `order-1` in each group, and would be told 
 ## Tests
 
 `an_id_from_an_earlier_default_group_needs_the_id_of_a_group`, and those of bug 225.
+
+## After a restore
+
+A reviewing tester, a model, paid again with an id that only a lost store knew. The check now looks up the request's tag too. No test covers this yet.

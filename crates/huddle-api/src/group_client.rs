@@ -95,6 +95,11 @@ impl GroupClient {
         fetch_json(self.build_request(Method::GET, &format!("/submissions/{id}")).query(&wait)).await
     }
 
+    /// Returns whether a submission has this `id`, or a lost store executed `request` under it.
+    pub async fn has_submission(&self, id: &SubmissionId, request: &Request) -> Result<bool> {
+        fetch_json(self.build_request(Method::POST, &format!("/submissions/{id}/lookup")).json(request)).await
+    }
+
     /// Waits, with no timeout, until a submission is no longer pending.
     pub async fn wait_for_outcome(&self, id: &SubmissionId) -> Result<SubmissionView> {
         loop {

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use huddle_api::GroupClient;
 use huddle_engine::{
     Error, MemberView, PaymentRequestView, Request, Status, SubmissionId, SubmissionState, SubmissionView, WaitReason,
     format_order_number,
@@ -120,17 +119,10 @@ async fn read_latest_status(group: &GroupContext) -> Status {
     try_refresh(group.client.get_status()).await.unwrap_or_else(|| group.status.clone())
 }
 
-async fn has_submission(client: &GroupClient, id: &SubmissionId) -> Result<bool> {
-    match client.get_submission(id, Default::default()).await {
-        Err(error) if error.get_code() == "unknown_submission" => Ok(false),
-        result => Ok(result.map(|_| true)?),
-    }
-}
-
 /// Refuses an `id` that only another group knows, because the command may have meant that group when it first ran.
-async fn check_id_in_other_groups(group: &GroupContext, id: &SubmissionId) -> Result<()> {
+async fn check_id_in_other_groups(group: &GroupContext, id: &SubmissionId, request: &Request) -> Result<()> {
     for (other_id, client) in &group.other_groups {
-        if has_submission(client, id).await? && !has_submission(&group.client, id).await? {
+        if client.has_submission(id, request).await? && !group.client.has_submission(id, request).await? {
             let message = format!(
                 "submission {id} was made in another group; pass `--group {other_id:.8}` for its result, or `--group {:.8}` to submit again",
                 group.status.group_id
@@ -158,7 +150,7 @@ impl SubmitOptions {
     /// Submits `request` and reports its outcome. `description` is a noun phrase, such as `5.00 EUR to Ben`.
     pub async fn submit_request(self, group: &GroupContext, request: &Request, description: &str) -> Result<()> {
         if let Some(id) = &self.id {
-            check_id_in_other_groups(group, id).await?;
+            check_id_in_other_groups(group, id, request).await?;
         }
         let submission = self.send_with_id(async |id| group.client.submit(&id, request).await).await?;
         self.wait.report_outcome(group, submission, description).await

@@ -30,7 +30,10 @@ struct ListQuery {
 }
 
 pub fn build_routes() -> OpenApiRouter<Node> {
-    OpenApiRouter::new().routes(routes!(submit_request, get_submission)).routes(routes!(list_submissions))
+    OpenApiRouter::new()
+        .routes(routes!(submit_request, get_submission))
+        .routes(routes!(list_submissions))
+        .routes(routes!(look_up_submission))
 }
 
 /// Submit a transfer or another request
@@ -58,6 +61,20 @@ async fn get_submission(
     Query(wait): Query<WaitQuery>,
 ) -> ApiResult<Json<SubmissionView>> {
     wait_for_outcome(&group, group.read(|engine, _| engine.get_submission(&path.id))?, parse_timeout(wait)?).await
+}
+
+/// Check whether a request was submitted, without submitting it
+///
+/// Unlike GET, this also finds a request that was executed before the store was lost or restored.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/submissions/{id}/lookup", tag = "submissions",
+    params(GroupPath, SubmissionPath), request_body = Request,
+    responses((status = OK, body = bool, content_type = "application/json")))]
+async fn look_up_submission(
+    SelectedGroup(group): SelectedGroup,
+    Path(path): Path<SubmissionPath>,
+    Json(request): Json<Request>,
+) -> ApiResult<Json<bool>> {
+    Ok(Json(group.read(|engine, _| engine.has_submission(path.id, request))?))
 }
 
 /// List the pending or the failed submissions, oldest first

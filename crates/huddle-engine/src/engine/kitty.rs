@@ -1,11 +1,16 @@
 //! Payment requests, split expenses and refunds.
 
+use std::collections::BTreeMap;
+
 use huddle_ledger::{PrepareError, split_expense};
-use huddle_types::{AccountId, Amount, MAX_VOTERS, Memo, Operation, Position, Purpose, Split};
+use huddle_types::{
+    AccountId, Amount, MAX_VOTERS, Memo, Operation, Position, Purpose, RecordBody, Rejection, Split, TimestampMs,
+};
 
 use super::Engine;
 use super::requests::Unprepared;
-use crate::{Error, Participant, Result};
+use crate::tables::SPLIT_TIMES;
+use crate::{Error, Participant, Request, Result};
 
 impl Engine {
     /// Returns this account's id. Before the join is final it returns an id that no account has.
@@ -13,12 +18,74 @@ impl Engine {
         self.order.own_account.unwrap_or(AccountId(u32::MAX))
     }
 
-    /// Returns every open account, active or archived, with equal weights.
-    pub(super) fn list_open_participants(&self) -> Result<Vec<Participant>, Unprepared> {
+    /// Returns the accounts that joined or closed from position `start` on and after `cutoff_ms`, each with whether it
+    /// was open before.
+    fn read_membership_changes(
+        &self,
+        start: Position,
+        cutoff_ms: TimestampMs,
+    ) -> Result<BTreeMap<AccountId, bool>, Unprepared> {
+        let mut changes = BTreeMap::new();
+        for position in (start..self.ledger.log().length()).rev() {
+            let record = self.store.get_record(position).map_err(Error::from)?.ok_or(Unprepared::Waiting)?;
+            if record.get_time_ms(self.ledger.genesis()) <= cutoff_ms {
+                break;
+            }
+            changes.extend(match record.body {
+                RecordBody::Entry(entry)
+                    if entry.rejection.is_none() && matches!(entry.operation, Operation::Join(_)) =>
+                {
+                    Some((entry.account, false))
+                }
+                RecordBody::Left { account, .. } | RecordBody::Expelled { account, .. } => Some((account, true)),
+                _ => None,
+            });
+        }
+        // A joiner can submit a split before its own join is final.
+        changes.remove(&self.get_own_id());
+        Ok(changes)
+    }
+
+    /// Returns the accounts that were open when the split among all `request` was submitted. Fails if one has closed
+    /// since, because the others would bear its share.
+    pub(super) fn list_open_participants(&self, request: &Request) -> Result<Vec<Participant>, Unprepared> {
+        let mut changes = BTreeMap::new();
+        // Equal requests get their nonces in the order of submission.
+        if let Some((_, client)) = self.outbox.iter_unassigned().find(|(_, client)| client.request == *request)
+            && let Some((submitted_ms, start)) =
+                self.store.get_row(&SPLIT_TIMES, &client.id.to_string()).map_err(Error::from)?
+        {
+            let last_record =
+                self.store.get_record(self.ledger.log().length().saturating_sub(1)).map_err(Error::from)?;
+            let group_time_ms = last_record.map_or(0, |record| record.get_time_ms(self.ledger.genesis()));
+            let clock_lag_ms = group_time_ms.saturating_sub(self.get_wall_time_ms());
+            changes = self.read_membership_changes(start, submitted_ms.saturating_add(clock_lag_ms))?;
+        }
+        let participants = self.list_participants_before(&changes)?;
+        for (&id, _) in changes.iter().filter(|(_, was_open)| **was_open) {
+            if self.find_account_state(id).map_err(Error::from)?.is_some_and(|account| !account.is_open()) {
+                return Err(PrepareError::from(Rejection::RecipientClosed).into());
+            }
+        }
+        Ok(participants)
+    }
+
+    /// Returns whether `request` is a split that omits an account which is known to have been open at `position`, or
+    /// now. Only a split among all that release 0.2 listed, in a group before version 4, may do so.
+    pub(super) fn is_partial_split(&self, request: &Request, position: Option<Position>) -> bool {
+        let Request::Split { participants, .. } = request else { return false };
+        self.ledger.genesis().is_v4()
+            && (self.read_membership_changes(position.unwrap_or(Position::MAX), 0))
+                .and_then(|changes| self.list_participants_before(&changes))
+                .is_ok_and(|open| open.iter().any(|participant| !participants.contains(participant)))
+    }
+
+    /// Returns every account, active or archived, that was open before `changes`, with equal weights.
+    fn list_participants_before(&self, changes: &BTreeMap<AccountId, bool>) -> Result<Vec<Participant>, Unprepared> {
         let (mut participants, mut unfetched) = (Vec::new(), Vec::new());
         for id in (0..self.ledger.get_account_count()).map(AccountId) {
             match self.find_account_state(id).map_err(Error::from)? {
-                Some(account) if account.is_open() => {
+                Some(account) if changes.get(&id).copied().unwrap_or(account.is_open()) => {
                     participants.push(Participant { account: account.key, weight: 1 })
                 }
                 Some(_) => {}

@@ -9,8 +9,8 @@ use huddle_types::{EntryRecord, EntryTag, LogRecord, Position};
 
 use super::Engine;
 use crate::outbox::{ChainHead, ClientRequest, SubmissionIndex, is_outdated_attempt};
-use crate::tables::UNCLAIMED_ENTRIES;
-use crate::{PageQuery, Participant, Request};
+use crate::tables::{SPLIT_TIMES, UNCLAIMED_ENTRIES};
+use crate::{Error, PageQuery, Participant, Request, Result, SubmissionId};
 
 impl Engine {
     /// Records whether `ledger`, which is about to replace the present one, may have executed entries of this account
@@ -80,17 +80,42 @@ impl Engine {
                         .extend(self.get_account_label(id)?.key.map(|account| Participant { account, weight: 1 }));
                 }
                 let request = Request::Split { total: *total, participants, reference: reference.clone() };
-                if (ClientRequest { id: client.id.clone(), request }).compute_tag() == entry.tag {
-                    return self.store.get_row(&UNCLAIMED_ENTRIES, &entry.tag.0);
+                let listed = ClientRequest { id: client.id.clone(), request };
+                if listed.compute_tag() == entry.tag {
+                    let position = self.store.get_row(&UNCLAIMED_ENTRIES, &entry.tag.0)?;
+                    return Ok(position.filter(|_| !self.is_partial_split(&listed.request, position)));
                 }
             }
         }
         Ok(None)
     }
 
-    /// Completes submission `index` and returns true if a lost store executed its request.
+    /// Returns whether a submission has this `id`, or a lost store executed `request` under it.
+    pub fn has_submission(&self, id: SubmissionId, request: Request) -> Result<bool> {
+        match self.get_submission(&id) {
+            Err(Error::UnknownSubmission(_)) => {
+                Ok(self.find_unclaimed_entry(&ClientRequest { id, request })?.is_some())
+            }
+            result => result.map(|_| true),
+        }
+    }
+
+    /// Stores the present time for `client`, if it is a split among all that has none.
+    fn record_split_time(&mut self, client: &ClientRequest) -> StoreResult<()> {
+        if matches!(client.request, Request::SplitAmongAll { .. })
+            && self.store.get_row(&SPLIT_TIMES, &client.id.to_string())?.is_none()
+        {
+            let row = (self.get_wall_time_ms(), self.ledger.log().length());
+            self.store.put_row(&SPLIT_TIMES, &client.id.to_string(), &row);
+        }
+        Ok(())
+    }
+
+    /// Completes submission `index` and returns true if a lost store executed its request. The first call for a split
+    /// among all, on its arrival, fixes the time at which its participants are counted.
     pub(super) fn claim_entry(&mut self, index: SubmissionIndex) -> StoreResult<bool> {
         let Some(client) = self.outbox.get_request(index).cloned() else { return Ok(false) };
+        self.record_split_time(&client)?;
         let Some((position, entry)) = self.find_unclaimed_entry(&client)? else { return Ok(false) };
         self.store.delete_row(&UNCLAIMED_ENTRIES, &entry.tag.0);
         self.outbox.remove_submission(index);

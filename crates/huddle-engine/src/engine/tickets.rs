@@ -102,9 +102,9 @@ impl Engine {
         if usable.is_empty() || shortfall == 0 || !can_apply {
             return Ok(Vec::new());
         }
-        let result = self.select_draws(&usable, shortfall).or_else(|_| {
+        let result = self.select_draws(&usable, shortfall, transfer.amount).or_else(|_| {
             usable.sort_by_key(|held| Reverse(held.get_remaining_value()));
-            self.select_draws(&usable, shortfall)
+            self.select_draws(&usable, shortfall, transfer.amount)
         });
         let draws = match result {
             Err(_) if balance + i128::from(genesis.credit_limit) >= transfer.amount.into() => Vec::new(),
@@ -122,8 +122,8 @@ impl Engine {
         Ok(draws)
     }
 
-    /// Covers `amount` from the first of `tickets` that the group accepts.
-    fn select_draws(&self, tickets: &[&mut HeldTicket], amount: Amount) -> Result<Vec<Draw>> {
+    /// Covers `amount` of a purchase of `price` from the first of `tickets` that the group accepts.
+    fn select_draws(&self, tickets: &[&mut HeldTicket], amount: Amount, price: Amount) -> Result<Vec<Draw>> {
         let (genesis, group) = (self.ledger.genesis(), self.ledger.group());
         let max_count = if genesis.is_v3() { PurchaseTerms::MAX_DRAWS } else { 1 };
         let (mut draws, mut total, mut refused_total) = (Vec::new(), 0, 0);
@@ -140,7 +140,7 @@ impl Engine {
                 continue;
             }
             // The group rejects a draw that extends a rejected one. A refund is divided among tickets by their ranges.
-            let is_divided = genesis.is_v4() && part < amount;
+            let is_divided = genesis.is_v4() && part < price;
             let start =
                 if is_divided || self.is_last_draw_expiring(&held.bearer.ticket) { range.end } else { range.start };
             let draw = held.bearer.sign_draw(group, &self.key, start..range.end + part);

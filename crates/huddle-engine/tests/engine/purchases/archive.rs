@@ -473,3 +473,48 @@ fn request_says_that_it_waits_for_the_missed_own_entries() {
     network.wait_until(1, |engine| engine.list_pending_submissions()[0].waiting_for == Some(WaitReason::OwnHistory));
     network.expect_applied(1, "second");
 }
+
+/// Returns a group of five whose device 1 has submitted "split", of 1200 among all, out of range and is suspended.
+fn start_split_out_of_range() -> Network {
+    let mut network = Network::form_group(5);
+    network.suspend_device(1);
+    network.start_request(1, "split", Request::SplitAmongAll { total: 1200, reference: String::new() });
+    network.run_except(&[1], 5000);
+    network
+}
+
+#[test]
+fn split_among_all_omits_a_later_joiner() {
+    let mut network = start_split_out_of_range();
+    network.start_member();
+    network.run_except(&[1], 10_000);
+    assert_eq!(network.devices[0].engine.list_members().len(), 6);
+    network.devices[1].engine.wake(network.now).unwrap();
+    let position = network.expect_applied(1, "split");
+    let shares = network.devices[1].engine.get_payment_request(position).unwrap().shares;
+    let expected = [0, 2, 3, 4].map(|index| (Some(get_key(index)), 240));
+    assert_eq!(Vec::from_iter(shares.iter().map(|share| (share.debtor.key, share.amount))), expected);
+}
+
+#[test]
+fn split_among_all_fails_if_a_participant_leaves_while_it_waits() {
+    let mut network = start_split_out_of_range();
+    network.devices[4].engine.leave(network.now).unwrap();
+    network.run_except(&[1], 10_000);
+    network.devices[1].engine.wake(network.now).unwrap();
+    network.wait_until(1, |engine| engine.list_pending_submissions().is_empty());
+    let view = network.devices[1].engine.get_submission(&"split".parse().unwrap()).unwrap();
+    assert_eq!((view.state, view.reason.as_deref()), (SubmissionState::Failed, Some("recipient_closed")));
+}
+
+#[test]
+#[should_panic(expected = "bug 527")]
+fn split_among_all_conflicts_with_the_id_of_a_split_among_some() {
+    let mut network = Network::form_group(3);
+    let participants = (0..2).map(|index| Participant { account: get_key(index), weight: 1 }).collect();
+    network.start_request(1, "taxi", Request::Split { total: 300, participants, reference: String::new() });
+    network.expect_applied(1, "taxi");
+    let request = Request::SplitAmongAll { total: 300, reference: String::new() };
+    let result = network.devices[1].engine.submit(network.now, "taxi".parse().unwrap(), request);
+    assert_eq!(result.err().map(|error| error.get_code()), Some("submission_id_conflict"), "bug 527");
+}
