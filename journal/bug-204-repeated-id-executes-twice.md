@@ -17,4 +17,5 @@ rejected, because a script may reuse `order-1` in each group, and would be told 
 
 ## After a restore
 
-A reviewing tester, a model, paid again with an id that only a lost store knew. The check now looks up the request's tag too. No test covers this yet.
+A reviewing tester, a model, paid again with an id that only a lost store knew. The check now looks up the request's tag too:
+`an_id_of_a_lost_store_does_not_pay_in_the_next_default_group`.

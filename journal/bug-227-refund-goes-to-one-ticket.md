@@ -10,4 +10,5 @@
   expected a ticket that paid 10.00 to get 30.00, and was corrected.
 - **Test.** `each_ticket_gets_back_what_it_paid_of_a_refunded_purchase`.
   `each_ticket_gets_back_what_it_paid_at_a_version_3_stall` is expected to fail.
-- **Missed at first.** A purchase that the balance paid in part needs a new range too, as a reviewing tester, a model, found. No test covers this yet.
+- **Missed at first.** A purchase that the balance paid in part needs a new range too, as a reviewing tester, a model, found:
+  `refund_returns_to_the_balance_what_the_balance_paid`.

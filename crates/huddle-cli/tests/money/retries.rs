@@ -115,3 +115,33 @@ async fn a_stream_ends_with_an_error_when_the_node_stops() {
     };
     assert_eq!(error.get_code(), "group_unavailable");
 }
+
+#[tokio::test]
+async fn an_id_of_a_lost_store_does_not_pay_in_the_next_default_group() {
+    let network = Network::start().await;
+    let [ann, mut ben, _cy, _di] = network.form_group(["Ann", "Ben", "Cy", "Di"]).await;
+    ann.run_line("pay Ben 20").await;
+    ben.wait_for_balance(2000).await;
+    let backup = network.directory.path().join("backup");
+    ben.process.kill().await.unwrap();
+    copy_directory(&ben.data_directory, &backup);
+    let mut ben = network.start_phone("Ben").await;
+    ben.run_line("pay Ann 5 --id tent").await;
+    ann.run_line("dissolve").await;
+    ben.wait_for_status(|status| status.phase == Phase::Dissolved).await;
+    ben.process.kill().await.unwrap();
+    std::fs::remove_dir_all(&ben.data_directory).unwrap();
+    copy_directory(&backup, &ben.data_directory);
+    let ben = network.start_phone("Ben").await;
+    ben.wait_for_status(|status| status.phase == Phase::Dissolved).await;
+    wait_until(async || ben.run_command(&["history"]).await.stdout.contains("5.00")).await;
+    ann.run_line("create Ride --credit-limit 100").await;
+    ben.run_line(format!("join {} --name Ben", ann.run_text(&["invite"]).await)).await;
+    let payee = ann.run_line("status").await["key"].take();
+    let line = format!("pay {} 5 --id tent", payee.as_str().unwrap());
+    assert_eq!(ben.expect_rejection(&line).await, "ambiguous_group");
+}
+
+fn copy_directory(source: &std::path::Path, target: &std::path::Path) {
+    assert!(std::process::Command::new("cp").arg("-a").args([source, target]).status().unwrap().success());
+}

@@ -34,8 +34,6 @@ pub(super) struct Lifecycle {
     pub outbox_retry_at: Option<Instant>,
     /// What the group must order before requests get their nonces.
     pub prerequisites: Prerequisites,
-    /// The archived account that a carrier is asked to revive.
-    pub revival: Option<Box<huddle_types::ArchivedAccount>>,
     /// Why each request got no nonce in the last [`Engine::update_outbox`].
     pub wait_reasons: BTreeMap<SubmissionId, WaitReason>,
     /// When the `Leave` stops waiting for the blocks of tickets.
@@ -64,7 +62,6 @@ impl Default for Lifecycle {
             outbox_retry_at: None,
             prerequisites: Prerequisites::default(),
             wait_reasons: BTreeMap::new(),
-            revival: None,
             ticket_block_deadline: None,
             host_deadline: None,
             sleep_deadline: None,

@@ -89,7 +89,10 @@ impl Engine {
         // `Storage` would tell the client that the submission never executes.
         let to_unknown_outcome = |error| if matches!(error, Error::Storage(_)) { Error::NotSynced } else { error };
         match self.find_submission(id).map_err(to_unknown_outcome)? {
-            Some(existing) if !request.is_repetition_of(&existing.request) => {
+            Some(existing)
+                if !request.is_repetition_of(&existing.request)
+                    || *request != existing.request && self.is_partial_split(&existing.request, existing.position) =>
+            {
                 Err(Error::SubmissionIdConflict(id.clone()))
             }
             existing => Ok(existing),
@@ -255,7 +258,6 @@ impl Engine {
         let earlier_prerequisites = std::mem::take(&mut self.lifecycle.prerequisites);
         self.lifecycle.outbox_retry_at = None;
         self.lifecycle.wait_reasons.clear();
-        self.lifecycle.revival = None;
         let archived_account = self.order.own_account.filter(|&account| self.ledger.is_archived(account));
         // The ledger does not hold the head of an archived account.
         if archived_account.is_none() && self.outbox.advance_to_head(self.get_chain_head()) {

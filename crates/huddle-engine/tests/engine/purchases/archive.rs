@@ -508,7 +508,6 @@ fn split_among_all_fails_if_a_participant_leaves_while_it_waits() {
 }
 
 #[test]
-#[should_panic(expected = "bug 527")]
 fn split_among_all_conflicts_with_the_id_of_a_split_among_some() {
     let mut network = Network::form_group(3);
     let participants = (0..2).map(|index| Participant { account: get_key(index), weight: 1 }).collect();
@@ -516,5 +515,23 @@ fn split_among_all_conflicts_with_the_id_of_a_split_among_some() {
     network.expect_applied(1, "taxi");
     let request = Request::SplitAmongAll { total: 300, reference: String::new() };
     let result = network.devices[1].engine.submit(network.now, "taxi".parse().unwrap(), request);
-    assert_eq!(result.err().map(|error| error.get_code()), Some("submission_id_conflict"), "bug 527");
+    assert_eq!(result.err().map(|error| error.get_code()), Some("submission_id_conflict"));
+}
+
+#[test]
+fn refund_returns_to_the_balance_what_the_balance_paid() {
+    let wallet = Wallet::create(&[5000]);
+    let mut stall = Stall::open("Bar", &[0, 0], &wallet);
+    stall.complete_purchase("earlier", 2000);
+    let group_id = stall.network.devices[0].engine.get_status(stall.network.now).group_id;
+    let top_up = huddle_types::TopUp::issue(group_id, get_key(stall.customer), 1000, 1, &testing::derive_key(FOUNDER));
+    stall.submit_request(0, "top-up", Request::TopUp { top_up });
+    stall.network.expect_applied(0, "top-up");
+    stall.network.run_for(Duration::from_secs(10));
+    let position = stall.record_sale("refunded", 1500);
+    assert_eq!(wallet.list_remaining(), [2500]);
+    stall.submit_request(0, "refund", build_refund(position, None));
+    stall.network.run_for(Duration::from_secs(10));
+    assert_eq!(wallet.list_remaining(), [3000]);
+    assert_eq!(stall.network.devices[stall.customer].engine.get_balance().final_balance, 1000);
 }
