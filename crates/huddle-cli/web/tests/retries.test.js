@@ -1,5 +1,7 @@
 // A user who tries again pays once, and sees the true outcome.
 
+import assert from "node:assert/strict";
+import { cp, rename, rm } from "node:fs/promises";
 import { test } from "node:test";
 import {
   formGroup,
@@ -105,3 +107,57 @@ for (const secondAmount of ["5", "6"]) {
     await waitForText(page, "Left on your ticket44.00 EUR");
   });
 }
+
+test("a price code that a lost store paid is named after the restore", async (context) => {
+  const { till, customer, code } = await openStall(context);
+  await customer.runLine(`buy ${code} 1`);
+  const backupDirectory = `${customer.dataDirectory}-backup`;
+  await customer.killNode();
+  await cp(customer.dataDirectory, backupDirectory, { recursive: true });
+  await customer.startNode();
+  const priceCode = await showPriceCode(await till.openWallet(), "8");
+  await customer.runLine(`buy ${priceCode} 8`);
+  await customer.killNode();
+  await rm(customer.dataDirectory, { recursive: true });
+  await rename(backupDirectory, customer.dataDirectory);
+  await customer.startNode();
+  const page = await customer.openWallet();
+  await waitForText(page, "−8.00 EUR");
+  await pasteCode(page, "Pay a stall", priceCode);
+  await waitForDialogText(page, "You already paid this code");
+});
+
+test("a price code that was not paid does not show an earlier order's card", async (context) => {
+  const { till, customer, code } = await openStall(context);
+  const [page, priceCode] = [await customer.openWallet(), await showPriceCode(await till.openWallet(), "6")];
+  await startUnansweredPurchase(till, customer, code, "5");
+  await pasteCode(page, "Pay a stall", priceCode);
+  await waitForDialogText(page, "left to spend");
+  await submitForm(page);
+  await customer.waitForStatus((status) => status.pending_count === 2);
+  till.isIsolated = false;
+  await page.locator(".order.rejected").getByText("6.00 EUR").waitFor();
+});
+
+test("repeating a pending purchase wakes the node", async (context) => {
+  const { till, customer, code } = await openStall(context);
+  const page = await customer.openWallet();
+  await startUnansweredPurchase(till, customer, code, "5");
+  await customer.runLine("sleep");
+  await payCode(page, code, "5");
+  await customer.waitForStatus((status) => status.phase !== "asleep");
+  till.isIsolated = false;
+  await readOrder(page, "5.00 EUR");
+});
+
+test("expected failure: the purchase form counts the balance of an account that it reopens", async (context) => {
+  const { customer, code, issueCode } = await openStall(context, ["10"]);
+  await customer.runLine(`buy ${code} 5`);
+  const { group_id: groupId, key } = await customer.runJson("status");
+  await customer.runLine(`top-up ${await issueCode("top-up", "30", "--group", groupId, "--account", key)}`);
+  await customer.runLine("leave");
+  const page = await customer.openWallet();
+  await pasteCode(page, "Pay a stall", code);
+  const hint = await page.getByRole("dialog").getByText("left to spend").innerText();
+  assert.throws(() => assert.match(hint, /^35\.00/, "bug 529"), /bug 529/);
+});

@@ -40,6 +40,14 @@ function getRepeatKey(request) {
 }
 
 /**
+ * @param {Schemas["EntryView"]} entry
+ * @returns {string}
+ */
+export function getAttemptId(entry) {
+  return entry.submission_id ?? `entry:${entry.position}:${entry.unix_time_ms}`;
+}
+
+/**
  * Finds a submission like `request` that is pending, or was recently applied and is not acknowledged. It asks the node,
  * because a restart moves the wallet to an origin with empty storage.
  * @param {string} groupPath
@@ -58,8 +66,7 @@ export async function findEarlierAttempt(groupPath, request) {
   return findAppliedAttempt(
     groupPath,
     request,
-    (entry) =>
-      Date.now() - entry.unix_time_ms < RETRY_WINDOW_MS && !acknowledgedIds.includes(entry.submission_id ?? ""),
+    (entry) => Date.now() - entry.unix_time_ms < RETRY_WINDOW_MS && !acknowledgedIds.includes(getAttemptId(entry)),
   );
 }
 
@@ -73,7 +80,14 @@ export async function findAppliedAttempt(groupPath, request, isCandidate) {
   /** @type {Schemas["EntryPage"] | undefined} */
   const page = await fetchOptionalJson(`${groupPath}/entries?order=descending&limit=${RECENT_ENTRY_COUNT}`);
   for (const entry of page?.entries ?? []) {
-    if (!entry.submission_id || entry.result !== "applied" || !isCandidate(entry)) continue;
+    if (entry.result !== "applied" || !isCandidate(entry)) continue;
+    if (!entry.submission_id) {
+      // A restored store knows the purchases of the lost one only by their entries.
+      const isSale = entry.order_number && typeof entry.refunded_position !== "number";
+      if (isSale && "purchase" in request && entry.amount === request.purchase.amount)
+        return { submission: { id: getAttemptId(entry), request, state: "applied" }, entry };
+      continue;
+    }
     /** @type {Schemas["SubmissionView"] | undefined} */
     const submission = await fetchOptionalJson(`${groupPath}/submissions/${entry.submission_id}`);
     if (submission && getRepeatKey(submission.request) === getRepeatKey(request)) return { submission, entry };

@@ -8,6 +8,7 @@ import {
   findAppliedAttempt,
   findEarlierAttempt,
   FormAttempts,
+  getAttemptId,
   listAcknowledgedIds,
 } from "./attempts.js";
 import { createBadge, createNotice } from "./components.js";
@@ -83,8 +84,10 @@ export async function openPurchaseForm(code, preview, ticket) {
     if (!(await attempts.resolveLastAttempt())) {
       const earlier = (await findEarlierAttempt(groupPath, buildRequest(amount))) ?? (await findPaidCode());
       // A new submission would also be paid if the pending one became final just before the node got it.
-      if (earlier && !earlier.entry && getPayment(earlier.submission.request)?.reference === (reference ?? ""))
+      if (earlier && !earlier.entry && getPayment(earlier.submission.request)?.reference === (reference ?? "")) {
+        await fetchJson("POST", `${groupPath}/wake`);
         return earlier.submission;
+      }
       if (earlier?.submission.id !== knownSale?.submission.id) attempts.checkRepeat(earlier);
       const funds = await fetchFunds();
       checkFunds(amount, funds.balance, funds.list, settings);
@@ -141,14 +144,21 @@ export function createOrderCard(group, sale) {
  */
 export function createPurchaseCard(group) {
   const purchases = [...group.submissions.values()].filter(({ request }) => getPayment(request));
-  // The result of such an attempt is that of the other one.
-  const duplicateIds = purchases
-    .filter(({ reason }) => reason === "already_paid" || reason === "superseded")
-    .map(({ id }) => id);
-  const submissions = purchases.filter(({ id }) => !duplicateIds.includes(id));
   const entries = group.history.entries.filter(
     ({ kind, account }) => kind === "transfer" && account?.key === group.status.key,
   );
+  /** @type {(request: Schemas["Request"]) => boolean} */
+  const isUnpaidPriceCode = (request) => {
+    const reference = getPayment(request)?.reference;
+    return Boolean(reference) && !entries.some((entry) => entry.order_number && entry.reference === reference);
+  };
+  // The result of such an attempt is that of the other one, unless that paid another code.
+  const duplicateIds = purchases
+    .filter(
+      ({ reason, request }) => (reason === "already_paid" && !isUnpaidPriceCode(request)) || reason === "superseded",
+    )
+    .map(({ id }) => id);
+  const submissions = purchases.filter(({ id }) => !duplicateIds.includes(id));
   const { initialSubmission } = group;
   const ignoredIds = [...duplicateIds, ...listAcknowledgedIds()];
   const initial =
@@ -168,7 +178,7 @@ export function createPurchaseCard(group) {
     return createUnpaidCard(group, submission.state, getPayment(submission.request)?.amount, submission.reason);
   if (!entry) return undefined;
   if (entry.order_number && !document.hidden && !document.querySelector("dialog[open]"))
-    acknowledgeSubmissions([...submissions.map(({ id }) => id), entry.submission_id ?? ""]);
+    acknowledgeSubmissions([...submissions.map(({ id }) => id), getAttemptId(entry)]);
   return entry.order_number
     ? createOrderCard(group, entry)
     : createUnpaidCard(group, entry.result, entry.amount, entry.reason);
