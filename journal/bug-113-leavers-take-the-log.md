@@ -14,3 +14,13 @@
   serve nobody. Certificates after a missing epoch of the leaver are not handed over.
 - **Tests.** `newcomers_get_the_log_when_all_earlier_members_leave_at_once` and
   `log_survives_a_turnover_at_any_roster_size_and_under_loss`.
+
+## Second fix
+
+- **Found by** a reviewing tester, a model. The remaining member slept for a minute, and never got 2,100 entries.
+- **Cause.** A handover that timed out counted as confirmed.
+- **Fix.** The store remembers it. Each wake and restart repeats it in `left`, and the quota skips that store.
+- **Rejected.** Returning to `leaving`, in which a rejoin has no effect.
+- **Cost.** Each attempt keeps the radio on until 60 s pass without progress.
+- **Limits.** Neither the status nor `delete` mentions an unconfirmed handover. A dissolution has no handover.
+- **Test.** `leaver_resumes_a_timed_out_handover_after_a_wake_or_restart`.

@@ -7,3 +7,13 @@
   pays meanwhile. That phase ends at least 4 s later than before, which is the pause of backfill.
 - **Limit.** Nothing brings back records whose last copy is overwritten before that.
 - **Test.** `log_survives_restores_of_both_members_one_after_the_other`.
+
+## Second fix
+
+- **Found by** a reviewing tester, a model. Four voters that restored one after the other still lost 6,000 records, and two did after an outage.
+- **Wrong guesses.** That a larger roster has enough copies, and that two unanswered queries mean that nobody holds the records.
+- **Fix.** The wait applies at any roster size. After two failed queries the node sends a `GapQuery`, and gives up only if a quorum holds no part of its gaps.
+- **Cost.** Two new messages. In a busy group, a restored or archived member shows `catching_up` for as long as its backfill takes.
+- **Limits.** Replies are unsigned. A newcomer shows `voting` before its backfill, so it is no second copy yet.
+- **Tests.** `log_survives_consecutive_restores_at_any_roster_size`, `outage_does_not_end_the_wait_for_a_restored_log` and
+  `wait_for_a_restored_log_ends_if_the_voters_lack_it_too`.

@@ -6,6 +6,7 @@ mod fixture;
 mod gaps;
 mod handover;
 mod lag;
+mod last_copy;
 mod network;
 mod newcomers;
 mod older_groups;
