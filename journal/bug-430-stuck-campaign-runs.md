@@ -24,3 +24,5 @@ The mesh that joiners can cut did not stall with [today's invites](bug-408-new-i
 
 **Tests.** `fewer_than_a_third_of_the_voters_are_flooders` and `relayed_messages_of_many_neighbors_do_not_delay_an_own_one` pass. `newcomers_join_over_two_lossy_hops_among_flooders` is expected to fail: on 6 of 8 seeds, the group has not
 converged 90 s after the load. In the one that was traced, the journal grew faster than the newcomers' stream.
+
+`stuck/7200394.toml` converged on some builds and does not on this one, as in release 0.2.0. `scenario_7200394_converges` is expected to fail.

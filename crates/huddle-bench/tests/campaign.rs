@@ -107,3 +107,12 @@ fn merged_results_equal_one_campaign_and_may_not_overlap() {
     assert_eq!(overlap.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&overlap.stderr).contains("seed 1 occurs in two results"), "{overlap:?}");
 }
+
+#[test]
+#[should_panic(expected = "bug 430")]
+fn scenario_7200394_converges() {
+    let scenario = Scenario::parse(include_str!("../../../scenarios/stuck/7200394.toml"), &[]).unwrap();
+    let report = huddle_bench::sim::run_scenario(&scenario).unwrap();
+    assert!(report.findings.violations.is_empty(), "{report}");
+    assert!(report.is_clean(), "bug 430: {report}");
+}

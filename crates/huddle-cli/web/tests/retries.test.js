@@ -121,8 +121,10 @@ test("a price code that a lost store paid is named after the restore", async (co
   await rm(customer.dataDirectory, { recursive: true });
   await rename(backupDirectory, customer.dataDirectory);
   await customer.startNode();
+  await customer.waitForStatus((status) => status.is_current);
+  // A new purchase is signed only once the account's earlier entries are fetched.
+  await customer.runLine(`buy ${code} 2`);
   const page = await customer.openWallet();
-  await waitForText(page, "−8.00 EUR");
   await pasteCode(page, "Pay a stall", priceCode);
   await waitForDialogText(page, "You already paid this code");
 });

@@ -1,0 +1,39 @@
+# Leads for testers
+
+Developers and testers, all models, noted these. Each comes from reading the code or from one run, and has no test.
+
+## Loss or a wrong answer
+
+- A newcomer shows `voting` before its backfill, so a restore of the only other member can lose the log. A dissolution has no handover, and the quota can
+  discard the only full log meanwhile. `delete` ignores an unconfirmed handover.
+- Handover confirmations, `ChainMissing` and `GapReply` are unsigned.
+- A closed account always counts as fresh, so a paused leaver that the roster retains may be current while stale.
+- A second restart shows entries that the first fetched while it was not current.
+- A key that moves without its ticket file can read `lapsed` for a paid id until its history arrives.
+- An id that release 0.2.0 rejected as `account_archived` or `stale_refund` executes if it is repeated after a store loss.
+- The check of an id in other groups cannot see one that has not caught up. `pay NAME` on such a node misses a namesake who joined meanwhile.
+- A waiting split dates unseen joins by the wall clock, so skew can include the wrong member.
+- A 0.2.0 backup from before a founder's first event matches the counter of a join that 0.2.0 started.
+- `issuer reissue` omits a contested refund without saying so. A staff device's `request` is paid to its own account.
+- In older groups a parties-only receipt shows an archived party's whole account.
+
+## Hangs and refusals
+
+- Two simultaneous leaves can still take the quorum from an older group.
+- If both members of a group of two run `retire-device` before either has moved, the group stops. A retired device runs again after a restart.
+- A dishonest quorum of any old roster can halt a group.
+- With checkpoints every 2 s and archiving forced on, one group stalled with 3 of 4 voters, and a receipt was briefly unavailable.
+- A till that a full disk has halted can refuse `statement`. A directory that 0.2.0 stopped cleanly does not start on a full disk.
+- A store with a damaged version byte is not replaced by `join`.
+- The first purchase after a till's clock jumps lapsed in 5 of 6 runs.
+- A station that keeps forging reports can hold a sole till at 64 kbit/s. Idle customers beyond the till's range send about 2 requests per second.
+- On unicast, a LAN with only link-local IPv6 does not connect, and a customer beyond the 512th waits up to 30 s.
+
+## Tests
+
+- Any change of the protocol draws the simulated runs again. `stuck/7200394.toml`, `flood.rs`, `joiners_do_not_collapse_a_slow_shared_channel` (3 of 56 seeds) and the
+  campaign's large groups have each failed on some builds.
+- A script that seals its own datagrams must use wire version 4, or it passes without reaching the node.
+- No tester has tried variants of the fixes of 106 to 108, 111, 114, 115, 117, 118, 217 to 222, 303, 402, 408, 411, 418, 501, 502 and 510, nor read the second
+  fixes of 113, 124, 204, 227, 240 to 243, 403, 441 and 525 to 528.
+- Format 4 has no fixtures yet.
