@@ -9,3 +9,8 @@
 - **Failed attempt.** A field in the version-4 extension changed the state hash of every new group. It is a separate extension.
 - **Still open.** An older stall's roster cannot shrink below `min_voters` except by leaves.
 - **Tests.** `stall.rs` in huddle-engine, and `stalls.rs` in huddle-ledger.
+
+## Still open
+
+A tester of the fix, a model, found in 3 of 3 runs that a till which sleeps while one of four staff leaves never gets the vote back. Another staff device then votes alone, and
+the stall stops with it. `restrict_stall_change` should return the vote to the founder. This has no test yet.

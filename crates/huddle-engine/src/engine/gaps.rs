@@ -3,11 +3,13 @@
 use std::ops::Range;
 
 use huddle_store::{Store, subtract_range};
-use huddle_types::{Epoch, Position};
+use huddle_types::{Epoch, Genesis, Position};
 
 use super::Engine;
-use super::log_restore::LogRestore;
 use crate::{Error, Notification, PageQuery, Phase, Result};
+
+/// After this many unanswered queries in a row, no member in range holds the remainder of a lost log.
+const MAX_RESTORE_FAILURE_COUNT: u64 = 2;
 
 /// What a store lacks at one moment.
 #[derive(PartialEq, Eq)]
@@ -44,12 +46,13 @@ pub(super) struct GapTracker {
     pub synced: Gaps,
     /// As of the running commit.
     staged: Option<Gaps>,
-    pub restore: LogRestore,
+    /// The number of failed backfill queries before the last change of `synced`.
+    earlier_failure_count: u64,
 }
 
 impl GapTracker {
     pub fn new(store: &Store) -> Self {
-        Self { synced: Gaps::from_store(store), staged: None, restore: LogRestore::default() }
+        Self { synced: Gaps::from_store(store), staged: None, earlier_failure_count: 0 }
     }
 }
 
@@ -72,8 +75,20 @@ impl Engine {
                 self.notifications.push_back(Notification::StatusChanged);
             }
             self.gaps.synced = staged;
-            self.reset_gap_queries();
+            self.gaps.earlier_failure_count = self.catch_up.get_statistics().failed_backfill_count;
         }
+    }
+
+    /// Returns whether this node still fetches what a lost or restored store held, in a roster so small that one more
+    /// loss could take the last copy.
+    pub(super) fn is_restoring_log(&self) -> bool {
+        let is_lost = |position| self.signer.is_restored || position < self.local.unknown_entries_end;
+        self.ledger.roster().voters.len() < Genesis::DEFAULT_MIN_VOTERS.into()
+            && self.find_log_gap().is_some_and(is_lost)
+            && !self.is_customer()
+            && !self.store.are_foreign_records_discarded()
+            && self.catch_up.get_statistics().failed_backfill_count
+                < self.gaps.earlier_failure_count + MAX_RESTORE_FAILURE_COUNT
     }
 
     /// Returns the positions from the cursor of `query` to the next of `gaps`, or to the end of the reported log. Fails
