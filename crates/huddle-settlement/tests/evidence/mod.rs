@@ -270,10 +270,9 @@ fn impostor_is_withheld_without_any_vendors_statement() {
 fn vendors_payout_keeps_the_signed_name_when_its_till_joins_again() {
     let mut stall = open_stall(0);
     let staff = stall.join_by_invite();
-    stall.resume_account(staff);
-    stall.run_until_idle();
     spend_ticket(&mut stall, &issue_ticket(0, 30), FOUNDER);
     stall.submit_operation(FOUNDER, Operation::Leave).unwrap();
+    stall.resume_account(staff);
     stall.run_until_idle();
     let group = *stall.ledger.group();
     let secret = InviteSecret::issue(&group, staff, &derive_key(staff), derive_seed("invite", 9));
