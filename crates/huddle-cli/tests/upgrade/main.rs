@@ -11,7 +11,7 @@ use huddle_ledger::{Proof, verify_proof_file};
 use huddle_types::DirectVerifier;
 use serde_json::{Value, json};
 
-const RELEASES: [&str; 2] = ["v2", "v3"];
+const RELEASES: [&str; 3] = ["v2", "v3", "v4"];
 
 /// An unpacked archive, and a radio for its nodes.
 struct Fixture(Network);

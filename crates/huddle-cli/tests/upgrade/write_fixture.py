@@ -181,11 +181,14 @@ def write_conflict_proofs() -> None:
 
 
 def write_fork_proof() -> None:
-    """Runs two copies of one voter in range of the others. Each signs an event as it starts."""
+    """Runs two copies of one voter in range of the others. Each signs another payment."""
     nodes = form_group("Fork", ["Ida", "Jo", "Kim", "Lou"], "--credit-limit 40")
     time.sleep(3)
     nodes[3].clone_device()
     nodes[3:] = (Node(name, nodes[0].radio_address) for name in ["Lou", "Lou2"])
+    for node in nodes[3:]:
+        # The node refuses the payment if the events that it signed as it started have already exposed it.
+        subprocess.run([BINARY, "pay", "Ida", "1", "--no-wait", "--data-dir", node.name], check=False)
     wait_until(lambda: nodes[0].run_json("proofs --output proofs"))
     for node in nodes:
         node.delete_device()

@@ -14,7 +14,7 @@ use huddle_store::{FORMAT_VERSION, MemoryDisk, Store};
 use crate::network::{Disk, Network};
 
 /// The released versions.
-const VERSIONS: [u32; 2] = [2, 3];
+const VERSIONS: [u32; 3] = [2, 3, 4];
 /// The amounts of the transfers below the last certified checkpoint, which fill more than one chunk of the log.
 const CERTIFIED_AMOUNTS: std::ops::Range<u64> = 1..81;
 /// The amount of a final transfer that only the journal holds.
