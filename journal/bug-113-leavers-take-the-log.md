@@ -15,10 +15,12 @@
 - **Tests.** `newcomers_get_the_log_when_all_earlier_members_leave_at_once` and
   `log_survives_a_turnover_at_any_roster_size_and_under_loss`.
 
-## Still open
+## Second fix
 
-A tester of the fix, a model, found that a handover which times out counts as confirmed, so a member that slept for a minute never gets the log.
-`leaver_resumes_a_timed_out_handover_after_a_wake_or_restart` is expected to fail.
-
-Commit fc91cda fixes that case on real processes, and was undone: with it, seed 2 of
-`random_faults_of_24_to_80_honest_members_on_the_default_radio_converge` needs 124 s to drain, which fails that test. The cause was not traced.
+- **Found by** a reviewing tester, a model. The remaining member slept for a minute, and never got 2,100 entries.
+- **Cause.** A handover that timed out counted as confirmed.
+- **Fix.** The store remembers it. Each wake and restart repeats it in `left`, and the quota skips that store.
+- **Rejected.** Returning to `leaving`, in which a rejoin has no effect.
+- **Cost.** Each attempt keeps the radio on until 60 s pass without progress.
+- **Limits.** Neither the status nor `delete` mentions an unconfirmed handover. A dissolution has no handover.
+- **Test.** `leaver_resumes_a_timed_out_handover_after_a_wake_or_restart`.

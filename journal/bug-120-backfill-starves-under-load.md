@@ -10,3 +10,10 @@
 - **Not tried.** Concurrent queries, or one stream that repeats the recent log for all sleepers. Either takes airtime from ordering.
 - **Test.** `backfill_keeps_up_with_sleeping_members_at_peak_load` is expected to fail. Its 30 members lacked 52,715 entries in all after
   90 s, and 110,429 after 180 s.
+
+## After restores in a large group
+
+`restored_stores_among_56_honest_members_converge_within_the_drain_limit` is expected to fail: the last restored member holds the log 124 s after the load ends.
+In its trace no page arrived for 48 s, while the group ordered its backlog. The idle group then needed 50 s more. Each catch-up had left a gap of its own,
+some of one to three records, and each gap takes a query. An overheard query also holds a member's next one back for 4 s, however soon it is answered.
+Fetching adjacent gaps together, and ending that wait with the answer, are untried.

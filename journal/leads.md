@@ -6,7 +6,9 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 - A newcomer shows `voting` before its backfill, so a restore of the only other member can lose the log. A dissolution has no handover, and the quota can
   discard the only full log meanwhile. `delete` ignores an unconfirmed handover.
-- Handover confirmations and `ChainMissing` are unsigned.
+- Handover confirmations, `GapReply` and `ChainMissing` are unsigned.
+- `pay --id` may execute again in the next default group once the first group is deleted.
+- Two price codes with one amount and reference may count as one sale after a restore.
 - A closed account always counts as fresh, so a paused leaver that the roster retains may be current while stale.
 - A second restart shows entries that the first fetched while it was not current.
 - A key that moves without its ticket file can read `lapsed` for a paid id until its history arrives.
@@ -35,5 +37,5 @@ Developers and testers, all models, noted these. Each comes from reading the cod
   campaign's large groups have each failed on some builds.
 - A script that seals its own datagrams must use wire version 4, or it passes without reaching the node.
 - No tester has tried variants of the fixes of 106 to 108, 111, 114, 115, 117, 118, 217 to 222, 303, 307, 314, 402, 408, 411, 418 to 421, 434, 436, 437, 501, 502 and 510, nor read the second
-  fixes of 204, 227, 240 to 243, 403, 441 and 525 to 528.
+  fixes of 113, 114, 124, 204, 227, 240 to 243, 403, 441 and 525 to 528.
 - `churn_keeps_its_rates_and_the_size_of_the_group` checks mean rates over four seeds, and no longer bounds the members that are still leaving. A tester judged that less strict.

@@ -1,6 +1,7 @@
 //! The control messages that engines exchange over the link layer.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use huddle_types::{
     AccountId, Certificate, Epoch, EventId, Height, Item, Position, PublicKey, Signature, SignedHeader, VoterId,
@@ -44,6 +45,15 @@ pub enum Message {
     Beacon(Beacon),
     /// A [`Message::Carry`] that also asks for what the sender's next entries need.
     CarryWithPrerequisites(CarryRequest, Box<PrerequisiteRequest>),
+    /// Asks the voters which parts of these gaps of a restored log they hold.
+    GapQuery(Vec<Range<Position>>),
+    /// Answers a [`Message::GapQuery`].
+    GapReply {
+        /// The ranges of the query.
+        gaps: Vec<Range<Position>>,
+        /// The parts of `gaps` that the sender holds durably.
+        held: Vec<Range<Position>>,
+    },
 }
 
 /// How far a node's ledger is. A greater value is further ahead.

@@ -265,10 +265,10 @@ impl Group {
         self.drive_engine(|engine, _| self.update_discovery(engine, addresses))
     }
 
-    /// Discards other members' entries if this node is no longer in the group.
+    /// Discards other members' entries if this node is no longer in the group, unless its handover is unconfirmed.
     pub(crate) fn reclaim_space(&self) -> Result<()> {
-        let phase = self.read(|engine, _| Ok(engine.get_phase()));
-        if !matches!(phase, Ok(Phase::Left | Phase::Expelled | Phase::Dissolved)) {
+        let state = self.read(|engine, _| Ok((engine.get_phase(), engine.may_hold_last_copy())));
+        if !matches!(state, Ok((Phase::Left | Phase::Expelled | Phase::Dissolved, false))) {
             return Ok(());
         }
         self.0.reclamation_count.fetch_add(1, Ordering::SeqCst);

@@ -3,13 +3,11 @@
 use std::ops::Range;
 
 use huddle_store::{Store, subtract_range};
-use huddle_types::{Epoch, Genesis, Position};
+use huddle_types::{Epoch, Position};
 
 use super::Engine;
+use super::log_restore::LogRestore;
 use crate::{Error, Notification, PageQuery, Phase, Result};
-
-/// After this many unanswered queries in a row, no member in range holds the remainder of a lost log.
-const MAX_RESTORE_FAILURE_COUNT: u64 = 2;
 
 /// What a store lacks at one moment.
 #[derive(PartialEq, Eq)]
@@ -46,25 +44,28 @@ pub(super) struct GapTracker {
     pub synced: Gaps,
     /// As of the running commit.
     staged: Option<Gaps>,
-    /// The number of failed backfill queries before the last change of `synced`.
-    earlier_failure_count: u64,
+    pub restore: LogRestore,
 }
 
 impl GapTracker {
     pub fn new(store: &Store) -> Self {
-        Self { synced: Gaps::from_store(store), staged: None, earlier_failure_count: 0 }
+        Self { synced: Gaps::from_store(store), staged: None, restore: LogRestore::default() }
     }
 }
 
 impl Engine {
-    /// Records the gaps that remain after the commit that is starting.
-    pub(super) fn stage_gaps(&mut self) {
+    /// Fetches discarded records again once the account has rejoined.
+    pub(super) fn resume_backfill(&mut self) {
         let is_member = matches!(self.lifecycle.phase, Phase::Resuming | Phase::Voting | Phase::Following);
         if is_member && self.store.are_foreign_records_discarded() {
             self.store.resume_backfill();
             self.catch_up.restart_backfill(self.now);
             self.has_input = true;
         }
+    }
+
+    /// Records the gaps that remain after the commit that is starting.
+    pub(super) fn stage_gaps(&mut self) {
         self.gaps.staged = Some(Gaps::from_store(&self.store));
     }
 
@@ -75,20 +76,8 @@ impl Engine {
                 self.notifications.push_back(Notification::StatusChanged);
             }
             self.gaps.synced = staged;
-            self.gaps.earlier_failure_count = self.catch_up.get_statistics().failed_backfill_count;
+            self.reset_gap_queries();
         }
-    }
-
-    /// Returns whether this node still fetches what a lost or restored store held, in a roster so small that one more
-    /// loss could take the last copy.
-    pub(super) fn is_restoring_log(&self) -> bool {
-        let is_lost = |position| self.signer.is_restored || position < self.local.unknown_entries_end;
-        self.ledger.roster().voters.len() < Genesis::DEFAULT_MIN_VOTERS.into()
-            && self.find_log_gap().is_some_and(is_lost)
-            && !self.is_customer()
-            && !self.store.are_foreign_records_discarded()
-            && self.catch_up.get_statistics().failed_backfill_count
-                < self.gaps.earlier_failure_count + MAX_RESTORE_FAILURE_COUNT
     }
 
     /// Returns the positions from the cursor of `query` to the next of `gaps`, or to the end of the reported log. Fails

@@ -9,7 +9,8 @@ use super::Engine;
 use super::log_handover::LogHandover;
 use crate::{Notification, Phase};
 
-/// Has a row from a request to leave until the end of its handover.
+/// Has a row from a request to leave until the others have confirmed the log. It is false once the first attempt
+/// has ended, so that later ones do not delay [`Phase::Left`].
 const PENDING_HANDOVER: Table<(), bool> = Table::new("engine.pending_handover");
 
 /// How long a node that is no longer needed still answers requests, so that slower members can finish the last block.
@@ -28,6 +29,8 @@ pub(super) struct Handover {
     deadline: Option<Instant>,
     closing_deadline: Option<Instant>,
     pub log: Option<LogHandover>,
+    /// Whether `log` is running in [`Phase::Left`], which keeps the radio on.
+    pub is_resumed: bool,
 }
 
 impl Handover {
@@ -53,15 +56,11 @@ impl Engine {
             let is_pending = phase == Phase::Left && self.store.get_row(&PENDING_HANDOVER, &()) == Ok(Some(true));
             let is_serving = self.recovery.is_ready || is_pending && self.has_ledger();
             if is_serving && phase == Phase::Left {
-                let mut log = self.lifecycle.handover.log.take().unwrap_or_else(|| self.create_log_handover());
-                let is_finished = self.advance_log_handover(&mut log);
-                self.lifecycle.handover.log = Some(log);
+                let is_finished = self.run_log_handover();
                 if self.check_extension() || !is_finished {
                     return false;
                 }
-                self.store.delete_row(&PENDING_HANDOVER, &());
-                self.report.schedule_sync(self.now);
-                self.set_deadline(self.report.sync_at);
+                self.save_handover_result();
             }
             let is_closing = phase == Phase::Dissolved
                 && matches!(self.lifecycle.phase, Phase::Voting | Phase::Suspending | Phase::Leaving)
@@ -75,6 +74,45 @@ impl Engine {
             self.notifications.push_back(Notification::StatusChanged);
         }
         self.check_timer(self.lifecycle.handover.deadline)
+    }
+
+    /// Returns whether this node has left with records or certificates that no other member has confirmed.
+    pub fn may_hold_last_copy(&self) -> bool {
+        self.lifecycle.phase == Phase::Left && self.store.get_row(&PENDING_HANDOVER, &()) == Ok(Some(false))
+    }
+
+    /// Repeats an unconfirmed handover once after each wake and restart.
+    pub(super) fn resume_handover(&mut self) {
+        let was_resumed = self.lifecycle.handover.is_resumed;
+        if !(was_resumed || self.lifecycle.handover.log.is_none() && self.may_hold_last_copy()) {
+            return;
+        }
+        let is_finished = self.run_log_handover();
+        self.lifecycle.handover.is_resumed = !is_finished;
+        if is_finished {
+            self.save_handover_result();
+        }
+        if is_finished || !was_resumed {
+            self.notifications.push_back(Notification::StatusChanged);
+        }
+    }
+
+    /// Starts or continues an attempt to hand over the log, and returns whether it has ended.
+    fn run_log_handover(&mut self) -> bool {
+        let mut log = self.lifecycle.handover.log.take().unwrap_or_else(|| self.create_log_handover());
+        let is_finished = self.advance_log_handover(&mut log);
+        self.lifecycle.handover.log = Some(log);
+        is_finished
+    }
+
+    fn save_handover_result(&mut self) {
+        if self.lifecycle.handover.log.as_ref().is_some_and(LogHandover::is_confirmed) {
+            self.store.delete_row(&PENDING_HANDOVER, &());
+        } else {
+            self.store.put_row(&PENDING_HANDOVER, &(), &false);
+        }
+        self.report.schedule_sync(self.now);
+        self.set_deadline(self.report.sync_at);
     }
 
     /// Returns whether a small roster may lack the events that end this node's epoch, or records. It confirms that it

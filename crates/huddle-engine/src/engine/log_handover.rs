@@ -23,7 +23,7 @@ const MAX_IGNORED_COUNT: u32 = 12;
 /// About this many members reply to one query.
 const RESPONDER_COUNT: usize = 8;
 /// The limit on the ranges of one message.
-const MAX_RANGE_COUNT: usize = 32;
+pub(super) const MAX_RANGE_COUNT: usize = 32;
 /// Replies split the unconfirmed ranges into at most about this many.
 const MAX_UNCONFIRMED_COUNT: usize = 4096;
 
@@ -39,10 +39,12 @@ pub(super) struct LogHandover {
 }
 
 impl LogHandover {
-    fn is_finished(&self) -> bool {
+    pub fn is_confirmed(&self) -> bool {
         self.unconfirmed == Inventory::default()
-            || self.idle_duration >= PROGRESS_TIMEOUT
-            || self.ignored_count >= Some(MAX_IGNORED_COUNT)
+    }
+
+    fn is_finished(&self) -> bool {
+        self.is_confirmed() || self.idle_duration >= PROGRESS_TIMEOUT || self.ignored_count >= Some(MAX_IGNORED_COUNT)
     }
 }
 

@@ -16,6 +16,7 @@ mod handover;
 mod hook;
 mod kitty;
 mod log_handover;
+mod log_restore;
 mod lost_submissions;
 mod membership;
 mod monitor;
@@ -196,7 +197,7 @@ impl Engine {
     /// Returns whether the engine sends and receives. A [`Notification::StatusChanged`] follows each change.
     pub fn is_radio_on(&self) -> bool {
         match self.lifecycle.phase {
-            Phase::Left => self.lifecycle.refresh_deadline.is_some(),
+            Phase::Left => self.lifecycle.refresh_deadline.is_some() || self.lifecycle.handover.is_resumed,
             phase => !matches!(phase, Phase::Asleep | Phase::Expelled | Phase::Halted),
         }
     }
@@ -222,6 +223,8 @@ impl Engine {
         if !(is_ending && can_report && self.report.head.length < self.ledger.log().length()) {
             self.update_phase();
         }
+        self.resume_backfill();
+        self.resume_handover();
         self.report_barriers();
         self.record_heartbeat();
     }
@@ -280,6 +283,7 @@ impl Engine {
         self.send_announcement();
         self.send_store_report();
         self.send_due_beacon();
+        self.advance_log_restore();
         self.send_gossip_frames();
         let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));
         self.set_deadline(hook_deadline.flatten());
@@ -324,6 +328,8 @@ impl Engine {
             Ok(Message::HandoverReply(held)) => self.handle_handover_reply(&held),
             Ok(Message::StoreReport(report, signature)) => self.handle_store_report(&report, &signature),
             Ok(Message::Beacon(beacon)) => self.handle_beacon(beacon),
+            Ok(Message::GapQuery(gaps)) => self.handle_gap_query(gaps),
+            Ok(Message::GapReply { gaps, held }) => self.handle_gap_reply(sender, &gaps, held),
             Ok(Message::Pong) => {}
             Err(_) => self.increment_counter("malformed_messages"),
         }

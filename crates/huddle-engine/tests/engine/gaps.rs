@@ -214,6 +214,14 @@ fn discarded_entries_are_missing_until_a_rejoin_fetches_them() {
 
     let admission = huddle_types::Admission::from_invite(&status.group_id, &status.key, &invite.secret.unwrap());
     engine.rejoin(network.now, "", admission).unwrap();
+    let deadline = network.now + Duration::from_secs(60);
+    while !matches!(network.devices[leaver].engine.get_phase(), Phase::Resuming | Phase::Voting) {
+        assert!(network.now < deadline, "the rejoin took over 60 s");
+        network.run_for(Duration::from_millis(1));
+    }
+    // An idle group may never commit again, so the change of phase itself must resume backfill.
+    let error = network.devices[leaver].engine.create_gap_error(0);
+    assert!(matches!(error, huddle_engine::Error::LogUnavailable { .. }), "{error}");
     network.wait_for_phase(leaver, Phase::Voting);
     network.wait_until(leaver, |engine| engine.find_log_gap().is_none());
     network.reopen_last_device();

@@ -41,6 +41,11 @@ fn restore_backup(network: &mut Network, index: usize, backup: &MemoryDisk) {
     network.replace_device(index, Disk { store: backup.create_copy(), counter });
 }
 
+/// Runs until the restored device `index` is current, which precedes its backfill.
+fn wait_until_current(network: &mut Network, index: usize) {
+    network.wait_until(index, |engine| engine.get_balance().is_current && engine.find_log_gap().is_some());
+}
+
 /// Returns a group of two whose second store was restored while it held the only copy of the transfers.
 fn create_group_with_lost_records() -> Network {
     let mut network = create_group_with_past_epochs();
@@ -61,18 +66,36 @@ fn create_group_with_lost_records() -> Network {
 }
 
 #[test]
-#[should_panic(expected = "bug 124")]
 fn log_survives_consecutive_restores_at_any_roster_size() {
     for member_count in [3, 4, 5, 7] {
         let (mut network, backups) = create_group_with_backups(member_count);
         for (index, backup) in backups.iter().enumerate() {
             restore_backup(&mut network, index, backup);
             network.wait_for_phase(index, Phase::Voting);
-            assert_eq!(network.devices[index].engine.find_log_gap(), None, "bug 124: device {index} of {member_count}");
+            assert_eq!(network.devices[index].engine.find_log_gap(), None, "device {index} of {member_count}");
             (0..member_count).for_each(|each| network.wait_for_phase(each, Phase::Voting));
         }
         network.complete_transfer(0, "after", 1, 1);
     }
+}
+
+#[test]
+fn outage_does_not_end_the_wait_for_a_restored_log() {
+    let (mut network, backups) = create_group_with_backups(3);
+    restore_backup(&mut network, 2, &backups[2]);
+    wait_until_current(&mut network, 2);
+    network.run_for(Duration::from_secs(1));
+    for _ in 0..OUTAGE_DURATION.as_secs() {
+        network.run_with_filter(Duration::from_secs(1), |_, _| false);
+        assert_eq!(network.devices[2].engine.get_phase(), Phase::CatchingUp);
+    }
+    network.wait_for_phase(2, Phase::Voting);
+    assert_eq!(network.devices[2].engine.find_log_gap(), None);
+}
+
+#[test]
+fn wait_for_a_restored_log_ends_if_the_voters_lack_it_too() {
+    assert_eq!(create_group_with_lost_records().devices[1].engine.get_phase(), Phase::Voting);
 }
 
 #[test]
@@ -90,7 +113,6 @@ fn request_ends_although_no_member_holds_the_missed_own_entries() {
 }
 
 #[test]
-#[should_panic(expected = "bug 113")]
 fn leaver_resumes_a_timed_out_handover_after_a_wake_or_restart() {
     for is_restart in [false, true] {
         let mut network = create_group_with_past_epochs();
@@ -106,7 +128,7 @@ fn leaver_resumes_a_timed_out_handover_after_a_wake_or_restart() {
         network.run_with_filter(OUTAGE_DURATION, |_, _| false);
         assert!(network.devices[newcomer].engine.find_log_gap().is_some());
         let leaver = &mut network.devices[0];
-        assert!(!leaver.engine.is_radio_on());
+        assert!(leaver.engine.may_hold_last_copy() && !leaver.engine.is_radio_on());
 
         if is_restart {
             let disk = leaver.disk.clone();
@@ -115,7 +137,7 @@ fn leaver_resumes_a_timed_out_handover_after_a_wake_or_restart() {
             leaver.engine.wake(network.now).unwrap();
         }
         assert_eq!(network.devices[0].engine.get_phase(), Phase::Left);
-        network.run_for(OUTAGE_DURATION);
-        assert_eq!(network.devices[newcomer].engine.find_log_gap(), None, "bug 113");
+        network.wait_until(newcomer, |engine| engine.find_log_gap().is_none());
+        network.wait_until(0, |engine| !engine.may_hold_last_copy() && !engine.is_radio_on());
     }
 }
