@@ -2,7 +2,7 @@
 
 use huddle_ledger::PrepareError;
 use huddle_store::StoreError;
-use huddle_types::PublicKey;
+use huddle_types::{PublicKey, Rejection};
 
 use crate::SubmissionId;
 
@@ -119,7 +119,21 @@ impl Error {
             Self::UnknownAccount(_)
                 | Self::PositionOutOfRange { .. }
                 | Self::PermissionDenied { role: "host" }
-                | Self::Refused(PrepareError::Rejected(huddle_types::Rejection::UnknownRequest))
+                | Self::Refused(PrepareError::Rejected(Rejection::UnknownRequest))
+        ) || self.is_shortfall()
+    }
+
+    /// Returns whether the tickets cannot cover what the balance lacks. A refund or any other credit may change that.
+    pub(crate) fn is_shortfall(&self) -> bool {
+        use Rejection::{DrawLimitExceeded, DrawOverlap, TicketBlocked, TicketUsed};
+        matches!(
+            self,
+            Self::TicketUnconfirmed
+                | Self::ReturnedValueRefused
+                | Self::Refused(
+                    PrepareError::TicketExhausted { .. }
+                        | PrepareError::Rejected(DrawLimitExceeded | DrawOverlap | TicketBlocked | TicketUsed)
+                )
         )
     }
 

@@ -63,7 +63,7 @@ impl Stalls {
     }
 }
 
-fn block_on<T>(future: impl Future<Output = T>) -> T {
+pub(crate) fn block_on<T>(future: impl Future<Output = T>) -> T {
     // Inside a Tokio task whose cooperative budget is spent, the wake-up would wait for that task to yield.
     pollster::block_on(tokio::task::unconstrained(future))
 }

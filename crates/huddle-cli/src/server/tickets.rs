@@ -60,8 +60,7 @@ async fn pay_stall(State(node): State<Node>, Json(payment): Json<StallPayment>) 
     let (code, reference) =
         resolve_payment_code(&payment.code, payment.amount, payment.reference).map_err(huddle_node::Error::from)?;
     let options = PurchaseOptions { ticket: payment.ticket, timeout_s: payment.timeout_s };
-    let submission =
-        node.pay_stall_with_options(&code, &payment.name, payment.id, payment.amount, reference, options)?;
+    let submission = node.pay_stall_async(&code, &payment.name, payment.id, payment.amount, reference, options).await?;
     Ok(Json(GroupSubmission { group_id: code.genesis.compute_group_id(), submission }))
 }
 

@@ -33,6 +33,16 @@ async fn honest_holder_never_signs_a_double_draw_across_restarts_and_return_visi
 }
 
 #[tokio::test]
+async fn shortfall_is_an_error_in_range_and_leaves_the_id_unused() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let stall = operator.open_stall(&network, "Tacos", "Tia").await;
+    let ada = start_customer(&network, "Ada", &operator.run_text("issuer ticket 10 --key issuer.key").await).await;
+    stall.serve_customer(&ada, "6").await;
+    ada.expect_error(&["buy", &stall.code, "5", "--id", "order"], "ticket_exhausted").await;
+    ada.run_line(format!("buy {} 4 --id order", stall.code)).await;
+}
+
+#[tokio::test]
 async fn stall_refuses_foreign_copied_and_over_limit_tickets_without_using_their_value() {
     let (operator, stranger, network) = (Operator::create().await, Operator::create().await, Network::start().await);
     let stall = operator.open_stall(&network, "Tacos", "Tia").await;

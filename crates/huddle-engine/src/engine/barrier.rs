@@ -120,6 +120,8 @@ impl Engine {
             }
             (self.barriers.last_passed, self.barriers.last_covered) = (last_covered, None);
             self.barriers.passed_length = self.ledger.log().length();
+            // An own event may have just ordered a refund, which the tickets must show before a request is judged.
+            self.return_ticket_value();
             (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
             self.report.request_shared_sync(self.now);
         }

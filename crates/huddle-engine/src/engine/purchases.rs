@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use huddle_ledger::{CLOCK_TOLERANCE_S, MAX_CLOCK_LEAD_S, PrepareError};
+use huddle_ledger::{CLOCK_TOLERANCE_S, MAX_CLOCK_LEAD_S};
 use huddle_link::{MemberId, Recipient, Sender};
 use huddle_store::Result as StoreResult;
 use huddle_types::{
@@ -152,9 +152,7 @@ impl Engine {
             return Err(Unprepared::Waiting);
         }
         let mut draws = match self.sign_draws(&transfer, chosen_ticket) {
-            Err(Error::Refused(PrepareError::TicketExhausted { .. })) if self.is_return_pending() => {
-                return Err(Unprepared::Waiting);
-            }
+            Err(error) if error.is_shortfall() && self.is_return_pending() => return Err(Unprepared::Waiting),
             result => result?,
         };
         self.signer.record_purchase();

@@ -108,8 +108,7 @@ impl Engine {
         self.check_second_attempt(request)?;
         self.check_admission()?;
         if self.can_judge_requests()
-            && let Err(Unprepared::Invalid(error)) =
-                self.prepare_operation(request).and_then(|operation| self.check_ticket_funds(request, &operation))
+            && let Some(error) = self.predict_refusal(request)
             && (!error.depends_on_recent_entries() || self.is_sole_voter())
         {
             return Err(error);
@@ -117,14 +116,21 @@ impl Engine {
         Ok(())
     }
 
-    /// Fails if the new submission `id` names an account, entry or role that this node's ledger lacks. That is final only
+    /// Returns why `request` is invalid by this node's present ledger and tickets.
+    fn predict_refusal(&self, request: &Request) -> Option<Error> {
+        let result = self.prepare_operation(request).and_then(|operation| self.check_ticket_funds(request, &operation));
+        if let Err(Unprepared::Invalid(error)) = result { Some(error) } else { None }
+    }
+
+    /// Fails if the new submission `id` needs an account, entry, role or funds that this node lacks. That is final only
     /// after a [barrier](Self::request_barrier), so [`queue_submission`](Self::queue_submission) keeps such a request.
     pub fn check_references(&self, id: &SubmissionId, request: &Request) -> Result<()> {
-        let Err(Unprepared::Invalid(error)) = self.prepare_operation(request) else { return Ok(()) };
+        let Some(error) = self.predict_refusal(request) else { return Ok(()) };
         let client = ClientRequest { id: id.clone(), request: request.clone() };
         let is_refused = error.depends_on_recent_entries()
             && self.can_judge_requests()
             && self.check_can_submit().and_then(|()| self.validate_request(request)).is_ok()
+            && self.check_second_attempt(request).is_ok()
             && matches!((self.find_submission(id), self.find_unclaimed_entry(&client)), (Ok(None), Ok(None)));
         if is_refused { Err(error) } else { Ok(()) }
     }

@@ -10,6 +10,7 @@ use huddle_types::{
 
 use super::Node;
 use crate::error::Result;
+use crate::group::block_on;
 
 /// The optional terms of [`Node::pay_stall_with_options`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -82,8 +83,9 @@ impl Node {
         self.device.proof_carrier.lock().list_proofs(&groups)
     }
 
-    /// Joins or wakes the group of the stall's `code` and submits a payment to its founder, without waiting for the
-    /// group. The payment is a [`Request::Purchase`], which lapses. Repeating a call with the same `id` never pays twice.
+    /// Joins or wakes the group of the stall's `code` and submits a payment to its founder. It waits for the group only
+    /// before it refuses for lack of funds, for up to 3 s. The payment is a [`Request::Purchase`], which lapses.
+    /// Repeating a call with the same `id` never pays twice.
     pub fn pay_stall(
         &self,
         code: &Invite,
@@ -103,6 +105,19 @@ impl Node {
         id: SubmissionId,
         amount: u64,
         reference: String,
+        options: PurchaseOptions,
+    ) -> Result<SubmissionView> {
+        block_on(self.pay_stall_async(code, name, id, amount, reference, options))
+    }
+
+    /// Like [`Self::pay_stall_with_options`], without blocking the thread while it waits for a barrier.
+    pub async fn pay_stall_async(
+        &self,
+        code: &Invite,
+        name: &str,
+        id: SubmissionId,
+        amount: u64,
+        reference: String,
         PurchaseOptions { ticket, timeout_s }: PurchaseOptions,
     ) -> Result<SubmissionView> {
         let request = Request::Purchase { payee: code.genesis.founder, amount, reference, ticket, timeout_s };
@@ -113,17 +128,17 @@ impl Node {
             group.add_addresses(&code.addresses)?;
             // Release 0.1 stored a purchase as a transfer.
             let is_transfer = existing.request == request.clone().into_plain_form();
-            return group.submit(id, if is_transfer { existing.request } else { request });
+            return group.submit_async(id, if is_transfer { existing.request } else { request }).await;
         }
         if let Some(vendor) = &code.genesis.extension.vendor {
             self.device.runtime.stalls.supersede_purchases(vendor.key, code.genesis.compute_group_id())?;
         }
-        self.join_group(code, name)?.update(|engine, now| {
-            if matches!(engine.get_phase(), Phase::Suspending | Phase::Asleep) {
-                engine.wake(now)?;
-            }
-            engine.submit(now, id, request)
-        })
+        let group = self.join_group(code, name)?;
+        group.update(|engine, now| match engine.get_phase() {
+            Phase::Suspending | Phase::Asleep => engine.wake(now),
+            _ => Ok(()),
+        })?;
+        group.submit_async(id, request).await
     }
 
     /// Returns the admission from the secret of `invite`, or from the oldest ticket with value left. If the group refuses

@@ -380,7 +380,6 @@ fn join_after_a_deletion_outlasts_a_ledger_that_precedes_the_leave() {
 }
 
 #[test]
-#[should_panic(expected = "bug 510")]
 fn purchase_spends_a_final_refund_that_the_customer_has_not_received_yet() {
     let mut stall = open_stall();
     stall.complete_purchase("refunded", 5000);
@@ -395,4 +394,18 @@ fn purchase_spends_a_final_refund_that_the_customer_has_not_received_yet() {
     assert!(!is_exhausted, "bug 510: the purchase is refused by a ledger that lacks the refund");
     result.unwrap();
     assert_eq!(stall.wait_for_result("next"), "applied");
+}
+
+#[test]
+fn purchase_spends_a_final_credit_that_the_customer_has_not_received_yet() {
+    // The first purchase exhausts the ticket, or leaves more on it than the draw limit.
+    for (ticket_value, amount) in [(5000, 400), (50_000, 10_400)] {
+        let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[ticket_value]));
+        stall.complete_purchase("first", 5000);
+        let payee = crate::network::derive_key(1).get_public_key();
+        stall.submit_request(0, "credit", Request::Transfer { payee, amount: 400, reference: String::new() });
+        stall.run_without(&[stall.customer], 5);
+        stall.try_purchase("next", amount).unwrap();
+        assert_eq!(stall.wait_for_result("next"), "applied", "ticket_value = {ticket_value}");
+    }
 }
