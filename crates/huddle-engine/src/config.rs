@@ -113,7 +113,8 @@ impl NewGroup {
     /// Like [`Self::new`], for a stall of the vendor `identity` that replaces `previous_group`.
     pub fn new_stall(config: &Config, identity: &VendorIdentity, previous_group: Option<GroupId>) -> Result<Self> {
         let group = Self::new(config, GroupSettings::default())?;
-        let genesis = identity.sign_stall(group.genesis, previous_group);
+        let salt = Genesis::compute_key_commitment(&group.group_key);
+        let genesis = identity.sign_stall(Genesis { salt, ..group.genesis }, previous_group);
         genesis.check_limits().map_err(Error::for_parameter("vendor"))?;
         Ok(Self { genesis, ..group })
     }

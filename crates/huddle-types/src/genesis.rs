@@ -4,15 +4,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::extension::{self, Extensible, define_extensible_encoding};
 use crate::{
-    AccountId, Amount, Credential, Currency, DirectVerifier, GroupId, Hash, MAX_AMOUNT, MAX_VOTERS, Name, PublicKey,
-    Roster, Ticket, TimestampMs, VendorProof, Voter, VoterId,
+    AccountId, Amount, Credential, Currency, DirectVerifier, GroupId, GroupKey, Hash, MAX_AMOUNT, MAX_VOTERS, Name,
+    PublicKey, Roster, Ticket, TimestampMs, VendorProof, Voter, VoterId,
 };
+
+/// Starts a salt that commits to the group key. A random salt has this prefix with probability 2^-40.
+const KEY_COMMITMENT_PREFIX: &[u8] = b"keyed";
 
 /// A group's immutable parameters. Its hash is the [`GroupId`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Genesis {
-    /// Random bytes that distinguish groups with equal parameters.
+    /// Distinguishes groups with equal parameters: random bytes, or the result of [`Self::compute_key_commitment`].
     pub salt: [u8; 16],
     /// The founder's wall clock at creation.
     pub created_ms: TimestampMs,
@@ -169,6 +172,18 @@ impl Genesis {
     /// Returns whether `ticket` names this group's issuer and currency. It checks no signature.
     pub fn accepts_ticket(&self, ticket: &Ticket) -> bool {
         ticket.issuer == self.issuer && ticket.currency == self.currency
+    }
+
+    /// Returns a `salt` that commits to `group_key` with 88 bits of its hash.
+    pub fn compute_key_commitment(group_key: &GroupKey) -> [u8; 16] {
+        let mut salt: [u8; 16] = Hash::compute("huddle/key-commitment", group_key).truncate();
+        salt[..KEY_COMMITMENT_PREFIX.len()].copy_from_slice(KEY_COMMITMENT_PREFIX);
+        salt
+    }
+
+    /// Returns false if `salt` commits to a key other than `group_key`.
+    pub fn accepts_group_key(&self, group_key: &GroupKey) -> bool {
+        !self.salt.starts_with(KEY_COMMITMENT_PREFIX) || self.salt == Self::compute_key_commitment(group_key)
     }
 
     /// Returns the group's id.

@@ -94,12 +94,25 @@ pub struct Invite {
     pub genesis: Genesis,
     /// The key that encrypts the group's frames.
     pub group_key: GroupKey,
-    /// The inviter's roster when it made the invite.
+    /// The inviter's roster when it made the invite. See [`Self::get_trusted_pin`].
     pub pin: RosterPin,
     /// `None` in a stall's reusable code, with which only ticket holders can join.
     pub secret: Option<InviteSecret>,
     /// Transport addresses of members, for networks without broadcast.
     pub addresses: Vec<std::net::SocketAddr>,
+}
+
+impl Invite {
+    /// Returns the pin from which a newcomer's trust starts. No signature covers `pin`, and anyone can alter a vendor's
+    /// public code, so there it is the roster of `genesis`, unless `secret` holds the vendor's key.
+    pub fn get_trusted_pin(&self) -> RosterPin {
+        let vendor_key =
+            self.secret.as_ref().and_then(|secret| Some(secret.vendor_seed?.to_secret_key().get_public_key()));
+        match &self.genesis.extension.vendor {
+            Some(vendor) if vendor_key != Some(vendor.key) => RosterPin::new(&self.genesis.get_initial_roster()),
+            _ => self.pin,
+        }
+    }
 }
 
 /// The marker is a secret together with a vendor proof in the genesis record.

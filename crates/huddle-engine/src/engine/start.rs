@@ -20,6 +20,7 @@ use crate::outbox::Outbox;
 use crate::presence::Progress;
 use crate::signer::Signer;
 use crate::tables::{LOCAL_STATE, LocalState, SIGNER};
+use crate::view::check_invite;
 use crate::{Config, Error, NewGroup, Result};
 
 impl LocalState {
@@ -63,18 +64,19 @@ impl Engine {
         admission: Admission,
         now: Instant,
     ) -> Result<Self> {
-        invite.genesis.check_limits().map_err(|error| Error::InvalidInvite(error.to_string()))?;
+        check_invite(invite)?;
         let join = Join { name: Name::parse_typed(name).map_err(Error::for_parameter("name"))?, admission };
-        let local = LocalState::new(invite.group_key, invite.pin, Some(join), None);
+        let local = LocalState::new(invite.group_key, invite.get_trusted_pin(), Some(join), None);
         Self::initialize(config, store, invite.genesis.clone(), &local, now)
     }
 
-    /// Stores the group key and the pin of `invite` if they differ from those of a join that has fetched no ledger. Nothing
-    /// authenticates them before that, so the earlier invite may have been altered. Returns whether they differed: the
-    /// caller must then drop this engine and [`open`](Self::open) its store.
+    /// Stores the group key and the pin of `invite` if they differ from those of a join that has fetched no ledger. Only
+    /// a vendor's signature authenticates them before that, so the earlier invite may have been altered. Returns whether they
+    /// differed: the caller must then drop this engine and [`open`](Self::open) its store.
     pub fn replace_invite(&mut self, now: Instant, invite: &Invite) -> Result<bool> {
-        let previous = (self.local.group_key, self.local.pin);
-        if self.has_ledger() || previous == (invite.group_key, invite.pin) {
+        check_invite(invite)?;
+        let (previous, latest) = ((self.local.group_key, self.local.pin), (invite.group_key, invite.get_trusted_pin()));
+        if self.has_ledger() || previous == latest {
             return Ok(false);
         }
         self.begin_call(now);
@@ -82,7 +84,7 @@ impl Engine {
             (engine.local.group_key, engine.local.pin) = fields;
             engine.save_local_state();
         };
-        save_fields(self, (invite.group_key, invite.pin));
+        save_fields(self, latest);
         self.sync_for_client(|engine| save_fields(engine, previous)).map(|()| true)
     }
 

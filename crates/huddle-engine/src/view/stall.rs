@@ -75,8 +75,18 @@ pub fn format_order_number(position: Position) -> String {
 /// Parses an invite, a stall's code or a price code, and verifies its vendor proof.
 pub fn parse_payment_code(text: &str) -> Result<PaymentCode> {
     let code = text.parse::<PaymentCode>().map_err(|error| Error::InvalidInvite(error.to_string()))?;
-    code.invite.genesis.check_limits().map_err(|error| Error::InvalidInvite(error.to_string()))?;
+    check_invite(&code.invite)?;
     Ok(code)
+}
+
+/// Refuses an `invite` whose genesis record is invalid, or commits to another `group_key`.
+pub(crate) fn check_invite(invite: &Invite) -> Result<()> {
+    invite.genesis.check_limits().map_err(|error| Error::InvalidInvite(error.to_string()))?;
+    if !invite.genesis.accepts_group_key(&invite.group_key) {
+        let reason = "its group key is not the one that the vendor signed; scan the code on the vendor's device";
+        return Err(Error::InvalidInvite(reason.to_owned()));
+    }
+    Ok(())
 }
 
 /// Returns the stall and the memo for a payment of `amount` with the stall's code or price code `text`. With a price

@@ -2,7 +2,9 @@
 
 use huddle_node::Group;
 use huddle_node::engine::{GroupSettings, Phase, SubmissionState};
-use huddle_node::types::{BearerTicket, Currency, Invite, KeySeed, ReplacementTicket, SecretKey, TicketRevocation};
+use huddle_node::types::{
+    BearerTicket, Currency, Genesis, Invite, KeySeed, ReplacementTicket, SecretKey, TicketRevocation, VendorIdentity,
+};
 
 use crate::support::{Device, LOOPBACK_UNICAST, await_with_timeout, open_transport, wait_for_phase};
 
@@ -35,6 +37,65 @@ async fn complete_purchase(customer: &Device, code: &Invite, id: &str) -> Group 
 
 fn is_blocked(till: &Device, ticket_index: u8) -> bool {
     till.get_group().read(|engine, _| Ok(engine.is_ticket_blocked(&issue_ticket(ticket_index).ticket.key))).unwrap()
+}
+
+fn issue_vendor_identity() -> VendorIdentity {
+    VendorIdentity::issue("Tacos".parse().unwrap(), Currency::default(), 100, KeySeed([2; 32]), &get_issuer())
+}
+
+/// Returns the till of a vendor's stall, its code, and a customer that holds a ticket.
+fn open_vendor_stall() -> (Device, Invite, Device) {
+    let [till, customer] = [(); 2].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
+    let code = till.node.open_stall(&issue_vendor_identity()).unwrap().create_stall_code().unwrap();
+    customer.node.add_ticket(issue_ticket(0)).unwrap();
+    (till, code, customer)
+}
+
+#[tokio::test]
+async fn vendor_code_with_an_altered_group_key_is_refused() {
+    let (_till, code, customer) = open_vendor_stall();
+    assert!(customer.node.preview_code(&code.to_string()).unwrap().is_verified);
+    let mut altered = code.clone();
+    altered.group_key.0[0] ^= 1;
+    let assert_refused = || {
+        let preview_error = customer.node.preview_code(&altered.to_string()).unwrap_err();
+        let purchase_error =
+            customer.node.pay_stall(&altered, "", "order".parse().unwrap(), 5, String::new()).unwrap_err();
+        for error in [preview_error, purchase_error] {
+            assert!(error.to_string().contains("group key"), "{error}");
+        }
+    };
+    assert_refused();
+    assert!(customer.node.list_groups().is_empty());
+    complete_purchase(&customer, &code, "order").await;
+    assert_refused();
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 309")]
+async fn code_of_an_older_stall_with_an_altered_group_key_is_not_verified() {
+    let (_till, mut code, customer) = open_vendor_stall();
+    // Releases up to 0.3.0 chose a random salt.
+    code.genesis = issue_vendor_identity().sign_stall(Genesis { salt: [7; 16], ..code.genesis }, None);
+    code.group_key.0[0] ^= 1;
+    let preview = customer.node.preview_code(&code.to_string());
+    assert!(!preview.is_ok_and(|preview| preview.is_verified), "bug 309: no signature covers the group key");
+}
+
+#[tokio::test]
+async fn pin_of_a_vendor_code_is_trusted_only_with_the_vendor_key() {
+    let (till, mut code, customer) = open_vendor_stall();
+    let genesis_pin = code.pin;
+    code.pin.hash.0[0] ^= 1;
+    complete_purchase(&customer, &code, "order").await;
+
+    let staff_invite = Invite { pin: code.pin, ..till.get_group().create_invite().unwrap() };
+    assert_eq!(staff_invite.get_trusted_pin(), code.pin);
+    for vendor_seed in [None, Some(KeySeed([3; 32]))] {
+        let mut secret = staff_invite.secret.clone().unwrap();
+        secret.vendor_seed = vendor_seed;
+        assert_eq!(Invite { secret: Some(secret), ..code.clone() }.get_trusted_pin(), genesis_pin);
+    }
 }
 
 #[tokio::test]
