@@ -8,6 +8,8 @@ Found by the ordering tester, a model. A founder joined on a new device, restore
 
 **Test.** `early_backup_of_a_founder_does_not_match_the_counter_of_a_join_on_a_new_device`, and the mutation `SharedFirstGeneration` of the model check.
 
-**Costs and dropped attempts.** A 0.2.0 backup from before the founder's first event still matches the counter of a join that 0.2.0 started. Those are the same bytes as an unused group that is upgraded.
+**Second fix.** A 0.2.0 backup from before the founder's first event still matched the counter of a join that 0.2.0 had started. As the operator tester, a model, proposed,
+a store with the shared generation is now unconfirmed. Tests: `store_with_the_shared_generation_confirms_nothing_until_its_user_confirms_the_upgrade`, and the mutation
+`TrustSharedGeneration`. On real processes of 0.2.0 and this build the deposit stays pending; 0.3.0 confirmed it.
 
-**Still open.** The operator tester, a model, named an untried fix for that case: a counter at the shared generation could verify nothing until `confirm-upgrade`.
+**Cost.** A group that 0.2.0 founded and never used has the same bytes, so it needs `huddle confirm-upgrade` once.

@@ -13,4 +13,8 @@ Without that step no automatic fix exists. The two devices then hold the same by
 **Costs and dropped attempts.** The group stops with `too_few_intact_voters`. Comparing lengths alone would refuse valid renewals, because a lost store may have decided entries beyond the cut. Asking the user before any restarted voter vouches would end automatic recovery after a power loss.
 
 **Still open.** The operator tester, a model, read the argument above and rejected it: equal bytes rule out only an automatic decision. Two fixes are untried.
-The node could ask its user only when a renewal depends on it and includes a member restored on a new device. And every 0.1.0 store could need `confirm-upgrade`, which covers backups of a whole quorum.
+The node could ask its user only when a renewal depends on it and includes a member restored on a new device.
+
+**Backups of 0.1.0 that a whole quorum restores** approved each other, and reversed what followed them. They are the bytes of an ordinary upgrade, so only a user can tell.
+An approval now counts as that of an intact voter only once its own store is confirmed. Test: `version_2_backups_of_a_whole_quorum_do_not_approve_each_other`; four real
+processes gave the same result. The cost is that every group of 0.1.0 waits until `n - q + 1` voters have run `huddle confirm-upgrade`. The upgrade tests now take that step.

@@ -15,7 +15,6 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - An id that release 0.2.0 rejected as `account_archived` or `stale_refund` executes if it is repeated after a store loss.
 - The check of an id in other groups cannot see one that has not caught up. `pay NAME` on such a node misses a namesake who joined meanwhile.
 - A waiting split dates unseen joins by the wall clock, so skew can include the wrong member.
-- A 0.2.0 backup from before a founder's first event matches the counter of a join that 0.2.0 started.
 - `issuer reissue` omits a contested refund without saying so. A staff device's `request` is paid to its own account.
 - In older groups a parties-only receipt shows an archived party's whole account.
 

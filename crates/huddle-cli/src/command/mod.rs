@@ -122,9 +122,9 @@ enum Command {
     #[command(after_help = "Example:\n  huddle dissolve --group \"Camp kitty\"")]
     Dissolve(submission::SubmitOptions),
     Delete(membership::DeleteCommand),
-    /// Confirm that a data directory from release 0.1 is the latest copy, and not a backup
+    /// Confirm that a data directory from an earlier release is the latest copy, and not a backup
     ///
-    /// Its tickets need this once, and so does a group whose other voters cannot check its store. Confirming a backup can
+    /// Tickets from release 0.1 need this once, and so does a group whose status asks for it. Confirming a backup can
     /// reverse final payments and spend a ticket twice.
     #[command(after_help = "Example:\n  huddle confirm-upgrade")]
     ConfirmUpgrade,

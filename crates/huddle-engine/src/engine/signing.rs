@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use huddle_store::{CounterOrder, Direction, MAX_COUNTER_BYTES, Result as StoreResult};
 use huddle_types::{
-    Event, EventBody, EventId, EventRef, Hash, Instant, Nonce, Operation, Position, RecordBody, Signature, VoterId,
-    codec,
+    Event, EventBody, EventId, Hash, Instant, Nonce, Operation, Position, RecordBody, Signature, VoterId, codec,
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -50,11 +49,6 @@ fn decode_counter(mut bytes: &[u8]) -> Option<(CounterValue, CounterExtension)> 
     Some((codec::decode_prefix(&mut bytes).ok()?, codec::decode(bytes).unwrap_or_default()))
 }
 
-/// Returns the generation with which every new store of format version 3 started.
-fn compute_shared_generation() -> Generation {
-    Generation::from_le_bytes(Hash::compute("huddle/first-generation", &None::<EventRef>).truncate())
-}
-
 impl Engine {
     /// Compares the store, whose journal has been replayed, with its counter, and makes the result durable.
     pub(super) fn verify_store(&mut self, is_new: bool) -> StoreResult<()> {
@@ -68,13 +62,7 @@ impl Engine {
             let generation = Hash::compute("huddle/generation", &self.rng.get_seed()).truncate();
             self.signer = create_signer(Generation::from_le_bytes(generation), self.local.min_voter_id);
         }
-        let mark = match &counter {
-            None if is_new || self.signer.is_unconfirmed() => Some(self.signer.create_counter()),
-            None => None,
-            Some(_) if is_provisional && self.signer.is_provisional() => Some(self.signer.create_counter()),
-            Some(CounterValue { mark, .. }) => Some(*mark)
-                .filter(|mark| mark.generation != compute_shared_generation() || *mark == self.signer.get_mark()),
-        };
+        let mark = self.signer.select_mark(counter.as_ref().map(|value| (value.mark, is_provisional)), is_new);
         match self.signer.compare_counter(mark, unverified) {
             Opening::Intact => {}
             Opening::Redo => self.redo_events(counter.map_or_else(Vec::new, |value| value.events))?,

@@ -13,13 +13,18 @@ pub(crate) mod negotiation;
 mod negotiation_check;
 
 use huddle_ledger::Cut;
-use huddle_types::{Hash, Operation, PublicKey, VoterId};
+use huddle_types::{EventRef, Hash, Operation, PublicKey, VoterId};
 use serde::{Deserialize, Serialize};
 
 use self::negotiation::{Agreement, Ballot, compute_rank};
 
 /// Identifies the store's content between two changes that a rollback must not hide.
 pub(crate) type Generation = u64;
+
+/// Returns the generation with which every new store of format version 3 started.
+fn compute_shared_generation() -> Generation {
+    Generation::from_le_bytes(Hash::compute("huddle/first-generation", &None::<EventRef>).truncate())
+}
 
 /// The value of the counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -83,7 +88,7 @@ pub(crate) struct SignerExtension {
     pledge_ballot: Ballot,
     /// Whether another store of this key has asked for an id since this one was last verified.
     is_replaced: bool,
-    /// Whether the store had format version 2, and nobody has vouched for it since.
+    /// Whether no counter could tell the store from its backup when it was upgraded, and nobody has vouched for it since.
     is_unconfirmed: bool,
 }
 
@@ -148,8 +153,23 @@ impl Signer {
         (self.extension.is_unconfirmed, self.change) = (false, Change::State);
     }
 
-    /// Makes the next commit write the first counter of a new or unconfirmed store.
-    pub fn create_counter(&mut self) -> CounterMark {
+    /// Returns the mark for [`Self::compare_counter`]. `counter` is the stored mark, and whether a provisional store wrote it.
+    pub fn select_mark(&mut self, counter: Option<(CounterMark, bool)>, is_new: bool) -> Option<CounterMark> {
+        match counter {
+            None if is_new => Some(self.create_counter()),
+            None | Some((_, true)) if self.is_provisional() => Some(self.create_counter()),
+            Some((mark, _)) if mark.generation == compute_shared_generation() => {
+                // Any other store of format version 3 may have written this mark.
+                let is_match = mark == self.get_mark();
+                self.extension.is_unconfirmed |= is_match && self.is_verified();
+                is_match.then(|| self.create_counter())
+            }
+            _ => counter.map(|(mark, _)| mark),
+        }
+    }
+
+    /// Makes the next commit write the first counter of a new or provisional store.
+    fn create_counter(&mut self) -> CounterMark {
         self.change = Change::Counter;
         self.get_mark()
     }

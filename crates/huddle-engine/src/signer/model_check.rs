@@ -38,6 +38,8 @@ enum Record {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Store {
     signer: Signer,
+    /// Such a store gets its signer when it is opened.
+    is_version_2: bool,
     last_event: Option<EventId>,
     log_length: usize,
 }
@@ -47,12 +49,14 @@ struct Device {
     store: Option<Store>,
     counter: Option<(CounterMark, Option<EventId>)>,
     unverified: Option<Generation>,
+    is_counter_provisional: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Commit {
     store: Option<Store>,
     mark: Option<(CounterMark, Option<EventId>)>,
+    is_provisional: bool,
     output: Option<Output>,
 }
 
@@ -78,6 +82,8 @@ struct World {
     released: BTreeSet<Output>,
     remaining: Budget,
     has_had_fault: bool,
+    /// Whether the user may still confirm a store. The user confirms one copy, and only if no other has signed.
+    can_confirm: bool,
     generation_count: u64,
     is_violated: bool,
     was_rolled_back: bool,
@@ -87,6 +93,7 @@ struct World {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
     Open,
+    ConfirmUpgrade,
     SignEvent,
     SignResume,
     Endorse,
@@ -117,6 +124,26 @@ enum Mutation {
     ReleaseBeforeCounter,
     IgnoreForeignResume,
     SharedFirstGeneration,
+    TrustSharedGeneration,
+    /// Gives a first counter to an unconfirmed store that has released a salted entry.
+    AdoptUnconfirmedStore,
+}
+
+/// The state from which the model starts.
+#[derive(Clone, Copy, Debug)]
+enum Origin {
+    /// The store matches its counter.
+    Intact,
+    /// The store has format version 2, and no counter.
+    Version2,
+    /// The backup, and the second device's counter, have the first generation of format version 3.
+    SharedGeneration,
+}
+
+impl Store {
+    fn new(signer: Signer) -> Self {
+        Self { signer, is_version_2: false, last_event: None, log_length: 0 }
+    }
 }
 
 impl World {
@@ -132,21 +159,27 @@ impl World {
         self.generation_count += u64::from(store.signer.has_changes());
         let mark = store.signer.start_commit(self.generation_count).map(|mark| (mark, store.last_event));
         self.remaining.signature_count -= u8::from(output.is_some());
-        self.commit = Some(Commit { store: Some(store.clone()), mark, output });
+        let is_provisional = store.signer.is_provisional();
+        self.commit = Some(Commit { store: Some(store.clone()), mark, is_provisional, output });
         self.memory = Some(store);
     }
 
     fn open_store(&mut self, mutation: Mutation) {
-        let Device { store, counter, unverified } = self.devices[0].clone();
+        let Device { store, counter, unverified, is_counter_provisional } = self.devices[0].clone();
         let is_new = store.is_none();
-        self.generation_count += u64::from(is_new);
+        self.generation_count += u64::from(store.as_ref().is_none_or(|store| store.is_version_2));
         let generation = if mutation == Mutation::SharedFirstGeneration { 0 } else { self.generation_count };
-        let mut store =
-            store.unwrap_or(Store { signer: Signer::new(generation, None), last_event: None, log_length: 0 });
+        let mut store = store.unwrap_or(Store::new(Signer::new(generation, None)));
+        if std::mem::take(&mut store.is_version_2) {
+            store.signer = Signer::new_unconfirmed(generation, Some(VoterId(0)));
+        }
         let mark = match counter {
             _ if mutation == Mutation::IgnoreCounter => Some(store.signer.get_mark()),
-            None if is_new => Some(store.signer.create_counter()),
-            _ => counter.map(|(mark, _)| mark),
+            Some((mark, _)) if mutation == Mutation::TrustSharedGeneration => Some(mark),
+            None if mutation == Mutation::AdoptUnconfirmedStore && store.signer.is_unconfirmed() => {
+                Some(store.signer.create_counter())
+            }
+            _ => store.signer.select_mark(counter.map(|(mark, _)| (mark, is_counter_provisional)), is_new),
         };
         match store.signer.compare_counter(mark, unverified) {
             Opening::Intact => {}
@@ -167,7 +200,7 @@ impl World {
                 signer.record_salted_entry(Hash([nonce; 32]));
                 Output::Resume(nonce)
             }
-            _ if !signer.owns_voter_id(voter) => return None,
+            _ if !signer.owns_voter_id(voter) || signer.is_unconfirmed() => return None,
             (Action::SignEvent, None) => {
                 let sequence = store.last_event.filter(|last| last.voter == voter).map_or(0, |last| last.sequence) + 1;
                 signer.record_event(sequence == 1);
@@ -240,17 +273,22 @@ impl World {
     fn apply_action(&mut self, action: Action, mutation: Mutation) -> Option<()> {
         match action {
             Action::Open if self.memory.is_none() => self.open_store(mutation),
+            Action::ConfirmUpgrade if self.commit.is_none() && std::mem::take(&mut self.can_confirm) => {
+                let mut store = self.memory.take().filter(|store| store.signer.is_unconfirmed())?;
+                store.signer.confirm_store();
+                self.start_commit(store, None);
+            }
             Action::SignEvent | Action::SignResume | Action::Endorse | Action::SignCheckpoints => {
                 self.sign_output(action)?
             }
             Action::WriteStore => self.devices[0].store = Some(self.commit.as_mut()?.store.take()?),
             Action::WriteCounter => {
-                let Commit { store, mark, .. } = self.commit.as_mut()?;
+                let Commit { store, mark, is_provisional, .. } = self.commit.as_mut()?;
                 let value = mark.take_if(|(mark, _)| store.is_none() || mark.redo_from.is_some())?;
-                let Device { counter, unverified, .. } = &mut self.devices[0];
+                let Device { counter, unverified, is_counter_provisional, .. } = &mut self.devices[0];
                 *unverified = self.memory.as_ref()?.signer.is_counter_foreign().then_some(value.0.generation);
                 if unverified.is_none() {
-                    *counter = Some(value);
+                    (*counter, *is_counter_provisional) = (Some(value), *is_provisional);
                 }
             }
             Action::Release => {
@@ -281,7 +319,7 @@ impl World {
     }
 }
 
-struct SignerModel(Mutation, Budget);
+struct SignerModel(Mutation, Budget, Origin);
 
 impl Model for SignerModel {
     type State = World;
@@ -292,10 +330,17 @@ impl Model for SignerModel {
         signer.record_event(true);
         signer.start_commit(1);
         let (counter, last_event) = (Some((signer.get_mark(), None)), Some(EventId { voter: VoterId(0), sequence: 1 }));
-        let device = Device { store: Some(Store { signer, last_event, log_length: 0 }), counter, unverified: None };
+        let is_version_2 = matches!(self.2, Origin::Version2);
+        let store = Some(Store { is_version_2, last_event, ..Store::new(signer) });
+        let device = Device { store, counter: counter.filter(|_| !is_version_2), ..Device::default() };
+        let backup = matches!(self.2, Origin::SharedGeneration)
+            .then(|| Store::new(Signer::new(compute_shared_generation(), Some(VoterId(0)))));
+        let counter = backup.as_ref().map(|backup| (backup.signer.get_mark(), None));
         let released = last_event.map(|id| Output::Event(id, u8::MAX)).into_iter().collect();
         vec![World {
-            devices: [device, Device::default()],
+            devices: [device, Device { counter, ..Device::default() }],
+            backup,
+            can_confirm: is_version_2,
             released,
             remaining: self.1,
             generation_count: 1,
@@ -317,7 +362,7 @@ impl Model for SignerModel {
             Crash,
         ]);
         actions.extend([TakeBackup, Restore, Wipe, SwitchDevice, AssignId, ExecuteRecord, InstallCheckpoint]);
-        actions.extend([SwitchToEmptyDevice, SwapBackup]);
+        actions.extend([SwitchToEmptyDevice, SwapBackup, ConfirmUpgrade]);
         actions.extend((1..=self.1.signature_count).map(OrderResume));
     }
 
@@ -334,7 +379,9 @@ impl Model for SignerModel {
         vec![
             no_conflict,
             Property::<Self>::always("crashes keep the id", |_, world| world.has_had_fault || !world.was_rolled_back),
-            Property::<Self>::sometimes("redo", |_, world| world.was_redone && !world.has_had_fault),
+            Property::<Self>::sometimes("redo", |model, world| {
+                model.1.crash_count == 0 || world.was_redone && !world.has_had_fault
+            }),
             Property::<Self>::sometimes("a restored store signs under a new id", |_, world| {
                 let is_new = |output: &Output| matches!(output, Output::Event(id, _) if id.voter > VoterId(0));
                 world.was_rolled_back && world.memory.is_some() && world.released.iter().any(is_new)
@@ -345,33 +392,45 @@ impl Model for SignerModel {
 
 const LARGE_BUDGET: Budget = Budget { signature_count: 3, fault_count: 2, crash_count: 1 };
 
-fn check_signer(budget: Budget) {
-    let checker = SignerModel(Mutation::None, budget).checker().threads(4).spawn_dfs().join();
-    println!("{budget:?}: {} states", checker.unique_state_count());
-    checker.assert_properties();
+fn check_signer(budget: Budget, origins: &[Origin]) {
+    for &origin in origins {
+        let checker = SignerModel(Mutation::None, budget, origin).checker().threads(4).spawn_dfs().join();
+        println!("{origin:?}, {budget:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
 }
 
 #[test]
 fn no_crash_restore_or_second_device_makes_the_key_sign_a_conflict() {
-    check_signer(Budget { signature_count: 2, ..LARGE_BUDGET });
-    check_signer(Budget { fault_count: 1, ..LARGE_BUDGET });
+    check_signer(Budget { signature_count: 2, ..LARGE_BUDGET }, &[Origin::Intact]);
+    check_signer(Budget { fault_count: 1, ..LARGE_BUDGET }, &[Origin::Intact]);
 }
 
 #[test]
-#[ignore = "takes five CPU minutes"]
+fn no_store_of_an_earlier_release_makes_the_key_sign_a_conflict() {
+    for (signature_count, fault_count, crash_count) in [(2, 2, 0), (2, 1, 1), (3, 1, 0)] {
+        let budget = Budget { signature_count, fault_count, crash_count };
+        check_signer(budget, &[Origin::Version2, Origin::SharedGeneration]);
+    }
+}
+
+#[test]
+#[ignore = "takes many CPU minutes"]
 fn no_longer_run_makes_the_key_sign_a_conflict() {
-    check_signer(LARGE_BUDGET);
+    check_signer(LARGE_BUDGET, &[Origin::Intact, Origin::Version2, Origin::SharedGeneration]);
 }
 
 #[test]
 fn each_misuse_of_the_signer_gives_a_conflict() {
     let two_signatures = Budget { signature_count: 2, fault_count: 1, crash_count: 0 };
     for model in [
-        SignerModel(Mutation::IgnoreCounter, two_signatures),
-        SignerModel(Mutation::SkipRedo, two_signatures),
-        SignerModel(Mutation::ReleaseBeforeCounter, two_signatures),
-        SignerModel(Mutation::SharedFirstGeneration, Budget { fault_count: 2, ..two_signatures }),
-        SignerModel(Mutation::IgnoreForeignResume, Budget { crash_count: 0, ..LARGE_BUDGET }),
+        SignerModel(Mutation::IgnoreCounter, two_signatures, Origin::Intact),
+        SignerModel(Mutation::SkipRedo, two_signatures, Origin::Intact),
+        SignerModel(Mutation::ReleaseBeforeCounter, two_signatures, Origin::Intact),
+        SignerModel(Mutation::SharedFirstGeneration, Budget { fault_count: 2, ..two_signatures }, Origin::Intact),
+        SignerModel(Mutation::IgnoreForeignResume, Budget { crash_count: 0, ..LARGE_BUDGET }, Origin::Intact),
+        SignerModel(Mutation::TrustSharedGeneration, two_signatures, Origin::SharedGeneration),
+        SignerModel(Mutation::AdoptUnconfirmedStore, Budget { signature_count: 3, ..two_signatures }, Origin::Version2),
     ] {
         model.checker().threads(4).spawn_dfs().join().assert_any_discovery("no conflict");
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use huddle_engine::{Engine, Phase, Request, SubmissionState};
-use huddle_store::{MemoryDisk, Store, Table};
-use huddle_types::{Invite, RosterPin};
+use huddle_store::{CounterOrder, MemoryDisk, Store, Table};
+use huddle_types::{Hash, Invite, RosterPin, VoterId, codec};
 
 use crate::network::{Disk, Network, derive_key};
 
@@ -88,6 +88,34 @@ fn early_backup_of_a_founder_does_not_match_the_counter_of_a_join_on_a_new_devic
         network.restore_store(0, backup.store);
         assert_eq!(network.deposit_alone("second"), SubmissionState::Pending);
     }
+}
+
+/// Returns the founder's store before its first event, and the counter of any new store, as release 0.2.0 wrote them.
+fn copy_with_shared_generation(network: &Network) -> Disk {
+    let generation = u64::from_le_bytes(Hash::compute("huddle/first-generation", &None::<()>).truncate());
+    let disk = network.copy_store(0);
+    let mut store = Store::open_memory(&disk.store).unwrap().with_counter_disk(&disk.counter).unwrap();
+    let signer = (generation, generation, VoterId(0), None::<VoterId>, Vec::<Hash>::new(), None::<()>, false);
+    store.put_row(&Table::new("engine.signer"), &(), &signer);
+    store.delete_row(&Table::<(), ()>::new("engine.signer_extension"), &());
+    store.set_counter(codec::encode(&(generation, None::<u64>, Vec::<()>::new())), CounterOrder::AfterStore);
+    store.commit().unwrap();
+    disk
+}
+
+#[test]
+fn store_with_the_shared_generation_confirms_nothing_until_its_user_confirms_the_upgrade() {
+    let mut network = Network::form_group(1);
+    let disk = copy_with_shared_generation(&network);
+    for id in ["first", "after-restart"] {
+        network.replace_device(0, disk.clone());
+        assert_eq!(network.deposit_alone(id), SubmissionState::Pending);
+        assert_eq!(network.get_notice_code(0).as_deref(), Some("upgrade_unconfirmed"));
+    }
+    network.devices[0].engine.confirm_upgrade(network.now).unwrap();
+    assert_eq!(network.deposit_alone("first"), SubmissionState::Applied);
+    network.replace_device(0, disk);
+    assert_eq!(network.deposit_alone("second"), SubmissionState::Applied);
 }
 
 #[test]
@@ -458,6 +486,23 @@ fn copy_as_version_2(network: &Network) -> MemoryDisk {
     store.delete_row(&Table::<(), ()>::new("engine.signer"), &());
     store.commit().unwrap();
     disk
+}
+
+#[test]
+fn unconfirmed_store_and_its_copy_on_another_device_do_not_share_the_id_of_one_resume() {
+    let mut network = form_idle_group(5);
+    network.devices[0].engine.sleep(network.now).unwrap();
+    network.wait_for_phase(0, Phase::Asleep);
+    network.run_for(Duration::from_secs(3));
+    network.replace_device(0, copy_as_version_2(&network).into());
+    network.wait_until(0, |engine| engine.get_metrics().counters.contains_key("engine_sent_carry_requests"));
+    let copy = network.copy_store(0);
+    network.wait_for_phase(0, Phase::Voting);
+    network.complete_transfer(0, "on-first-device", 1, 1);
+    network.replace_device(0, copy);
+    assert!(network.devices[0].engine.get_metrics().counters.contains_key("engine_abandoned_voter_ids"));
+    network.complete_transfer(0, "on-second-device", 1, 1);
+    assert_eq!(network.devices[1].engine.list_fork_proofs().len(), 0);
 }
 
 #[test]

@@ -6,8 +6,8 @@ use super::Node;
 use crate::error::Result;
 
 impl Node {
-    /// Confirms that the data directory from release 0.1 is the latest copy and not a backup. That makes its tickets
-    /// spendable, and lets it vote where no other voters can check its store. Confirming a backup can reverse payments.
+    /// Confirms that the data directory from an earlier release is the latest copy and not a backup. That makes its
+    /// tickets spendable, and lets its unconfirmed stores vote. Confirming a backup can reverse payments.
     pub fn confirm_upgrade(&self) -> Result<()> {
         for group in self.list_groups().into_iter().filter(|group| group.get_status().is_ok()) {
             group.update(Engine::confirm_upgrade)?;
