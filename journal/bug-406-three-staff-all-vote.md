@@ -10,7 +10,13 @@
 - **Still open.** An older stall's roster cannot shrink below `min_voters` except by leaves.
 - **Tests.** `stall.rs` in huddle-engine, and `stalls.rs` in huddle-ledger.
 
-## Still open
+## An absent till lost the vote for good
 
-A tester of the fix, a model, found in 3 of 3 runs that a till which sleeps while one of four staff leaves never gets the vote back. Another staff device then votes alone, and
-the stall stops with it. `restrict_stall_change` should return the vote to the founder. This has no test yet.
+- **Found by** a tester of the fix, a model, in 3 of 3 runs.
+- **Symptom.** If the till slept while one of four staff left, another staff device voted alone from then on, and the stall stopped with it.
+- **Cause.** The planner never replaces a sole voter whose account is open, and fewer than four staff do not ask.
+- **Fix.** The till asks with a `Resume`, and the voter answers with the new item `YieldVote`. The item leaves no state in a snapshot, and no
+  earlier journal holds it. It is sent only if both devices are upgraded: a staff device and a customer on 0.3.0 followed the change on real processes.
+- **Rejected.** Postponing the leave until the till returns would keep a leaver for good if the till is lost.
+- **Cost.** A till that left and joins again as staff takes the sole vote back too.
+- **Tests.** `till_regains_the_sole_vote_after_an_absence_during_a_leave` and `sole_vote_returns_to_the_till_only_if_the_till_asks_and_the_voter_yields`.

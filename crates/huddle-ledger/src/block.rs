@@ -24,6 +24,8 @@ const RECENT_CHECKPOINT_COUNT: usize = 16;
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct CheckpointSchedule {
     pub is_requested: bool,
+    /// The creator of an applied [`Item::YieldVote`].
+    pub yielding_voter: Option<VoterId>,
     active_time_ms: u64,
     block_count: usize,
 }
@@ -181,7 +183,7 @@ impl Ledger {
     }
 
     fn is_checkpoint_due(&self) -> bool {
-        let (CheckpointSchedule { is_requested, active_time_ms, block_count }, voter_count) =
+        let (CheckpointSchedule { is_requested, active_time_ms, block_count, .. }, voter_count) =
             (self.schedule, self.roster.voters.len());
         let is_worthwhile = !self.genesis.is_v3()
             || voter_count <= MAX_SMALL_VOTER_COUNT

@@ -40,6 +40,7 @@ impl Ledger {
                 Item::Revive(archived) => self.revive_account(archived),
                 Item::RevivalPart(part) => self.add_revival_part(creator.id, part),
                 Item::ReportSilence(voters) => self.record_silence_report(creator.id, voters),
+                Item::YieldVote => self.schedule.yielding_voter = Some(creator.id),
             }
         }
         std::mem::take(&mut self.new_records)
@@ -62,6 +63,7 @@ impl Ledger {
             Item::Revive(archived) => self.can_revive(archived),
             Item::RevivalPart(part) => self.can_add_revival_part(part),
             Item::ReportSilence(voters) => voters.iter().any(|&voter| self.accepts_silence_report(voter)),
+            Item::YieldVote => self.schedule.yielding_voter.is_none() && self.is_till_requesting_vote(),
         }
     }
 

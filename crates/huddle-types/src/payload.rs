@@ -84,6 +84,8 @@ pub enum Item {
     CarriedPurchases(Box<AbridgedPurchases>),
     /// A part of an [`Item::Revive`] that is too large for one payload.
     RevivalPart(Box<RevivalPart>),
+    /// From the only voter of a vendor's stall: passes the vote to the founder, whose `Resume` is queued.
+    YieldVote,
 }
 
 /// Consecutive bytes of an encoded [`ArchivedAccount`]. The account is revived once one voter has had all parts ordered

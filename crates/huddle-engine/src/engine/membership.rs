@@ -281,6 +281,7 @@ impl Engine {
 
     /// Queues a `Resume` if this node is awake and neither has nor is about to get a voter id that it can use.
     pub(super) fn queue_resume(&mut self) {
+        self.yield_vote_to_till();
         if self.is_customer() || self.is_nonvoting_staff() || self.is_replaced_device() || !self.has_ledger() {
             return self.queue_barrier();
         }

@@ -1,6 +1,6 @@
 //! A stall's sales, price codes and vendor identity.
 
-use huddle_types::{Amount, Instant, KeySeed, Price, RecordBody, VendorIdentity};
+use huddle_types::{Amount, Checkpoint, Instant, Item, KeySeed, Price, RecordBody, VendorIdentity};
 use rand::RngExt;
 
 use super::Engine;
@@ -17,6 +17,14 @@ impl Engine {
     /// stay up, so the staff ask for a vote only once there are `min_voters` of them.
     pub(super) fn is_nonvoting_staff(&self) -> bool {
         self.ledger.is_nonvoting_staff(&self.key)
+    }
+
+    /// Passes this device's sole vote to the till, if the till has asked for it.
+    pub(super) fn yield_vote_to_till(&mut self) {
+        let has_pending_change = self.ledger.get_pending_checkpoint().is_some_and(Checkpoint::ends_epoch);
+        if self.is_sole_voter() && !has_pending_change && self.ledger.has_effect(&Item::YieldVote) {
+            self.submit_item(Item::YieldVote);
+        }
     }
 
     /// Returns whether this device can submit nothing more. After a dissolution that is so before the phase shows it.

@@ -104,6 +104,31 @@ fn one_device_votes_after_one_of_four_leaves() {
 }
 
 #[test]
+fn till_regains_the_sole_vote_after_an_absence_during_a_leave() {
+    for (staff_count, is_asleep) in [(4, false), (4, true), (5, false), (5, true)] {
+        let mut network = open_stall();
+        (3..staff_count).for_each(|_| _ = network.add_member());
+        network.run_for(Duration::from_secs(20));
+        if is_asleep {
+            network.devices[0].engine.sleep(network.now).unwrap();
+            network.wait_for_phase(0, Phase::Asleep);
+        }
+        for leaver in 3..staff_count {
+            network.devices[leaver].engine.leave(network.now).unwrap();
+            network.run_without_devices(&[0], 30);
+        }
+        assert_eq!(network.list_ordering_voters(2, &[0]), [1]);
+
+        network.devices[0].engine.wake(network.now).unwrap();
+        let id = network.submit_transfer(1, "during-handover", 2, 1);
+        network.run_for(Duration::from_secs(30));
+        assert!(network.devices[1].engine.get_submission(&id).unwrap().position.is_some());
+        assert_eq!(network.devices[1].engine.get_phase(), Phase::Following);
+        assert_eq!(network.list_ordering_voters(2, &[1]), [0], "{staff_count} staff, is_asleep: {is_asleep}");
+    }
+}
+
+#[test]
 fn roster_grows_only_with_four_staff_devices_that_are_present_together() {
     let mut network = open_stall();
     for lost in [&[2][..], &[1, 2], &[1, 2, 3]] {

@@ -1,5 +1,5 @@
 //! Keeps a vendor's stall at one voter or at least `min_voters`, because two or three must all stay up, and passes the vote
-//! on when the last voter leaves. These rules apply from version 4 on.
+//! on when the last voter leaves or yields to the till. These rules apply from version 4 on.
 
 use std::collections::BTreeSet;
 
@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::{STALE_BLOCK_COUNT, Silence};
 use crate::Ledger;
 
+/// The account of the device that opened the stall.
+const TILL: AccountId = AccountId(0);
 /// How long requests for a vote wait for those of the other staff. A device with an older request may be lost.
 const REQUEST_TIMEOUT_MS: u64 = 5000;
 /// How long the last voter stays after its `Leave`, if no other staff device asks for the vote.
@@ -32,11 +34,19 @@ impl Ledger {
         }
         let next_roster = self.get_pending_checkpoint().map(|checkpoint| checkpoint.get_next_roster());
         let [voter] = &next_roster.as_ref().unwrap_or(&self.roster).voters[..] else { return false };
-        let expired_requests = &self.state.stall_planner.expired_requests;
+        let (account, expired_requests) = (self.find_account_id(key), &self.state.stall_planner.expired_requests);
+        let can_reclaim_vote = self.has_stall_rules() && account == Some(TILL);
         voter.key != *key
             && !self.has_closed_account(voter)
-            && (self.iter_staff().count() < self.genesis.min_voters.into()
-                || self.find_account_id(key).is_some_and(|account| expired_requests.contains(&account)))
+            && (self.iter_staff().count() < self.genesis.min_voters.into() && !can_reclaim_vote
+                || account.is_some_and(|account| expired_requests.contains(&account)))
+    }
+
+    /// Returns whether the till is queued while another staff device is the only voter.
+    pub(crate) fn is_till_requesting_vote(&self) -> bool {
+        matches!(&self.roster.voters[..], [voter] if voter.account != TILL)
+            && self.has_expiring_requests()
+            && self.state.planner.waiting.contains(&TILL)
     }
 
     /// Returns whether a `Leave` by `key` would dissolve a stall before version 4, although it has other staff.
@@ -105,6 +115,12 @@ impl Ledger {
     pub(super) fn restrict_stall_change(&self, mut change: RosterChange) -> RosterChange {
         if !self.has_stall_rules() || self.count_voters_after(&change) >= self.genesis.min_voters.into() {
             return change;
+        }
+        if self.is_till_requesting_vote()
+            && let Some(voter) = self.schedule.yielding_voter.and_then(|id| self.roster.find_voter(id))
+        {
+            let removed = [(voter.id, self.find_removal_reason(voter).unwrap_or(RemovalReason::Suspended))].into();
+            return RosterChange { removed, added: self.assign_voter_ids([TILL].into_iter()) };
         }
         let is_sole_voter = self.roster.voters.len() == 1;
         let can_continue = |voter: &&Voter| match self.find_removal_reason(voter) {

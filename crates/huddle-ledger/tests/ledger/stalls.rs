@@ -3,7 +3,7 @@
 use huddle_ledger::PrepareError;
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed};
 use huddle_types::{
-    AccountId, Amount, BearerTicket, Currency, Genesis, GroupVersion, InvalidGenesis, Memo, Operation, Position,
+    AccountId, Amount, BearerTicket, Currency, Genesis, GroupVersion, InvalidGenesis, Item, Memo, Operation, Position,
     Rejection, SecretKey, Transfer, VendorIdentity,
 };
 
@@ -129,6 +129,31 @@ fn count_voters_after_a_leave(version: GroupVersion) -> usize {
 fn version_3_stall_returns_to_one_voter_as_in_version_4() {
     assert_eq!(count_voters_after_a_leave(GroupVersion::V4), 1);
     assert_eq!(count_voters_after_a_leave(GroupVersion::V3), 1, "bug 406");
+}
+
+#[test]
+fn sole_vote_returns_to_the_till_only_if_the_till_asks_and_the_voter_yields() {
+    let mut group = TestGroup::with_voters(create_vendor_genesis(), 4);
+    group.silent = [FOUNDER].into();
+    group.submit_operation(CAROL, Operation::Leave).unwrap();
+    group.run_until_idle();
+    group.silent.clear();
+    let till = derive_key(FOUNDER).get_public_key();
+    for (is_requested, is_yielded, expected_voter) in
+        [(false, true, ALICE), (true, false, ALICE), (true, true, FOUNDER)]
+    {
+        if is_requested {
+            group.resume_account(FOUNDER);
+        }
+        if is_yielded {
+            group.carry_item(Item::YieldVote);
+        }
+        group.run_until_idle();
+        assert_eq!(Vec::from_iter(group.ledger.roster().voters.iter().map(|voter| voter.account)), [expected_voter]);
+        // A voter of release 0.3.0 never yields, so the till stops asking once its request has expired.
+        assert_eq!(group.ledger.is_nonvoting_staff(&till), is_requested && !is_yielded);
+    }
+    assert_every_snapshot_resumes(&group);
 }
 
 #[test]
