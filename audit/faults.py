@@ -209,8 +209,6 @@ class Faults:
         for node in self._cluster.members:
             node.binary = self._cluster.binary
         self.kill_all()
-        for node in self._cluster.members:
-            node.run_command("confirm_upgrade", ["confirm-upgrade"])
 
     def dissolve_and_roll_back(self) -> None:
         """Dissolves the group, restores a backup from before that, and repeats ids. No fault can follow."""

@@ -15,6 +15,7 @@ Without that step no automatic fix exists. The two devices then hold the same by
 **Still open.** The operator tester, a model, read the argument above and rejected it: equal bytes rule out only an automatic decision. Two fixes are untried.
 The node could ask its user only when a renewal depends on it and includes a member restored on a new device.
 
-**Backups of 0.1.0 that a whole quorum restores** approved each other, and reversed what followed them. They are the bytes of an ordinary upgrade, so only a user can tell.
-An approval now counts as that of an intact voter only once its own store is confirmed. Test: `version_2_backups_of_a_whole_quorum_do_not_approve_each_other`; four real
-processes gave the same result. The cost is that every group of 0.1.0 waits until `n - q + 1` voters have run `huddle confirm-upgrade`. The upgrade tests now take that step.
+**Backups of 0.1.0 that a whole quorum restores** still approve each other, and reverse what followed them. They are the bytes of an ordinary upgrade, so only a user can tell.
+An attempt counted an approval as that of an intact voter only once its own store was confirmed. It worked, also on four real processes. But every group of 0.1.0 then waited
+until `n - q + 1` voters had run `huddle confirm-upgrade`, and the reproduction of bug 105 requires an ordinary upgrade to continue by itself. So it was undone, and this case stays a
+stated limit. `version_2_backups_of_a_whole_quorum_do_not_approve_each_other` is expected to fail.

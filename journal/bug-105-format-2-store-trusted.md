@@ -8,4 +8,4 @@ Found by the tester of earlier leads, a model. A founder's early backup confirme
 
 **Test.** `version_2_backup_on_a_new_device_signs_nothing_under_its_old_id` and `only_voter_with_a_store_of_version_2_confirms_nothing_until_its_user_confirms_the_upgrade`.
 
-**Costs and dropped attempts.** An only voter needs the command once. Treating every such store as lost would stop every upgraded group, and asking all voters would stop one with an absent voter. Backups of a whole quorum from one time still approved each other: see [bug 103](bug-103-old-device-vouches.md).
+**Costs and dropped attempts.** An only voter needs the command once. Treating every such store as lost would stop every upgraded group, and asking all voters would stop one with an absent voter. Backups of a whole quorum from one time still approve each other: they are the bytes of an ordinary upgrade at that time.

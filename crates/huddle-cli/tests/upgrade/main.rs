@@ -110,11 +110,6 @@ async fn kitty_continues_with_its_pending_payment_open_split_suspended_member_an
             phones.push(fixture.0.start_phone(name).await);
         }
         let [ann, ben, _, dev, eva, newcomer] = &phones[..] else { unreachable!() };
-        if release == "v2" {
-            for phone in [ann, ben] {
-                phone.run_json(&["confirm-upgrade"]).await;
-            }
-        }
         ben.run_json(&["wait", "pending"]).await;
         dev.run_json(&["pay-request", &dev.run_json(&["requests"]).await[0]["position"].to_string()]).await;
         eva.run_json(&["pay", "Ben", "5"]).await;
@@ -135,7 +130,6 @@ async fn stall_continues_with_its_code_tickets_top_up_and_pending_purchase() {
         // From version 3 a purchase lapses within a minute, so an archive cannot hold a pending one.
         let pending_amount = if release == "v2" { 100 } else { 0 };
         if pending_amount > 0 {
-            vendor.run_json(&["confirm-upgrade"]).await;
             ada.run_json(&["wait", "pending"]).await;
         }
         ada.run_json(&["top-up", &fixture.read_text("top-up.txt")]).await;

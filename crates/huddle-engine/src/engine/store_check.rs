@@ -1,8 +1,7 @@
 //! Checks an upgraded store against the other voters, if it has no counter that tells it from its backup.
 //!
 //! Such a voter signs no event until a quorum has answered that it knows of no later event under its id. Enough of those
-//! must have intact stores that every quorum which could have continued the group includes one. An unconfirmed store is
-//! not intact, or the backups of a whole quorum would approve each other.
+//! must have their own stores that every quorum which could have continued the group includes one.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +20,7 @@ const INTERVAL_FACTOR: u32 = 3;
 pub(super) struct StoreCheck {
     /// This run's request. An approval of its salt cannot be a replay.
     request: Option<(EventId, [u8; 8])>,
-    /// The voters that have approved it, each with whether its store is intact.
+    /// The voters that have approved it, each with whether it has its own store.
     approvals: BTreeMap<PublicKey, bool>,
     /// The other voters' requests since the last report.
     requests: BTreeMap<PublicKey, (EventId, [u8; 8])>,
@@ -37,8 +36,8 @@ fn hash_request(request: &(EventId, [u8; 8])) -> [u8; 8] {
 }
 
 impl Engine {
-    /// Records the user's statement that this store, which an earlier release wrote, is the member's latest copy. More than
-    /// `n - q` voters of a roster need this. It has no effect on a verified store, or on one that was found to be old.
+    /// Records the user's statement that this store, which an earlier release wrote, is the member's latest copy. The only
+    /// voter of a roster needs this to vote again. It has no effect on other stores, or on one that was found to be old.
     pub fn confirm_upgrade(&mut self, now: Instant) -> Result<()> {
         self.begin_call(now);
         if !self.signer.is_unconfirmed() {
@@ -107,7 +106,7 @@ impl Engine {
             key: self.key,
             request: self.store_check.request,
             approved_requests: approved.map(|request| hash_request(&request)).collect(),
-            has_store: !self.has_lost_voter_id() && !self.signer.is_unconfirmed(),
+            has_store: !self.has_lost_voter_id(),
         };
         if self.ledger.roster().voters.len() > 1 {
             let signature = self.secret_key.sign(&hash_report(self.ledger.group(), &report));

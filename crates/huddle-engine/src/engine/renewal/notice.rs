@@ -47,8 +47,8 @@ impl Engine {
             }
             _ if self.signer.is_unconfirmed() && self.creator.voter.is_some() => (
                 "upgrade_unconfirmed",
-                "An earlier release wrote this store, and it cannot be told from a backup. It has no vote until confirmed \
-                 voters have checked it. If it is this member's latest copy, run `huddle confirm-upgrade`."
+                "An earlier release wrote this store, and it cannot be told from a backup. It has no vote until the other \
+                 voters have checked it. If they cannot, and it is this member's latest copy, run `huddle confirm-upgrade`."
                     .to_owned(),
             ),
             Need::Renewal => {
