@@ -1,13 +1,29 @@
-# Bug 229: a purchase applies after its deadline if the quorum was lost (open)
+# Bug 229: a purchase applies after its deadline if the quorum was lost
 
 - **Found by** the leads tester, a model, from the documents' limits.
 - **Symptom.** Two of four staff go out of range as a purchase is sent. It applies when they return, 60 s after a timeout of 5 s.
-- **Cause.** The ledger judges a purchase by the event that carries it.
-- **No rule excludes it.** Take a run in which a voter reports the purchase as applied in time, and is then cut off. Take another in
-  which it is cut off just before the last events that it needs arrive. It has signed the same events in both, so the others cannot
-  tell the runs apart, and must apply the purchase in both, however late. In the second run nobody saw it final before the deadline.
-- **Not tried.** A rule can narrow it: hold a purchase until a quorum's later events are ordered, and judge it by their time. The
-  reported case would then lapse. The votes that decide an election differ between nodes, so their timestamps cannot serve, and the
-  held entries would be new ledger state. Every purchase at a stall with several voters would take at least one more block.
-- **Test.** `purchase_that_no_quorum_saw_before_its_deadline_lapses` in `huddle-engine/tests/engine/purchases/deadlines.rs` is expected
-  to fail.
+- **Cause.** The ledger judges a purchase by the event that carries it, and a voter carried it without a quorum. The payer's own check
+  could be 1.5 s old, and did not cover its retries.
+- **Fix.** A carrier holds a purchase until it has heard a quorum since the request arrived, by gossip or by its own clock query, or
+  until the deadline has passed. A purchase that reaches a stall without a quorum now lapses unless the quorum returns in time. No
+  format changes.
+- **Measured.** Four voters on a simulated lossless link of 10 ms, with the outage starting at steps of 20 ms around the purchase:
+
+  | Time since the previous purchase | Steps with a late purchase, before | After | Latency before | After |
+  | --- | --- | --- | --- | --- |
+  | 0.1 s | 9 | 2 | 80 ms | 90 ms |
+  | 1 s | 53 | 2 | 80 ms | 90 ms |
+  | 30 s | 3 | 3 | 80 ms | 130 ms |
+
+  For a lone purchase at an idle stall the interval therefore only moves. The tester's script passes on real nodes.
+- **Cost.** With several voters, a round trip at an idle stall and up to one gossip period at a busy one. A sole till waits for nobody.
+- **What remains.** An outage that starts between the carrier's check and the first final result. No rule excludes it. Take a run in
+  which a voter reports the purchase as applied in time, and is then cut off. Take another in which it is cut off just before the last
+  events that it needs arrive. It has signed the same events in both, so the others cannot tell the runs apart, and must apply the
+  purchase in both, however late. A voter's own purchase has no carrier, and still relies on the payer's check.
+- **Option not built.** The ledger could hold a purchase until a quorum's later events are ordered, and judge it by their time. An outage
+  can interrupt the ordering of those events just as well, so the same interval of one ordering remains. It would cost a block per
+  purchase and new ledger state.
+- **Tests.** In `huddle-engine/tests/engine/purchases/deadlines.rs`: `purchase_that_no_quorum_saw_before_its_deadline_lapses` and
+  `purchase_that_arrives_after_the_loss_of_the_quorum_applies_only_if_that_returns_in_time`.
+  `purchase_whose_ordering_an_outage_interrupts_is_final_by_its_deadline_or_lapses` is expected to fail.

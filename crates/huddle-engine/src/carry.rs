@@ -24,7 +24,7 @@ const WINDOW_LENGTH: usize = 2;
 /// How long entries that an event carries may take to be ordered before they are sent again.
 const ORDERING_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Another node's item that waits for the carriers before this voter, or for the entries that precede its own.
+/// Another node's item that waits for the carriers before this voter, the entries that precede its own, or a quorum.
 pub(crate) struct HeldItem {
     pub item: Item,
     /// The voters that may carry it before this one does, the next one last.
@@ -108,12 +108,14 @@ impl ItemQueue {
     }
 
     /// Skips each carrier at `get_timeout` of its item, and queues the items that have none left and would execute.
-    /// `is_early` tells whether entries that are not final precede an item. Returns the next timeout.
+    /// `is_early` tells whether entries that are not final precede an item. An item stays held while it `awaits_quorum`.
+    /// Returns the next timeout.
     pub fn release_items(
         &mut self,
         now: Instant,
         get_timeout: impl Fn(VoterId, Instant) -> Instant,
         is_early: impl Fn(&Item) -> bool,
+        awaits_quorum: impl Fn(&HeldItem) -> bool,
         has_effect: impl Fn(&Item) -> bool,
         is_live: impl Fn(EventId) -> bool,
     ) -> Option<Instant> {
@@ -130,12 +132,18 @@ impl ItemQueue {
             }
             match (is_blocked, held.carriers.is_empty()) {
                 (true, _) if now - held.received_at > ORDERING_TIMEOUT => {}
+                (false, true) if awaits_quorum(&held) => self.held.push(held),
                 (false, true) if is_needed(&self.carried_runs, &held.item, &has_effect) => self.push_item(held.item),
                 (false, true) => {}
                 _ => self.held.push(held),
             }
         }
         self.held.iter().filter_map(|held| Some(get_timeout(*held.carriers.last()?, held.due_since))).min()
+    }
+
+    /// Iterates over the held items that have no carrier left before this voter.
+    pub fn iter_due_items(&self) -> impl Iterator<Item = &HeldItem> {
+        self.held.iter().filter(|held| held.carriers.is_empty())
     }
 
     /// Moves the oldest queued items into `payload`. Drops those for which `has_effect` is false, and runs whose
@@ -322,7 +330,7 @@ mod tests {
     /// Returns the items of the next event. No carrier times out, and no entry is final.
     fn take_items(queue: &mut ItemQueue) -> Vec<Item> {
         let is_early = |item: &Item| item.get_carried_run().is_some_and(|run| run.nonces.start > 0);
-        queue.release_items(START + 3 * DELAY, |_, _| Instant(u64::MAX), is_early, |_| true, |_| true);
+        queue.release_items(START + 3 * DELAY, |_, _| Instant(u64::MAX), is_early, |_| false, |_| true, |_| true);
         let mut payload = Payload::default();
         queue.fill_payload(&mut payload, |_| true, |_| true);
         payload.items
@@ -345,7 +353,7 @@ mod tests {
         record_event(&mut queue, START, 5, vec![create_run(0..1)]);
         for is_live in [true, false] {
             hold_run(&mut queue, START, 0..1, &[]);
-            queue.release_items(START, |_, _| START, |_| false, |_| true, |_| is_live);
+            queue.release_items(START, |_, _| START, |_| false, |_| false, |_| true, |_| is_live);
             assert_eq!(queue.is_empty(), is_live);
         }
     }

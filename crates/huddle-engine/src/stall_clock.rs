@@ -72,6 +72,8 @@ pub(crate) struct StallClock {
     reading: Option<(Reading, Instant)>,
     /// When a quorum's answers last arrived.
     quorum_heard_at: Option<Instant>,
+    /// When the round of those answers started.
+    answered_round_started_at: Option<Instant>,
     round: Option<Round>,
     query_count: u32,
     next_query_at: Instant,
@@ -87,6 +89,11 @@ impl StallClock {
     /// Returns the group's clock, if a quorum's answers arrived within [`PRESENCE_TIMEOUT`].
     pub fn get_recent_clock_s(&self, now: Instant) -> Option<u32> {
         self.quorum_heard_at.filter(|&time| now - time < PRESENCE_TIMEOUT).and(self.get_clock_s(now))
+    }
+
+    /// Returns whether a quorum has answered a salt that was first sent at `time` or later.
+    pub fn has_quorum_answered_since(&self, time: Instant) -> bool {
+        self.answered_round_started_at >= Some(time)
     }
 
     /// Returns whether an answer or a block shows that the group was running within [`PRESENCE_TIMEOUT`].
@@ -131,13 +138,14 @@ impl StallClock {
         let is_open = |round: &&mut Round| {
             round.salt == reply.salt && now - round.started_at < ROUND_DURATION && round.replies.len() < MAX_VOTERS
         };
-        let Some(Round { replies, .. }) = self.round.as_mut().filter(is_open) else { return };
+        let Some(Round { replies, started_at, .. }) = self.round.as_mut().filter(is_open) else { return };
         replies.insert(voter, (Reading { at: now, clock_s: reply.clock_s }, reply.quorum));
         let clock_s = get_median(replies.values().map(|(reading, _)| reading.extrapolate(now)));
         self.reading = Some((Reading { at: now, clock_s }, now));
         // While answers arrive, the missing ones are more likely queued than lost.
         self.next_query_at = self.next_query_at.max(now + FIRST_QUERY_INTERVAL / 2);
         if replies.len() >= get_median(replies.values().map(|&(_, quorum)| quorum)).into() {
+            self.answered_round_started_at = Some(*started_at);
             (self.quorum_heard_at, self.round) = (Some(now), None);
             self.cancel_backoff();
         }

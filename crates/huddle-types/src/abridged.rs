@@ -81,6 +81,11 @@ impl AbridgedPurchases {
         Some(SignedEntries { key: account.key, entries, signature: self.signature })
     }
 
+    /// Iterates over the transfer and the `deadline_s` of each purchase.
+    pub(crate) fn iter_purchases(&self) -> impl Iterator<Item = (&Transfer, u32)> {
+        self.purchases.iter().map(|purchase| (&purchase.transfer, purchase.deadline_s))
+    }
+
     /// Returns the number of entries.
     pub fn count_purchases(&self) -> usize {
         self.purchases.len()

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Draw, Transfer};
+use crate::{Draw, Item, Operation, Transfer};
 
 /// A transfer with the terms of a purchase.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,4 +27,19 @@ impl PurchaseTerms {
     pub const MAX_DRAWS: usize = 4;
     /// A deadline that is further ahead comes from a false reading of the group's clock, and counts as lapsed.
     pub const MAX_TIMEOUT_S: u32 = 600;
+}
+
+impl Item {
+    /// Returns the transfer and the `deadline_s` of each [`Operation::Purchase`] in the item.
+    pub fn list_purchases(&self) -> Vec<(&Transfer, u32)> {
+        if let Self::CarriedPurchases(run) = self {
+            return run.iter_purchases().collect();
+        }
+        (self.get_entries().into_iter().flat_map(|entries| &entries.operations))
+            .filter_map(|operation| match operation {
+                Operation::Purchase(purchase) => Some((&purchase.transfer, purchase.terms.deadline_s)),
+                _ => None,
+            })
+            .collect()
+    }
 }

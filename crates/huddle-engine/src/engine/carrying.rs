@@ -102,7 +102,7 @@ impl Engine {
     }
 
     /// Returns how long a carrier takes to answer with an event.
-    fn get_carrier_delay(&self) -> Duration {
+    pub(super) fn get_carrier_delay(&self) -> Duration {
         self.gossip.get_round_trip() + self.gossip.get_period()
     }
 
@@ -239,8 +239,11 @@ impl Engine {
             })
         };
         let is_live = |id| is_event_live(&self.ledger, id);
+        let can_carry = |item: &Item| self.ledger.can_carry(item);
+        let mut items = std::mem::take(&mut self.items);
         let timeout =
-            self.items.release_items(self.now, get_timeout, is_early, |item| self.ledger.can_carry(item), is_live);
+            items.release_items(self.now, get_timeout, is_early, |held| self.awaits_quorum(held), can_carry, is_live);
+        self.items = items;
         self.creator.is_rule_stale |= !self.items.is_empty();
         self.set_deadline(timeout);
     }

@@ -16,13 +16,14 @@ use rand::RngExt;
 use super::Engine;
 use super::clock_correction::ClockCorrection;
 use super::requests::Unprepared;
+use crate::carry::HeldItem;
 use crate::message::Message;
 use crate::outbox::{Cancellation, Expiry, SubmissionIndex};
 use crate::stall_clock::{ClockQuery, ClockReply, PRESENCE_TIMEOUT, StallClock};
 use crate::{Error, Request, Result, SubmissionState};
 
-/// For how long a voter's frame shows that it is present, in a busy group of several. A purchase that is carried
-/// after the quorum is lost applies when it returns, however late, so this is short, and an idle group is always asked.
+/// For how long a voter's frame shows that it is present, in a busy group of several. A purchase that is signed
+/// after the quorum is lost stays pending until it returns, so this is short, and an idle group is always asked.
 const FRAME_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
@@ -193,12 +194,32 @@ impl Engine {
             _ if self.consensus.has_unordered_payload() || is_lagging => FRAME_TIMEOUT,
             _ => return false,
         };
-        let is_audible = |voter: &&Voter| {
-            voter.key == self.key || self.gossip.get_last_heard(voter.id).is_some_and(|time| self.now - time < timeout)
-        };
         // A joiner needs the answers to its own query, which show that its credential is accepted.
-        self.order.own_account.is_some()
-            && self.ledger.roster().voters.iter().filter(is_audible).count() >= self.ledger.roster().get_quorum()
+        self.order.own_account.is_some() && self.has_frames_of_quorum(|time| self.now - time < timeout)
+    }
+
+    /// Returns whether this node and the voters whose last frame `is_recent` are a quorum.
+    fn has_frames_of_quorum(&self, is_recent: impl Fn(Instant) -> bool) -> bool {
+        let is_audible =
+            |voter: &&Voter| voter.key == self.key || self.gossip.get_last_heard(voter.id).is_some_and(&is_recent);
+        self.ledger.roster().voters.iter().filter(is_audible).count() >= self.ledger.roster().get_quorum()
+    }
+
+    /// Returns whether `held` has a purchase that could still apply, and no quorum was heard since it arrived. An event
+    /// that carried it would make it apply whenever the quorum returns, however late.
+    pub(super) fn awaits_quorum(&self, held: &HeldItem) -> bool {
+        let clock_s = self.build_clock_reply([0; 4]).map_or(self.ledger.get_block_clock_s(), |reply| reply.clock_s);
+        held.item.list_purchases().iter().any(|&(_, deadline_s)| deadline_s >= clock_s)
+            && !self.purchases.clock.has_quorum_answered_since(held.received_at)
+            && !self.has_frames_of_quorum(|time| time > held.received_at)
+    }
+
+    /// Returns when this voter needs answers for a purchase that it holds. In a busy group, frames usually arrive first.
+    fn get_carrier_query_time(&self) -> Option<Instant> {
+        self.get_signing_voter()?;
+        let waiting = self.items.iter_due_items().filter(|held| self.awaits_quorum(held));
+        let received_at = waiting.map(|held| held.received_at).min()?;
+        Some(received_at + self.get_carrier_delay() * u32::from(self.consensus.has_unordered_payload()))
     }
 
     /// Returns whether the device's counters show that another store has signed entries, which may have executed or
@@ -268,15 +289,14 @@ impl Engine {
         Ok(())
     }
 
-    /// Asks the voters for the group's clock, if a payment waits for it.
+    /// Asks the voters for the group's clock, if an own payment waits for it or a held one for a quorum.
     pub(super) fn query_group_clock(&mut self) {
         let is_waiting = (self.outbox.iter_expiring()).any(|(index, request, _, is_signed)| {
             !is_signed && !self.is_second_attempt(request) && self.find_local_failure(index).is_none()
         });
-        if !is_waiting
-            || self.read_group_clock_s().is_some()
-            || !self.check_timer(self.purchases.clock.get_query_time())
-        {
+        let is_needed = is_waiting && self.read_group_clock_s().is_none()
+            || self.get_carrier_query_time().is_some_and(|time| self.check_timer(time));
+        if !is_needed || !self.check_timer(self.purchases.clock.get_query_time()) {
             return;
         }
         let join = self.local.join.as_ref().filter(|_| self.order.own_account.is_none());

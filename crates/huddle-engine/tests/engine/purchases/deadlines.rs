@@ -12,6 +12,13 @@ impl Stall {
         self.network.devices.extend(others);
     }
 
+    /// Submits a purchase, and runs the network until the customer has signed its draw.
+    fn sign_purchase(&mut self, id: &str, amount: u64) {
+        let (wallet, unsigned) = (self.wallet.clone(), self.wallet.list_remaining());
+        self.submit_purchase(id, amount, None);
+        self.network.wait_until(self.customer, |_| wallet.list_remaining() != unsigned);
+    }
+
     /// Returns what the till sends while another customer buys and this one is out of range.
     fn record_till_datagrams(&mut self) -> Vec<Vec<u8>> {
         let wallet = Arc::new(Wallet::default());
@@ -120,7 +127,6 @@ fn no_draw_is_signed_for_a_till_that_has_stopped_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "bug 229")]
 fn purchase_that_no_quorum_saw_before_its_deadline_lapses() {
     let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create(&[5000]));
     stall.complete_purchase("first", 500);
@@ -131,6 +137,41 @@ fn purchase_that_no_quorum_saw_before_its_deadline_lapses() {
         wallet.list_remaining() == [4500] || [source, destination].iter().all(|index| ![2, 3].contains(index))
     });
     assert_ne!(stall.wait_for_result("lunch"), "applied", "bug 229");
+}
+
+#[test]
+fn purchase_that_arrives_after_the_loss_of_the_quorum_applies_only_if_that_returns_in_time() {
+    for (staff_count, outage_s, expected) in
+        [(4, 20, "applied"), (4, 90, "Rejected: lapsed"), (7, 20, "applied"), (7, 90, "Rejected: lapsed")]
+    {
+        // The group is still busy with the first purchase, or idle.
+        for idle_ms in [0, 100, 300, 1000, 30_000] {
+            let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
+            stall.complete_purchase("first", 500);
+            stall.network.run_for(Duration::from_millis(idle_ms));
+            stall.sign_purchase("lunch", 2000);
+            stall.run_without(&Vec::from_iter(staff_count * 2 / 3..staff_count), outage_s);
+            let case = format!("staff_count = {staff_count}, outage_s = {outage_s}, idle_ms = {idle_ms}");
+            assert_eq!(stall.wait_for_result("lunch"), expected, "{case}");
+            let takings = stall.get_takings();
+            assert_eq!(takings + stall.wallet.list_remaining()[0] as i64, 5000, "{case}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 229")]
+fn purchase_whose_ordering_an_outage_interrupts_is_final_by_its_deadline_or_lapses() {
+    for delay_ms in (0..1000).step_by(50) {
+        let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create(&[5000]));
+        stall.complete_purchase("first", 500);
+        stall.network.run_for(Duration::from_secs(30));
+        stall.sign_purchase("lunch", 2000);
+        stall.network.run_for(Duration::from_millis(delay_ms));
+        stall.run_without(&[2, 3], 90);
+        let is_final = stall.network.devices.iter().any(|device| device.engine.list_members()[0].balance > 500);
+        assert!(is_final || stall.wait_for_result("lunch") != "applied", "bug 229: delay_ms = {delay_ms}");
+    }
 }
 
 #[test]
