@@ -145,7 +145,7 @@ impl WaitQuery {
     pub const MAX_WAIT_MS: u64 = 20_000;
 }
 
-/// How recent a list of accounts must be.
+/// How recent a balance or a list of accounts must be.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]

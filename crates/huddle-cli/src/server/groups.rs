@@ -50,9 +50,15 @@ async fn get_status(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Statu
 }
 
 /// Get the account's final and spendable balance
-#[utoipa::path(get, path = "/v1/groups/{group_id}/balance", tag = "group", params(GroupPath),
+#[utoipa::path(get, path = "/v1/groups/{group_id}/balance", tag = "group", params(GroupPath, AccountsQuery),
     responses((status = OK, body = Balance)))]
-async fn get_balance(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Balance>> {
+async fn get_balance(
+    SelectedGroup(group): SelectedGroup,
+    Query(query): Query<AccountsQuery>,
+) -> ApiResult<Json<Balance>> {
+    if query.barrier {
+        group.wait_for_barrier().await?;
+    }
     Ok(Json(group.read(|engine, _| Ok(engine.get_balance()))?))
 }
 

@@ -65,6 +65,46 @@ test("a refund beyond the ticket's limit is shown as due at settlement", async (
   await waitForText(page, "The operator pays 30.00 EUR of them at settlement");
 });
 
+for (const command of ["sleep", "leave"]) {
+  test(`the purchase form counts a refund that became final after the customer's ${command}`, async (context) => {
+    const { till, customer, code } = await openStall(context, ["10"]);
+    await customer.runLine(`buy ${code} 10`);
+    const position = await findLastPayment(customer);
+    await customer.runLine(command);
+    await till.runLine(`refund ${position} 6`);
+    const page = await customer.openWallet();
+    await pasteCode(page, "Pay a stall", code);
+    await waitForDialogText(page, /^6\.00 EUR left to spend/);
+    await submitForm(page, { Amount: "6" });
+    await readOrder(page, "6.00 EUR");
+  });
+}
+
+test("a purchase from a refund that has not arrived yet is pending, and then paid", async (context) => {
+  const { till, customer, code } = await openStall(context, ["10"]);
+  await customer.runLine(`buy ${code} 10`);
+  const page = await customer.openWallet();
+  customer.isIsolated = true;
+  await till.runLine(`refund ${await findLastPayment(customer)}`);
+  await payCode(page, code, "7");
+  await waitForText(page, "Not paid yet");
+  customer.isIsolated = false;
+  await readOrder(page, "7.00 EUR");
+});
+
+test("the pay form counts a payment that is final and has not arrived yet", async (context) => {
+  const { Ann, Ben } = await formGroup(context, ["Ann", "Ben", "Cy", "Di"]);
+  const page = await Ann.openWallet();
+  Ann.isIsolated = true;
+  await Ben.runLine("pay Ann 50");
+  await page.route("**/balance?barrier=true", (route) => {
+    Ann.isIsolated = false;
+    return Ann.runLine("request Ben 1").then(() => route.continue());
+  });
+  await sendPayment(page, { payee: "Ben", amount: "230", memo: "" });
+  await waitForItem(page, "Activity", "−230.00 EUR", "Final");
+});
+
 test("a damaged ticket file is named, and the groups still open", async (context) => {
   const { customer, code } = await openStall(context);
   await customer.runLine(`buy ${code} 2`);

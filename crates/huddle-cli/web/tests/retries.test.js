@@ -152,7 +152,7 @@ test("repeating a pending purchase wakes the node", async (context) => {
   await readOrder(page, "5.00 EUR");
 });
 
-test("expected failure: the purchase form counts the balance of an account that it reopens", async (context) => {
+test("the purchase form counts the balance of an account that it reopens", async (context) => {
   const { customer, code, issueCode } = await openStall(context, ["10"]);
   await customer.runLine(`buy ${code} 5`);
   const { group_id: groupId, key } = await customer.runJson("status");
@@ -161,5 +161,7 @@ test("expected failure: the purchase form counts the balance of an account that 
   const page = await customer.openWallet();
   await pasteCode(page, "Pay a stall", code);
   const hint = await page.getByRole("dialog").getByText("left to spend").innerText();
-  assert.throws(() => assert.match(hint, /^35\.00/, "bug 529"), /bug 529/);
+  assert.match(hint, /^35\.00/);
+  await submitForm(page, { Amount: "35" });
+  await readOrder(page, "35.00 EUR");
 });

@@ -5,7 +5,7 @@ import { formatMoney } from "../common/format.js";
 import { fetchJson } from "../common/http.js";
 import { acknowledgeSubmissions, findEarlierAttempt, FormAttempts } from "./attempts.js";
 import { createField, openForm } from "./dialog.js";
-import { checkFunds } from "./tickets.js";
+import { checkFunds, fetchTickets, waitForCurrentBalance } from "./tickets.js";
 
 /** @import { Child } from "../common/dom.js" */
 /** @import { Schemas } from "../common/http.js" */
@@ -69,8 +69,12 @@ export function openSubmissionForm(group, form, buildRequest, getDebit) {
     if (!(await attempts.resolveLastAttempt())) {
       await form.checkRequest?.(request);
       attempts.checkRepeat(await findEarlierAttempt(group.path, request));
-      const balance = await fetchJson("GET", `${group.path}/balance`);
-      checkFunds(getDebit?.(request) ?? 0, balance, group.ticketList, group.status.settings);
+      const { settings } = group.status;
+      const checkDebit = async () => {
+        const balance = await fetchJson("GET", `${group.path}/balance`);
+        checkFunds(getDebit?.(request) ?? 0, balance, await fetchTickets(settings), settings);
+      };
+      await checkDebit().catch(() => waitForCurrentBalance(group.path).then(checkDebit));
     }
     await attempts.sendAttempt((id) => group.submitRequest(id, request).then(() => acknowledgeSubmissions([id])));
   };

@@ -2,7 +2,7 @@
 
 import { createButton, createElement } from "../common/dom.js";
 import { formatMoney, formatTime } from "../common/format.js";
-import { ApiError, fetchJson, fetchOptionalJson } from "../common/http.js";
+import { ApiError, fetchJson, fetchOptionalJson, waitForDelay } from "../common/http.js";
 import {
   acknowledgeSubmissions,
   findAppliedAttempt,
@@ -16,10 +16,12 @@ import { createAlert, openDialog, openForm } from "./dialog.js";
 import { showGroup } from "./navigation.js";
 import { createAmountField, getPayment } from "./payments.js";
 import { createStateBadge, describeReason } from "./states.js";
-import { checkFunds, createTicketNotices, fetchTickets, sumRemainders } from "./tickets.js";
+import { checkFunds, createTicketNotices, fetchTickets, sumRemainders, waitForCurrentBalance } from "./tickets.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
+
+const FUNDS_POLL_INTERVAL_MS = 500;
 
 export const HELD_VALUE_TEXT =
   "What it took from your ticket is held until the stall answers. If its till is lost, the operator returns that at settlement.";
@@ -49,24 +51,35 @@ export async function openPurchaseForm(code, preview, ticket) {
     price ? findAppliedAttempt(groupPath, buildRequest(price), (entry) => entry.reference === reference) : undefined;
   const fetchFunds = async () => {
     /** @type {Schemas["Balance"] | undefined} */
-    const balance = await fetchOptionalJson(`${groupPath}/balance`);
+    const account = await fetchOptionalJson(`${groupPath}/balance`);
+    /** @type {Schemas["CodePreview"]} */
+    const { spendable_balance: spendable } = await fetchJson("POST", "/v1/code-preview", { code });
+    const balance = account && { ...account, spendable };
     const { tickets, error } = await fetchTickets(settings);
     return { balance, list: { tickets: tickets.filter(({ key }) => !ticket || key === ticket), error } };
   };
   const [{ balance, list }, knownSale] = [await fetchFunds(), await findPaidCode()];
-  const spendable = (balance?.spendable ?? 0) + sumRemainders(list.tickets);
+  // An account at the stall may have been credited since this node last heard it.
+  const mayHaveCredits = Boolean(balance) && list.tickets.length > 0;
   const notices = [knownSale?.entry && createRepeatNotice(knownSale.entry), ...createTicketNotices(list)];
   const title = "Pay a stall";
   const name = createElement("strong", {}, settings.name);
-  if (spendable === 0 && !balance?.pending_outgoing && !notices.some(Boolean)) {
+  if (!mayHaveCredits && sumFunds({ balance, list }) === 0 && !notices.some(Boolean)) {
     const text = `This device has no ticket with money left that “${settings.name}” accepts. Add a ticket first.`;
     openDialog(title, createAlert(text));
     return;
   }
-  const hint = `${formatMoney(spendable, settings)} left to spend${ticket ? " with this ticket" : ""}`;
-  const { draw_limit: limit = 0 } = settings;
-  const limitHint = spendable > limit ? `. Tickets pay at most ${formatMoney(limit, settings)} at once here.` : "";
-  const { field, readAmount } = createAmountField(settings, hint + limitHint);
+  const hint = createElement("small");
+  /** @type {(spendable: number) => void} */
+  const updateHint = (spendable) => {
+    const { draw_limit: limit = 0 } = settings;
+    const limitHint =
+      !price && spendable > limit ? `. Tickets pay at most ${formatMoney(limit, settings)} at once here.` : "";
+    hint.textContent = `${formatMoney(spendable, settings)} left to spend${ticket ? " with this ticket" : ""}${limitHint}`;
+  };
+  updateHint(sumFunds({ balance, list }));
+  const { field, readAmount } = createAmountField(settings);
+  if (!price) field.append(hint);
   const priceText = price ? formatMoney(price, settings) : "";
   const warning = "Anyone can give a stall this name. Pay only if the code is on the vendor’s own screen.";
   const attempts = new FormAttempts(groupPath);
@@ -74,11 +87,14 @@ export async function openPurchaseForm(code, preview, ticket) {
     createElement("div", { class: "order" }, name, createVerificationBadge(isVerified)),
     !isVerified && createNotice({ tone: "pending", icon: "warning", title: "Check who you pay", text: warning }),
     ...notices,
-    price
-      ? createElement("div", { class: "order" }, createElement("b", {}, priceText), createElement("small", {}, hint))
-      : field,
+    price ? createElement("div", { class: "order" }, createElement("b", {}, priceText), hint) : field,
     attempts.element,
   ];
+  /** @type {(amount: number) => Promise<void>} */
+  const checkCurrentFunds = async (amount) => {
+    const funds = await fetchFunds();
+    checkFunds(amount, funds.balance, funds.list, settings);
+  };
   /** @type {(amount: number) => Promise<Schemas["SubmissionView"]>} */
   const submitPurchase = async (amount) => {
     if (!(await attempts.resolveLastAttempt())) {
@@ -89,8 +105,11 @@ export async function openPurchaseForm(code, preview, ticket) {
         return earlier.submission;
       }
       if (earlier?.submission.id !== knownSale?.submission.id) attempts.checkRepeat(earlier);
-      const funds = await fetchFunds();
-      checkFunds(amount, funds.balance, funds.list, settings);
+      await checkCurrentFunds(amount).catch(async (error) => {
+        if (!mayHaveCredits) throw error;
+        // Without a current balance the node keeps the purchase, and judges it once the stall answers.
+        if (await waitForCurrentBalance(groupPath)) await checkCurrentFunds(amount);
+      });
     }
     /** @type {Schemas["GroupSubmission"]} */
     const result = await attempts.sendAttempt((id) =>
@@ -105,7 +124,24 @@ export async function openPurchaseForm(code, preview, ticket) {
     });
     showGroup(await fetchJson("GET", groupPath), submission);
   };
-  openForm({ title, fields, submitLabel: `Pay ${priceText}`.trim(), submit });
+  const dialog = openForm({ title, fields, submitLabel: `Pay ${priceText}`.trim(), submit });
+  const followFunds = async () => {
+    await fetchJson("POST", `${groupPath}/wake`);
+    while (dialog.open) {
+      updateHint(sumFunds(await fetchFunds()));
+      await waitForDelay(FUNDS_POLL_INTERVAL_MS);
+    }
+  };
+  // After an error the hint keeps its last value, and a submission reports the cause.
+  if (mayHaveCredits) followFunds().catch(() => {});
+}
+
+/**
+ * @param {{balance?: Schemas["Balance"], list: import("./tickets.js").TicketList}} funds
+ * @returns {number} The spendable value of `balance` and `list` together.
+ */
+function sumFunds({ balance, list }) {
+  return (balance?.spendable ?? 0) + sumRemainders(list.tickets);
 }
 
 /**

@@ -65,6 +65,22 @@ export function createTicketNotices({ tickets, error }) {
 }
 
 /**
+ * Waits up to 3 s until the balance and the tickets include every entry that is final at any member.
+ * @param {string} groupPath
+ * @returns {Promise<boolean>} Whether they do.
+ */
+export async function waitForCurrentBalance(groupPath) {
+  try {
+    /** @type {Schemas["Balance"]} */
+    const balance = await fetchJson("GET", `${groupPath}/balance?barrier=true`);
+    return balance.is_current;
+  } catch (error) {
+    if (error instanceof ApiError && error.code === "not_caught_up") return false;
+    throw error;
+  }
+}
+
+/**
  * Throws the reason why one payment of `amount` cannot be made from `balance` and `tickets`, if there is one.
  * @param {number} amount
  * @param {Schemas["Balance"] | undefined} balance Absent before the first purchase at a stall.

@@ -84,6 +84,16 @@ impl Engine {
         Balance { final_balance, pending_outgoing, spendable, is_current, is_refreshing }
     }
 
+    /// Returns what a purchase can spend before it draws on tickets. It reopens an account that has left.
+    pub fn get_purchase_funds(&self) -> Amount {
+        let balance = self.get_balance();
+        if self.ledger.is_dissolved() || !self.needs_rejoin() {
+            return balance.spendable;
+        }
+        let available = self.ledger.genesis().credit_limit.saturating_add_signed(balance.final_balance);
+        available.saturating_sub(balance.pending_outgoing)
+    }
+
     /// Returns the accounts that are not archived, by id.
     pub fn list_members(&self) -> Vec<MemberView> {
         self.report.members.values().cloned().collect()

@@ -63,8 +63,10 @@ pub struct CodePreview {
     pub price: Option<u64>,
     /// The `reference` that a payment with this price code has.
     pub price_reference: Option<String>,
-    /// The value left on the tickets that the group accepts, plus this device's spendable balance there.
+    /// The value left on the tickets that the group accepts, plus `spendable_balance`.
     pub spendable: u64,
+    /// What a purchase can spend of this device's last known balance in the group, also of an account that it reopens.
+    pub spendable_balance: u64,
 }
 
 /// Returns the order number of the sale at `position`.

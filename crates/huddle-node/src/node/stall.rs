@@ -45,8 +45,8 @@ impl Node {
         let (genesis, mut tickets) = (&code.invite.genesis, self.list_tickets());
         let group_id = genesis.compute_group_id();
         tickets.retain(|held| genesis.accepts_ticket(&held.bearer.ticket));
-        let balance = self.get_group(group_id).and_then(|group| group.read(|engine, _| Ok(engine.get_balance())));
-        let spendable = balance.map_or(0, |balance| balance.spendable);
+        let funds = self.get_group(group_id).and_then(|group| group.read(|engine, _| Ok(engine.get_purchase_funds())));
+        let spendable_balance = funds.unwrap_or(0);
         Ok(CodePreview {
             group_id,
             settings: genesis.into(),
@@ -54,7 +54,8 @@ impl Node {
             is_verified: genesis.extension.vendor.is_some() && !tickets.is_empty(),
             price: code.price.as_ref().map(|price| price.amount),
             price_reference: code.price.map(|price| price.reference.to_string()),
-            spendable: tickets.iter().map(HeldTicket::get_remaining_value).fold(spendable, u64::saturating_add),
+            spendable: tickets.iter().map(HeldTicket::get_remaining_value).fold(spendable_balance, u64::saturating_add),
+            spendable_balance,
         })
     }
 
