@@ -100,6 +100,35 @@ async fn export_of_an_empty_or_outdated_store_replaces_no_longer_file() {
 }
 
 #[tokio::test]
+async fn saved_statement_is_replaced_only_by_a_later_one_of_its_group() {
+    let network = Network::start().await;
+    let [mut ann] = network.form_group(["Ann"]).await;
+    let group_id = ann.run_json(&["status"]).await["group_id"].as_str().unwrap().to_owned();
+    let store_path = ann.data_directory.join(format!("groups/{group_id}.redb"));
+    let path = network.directory.path().join("statement.json");
+    let arguments = ["statement", "--output", path.to_str().unwrap()];
+    ann.run_text(&arguments).await;
+    ann.process.kill().await.unwrap();
+    let backup = std::fs::read(&store_path).unwrap();
+
+    let mut ann = network.start_phone("Ann").await;
+    ann.run_json(&["dissolve"]).await;
+    ann.wait_for_status(|status| status.phase == Phase::Dissolved).await;
+    assert_eq!(ann.run_json(&arguments).await["is_closed"], true);
+    ann.run_text(&arguments).await;
+    let expected = std::fs::read(&path).unwrap();
+    ann.expect_error(&["receipt", "0", "--output", arguments[2]], "file_exists").await;
+    ann.process.kill().await.unwrap();
+
+    std::fs::write(&store_path, backup).unwrap();
+    network.start_phone("Ann").await.expect_error(&arguments, "file_exists").await;
+    let [ben] = network.form_group(["Ben"]).await;
+    ben.run_json(&["dissolve"]).await;
+    ben.expect_error(&arguments, "file_exists").await;
+    assert_eq!(std::fs::read(&path).unwrap(), expected);
+}
+
+#[tokio::test]
 async fn only_a_finished_group_is_deleted_and_only_with_consent() {
     let network = Network::start().await;
     let [mut ann] = network.form_group(["Ann"]).await;

@@ -1,18 +1,19 @@
 //! Commands that end a group or export its record.
 
+use std::cmp::Reverse;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use huddle_api::{ExportFormat, ExportQuery, IS_CURRENT_HEADER, Scope};
 use huddle_engine::{Request, StatementView};
-use huddle_ledger::{Proof, Receipt, verify_proof_file};
+use huddle_ledger::{Proof, Receipt, VerifiedStatement, verify_proof_file};
 use huddle_types::DirectVerifier;
 use serde_json::json;
 
 use super::context::{Context, GroupContext};
-use super::files::{OutputFile, write_file};
+use super::files::{OutputFile, read_file, write_file};
 use super::format::{format_label, format_table};
 use super::history::NOT_CURRENT_NOTICE;
 use super::kitty::{UNPAID_TITLE, format_requests};
@@ -45,10 +46,40 @@ impl StatementCommand {
         fetch_balance(&group, self.timeout).await?;
         let view = self.timeout.poll_request(async || group.client.export_statement().await, |_| true).await?;
         if let Some(path) = &self.output_file {
-            write_file(path, &view.file)?;
+            write_proof_file(path, &view.file)?;
         }
         context.output.print_value(&view, describe_statement(&group, &view))
     }
+}
+
+fn verify_statement(content: &[u8]) -> Option<Box<VerifiedStatement>> {
+    match verify_proof_file(content, None, &DirectVerifier) {
+        Ok(Proof::Statement(statement)) => Some(statement),
+        _ => None,
+    }
+}
+
+/// Returns how much of the group's record `statement` proves, in the order of importance.
+fn get_coverage(statement: &VerifiedStatement) -> (bool, u64, Reverse<usize>) {
+    (statement.is_closed(), statement.log().length(), Reverse(statement.get_missing_account_count()))
+}
+
+/// Writes the proof `content`, unless `path` holds a statement that proves more. That may be its only copy, since the
+/// store can have been restored, damaged or deleted since.
+fn write_proof_file(path: &Path, content: &str) -> Result<()> {
+    if let Some(old) = path.is_file().then(|| read_file(path)).transpose()?.and_then(|bytes| verify_statement(&bytes))
+        && verify_statement(content.as_bytes())
+            .is_none_or(|new| new.group() != old.group() || get_coverage(&new) < get_coverage(&old))
+    {
+        let message = format!(
+            "{} holds a statement of group {} after {} entries, and this file would not replace all of it; choose another path",
+            path.display(),
+            old.group(),
+            old.log().length()
+        );
+        return Err(build_error("file_exists", message));
+    }
+    write_file(path, content)
 }
 
 fn describe_statement(group: &GroupContext, view: &StatementView) -> String {
@@ -118,7 +149,7 @@ impl ReceiptCommand {
                 "no checkpoint covers the entry yet; export it on a device that votes, or omit --parties-only",
             )
         })?;
-        write_file(&self.output_file, receipt)?;
+        write_proof_file(&self.output_file, &receipt)?;
         let (path, group_id) = (self.output_file.display(), group.status.group_id);
         let text = format!("Saved. Check it with `huddle verify {path} --group {group_id}`.");
         context.output.print_value(&json!({ "group_id": group_id, "position": self.position }), text)

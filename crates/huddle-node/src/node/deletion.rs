@@ -4,18 +4,25 @@ use huddle_engine::Phase;
 use huddle_types::GroupId;
 
 use super::Node;
+use super::stores::OpenError;
 use crate::error::{Error, PathContext, Result};
 
 impl Node {
     /// Deletes the files of a group that this node has left or asked to leave, or that has ended, halted for good or failed
     /// to open. The other members are not told. It refuses a leaver that still votes in a quorum, and a store that
-    /// awaits free space.
+    /// a storage fault keeps from opening.
     ///
     /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
     /// but a cancelled join needs `should_discard_records`.
     pub fn delete_group(&self, group_id: GroupId, should_discard_records: bool) -> Result<()> {
         let _is_open = self.lock_open_node(group_id)?;
         let group = self.get_group(group_id)?;
+        // The store may be intact, and its group active.
+        if group.get_status().is_err()
+            && let Err(error @ (OpenError::DiskFull | OpenError::Inaccessible(_))) = self.device.restart_group(&group)
+        {
+            return Err(Error::GroupUnavailable { group_id, reason: error.to_string() });
+        }
         let status = group.get_status().ok();
         // A storage fault hides the phase, and ends with free space or a restart.
         let is_deletable = group.read(|engine, _| {
@@ -27,10 +34,8 @@ impl Node {
         let is_needed_voter = status.as_ref().is_some_and(|status| {
             status.phase == Phase::Leaving && status.needed_voter_count == 0 && status.voters.contains(&status.key)
         });
-        match is_deletable {
-            Ok(is_deletable) if !is_deletable || is_needed_voter => return Err(Error::GroupActive),
-            Err(error) if self.device.groups_awaiting_space.lock().contains(&group_id) => return Err(error),
-            _ => {}
+        if matches!(is_deletable, Ok(false)) || is_needed_voter {
+            return Err(Error::GroupActive);
         }
         let empty_status = status.filter(|status| status.log_head.length == 0 && status.pending_count == 0);
         let has_failed_store = !self.device.runtime.directory.list_failed_stores(group_id)?.is_empty();
@@ -39,7 +44,6 @@ impl Node {
         }
         let is_cancelled_join = group.read(|engine, _| Ok(engine.is_cancelled_join())).unwrap_or(false);
         group.stop("it was deleted");
-        self.device.groups_awaiting_space.lock().remove(&group_id);
         // Otherwise the rollback counter stays, and tells the next store that an earlier one may have signed entries.
         if is_cancelled_join {
             let counter_path = self.device.runtime.state_directory.get_counter_path(group_id);

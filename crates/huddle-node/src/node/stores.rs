@@ -25,7 +25,10 @@ pub(super) enum OpenError {
     Damaged(StoreError),
     #[error("the disk is full; the group starts once there is space")]
     DiskFull,
-    /// The store may be intact.
+    /// The disk or a lock is at fault, and the store may be intact.
+    #[error("{0}; the store is kept, so remove the cause and restart the node")]
+    Inaccessible(String),
+    /// This build cannot run the store, but another one may.
     #[error("{0}; the store is kept, so remove the cause and restart the node")]
     Other(String),
 }
@@ -34,6 +37,7 @@ impl From<StoreError> for OpenError {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Corrupt(_) | StoreError::Uninitialized => Self::Damaged(error),
+            StoreError::UnknownVersion(_) => Self::Other(error.to_string()),
             _ => EngineError::from(error).into(),
         }
     }
@@ -43,7 +47,7 @@ impl From<EngineError> for OpenError {
     fn from(error: EngineError) -> Self {
         match error {
             EngineError::Storage(message) if message == StoreError::DiskFull.to_string() => Self::DiskFull,
-            EngineError::Storage(message) => Self::Other(message),
+            EngineError::Storage(message) => Self::Inaccessible(message),
             error => Self::Other(error.to_string()),
         }
     }

@@ -18,18 +18,35 @@ async fn create_closed_device() -> (Device, Invite, PathBuf) {
     (device, invite, store_path)
 }
 
-#[tokio::test]
-async fn joining_again_after_a_transient_error_opens_the_same_store() {
-    let (mut device, invite, store_path) = create_closed_device().await;
+fn lock_counter(device: &Device) -> fs::File {
     let counter_name = format!("state/{}/{}.counter", device.node.get_public_key(), device.get_group().get_id());
     let counter_file = fs::File::open(device.directory.path().join(counter_name)).unwrap();
     rustix::fs::flock(&counter_file, rustix::fs::FlockOperation::LockExclusive).unwrap();
+    counter_file
+}
+
+#[tokio::test]
+async fn joining_again_after_a_transient_error_opens_the_same_store() {
+    let (mut device, invite, store_path) = create_closed_device().await;
+    let counter_file = lock_counter(&device);
     device.restart_node(LOOPBACK_UNICAST);
     assert!(device.node.join_group(&invite, "member").is_err());
     drop(counter_file);
     let group = device.node.join_group(&invite, "member").unwrap();
     assert!(!store_path.with_extension("failed").exists());
     wait_for_phase(&group, Phase::Voting).await;
+}
+
+#[tokio::test]
+async fn active_group_is_not_deleted_during_or_after_a_transient_error() {
+    let (mut device, _, store_path) = create_closed_device().await;
+    let counter_file = lock_counter(&device);
+    device.restart_node(LOOPBACK_UNICAST);
+    let get_error_code = || device.node.delete_group(device.get_group().get_id(), true).unwrap_err().get_code();
+    assert_eq!(get_error_code(), "group_unavailable");
+    drop(counter_file);
+    assert_eq!(get_error_code(), "group_active");
+    assert!(store_path.exists());
 }
 
 #[tokio::test]
@@ -41,6 +58,8 @@ async fn joining_again_keeps_the_store_of_a_newer_release() {
     device.restart_node(LOOPBACK_UNICAST);
     assert_eq!(device.node.join_group(&invite, "member").unwrap_err().get_code(), "group_unavailable");
     assert!(fs::read(&store_path).unwrap() == bytes);
+    device.node.delete_group(device.get_group().get_id(), true).unwrap();
+    assert!(!store_path.exists());
 }
 
 #[tokio::test]
