@@ -11,9 +11,18 @@
 - **Test.** `backfill_keeps_up_with_sleeping_members_at_peak_load` is expected to fail. Its 30 members lacked 52,715 entries in all after
   90 s, and 110,429 after 180 s.
 
-## After restores in a large group
+## After restores in a large group (fixed)
 
-`restored_stores_among_56_honest_members_converge_within_the_drain_limit` is expected to fail: the last restored member holds the log 124 s after the load ends.
-In its trace no page arrived for 48 s, while the group ordered its backlog. The idle group then needed 50 s more. Each catch-up had left a gap of its own,
-some of one to three records, and each gap takes a query. An overheard query also holds a member's next one back for 4 s, however soon it is answered.
-Fetching adjacent gaps together, and ending that wait with the answer, are untried.
+Once a restored member waited for its backfill ([bug 124](bug-124-consecutive-restores-lose-records.md)), the scenario `crashes` did not converge in its 60 s on 3 of 3 seeds, and a campaign
+run of 56 members took 124 s. The idle channel carried a page every 5 s, although one takes 0.3 s.
+
+| Change, each added to those above it | Time to converge in `crashes`, by seed |
+| --- | --- |
+| The wait after an overheard query ends with its answer; the asker goes on for 4 s; `RosterChanges` are overheard | 57 s, 60 s |
+| A member that overheard a page expects the next, in case it loses that request | 57 s, 52 s, over 60 s |
+| A restored member asks first; an answered query is not followed again | 21 s, 26 s, 23 s |
+
+The wrong guess was that throughput alone was short. Dozens of gaps of a few records went first, one contention each. And a page
+that ended just before a member's gap still seemed useful, so members kept requesting it from each other.
+
+**Cost.** Other members' backfill waits behind a restored one's. **Test.** Seed 2 of `random_faults_of_24_to_80_honest_members_on_the_default_radio_converge`.

@@ -14,7 +14,7 @@
 - **Wrong guesses.** That a larger roster has enough copies, and that two unanswered queries mean that nobody holds the records.
 - **Fix.** The wait applies at any roster size. After two failed queries the node sends a `GapQuery`, and gives up only if a quorum holds no part of its gaps.
 - **Cost.** Two new messages. In a busy group, a restored or archived member shows `catching_up` for as long as its backfill takes.
-- **Limits.** Replies are unsigned. A newcomer shows `voting` before its backfill, so it is no second copy yet.
+- **Limits.** Replies are unsigned.
 - **Tests.** `log_survives_consecutive_restores_at_any_roster_size`, `outage_does_not_end_the_wait_for_a_restored_log` and
   `wait_for_a_restored_log_ends_if_the_voters_lack_it_too`.
 
@@ -22,4 +22,4 @@
 
 The fix was first undone because a campaign run of 56 members with seven restored or wiped stores then drained in 124 s, against a limit of 90 s.
 A trace showed that three restored members were waiting for backfill, which is [slow in a large group](bug-120-backfill-starves-under-load.md).
-The fix stays, because ending that phase early loses records. The run keeps its seed and limits, as an expected failure of bug 120.
+The fix stays, because ending that phase early loses records. The run keeps its seed and limits, and passes since backfill was fixed.

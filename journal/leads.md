@@ -4,8 +4,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Loss or a wrong answer
 
-- A newcomer shows `voting` before its backfill, so a restore of the only other member can lose the log. A dissolution has no handover, and the quota can
-  discard the only full log meanwhile. `delete` ignores an unconfirmed handover.
+- `delete` ignores an unconfirmed handover. Once, under heavy load, a leaver stayed in `leaving` for over 100 s while its only peer slept.
 - Handover confirmations, `GapReply` and `ChainMissing` are unsigned.
 - `pay --id` may execute again in the next default group once the first group is deleted.
 - Two price codes with one amount and reference may count as one sale after a restore.

@@ -25,28 +25,14 @@ fn random_scenarios_of_40_and_80_members_keep_every_promise_and_converge() {
     run_sweep([generate_scenario(0, Some(80)), generate_scenario(1, Some(40))].into_iter());
 }
 
-fn generate_honest_scenario((seed, member_count): (u64, usize)) -> Scenario {
-    Scenario {
+#[test]
+fn random_faults_of_24_to_80_honest_members_on_the_default_radio_converge() {
+    run_sweep((0..).zip([80, 40, 56, 32, 24]).map(|(seed, member_count)| Scenario {
         radio: RadioConfig::default(),
         byzantine: Vec::new(),
         scheduler: None,
         ..generate_scenario(seed, Some(member_count))
-    }
-}
-
-/// The next test runs seed 2.
-#[test]
-fn random_faults_of_24_to_80_honest_members_on_the_default_radio_converge() {
-    run_sweep([(0, 80), (1, 40), (3, 32), (4, 24)].into_iter().map(generate_honest_scenario));
-}
-
-/// The run must keep every promise and converge. Backfill keeps its restored stores in `catching_up` beyond the limit.
-#[test]
-#[should_panic(expected = "bug 120")]
-fn restored_stores_among_56_honest_members_converge_within_the_drain_limit() {
-    let failures = run_trial(&generate_honest_scenario((2, 56))).failures;
-    assert!(failures.iter().all(|failure| matches!(failure.kind, FailureKind::Slow)), "{failures:#?}");
-    assert!(failures.is_empty(), "bug 120: {failures:#?}");
+    }));
 }
 
 #[test]

@@ -265,9 +265,9 @@ impl Group {
         self.drive_engine(|engine, _| self.update_discovery(engine, addresses))
     }
 
-    /// Discards other members' entries if this node is no longer in the group, unless its handover is unconfirmed.
+    /// Discards other members' entries if this node is no longer in the group, unless another member may need them.
     pub(crate) fn reclaim_space(&self) -> Result<()> {
-        let state = self.read(|engine, _| Ok((engine.get_phase(), engine.may_hold_last_copy())));
+        let state = self.read(|engine, now| Ok((engine.get_phase(), engine.may_hold_last_copy(now))));
         if !matches!(state, Ok((Phase::Left | Phase::Expelled | Phase::Dissolved, false))) {
             return Ok(());
         }

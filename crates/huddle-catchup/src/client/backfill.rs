@@ -1,24 +1,31 @@
 //! Fetches the missed certificates and the remainder of the log in spare airtime.
 //!
-//! The member that lacks the least asks first, and every member that lacks the same part takes it from the same
+//! A restored member asks first, and then the one that lacks the least, and every member that lacks the same part takes it from the same
 //! broadcast. So the transmissions cycle through the log, and a newcomer has all of it after one cycle.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use huddle_link::blob::{Symbol, Topic};
 use huddle_link::{MemberId, Priority};
 use huddle_store::{EpochRun, LogPageQuery, Result, SliceQuery, Store};
 use huddle_types::{Epoch, Instant, Position};
 use rand::RngExt;
 
+use super::exchange::push_bounded;
 use super::query::QueryClient;
 use crate::context::Shared;
 use crate::wire::{Answer, Query, Slot, Subject};
 use crate::{Context, Inventory};
 
-/// After a neighbor's request, a member sends no new query for this long.
+/// After a neighbor's request, a member sends no new query for this long, or until the answer ends. It is also how long
+/// a member that has won the channel may start further queries without contention.
 const TRANSFER_DURATION: Duration = Duration::from_secs(4);
+/// After an answer, receivers that lack symbols have this many round trips to report. The member that asked goes on
+/// then, and the others wait as long again, so that they overhear its next query too.
+const REPORT_ROUND_TRIPS: u32 = 2;
 /// A member waits this much longer for the channel, per voter, each time that what it lacks doubles.
 const DELAY_PER_VOTER: Duration = Duration::from_millis(4);
 /// An epoch's part of the certificates has about the size of this many records.
@@ -46,6 +53,12 @@ pub(super) struct BackfillClient {
     pub client: QueryClient,
     /// Whether a neighbor sent that query, and no symbol has come yet. This node then never repeats it.
     is_overheard: bool,
+    /// The topic of the neighbor's query that set `free_time`.
+    overheard_topic: Option<Topic>,
+    /// The latest queries that were answered. A page can end before the gap for which it seemed useful.
+    answered_queries: VecDeque<Query>,
+    /// Until this time, the own queries follow each other without contention.
+    burst_end_time: Instant,
     /// The next page starts at the first missing position from this one on.
     cursor: Position,
     /// How many of the kinds of query are skipped because no member could answer them.
@@ -68,6 +81,9 @@ impl BackfillClient {
         Self {
             client: QueryClient::new(Slot::Backfill),
             is_overheard: false,
+            overheard_topic: None,
+            answered_queries: VecDeque::new(),
+            burst_end_time: now,
             cursor: 0,
             skipped_count: 0,
             failure_count: 0,
@@ -80,14 +96,40 @@ impl BackfillClient {
     }
 
     pub fn handle_overheard_query(&mut self, context: &Context, shared: &mut Shared, query: &Query) {
-        (self.free_time, self.start_time) = (self.free_time.max(context.now + TRANSFER_DURATION), None);
-        if self.client.get_query().is_none() && is_useful(context, query) {
+        if self.free_time <= context.now + TRANSFER_DURATION {
+            self.free_time = context.now + TRANSFER_DURATION;
+            self.overheard_topic = Some(Subject::Query(query.clone()).get_topic());
+        }
+        self.start_time = None;
+        self.follow_query(context, shared, query);
+    }
+
+    /// Takes the answer to a neighbor's `query` if it is useful, unless another answer is expected.
+    fn follow_query(&mut self, context: &Context, shared: &mut Shared, query: &Query) {
+        let is_free =
+            self.client.get_query().is_none() || self.is_overheard && !self.client.exchange.has_partial_blobs();
+        if is_free && !self.answered_queries.contains(query) && self.is_useful(context, query) {
             self.client.set_query(context.now, shared, Some(query.clone()));
             self.is_overheard = true;
         }
         if self.client.get_query() == Some(query) {
             self.client.exchange.skip_request();
         }
+    }
+
+    /// Returns whether `symbol` ends the wait for a neighbor's transfer. The last two count, since one is often lost.
+    pub fn handle_overheard_symbol(&mut self, context: &Context, symbol: &Symbol) -> bool {
+        let header = &symbol.header;
+        if self.overheard_topic.take_if(|topic| *topic == header.topic && header.remaining_count <= 1).is_none() {
+            return false;
+        }
+        (self.free_time, self.start_time) = (self.compute_free_time(context), None);
+        true
+    }
+
+    /// Returns the `free_time` for an answer that ends now.
+    fn compute_free_time(&self, context: &Context) -> Instant {
+        context.now + context.round_trip * 2 * REPORT_ROUND_TRIPS * u32::from(self.burst_end_time <= context.now)
     }
 
     pub fn handle_departure(&mut self, context: &Context, shared: &mut Shared, member: MemberId, held: &Inventory) {
@@ -123,13 +165,24 @@ impl BackfillClient {
             self.start_query(context, shared, voter_count)?;
         }
         let Some((source, answer)) = self.client.poll_answer(context, shared) else { return Ok(false) };
+        let next_page = match (self.client.get_query(), &answer) {
+            (Some(Query::Page(query)), Answer::Page(page)) if self.is_overheard && page.end < query.range.end => {
+                Some(Query::Page(LogPageQuery { range: page.end..query.range.end, ..*query }))
+            }
+            _ => None,
+        };
         let is_accepted = self.insert_answer(context.store, shared, answer)?;
         tracing::debug!(query = ?self.client.get_query(), is_accepted, "received backfill");
+        if let Some(query) = self.client.get_query().filter(|_| is_accepted) {
+            push_bounded(&mut self.answered_queries, query.clone());
+        }
         self.client.finish_answer(context, shared, source, is_accepted);
         if is_accepted {
             self.is_departure_unanswered = false;
-            // The member that asked goes on first, so that the others overhear its next query too.
-            (self.failure_count, self.free_time) = (0, now + context.round_trip * 4 * self.is_overheard.into());
+            self.failure_count = 0;
+            self.free_time = if self.is_overheard { self.compute_free_time(context) } else { now };
+            // The neighbor probably asks for that page next, and its request may not reach this node.
+            next_page.inspect(|query| self.follow_query(context, shared, query));
         }
         Ok(true)
     }
@@ -141,6 +194,9 @@ impl BackfillClient {
         let is_urgent = Subject::Query(query.clone()).get_priority() == Priority::Urgent && self.failure_count == 0;
         if is_due {
             self.is_overheard = false;
+            if shared.is_broadcast() && self.burst_end_time <= context.now {
+                self.burst_end_time = context.now + TRANSFER_DURATION;
+            }
             self.is_departure_unanswered =
                 !self.is_departure_unanswered && self.start_departure_query(context, shared)?;
             if !self.is_departure_unanswered {
@@ -148,9 +204,15 @@ impl BackfillClient {
             }
         } else {
             let member_count = voter_count + shared.count_syncing_neighbors(context.now);
-            let factor = count_doublings(context.store) + 4.0 * shared.rng.random::<f64>();
+            let factor = match context.is_restoring_log {
+                true => shared.rng.random::<f64>(),
+                false => count_doublings(context.store).max(1.0) + 4.0 * shared.rng.random::<f64>(),
+            };
             let earliest = if is_urgent { context.now } else { self.free_time.max(context.now) };
-            self.start_time = Some(earliest + (DELAY_PER_VOTER * member_count as u32).mul_f64(factor));
+            let start_time = earliest + (DELAY_PER_VOTER * member_count as u32).mul_f64(factor);
+            let burst_time = earliest + context.round_trip * REPORT_ROUND_TRIPS;
+            self.start_time =
+                Some(if burst_time < self.burst_end_time { start_time.min(burst_time) } else { start_time });
         }
         Ok(())
     }
@@ -188,6 +250,21 @@ impl BackfillClient {
         }
     }
 
+    /// Returns whether the answer to a neighbor's `query` holds something that `store` lacks and can verify.
+    fn is_useful(&self, context: &Context, query: &Query) -> bool {
+        let store = &*context.store;
+        match query {
+            Query::EpochRuns(epochs) => store.get_missing_epochs().next() == Some(epochs.start),
+            Query::RosterChanges(_) => self.select_epoch_query(store).is_ok_and(|own| own.as_ref() == Some(query)),
+            Query::Page(LogPageQuery { range, tree_length }) => {
+                let (end, gaps) = (range.end.min(range.start.saturating_add(PAGE_LENGTH)), list_fetched_gaps(context));
+                gaps.iter().any(|gap| gap.start < end && range.start < gap.end)
+                    && gaps.last().is_some_and(|gap| (gap.end..=store.get_log_length()).contains(tree_length))
+            }
+            _ => false,
+        }
+    }
+
     fn select_epoch_query(&self, store: &Store) -> Result<Option<Query>> {
         let epochs = store.get_missing_epochs();
         if epochs.is_empty() {
@@ -203,6 +280,7 @@ impl BackfillClient {
     fn handle_failure(&mut self, context: &Context, shared: &mut Shared, voter_count: usize) {
         self.client.set_query(context.now, shared, None);
         self.skipped_count += 1;
+        (self.overheard_topic, self.burst_end_time) = (None, context.now);
         let pause = PAUSE.saturating_mul(2_u32.saturating_pow(self.failure_count));
         self.free_time = context.now + pause.min(MAX_PAUSE_PER_VOTER * voter_count as u32);
         self.failure_count += 1;
@@ -249,20 +327,6 @@ fn list_fetched_gaps<'a>(context: &'a Context) -> &'a [Range<Position>] {
         context.store.get_log_gaps()
     } else {
         &[]
-    }
-}
-
-/// Returns whether the answer to a neighbor's `query` holds something that `store` lacks and can verify.
-fn is_useful(context: &Context, query: &Query) -> bool {
-    let store = &*context.store;
-    match query {
-        Query::EpochRuns(epochs) => store.get_missing_epochs().next() == Some(epochs.start),
-        Query::Page(LogPageQuery { range, tree_length }) => {
-            let (end, gaps) = (range.end.min(range.start.saturating_add(PAGE_LENGTH)), list_fetched_gaps(context));
-            gaps.iter().any(|gap| gap.start < end && range.start < gap.end)
-                && gaps.last().is_some_and(|gap| (gap.end..=store.get_log_length()).contains(tree_length))
-        }
-        _ => false,
     }
 }
 

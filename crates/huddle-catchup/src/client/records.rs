@@ -79,9 +79,10 @@ impl RecordClient {
         }
     }
 
-    /// Returns whether `symbol` completes an answer.
+    /// Returns whether `symbol` completes an answer, or lets backfill go on.
     pub fn handle_symbol(&mut self, context: &Context, shared: &mut Shared, peer: PeerId, symbol: &Symbol) -> bool {
-        self.list_clients().map(|client| client.handle_symbol(context, shared, peer, symbol)).contains(&true)
+        self.backfill.handle_overheard_symbol(context, symbol)
+            | self.list_clients().map(|client| client.handle_symbol(context, shared, peer, symbol)).contains(&true)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

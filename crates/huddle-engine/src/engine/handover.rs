@@ -16,11 +16,13 @@ const PENDING_HANDOVER: Table<(), bool> = Table::new("engine.pending_handover");
 /// How long a node that is no longer needed still answers requests, so that slower members can finish the last block.
 const HANDOVER_TIME: Duration = Duration::from_secs(2);
 /// Up to this roster size, a node that leaves may be the last holder of events or records.
-const MAX_SMALL_VOTER_COUNT: usize = 9;
+pub(super) const MAX_SMALL_VOTER_COUNT: usize = 9;
 /// Longer than the interval between a member's attempts at one query.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a voter postpones its sleep after the group has closed. The others may lack the closing events.
 const CLOSING_TIME: Duration = Duration::from_secs(5);
+/// Twice the longest interval between the requests of a member that fetches the log.
+const SERVICE_TIMEOUT: Duration = Duration::from_secs(32);
 const MAX_EXTENSION: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -31,6 +33,8 @@ pub(super) struct Handover {
     pub log: Option<LogHandover>,
     /// Whether `log` is running in [`Phase::Left`], which keeps the radio on.
     pub is_resumed: bool,
+    /// How many catch-up requests this node has served, and until when their senders may send more.
+    service: (u64, Instant),
 }
 
 impl Handover {
@@ -76,15 +80,30 @@ impl Engine {
         self.check_timer(self.lifecycle.handover.deadline)
     }
 
-    /// Returns whether this node has left with records or certificates that no other member has confirmed.
-    pub fn may_hold_last_copy(&self) -> bool {
-        self.lifecycle.phase == Phase::Left && self.store.get_row(&PENDING_HANDOVER, &()) == Ok(Some(false))
+    /// Returns whether this node has left with records or certificates that no other member has confirmed, or is
+    /// serving the log of a dissolved group.
+    pub fn may_hold_last_copy(&self, now: Instant) -> bool {
+        self.has_timed_out_handover()
+            || self.lifecycle.phase == Phase::Dissolved && now < self.lifecycle.handover.service.1
+    }
+
+    fn has_timed_out_handover(&self) -> bool {
+        matches!(self.lifecycle.phase, Phase::Left | Phase::Dissolved)
+            && self.store.get_row(&PENDING_HANDOVER, &()) == Ok(Some(false))
+    }
+
+    /// Notes the time if this node has served a request since the last call.
+    pub(super) fn record_service(&mut self) {
+        let served_count = self.catch_up.get_statistics().served_request_count;
+        if served_count != self.lifecycle.handover.service.0 {
+            self.lifecycle.handover.service = (served_count, self.now + SERVICE_TIMEOUT);
+        }
     }
 
     /// Repeats an unconfirmed handover once after each wake and restart.
     pub(super) fn resume_handover(&mut self) {
         let was_resumed = self.lifecycle.handover.is_resumed;
-        if !(was_resumed || self.lifecycle.handover.log.is_none() && self.may_hold_last_copy()) {
+        if !(was_resumed || self.lifecycle.handover.log.is_none() && self.has_timed_out_handover()) {
             return;
         }
         let is_finished = self.run_log_handover();

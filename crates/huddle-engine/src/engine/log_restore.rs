@@ -12,6 +12,7 @@ use huddle_link::{MemberId, Recipient, Sender};
 use huddle_types::{Instant, Position, Voter};
 
 use super::Engine;
+use super::handover::MAX_SMALL_VOTER_COUNT;
 use super::log_handover::MAX_RANGE_COUNT;
 use crate::message::Message;
 
@@ -22,7 +23,7 @@ const QUERY_INTERVAL: (Duration, Duration) = (Duration::from_secs(3), Duration::
 
 #[derive(Default)]
 pub(super) struct LogRestore {
-    /// The log's length when this process was first current with a verified store. Later gaps are not due to a restore.
+    /// The log's length when this process was first current with a verified store. Later gaps are due to no restore or join.
     verified_length: Option<Position>,
     /// The number of failed backfill queries before the gaps last changed.
     earlier_failure_count: u64,
@@ -32,11 +33,12 @@ pub(super) struct LogRestore {
 }
 
 impl Engine {
-    /// Returns whether this node still fetches what a lost or restored store held.
+    /// Returns whether this node still fetches what a lost or restored store held, or the second copy of the log.
     pub(super) fn is_restoring_log(&self) -> bool {
         let (restore, roster) = (&self.gaps.restore, self.ledger.roster());
         let is_lost = |position| {
-            self.signer.is_restored && restore.verified_length.is_none_or(|length| position < length)
+            (self.signer.is_restored || self.is_senior_voter())
+                && restore.verified_length.is_none_or(|length| position < length)
                 || position < self.local.unknown_entries_end
         };
         let lacks_records =
@@ -44,7 +46,17 @@ impl Engine {
         self.find_log_gap().is_some_and(is_lost)
             && !self.is_customer()
             && !self.store.are_foreign_records_discarded()
-            && (!self.is_backfill_stalled() || roster.voters.iter().filter(lacks_records).count() < roster.get_quorum())
+            // The voters of a dissolved group may never meet again.
+            && (!self.is_backfill_stalled()
+                || !self.ledger.is_closed() && roster.voters.iter().filter(lacks_records).count() < roster.get_quorum())
+    }
+
+    /// Returns whether this is one of the two oldest accounts of a small roster, which may hold the only copies.
+    fn is_senior_voter(&self) -> bool {
+        let roster = self.ledger.roster();
+        roster.voters.len() <= MAX_SMALL_VOTER_COUNT
+            && (roster.find_voter_by_key(&self.key))
+                .is_some_and(|own| roster.voters.iter().filter(|voter| voter.account < own.account).count() < 2)
     }
 
     fn is_backfill_stalled(&self) -> bool {

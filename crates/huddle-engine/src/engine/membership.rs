@@ -434,7 +434,15 @@ impl Engine {
         }
         if let Some(phase) = self.find_terminal_phase() {
             let is_finished = self.check_handover(phase) && self.local.missed_ranges.is_empty();
-            return if is_finished || phase != Phase::Left { phase } else { Phase::Leaving };
+            return match phase {
+                Phase::Left if !is_finished => Phase::Leaving,
+                Phase::Dissolved
+                    if self.lifecycle.phase != phase && self.signer.is_restored && self.is_restoring_log() =>
+                {
+                    Phase::CatchingUp
+                }
+                _ => phase,
+            };
         }
         // The voters that the closing certificate needs may be gone for good.
         let is_stalled = self.progress.is_stalled(self.now) && self.report.head.length == self.ledger.log().length();

@@ -224,6 +224,7 @@ impl Engine {
             self.update_phase();
         }
         self.resume_backfill();
+        self.record_service();
         self.resume_handover();
         self.report_barriers();
         self.record_heartbeat();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_engine::{Phase, SubmissionState, WaitReason};
+use huddle_engine::{PageQuery, Phase, Request, SubmissionState, WaitReason};
 use huddle_store::MemoryDisk;
 
 use crate::network::{Disk, Network};
@@ -119,16 +119,17 @@ fn leaver_resumes_a_timed_out_handover_after_a_wake_or_restart() {
         add_certified_transfers(&mut network);
         network.devices[1].engine.leave(network.now).unwrap();
         network.wait_for_phase(1, Phase::Left);
-        let newcomer = network.add_member();
+        let (newcomer, now) = (network.devices.len(), network.now);
+        network.start_member();
+        network.wait_until(newcomer, |engine| engine.get_status(now).voter_count == 2);
         network.devices[0].engine.leave(network.now).unwrap();
-        let now = network.now;
         for index in [0, newcomer] {
             network.wait_until(index, |engine| engine.get_status(now).voter_count == 1);
         }
         network.run_with_filter(OUTAGE_DURATION, |_, _| false);
         assert!(network.devices[newcomer].engine.find_log_gap().is_some());
         let leaver = &mut network.devices[0];
-        assert!(leaver.engine.may_hold_last_copy() && !leaver.engine.is_radio_on());
+        assert!(leaver.engine.may_hold_last_copy(network.now) && !leaver.engine.is_radio_on());
 
         if is_restart {
             let disk = leaver.disk.clone();
@@ -138,6 +139,81 @@ fn leaver_resumes_a_timed_out_handover_after_a_wake_or_restart() {
         }
         assert_eq!(network.devices[0].engine.get_phase(), Phase::Left);
         network.wait_until(newcomer, |engine| engine.find_log_gap().is_none());
-        network.wait_until(0, |engine| !engine.may_hold_last_copy() && !engine.is_radio_on());
+        network.wait_until(0, |engine| !engine.may_hold_last_copy(now) && !engine.is_radio_on());
     }
+}
+
+/// Returns a group whose only member, device 0, holds transfers that it made with a member that has left.
+fn create_group_with_one_holder() -> Network {
+    let mut network = create_group_with_past_epochs();
+    add_certified_transfers(&mut network);
+    network.devices[1].engine.leave(network.now).unwrap();
+    network.wait_for_phase(1, Phase::Left);
+    network
+}
+
+fn dissolve_group(network: &mut Network, indices: &[usize]) {
+    network.devices[0].engine.submit(network.now, "end".parse().unwrap(), Request::Dissolve {}).unwrap();
+    indices.iter().for_each(|&index| network.wait_for_phase(index, Phase::Dissolved));
+}
+
+#[test]
+fn second_voter_shows_voting_only_with_a_copy_of_the_log() {
+    let mut network = create_group_with_one_holder();
+    let newcomer = network.add_member();
+    assert_eq!(network.devices[newcomer].engine.get_phase(), Phase::Voting);
+    assert_eq!(network.devices[newcomer].engine.find_log_gap(), None);
+}
+
+#[test]
+fn log_of_a_dissolved_group_survives_consecutive_restores() {
+    let (mut network, backups) = create_group_with_backups(2);
+    dissolve_group(&mut network, &[0, 1]);
+    for (index, backup) in backups.iter().enumerate() {
+        restore_backup(&mut network, index, backup);
+        network.wait_for_phase(index, Phase::Dissolved);
+        assert_eq!(network.devices[index].engine.find_log_gap(), None, "device {index}");
+    }
+}
+
+#[test]
+fn restored_member_of_a_dissolved_group_stops_waiting_for_members_that_are_gone() {
+    let (mut network, backups) = create_group_with_backups(2);
+    dissolve_group(&mut network, &[0, 1]);
+    restore_backup(&mut network, 1, &backups[1]);
+    network.wait_until(1, |engine| engine.has_ended() && engine.find_log_gap().is_some());
+    network.run_with_filter(OUTAGE_DURATION, |_, _| false);
+    assert_eq!(network.devices[1].engine.get_phase(), Phase::Dissolved);
+}
+
+#[test]
+fn dissolved_member_keeps_its_log_while_another_fetches_it() {
+    let mut network = create_group_with_one_holder();
+    let newcomers = [network.add_member(), network.add_member()];
+    dissolve_group(&mut network, &[0]);
+    assert!(network.devices[newcomers[1]].engine.find_log_gap().is_some());
+    while newcomers.iter().any(|&index| network.devices[index].engine.find_log_gap().is_some()) {
+        assert!(network.devices[0].engine.may_hold_last_copy(network.now));
+        network.run_for(Duration::from_millis(100));
+    }
+    network.run_for(OUTAGE_DURATION);
+    assert!(!network.devices[0].engine.may_hold_last_copy(network.now));
+}
+
+#[test]
+fn member_that_discarded_the_log_serves_its_payments_with_a_returning_member() {
+    let mut network = Network::form_group(4);
+    let is_connected = |sender, receiver| sender != 3 && receiver != 3;
+    network.submit_transfer(0, "missed", 3, 7);
+    (0..200).for_each(|index| _ = network.submit_transfer(1, &format!("other-{index}"), 2, 1));
+    network.run_with_filter(Duration::from_secs(60), is_connected);
+    network.devices[0].engine.submit(network.now, "end".parse().unwrap(), Request::Dissolve {}).unwrap();
+    network.run_with_filter(Duration::from_secs(60), is_connected);
+    network.devices[0].engine.discard_foreign_entries().unwrap();
+    network.run_with_filter(OUTAGE_DURATION, |sender, receiver| sender % 3 == 0 && receiver % 3 == 0);
+    let query = PageQuery { cursor: 0, limit: 1000, is_descending: false };
+    let history = network.devices[3].engine.read_history(query).unwrap();
+    assert_eq!(network.devices[3].engine.get_phase(), Phase::Dissolved);
+    assert!(network.devices[3].engine.find_log_gap().is_some());
+    assert!(history.entries.iter().any(|entry| entry.amount == Some(7)), "{history:?}");
 }

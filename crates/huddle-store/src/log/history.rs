@@ -4,11 +4,14 @@
 use std::ops::Range;
 
 use huddle_types::{AccountId, LogRecord, Position, codec};
+use itertools::Either;
 use serde::{Deserialize, Serialize};
 
 use super::slice::MAX_SCAN_LENGTH;
 use crate::{Direction, Result, Store};
 
+/// Bounds the memory for one page of a store that has discarded the other records.
+const MAX_OWN_RECORD_COUNT: usize = 1024;
 /// A page ends with the record that takes it past this size.
 const PAGE_BYTES: usize = 16 * 1024;
 
@@ -24,11 +27,19 @@ pub struct HistoryPage {
 
 impl Store {
     /// Returns the first page of `range` for `account`, or `None` if this store lacks the record at `range.start`.
+    /// After a discard the page has the records that are left, which may be all that `account` needs.
     pub fn read_history_page(&self, account: AccountId, range: Range<Position>) -> Result<Option<HistoryPage>> {
         let mut page = HistoryPage { records: Vec::new(), end: range.start };
-        let mut byte_count = 0;
+        let (mut byte_count, mut is_complete) = (0, false);
         let positions = range.start..range.end.min(self.get_log_length());
-        for row in self.scan_log(positions, Direction::Ascending).take(MAX_SCAN_LENGTH) {
+        let rows = if self.are_foreign_records_discarded() && !positions.is_empty() {
+            let records = self.read_own_records(positions.clone(), Direction::Ascending, MAX_OWN_RECORD_COUNT)?;
+            is_complete = records.len() < MAX_OWN_RECORD_COUNT;
+            Either::Left(records.into_iter().map(Ok))
+        } else {
+            Either::Right(self.scan_log(positions.clone(), Direction::Ascending).take(MAX_SCAN_LENGTH))
+        };
+        for row in rows {
             let (position, record) = row?;
             page.end = position + 1;
             if record.get_involved_accounts().contains(&account) {
@@ -36,8 +47,11 @@ impl Store {
                 page.records.push((position, record));
             }
             if byte_count >= PAGE_BYTES {
-                break;
+                return Ok(Some(page));
             }
+        }
+        if is_complete {
+            page.end = positions.end;
         }
         Ok(Some(page).filter(|page| page.end > range.start))
     }
