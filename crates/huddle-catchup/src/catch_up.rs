@@ -186,6 +186,11 @@ impl CatchUp {
         self.shared.journal.insert_event(now, event);
     }
 
+    /// Sets the `voters` whose unordered events this member serves only as ancestors of other voters' events.
+    pub fn set_avoided_voters(&mut self, voters: Vec<VoterId>) {
+        self.shared.journal.set_avoided_voters(voters);
+    }
+
     /// Notes that the store saved a block.
     pub fn handle_block(&mut self, context: &mut Context) {
         context.ledger.into_iter().for_each(|ledger| self.shared.journal.finish_block(ledger));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use huddle_ledger::Ledger;
-use huddle_types::{Event, EventId, EventRef, Frontier, Hash, Height, Instant, Signature, codec};
+use huddle_types::{Event, EventId, EventRef, Frontier, Hash, Height, Instant, Signature, VoterId, codec};
 
 use crate::wire::Summary;
 
@@ -31,6 +31,9 @@ pub(crate) struct JournalIndex {
     /// In the order of their arrival.
     live: Vec<(Entry, Arc<Event>)>,
     sorted_live: BTreeSet<EventRef>,
+    avoided_voters: Vec<VoterId>,
+    /// The live events of `avoided_voters` from which no other voter's live event descends.
+    uncited: BTreeMap<EventRef, Arc<Event>>,
 }
 
 /// Returns whether no later block of `ledger` can order the event `id`.
@@ -54,6 +57,36 @@ impl JournalIndex {
             size_of::<(Signature, EventId)>() + body.parents.len() / 4 + codec::get_encoded_size(&body.payload);
         self.sorted_live.insert(event.to_ref());
         self.live.push((Entry { event: event.to_ref(), arrival_time: now, byte_count }, event.clone()));
+        // An event with whole hashes can arrive before its parents.
+        let is_child = |(entry, other): &(Entry, Arc<Event>)| {
+            other.body().parents.contains(&event.to_ref()) && !self.is_uncited(&entry.event)
+        };
+        if self.avoided_voters.contains(&event.id().voter) && !self.live.iter().any(is_child) {
+            self.uncited.insert(event.to_ref(), event.clone());
+        } else {
+            self.mark_ancestors_cited(vec![event.clone()]);
+        }
+    }
+
+    pub fn set_avoided_voters(&mut self, voters: Vec<VoterId>) {
+        if voters != self.avoided_voters {
+            let (avoided, others): (Vec<_>, _) =
+                self.iter_live_events().cloned().partition(|event| voters.contains(&event.id().voter));
+            self.uncited = avoided.into_iter().map(|event| (event.to_ref(), event)).collect();
+            self.avoided_voters = voters;
+            self.mark_ancestors_cited(others);
+        }
+    }
+
+    fn mark_ancestors_cited(&mut self, mut events: Vec<Arc<Event>>) {
+        while let Some(event) = events.pop().filter(|_| !self.uncited.is_empty()) {
+            events.extend(event.body().parents.iter().filter_map(|parent| self.uncited.remove(parent)));
+        }
+    }
+
+    /// Returns whether `event` is a live event of an avoided voter, and no other voter's event needs it.
+    pub fn is_uncited(&self, event: &EventRef) -> bool {
+        self.uncited.contains_key(event)
     }
 
     /// Records the block that `ledger` has just finished.
@@ -61,6 +94,7 @@ impl JournalIndex {
         let get_sequence = |voter| ledger.ordering().frontier.get(&voter).copied().unwrap_or(0);
         let frontier = ledger.roster().voters.iter().map(|voter| (voter.id, get_sequence(voter.id))).collect();
         self.sorted_live.retain(|event| !is_obsolete(ledger, event.id));
+        self.uncited.retain(|event, _| !is_obsolete(ledger, event.id));
         let obsolete = self.live.extract_if(.., |(entry, _)| is_obsolete(ledger, entry.event.id));
         self.blocks.push_back(Block { frontier, entries: obsolete.map(|(entry, _)| entry).collect() });
     }
@@ -152,5 +186,41 @@ impl JournalIndex {
             }
         }
         Some(held)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_types::{EventBody, GroupId, Payload, SecretKey};
+
+    use super::*;
+
+    fn create_event(voter: u32, sequence: u32, parents: &[&Arc<Event>]) -> Arc<Event> {
+        let (id, parents) = (EventId { voter: VoterId(voter), sequence }, parents.iter().map(|event| event.to_ref()));
+        let body =
+            EventBody { id, timestamp_ms: 0, coin: false, parents: parents.collect(), payload: Payload::default() };
+        Arc::new(Event::sign(&GroupId([0; 32]), body, &SecretKey::from_seed([1; 32])))
+    }
+
+    #[test]
+    fn event_of_an_avoided_voter_is_uncited_unless_another_voter_descends_from_it() {
+        let first = create_event(0, 1, &[]);
+        let second = create_event(1, 1, &[&first]);
+        let third = create_event(0, 2, &[&first, &second]);
+        let events = [create_event(2, 1, &[&second]), create_event(1, 2, &[&third, &second]), first, second, third];
+        for (first_index, avoidance_index) in
+            (0..events.len()).flat_map(|first| (0..=events.len()).map(move |other| (first, other)))
+        {
+            let (mut index, mut events) = (JournalIndex::default(), events.clone());
+            let expected = [events[1].to_ref(), events[4].to_ref()];
+            events.rotate_left(first_index);
+            let (earlier, later) = events.split_at(avoidance_index);
+            earlier.iter().for_each(|event| index.insert_event(Instant(0), event));
+            index.set_avoided_voters(vec![VoterId(0), VoterId(1)]);
+            later.iter().for_each(|event| index.insert_event(Instant(0), event));
+            assert!(events.iter().all(|event| index.is_uncited(&event.to_ref()) == expected.contains(&event.to_ref())));
+            index.set_avoided_voters(Vec::new());
+            assert!(!events.iter().any(|event| index.is_uncited(&event.to_ref())));
+        }
     }
 }

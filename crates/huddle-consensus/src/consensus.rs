@@ -381,6 +381,12 @@ impl Consensus {
         self.avoided_voters = voters;
     }
 
+    /// Lists the exposed forkers, and the voters of [`Self::set_avoided_voters`].
+    pub fn list_uncited_voters(&self) -> Vec<VoterId> {
+        let exposed = self.forks.exposed_voters().iter().map(|voter| self.dag.scope().voter_ids[voter]);
+        exposed.chain(self.avoided_voters.iter().copied()).collect()
+    }
+
     fn collect_citable_tips(&self, creator: VoterIndex) -> Tips<'_> {
         self.collect_tips().remove_stale_tips(creator, &self.avoided_voters)
     }

@@ -3,6 +3,7 @@
 //! A node sends at most one pull per round trip. It lists the gaps that coded repair has stopped working on. If those are
 //! many, or the node waits and no events arrive, it sends its summary instead and gets whatever the server holds beyond it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_types::{EventId, Instant, VoterId};
@@ -166,6 +167,9 @@ impl Puller {
         rng: &mut impl Rng,
     ) -> Option<Pull> {
         let is_probe = self.get_probe_time(timing).is_some_and(|time| time <= now);
+        if is_probe {
+            pool.seek_awaited_events(now);
+        }
         if is_probe && self.probe_count > 0 {
             pool.seek_blocked_events(now, MAX_BLOCKED_COUNT, rng);
         }
@@ -263,9 +267,16 @@ fn take_due_gaps(
     timing: &PullTiming,
 ) -> Vec<(u32, ParentHint, Detail)> {
     let (mut due_gaps, mut abandoned) = (Vec::new(), Vec::new());
+    // A backlog includes an honest voter's events, so some event that they wait for exists.
+    let awaited = if pool.table.has_backlog() { pool.list_awaited_events() } else { BTreeMap::new() };
     pool.gaps.entries.retain(|hint, gap| {
         if get_due_time(gap, timing) > now {
             return true;
+        }
+        if timing.count_expected_answers(gap.pull_count) >= MAX_EXPECTED_ANSWERS
+            && awaited.get(&hint.id.voter) >= Some(&hint.id.sequence)
+        {
+            gap.pull_count = 1;
         }
         let is_sought = timing.count_expected_answers(gap.pull_count) < MAX_EXPECTED_ANSWERS;
         if is_sought && !is_left_to_decoder(hint.id, gap, pivots, timing) {

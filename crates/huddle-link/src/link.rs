@@ -138,6 +138,11 @@ impl Link {
         self.channel.flood.flooders()
     }
 
+    /// Sets the addresses of the exposed `forkers`. Their turns count toward a flood like messages.
+    pub fn set_forkers(&mut self, forkers: Vec<PeerId>) {
+        self.channel.flood.forkers = forkers;
+    }
+
     /// Returns whether the other senders leave this node little more airtime than its turns take.
     pub fn is_saturated(&self) -> bool {
         self.channel.is_saturated()

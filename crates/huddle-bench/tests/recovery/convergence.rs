@@ -80,6 +80,17 @@ fn voters_that_only_joiners_connect_keep_ordering() {
 }
 
 #[test]
+fn a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_messages() {
+    let settings = "
+        duration_s = 60
+        group.members = 40
+        radio.bitrate_bps = 500000
+        load.transfers_per_s = 75
+        byzantine = [{ behavior = 'valid_flood', count = 13, at_s = 5 }]";
+    assert_eq!(find_stalled_seed(settings, 3), None);
+}
+
+#[test]
 #[should_panic(expected = "bug 426")]
 fn newcomers_catch_up_among_forgers_withholders_and_flooders() {
     let settings = "

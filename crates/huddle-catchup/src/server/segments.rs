@@ -38,7 +38,9 @@ impl Gap {
     /// Iterates over the lacked events, each with the height of its block.
     pub fn iter_entries<'a>(&'a self, shared: &'a Shared) -> impl Iterator<Item = (Height, &'a Entry)> {
         shared.journal.iter_entries(self.height).filter(|(_, Entry { event, arrival_time, .. })| {
-            *arrival_time <= self.buffer_start && self.held.get(&event.id.voter) < Some(&event.id.sequence)
+            *arrival_time <= self.buffer_start
+                && self.held.get(&event.id.voter) < Some(&event.id.sequence)
+                && !shared.journal.is_uncited(event)
         })
     }
 }

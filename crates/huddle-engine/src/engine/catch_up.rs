@@ -135,6 +135,7 @@ impl Engine {
     }
 
     pub(super) fn run_catch_up(&mut self) -> StoreResult<()> {
+        self.catch_up.set_avoided_voters(self.consensus.list_uncited_voters());
         self.contact.is_stalled = self.check_block_timeout();
         self.contact.is_behind = self.is_returning()
             || self.contact.is_stalled && (self.contact.far_behind_since.is_some() || self.gossip.is_lagging(self.now));

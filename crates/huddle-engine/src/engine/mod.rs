@@ -234,6 +234,7 @@ impl Engine {
         self.gossip.set_channel(self.link.get_channel_estimate(), self.link.count_members());
         self.link.set_turn_loss(self.gossip.get_turn_loss());
         self.link.set_relayed(self.gossip.has_relays());
+        self.link.set_forkers(self.gossip.list_forker_peers());
         self.gossip.set_congestion(self.link.is_saturated(), self.link.get_flooders());
         while let Some(event) = self.link.poll_event() {
             self.call_hook(|hook, context| hook.observe_input(context, &event));

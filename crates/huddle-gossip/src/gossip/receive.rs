@@ -35,6 +35,11 @@ impl Gossip {
         self.pool.peers.flooders.iter().filter_map(|&peer| self.pool.peers.get_voter(peer)).collect()
     }
 
+    /// Lists the addresses of the exposed forkers in range.
+    pub fn list_forker_peers(&self) -> Vec<PeerId> {
+        self.pool.forks.iter_exposed_voters().filter_map(|voter| self.pool.peers.get_peer(voter)).collect()
+    }
+
     /// Returns whether `id` is a flooder's, and this voter has stopped citing that chain.
     fn is_avoided(&self, id: EventId) -> bool {
         let table = &self.pool.table;

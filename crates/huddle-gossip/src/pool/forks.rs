@@ -60,6 +60,10 @@ impl Forks {
         self.exposures.contains_key(&voter)
     }
 
+    pub fn iter_exposed_voters(&self) -> impl Iterator<Item = VoterId> {
+        self.exposures.keys().copied()
+    }
+
     pub fn get_exposure_time(&self, voter: VoterId) -> Option<Instant> {
         self.exposures.get(&voter).map(|&(time, _)| time)
     }

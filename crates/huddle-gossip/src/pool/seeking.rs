@@ -132,6 +132,13 @@ impl Pool {
         awaited
     }
 
+    /// Seeks the events of [`Self::list_awaited_events`] again. In a stalled group no new citation renews a dropped gap.
+    pub fn seek_awaited_events(&mut self, now: Instant) {
+        for (voter, sequence) in self.list_awaited_events() {
+            self.add_gaps(now, EventId { voter, sequence });
+        }
+    }
+
     pub fn build_summary(&self) -> Summary {
         Summary::new(self.table.epoch, &self.list_last_sequences(|id| self.is_received(id)))
     }

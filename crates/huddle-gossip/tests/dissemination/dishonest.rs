@@ -86,6 +86,30 @@ fn an_event_that_one_voter_holds_is_requested_from_that_voter() {
 }
 
 #[test]
+fn a_cited_event_of_a_flooder_is_pulled_again_after_all_pulls_were_lost() {
+    let mut network = start_network_with_withholder(7);
+    // The remaining 5 voters are exactly a quorum, so the group stalls without the last one.
+    network.members[1].is_creating = false;
+    for member in &mut network.members[1..] {
+        member.gossip.set_congestion(false, &[PeerId(0)]);
+        member.tamper = Some(|frame| frame.repair = None);
+    }
+    network.run_for(3 * SECOND);
+    network.members[6].tamper = Some(|frame| frame.sections.retain(|section| !matches!(section, Section::Pull(_))));
+    let frame = build_next_frame(&mut network);
+    for member in &mut network.members[1..6] {
+        member.gossip.handle_frame(network.now, PeerId(0), &frame);
+    }
+    network.run_for(20 * SECOND);
+    let event = network.members[0].last_event.as_ref().unwrap().to_ref();
+    let is_ordered = |network: &Network| network.members[6].ordered.iter().any(|(other, _)| *other == event);
+    assert!(!is_ordered(&network));
+    network.members[6].tamper = None;
+    network.run_for(10 * SECOND);
+    assert!(is_ordered(&network));
+}
+
+#[test]
 fn an_event_is_accepted_in_its_canonical_encoding_only() {
     let mut network = start_network_with_withholder(5);
     let canonical = build_next_frame(&mut network);

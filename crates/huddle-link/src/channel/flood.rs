@@ -24,7 +24,8 @@ const SURGE_TIME_CONSTANT_S: f64 = 0.3;
 #[derive(Default)]
 struct SenderAirtime {
     total_s: f64,
-    /// Its messages while it takes turns. A member that joins or returns needs many, and takes none.
+    /// Its messages while it takes turns or there is a flooder, and its turns if it is a forker. At other times a member
+    /// that joins or returns needs many messages.
     message_s: f64,
     turn_at: Option<Instant>,
     flooding_until: Instant,
@@ -34,6 +35,8 @@ struct SenderAirtime {
 pub(crate) struct FloodDetector {
     senders: PeerTable<SenderAirtime>,
     flooders: Vec<PeerId>,
+    /// The addresses of exposed forkers, whose turns no honest voter needs.
+    pub forkers: Vec<PeerId>,
     /// The sums of all senders, decayed with [`SURGE_TIME_CONSTANT_S`].
     recent_total_s: f64,
     recent_message_s: f64,
@@ -50,13 +53,18 @@ impl FloodDetector {
         sender.total_s += airtime_s;
         self.recent_total_s += airtime_s;
         let takes_turns = sender.turn_at.is_some_and(|time| (now - time).as_secs_f64() < SENDER_TIME_CONSTANT_S);
-        match class {
-            TrafficClass::Turn => sender.turn_at = Some(now),
-            TrafficClass::Message if takes_turns => {
-                sender.message_s += airtime_s;
-                self.recent_message_s += airtime_s;
+        let is_counted = match class {
+            TrafficClass::Turn => {
+                sender.turn_at = Some(now);
+                self.forkers.contains(&peer)
             }
-            _ => {}
+            // A suspended flooder takes no turns.
+            TrafficClass::Message => takes_turns || !self.flooders.is_empty(),
+            _ => false,
+        };
+        if is_counted {
+            sender.message_s += airtime_s;
+            self.recent_message_s += airtime_s;
         }
     }
 
@@ -89,8 +97,8 @@ impl FloodDetector {
             let is_flooding = (sender.flooding_until.max(now) - now).as_secs_f64() > SENDER_TIME_CONSTANT_S / 2.0;
             self.flooders.extend(is_flooding.then_some(peer));
         }
-        // Fewer than a third of the voters are dishonest. The others that exceed the limit answer or relay for them.
-        let max_count = voter_count.saturating_sub(1) / 3;
+        // Fewer than a third of the members are dishonest. The others that exceed the limit answer or relay for them.
+        let max_count = voter_count.saturating_sub(1).max(self.senders.len()) / 3;
         if self.flooders.len() > max_count {
             let mut marked = Vec::from_iter(self.senders.iter().filter(|(peer, _)| self.flooders.contains(peer)));
             marked.sort_by(|(_, left), (_, right)| {
@@ -163,6 +171,32 @@ mod tests {
     #[test]
     fn fewer_than_a_third_of_the_voters_are_flooders() {
         assert_eq!(run_detector(60, TrafficClass::Message, 0.007).flooders().len(), 26);
+    }
+
+    /// Runs `detector` for 30 s among 80 members, of which the first 26 send only datagrams of `class`, as 54 others vote.
+    fn run_detector_after_suspensions(detector: &mut FloodDetector, class: TrafficClass) {
+        for now in (20_000..50_000).map(|step| Instant(step * 1000)) {
+            (0..26).for_each(|peer| detector.record_airtime(now, PeerId(peer), class, 0.001 * 0.022));
+            (26..79).for_each(|peer| detector.record_airtime(now, PeerId(peer), TrafficClass::Turn, 0.001 * 0.008));
+            detector.update_flooders(now, 0.001, 54);
+        }
+    }
+
+    #[test]
+    fn suspended_flooders_stay_marked() {
+        let mut detector = run_detector(26, TrafficClass::Message, 0.013);
+        run_detector_after_suspensions(&mut detector, TrafficClass::Message);
+        assert_eq!(detector.flooders(), Vec::from_iter((0..26).map(PeerId)));
+    }
+
+    #[test]
+    fn turns_are_a_flood_only_if_their_sender_is_a_forker() {
+        for forker_count in [0, 20] {
+            let forkers = Vec::from_iter((0..forker_count).map(PeerId));
+            let mut detector = FloodDetector { forkers: forkers.clone(), ..FloodDetector::default() };
+            run_detector_after_suspensions(&mut detector, TrafficClass::Turn);
+            assert_eq!(detector.flooders(), forkers);
+        }
     }
 
     #[test]

@@ -521,7 +521,7 @@ impl ChannelEstimator {
             // Twice their mean, so that the queue also drains after a long turn.
             let own_turns = 2.0 * self.shares.turns / self.voter_count.max(1) as f64;
             service.max_own = Some((fair_share - own_turns).max(fair_share * service.guaranteed / service.total));
-            if self.is_voter {
+            if self.is_voter || !self.flood.flooders().is_empty() {
                 service.max_own_messages = service.max_own_messages.min(self.flood.message_limit / 2.0);
             }
             self.shares.service.max_own = service.max_own;
