@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use huddle_ledger::merkle::Subtrees;
 use huddle_types::{
     AccountId, Certificate, Epoch, EventId, Height, Item, Position, PublicKey, Signature, SignedHeader, VoterId,
 };
@@ -105,6 +106,8 @@ pub enum BranchMessage {
     },
     /// The headers that conflict with a [`BranchMessage::Events`].
     Headers(Vec<SignedHeader>),
+    /// A log length, and subtrees with a boundary there that cover the log of the preceding [`BranchMessage::Successor`].
+    LogPrefix(u64, Subtrees),
 }
 
 /// What a node cannot put into an event of its own.

@@ -4,12 +4,17 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use huddle_types::{CertificateConflict, DoubleDrawProof, ForkProof, GroupId, InvalidEvent, Purpose, Verifier};
+use huddle_types::{
+    CertificateConflict, DoubleDrawProof, ForkProof, GroupId, InvalidEvent, PublicKey, Purpose, Verifier,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::execution::ensure;
-use crate::{AuditError, ChainError, HistoryConflict, Identity, Receipt, SnapshotError, Statement, VerifiedStatement};
+use crate::{
+    AuditError, ChainError, HistoryConflict, Identity, LogConflict, Receipt, SnapshotError, Statement,
+    VerifiedStatement,
+};
 
 /// Version 1 lacks the events of a statement and the statement of a receipt.
 const VERSION: u32 = 2;
@@ -30,6 +35,8 @@ pub enum Proof<S = Statement> {
     Statement(Box<S>),
     /// A group's voters made two histories final.
     HistoryConflict(Box<HistoryConflict<S>>),
+    /// Keys signed the checkpoints of two different logs.
+    LogConflict(Box<LogConflict>),
 }
 
 /// A proof that passed [`verify_proof_file`]. `Display` states in one line what it shows.
@@ -107,6 +114,7 @@ fn verify_content(
         Proof::Fork(proof) if proof.verify(verifier) => Proof::Fork(proof),
         Proof::DoubleDraw(proof) if proof.verify(verifier) => Proof::DoubleDraw(proof),
         Proof::CertificateConflict(conflict) if conflict.verify(verifier) => Proof::CertificateConflict(conflict),
+        Proof::LogConflict(conflict) if conflict.verify(verifier) => Proof::LogConflict(conflict),
         Proof::Receipt(receipt) => Proof::Receipt(Box::new(receipt.verify(verifier)?)),
         Proof::Statement(statement) => Proof::Statement(Box::new(statement.verify(verifier)?)),
         Proof::HistoryConflict(conflict) => Proof::HistoryConflict(Box::new(conflict.verify(verifier)?)),
@@ -125,6 +133,7 @@ impl VerifiedProof {
             Self::Fork(proof) => vec![proof.group],
             Self::DoubleDraw(proof) => proof.draws.iter().map(|draw| draw.group).collect(),
             Self::CertificateConflict(conflict) => vec![conflict.group],
+            Self::LogConflict(conflict) => vec![conflict.group],
             Self::Receipt(receipt) => vec![receipt.genesis.compute_group_id()],
             Self::Statement(statement) => vec![*statement.group()],
             Self::HistoryConflict(conflict) => vec![*conflict.statements[0].group()],
@@ -164,6 +173,12 @@ fn describe_statement(statement: &VerifiedStatement) -> String {
     }
 }
 
+fn describe_accusation(keys: &[PublicKey]) -> String {
+    let keys: Vec<_> = keys.iter().map(ToString::to_string).collect();
+    let scope = "the file accuses only these keys, and does not show that they are voters of the group";
+    format!("both are signed by {}; {scope}", keys.join(", "))
+}
+
 impl fmt::Display for VerifiedProof {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (kind, claim) = match self {
@@ -181,9 +196,14 @@ impl fmt::Display for VerifiedProof {
                 )
             }
             Self::CertificateConflict(conflict) => {
-                let keys: Vec<_> = conflict.get_accused_keys().iter().map(ToString::to_string).collect();
-                let scope = "the file accuses only these keys, and does not show that they are voters of the group";
-                ("conflicting certificates", format!("both are signed by {}; {scope}", keys.join(", ")))
+                ("conflicting certificates", describe_accusation(&conflict.get_accused_keys()))
+            }
+            Self::LogConflict(conflict) => {
+                let accusation = describe_accusation(&conflict.get_accused_keys());
+                (
+                    "conflicting certificates",
+                    format!("their first {} records differ, and {accusation}", conflict.length),
+                )
             }
             Self::Receipt(receipt) => {
                 ("receipt", format!("{}, final at position {}", describe_record(receipt), receipt.position))

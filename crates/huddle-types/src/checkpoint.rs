@@ -195,7 +195,12 @@ impl CertificateConflict {
     /// Returns whether the checkpoints conflict, all signatures are valid, and at least one key signed both.
     pub fn verify(&self, verifier: &dyn Verifier) -> bool {
         self.certificates[0].checkpoint.conflicts_with(&self.certificates[1].checkpoint)
-            && self.certificates.iter().all(|certificate| certificate.check_signatures(&self.group, verifier).is_ok())
+            && self.verify_signatures(verifier)
+    }
+
+    /// Returns whether all signatures are valid, and at least one key signed both. It does not compare the checkpoints.
+    pub fn verify_signatures(&self, verifier: &dyn Verifier) -> bool {
+        self.certificates.iter().all(|certificate| certificate.check_signatures(&self.group, verifier).is_ok())
             && !self.get_accused_keys().is_empty()
     }
 }

@@ -156,14 +156,27 @@ fn branches_that_parted_many_epochs_ago_both_halt_when_they_meet() {
 
 /// The longer branch retains no certificate whose fields contradict one of the shorter branch's.
 #[test]
-#[should_panic(expected = "bug 307")]
 fn branch_halts_on_meeting_a_much_longer_one_that_kept_the_newest_voters() {
-    let network = merge_branches([0, 25]);
-    assert_eq!(network.devices[3].engine.get_phase(), Phase::Halted, "bug 307");
+    check_branches_halt([0, 25]);
+}
+
+#[test]
+fn branches_halt_if_the_one_with_fewer_epochs_has_the_longer_log() {
+    assert_branches_halted(merge_branches([0, 25], |first| {
+        (0..400).for_each(|index| first.complete_transfer(4, &format!("extra-{index}"), 1, 1));
+    }));
+}
+
+#[test]
+fn branches_halt_whatever_the_numbers_of_their_epochs() {
+    for sleep_counts in [[0, 16], [1, 40], [3, 18], [17, 35], [33, 2], [40, 17]] {
+        check_branches_halt(sleep_counts);
+    }
 }
 
 /// A voter of each branch sleeps and wakes `sleep_counts` times before they meet, which takes two epochs each time.
-fn merge_branches(sleep_counts: [usize; 2]) -> Network {
+/// `extend_first` then runs on the first branch.
+fn merge_branches(sleep_counts: [usize; 2], extend_first: fn(&mut Network)) -> Network {
     let mut first = Network::form_group(7);
     first.run_for(Duration::from_secs(5));
     let mut second = Network { now: first.now, devices: Vec::new() };
@@ -182,6 +195,7 @@ fn merge_branches(sleep_counts: [usize; 2]) -> Network {
         }
         assert!(side.devices[4].engine.get_status(side.now).epoch as usize > 2 * sleep_count);
     }
+    extend_first(&mut first);
     first.run_for(second.now - first.now);
     second.run_for(first.now - second.now);
 
@@ -191,7 +205,10 @@ fn merge_branches(sleep_counts: [usize; 2]) -> Network {
 }
 
 fn check_branches_halt(sleep_counts: [usize; 2]) {
-    let network = merge_branches(sleep_counts);
+    assert_branches_halted(merge_branches(sleep_counts, |_| {}));
+}
+
+fn assert_branches_halted(network: Network) {
     for honest in [3, 4, 8, 9] {
         let engine = &network.devices[honest].engine;
         assert_eq!(engine.get_phase(), Phase::Halted, "device {honest}");

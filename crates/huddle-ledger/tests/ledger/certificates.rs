@@ -1,7 +1,8 @@
 //! Checkpoints, certificate chains and conflicts.
 
+use huddle_ledger::merkle::{Subtrees, hash_record};
 use huddle_ledger::testing::{FOUNDER, TestGroup, derive_key};
-use huddle_ledger::{ChainError, SnapshotError, verify_chain};
+use huddle_ledger::{ChainError, LogConflict, SnapshotError, verify_chain};
 use huddle_types::{
     AccountId, Certificate, CertificateConflict, Checkpoint, DirectVerifier, Hash, InvalidCertificate, Item, Operation,
     Roster, RosterPin, Voter, VoterId,
@@ -135,6 +136,40 @@ fn conflicting_certificates_accuse_their_common_signers() {
             CertificateConflict { group: id, certificates: [genuine.clone(), sign_with_roster(&id, checkpoint)] };
         assert_eq!((conflict.verify(&DirectVerifier), conflict.get_accused_keys().len()), (is_conflict, 4));
     }
+}
+
+/// Pairs the latest certificates of `groups`, with one subtree per record.
+fn build_log_conflict(groups: [&TestGroup; 2], length: u64) -> LogConflict {
+    let certificates = groups.map(|group| group.certificates.last().unwrap().clone());
+    let subtrees = [0, 1].map(|side| {
+        let records = &groups[side].log[..certificates[side].checkpoint.log_length as usize];
+        Subtrees(records.iter().map(|record| (0, hash_record(record))).collect())
+    });
+    LogConflict { group: *groups[0].ledger.group(), certificates, length, subtrees }
+}
+
+#[test]
+fn log_conflict_verifies_exactly_where_two_certified_logs_differ() {
+    let mut earlier = create_funded_group(4);
+    earlier.certify_checkpoint();
+    let [first, second] = [(BOB, 5), (CAROL, 40)].map(|(payee, payment_count)| {
+        let mut branch = earlier.clone();
+        (0..payment_count).for_each(|_| branch.submit_operation(ALICE, Operation::new_transfer(payee, 1)).unwrap());
+        branch.certify_checkpoint();
+        branch
+    });
+    let differing_lengths = earlier.log.len() as u64 + 1..=first.log.len() as u64;
+    for length in 0..second.log.len() as u64 + 2 {
+        let conflict = build_log_conflict([&first, &second], length);
+        assert_eq!(conflict.verify(&DirectVerifier), differing_lengths.contains(&length), "length {length}");
+        assert!(!build_log_conflict([&earlier, &second], length).verify(&DirectVerifier), "length {length}");
+    }
+    let mut framing = build_log_conflict([&earlier, &second], earlier.log.len() as u64);
+    framing.subtrees[1].0[0].1 = Hash::ZERO;
+    assert!(!framing.verify(&DirectVerifier));
+    let mut unsigned = build_log_conflict([&first, &second], *differing_lengths.end());
+    unsigned.certificates[0].checkpoint.log_root = Hash::ZERO;
+    assert!(!unsigned.verify(&DirectVerifier));
 }
 
 #[test]

@@ -2,11 +2,14 @@
 //! serve both, and each then suspends the other's members. Neither stalls, so neither would ever sync.
 //!
 //! One voter per checkpoint announces its roster. If that differs from the other side's of the same epoch, the sides
-//! search for their last common roster, exchange the certificates that follow it, and halt.
+//! search for their last common roster, exchange the certificates that follow it, and halt. If the fields of the
+//! certificates could belong to one history, the side with the longer log compares the Merkle roots at the shorter one's length.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use huddle_ledger::LogConflict;
+use huddle_ledger::merkle::Subtrees;
 use huddle_link::Recipient;
 use huddle_store::Result as StoreResult;
 use huddle_types::{Certificate, CertificateConflict, Epoch, Genesis, Hash, Height, Instant, Roster, codec};
@@ -27,6 +30,9 @@ pub(super) struct Branches {
     next_announcement_at: Instant,
     /// By the number of answers that the search still needs.
     next_answer_times: BTreeMap<u32, Instant>,
+    next_request_at: Instant,
+    /// A common roster, and the last valid certificate that it endorses and whose log exceeded this node's.
+    longer_successor: Option<(Roster, Certificate)>,
     halt_at: Option<Instant>,
 }
 
@@ -77,6 +83,10 @@ impl Engine {
             _ if self.evidence.branches.halt_at.is_some() => Ok(()),
             BranchMessage::Rosters(tags) => self.answer_rosters(&tags),
             BranchMessage::Successor(epoch, certificate) => self.check_successor(epoch, *certificate),
+            BranchMessage::LogPrefix(length, subtrees) => match self.evidence.branches.longer_successor.clone() {
+                Some((common, other)) => self.compare_logs(&common, other, length, subtrees),
+                None => Ok(()),
+            },
             BranchMessage::Events { salt, tags, is_answer } => {
                 self.answer_event_tags(salt, &tags, is_answer);
                 Ok(())
@@ -146,28 +156,101 @@ impl Engine {
         Ok(earliest.into_iter().chain(self.store.read_chain(common)?.into_iter().flatten()).collect())
     }
 
-    fn check_successor(&mut self, epoch: Epoch, other: Certificate) -> StoreResult<()> {
+    /// Returns the own roster of `epoch`, if it is trusted to endorse `other` and does.
+    fn find_common_roster(&self, epoch: Epoch, other: &Certificate) -> StoreResult<Option<Roster>> {
         // A roster that tolerates no dishonest voter counts only while the group is that small, or the founder alone
         // could halt it later.
         let min_length = self.ledger.roster().voters.len().min(Genesis::DEFAULT_MIN_VOTERS.into());
         let is_trusted = |common: &Roster| common.voters.len() >= min_length && other.is_endorsed_by(common);
-        let Some(common) = self.read_own_roster(epoch)?.filter(is_trusted) else {
+        Ok(self.read_own_roster(epoch)?.filter(is_trusted))
+    }
+
+    fn check_successor(&mut self, epoch: Epoch, other: Certificate) -> StoreResult<()> {
+        let Some(common) = self.find_common_roster(epoch, &other)? else { return Ok(()) };
+        let (group, length) = (*self.ledger.group(), other.checkpoint.log_length);
+        let mut own_chain = self.list_successors(&common)?.into_iter();
+        let conflicting = own_chain.find(|own| own.checkpoint.conflicts_with(&other.checkpoint));
+        if conflicting.is_none() && length <= self.get_certified_length() {
+            return self.compare_logs(&common, other, length, Subtrees::default());
+        }
+        if other.check_signatures(&group, &*self.verifier).is_err() {
+            return Ok(());
+        }
+        let Some(own) = conflicting else { return self.request_log_comparison(common, other) };
+        self.schedule_halt([BranchMessage::Successor(epoch, own.clone().into())]);
+        self.save_certificate_conflict(&CertificateConflict { group, certificates: [own, other] })
+    }
+
+    fn find_latest_successor(&self, common: &Roster) -> StoreResult<Option<Certificate>> {
+        let successors = self.list_successors(common)?.into_iter().filter(|own| own.is_endorsed_by(common));
+        Ok(successors.max_by_key(|own| own.checkpoint.height))
+    }
+
+    /// Sends an own certificate to the branch of `other`, because only the longer log has a root at the other's length.
+    fn request_log_comparison(&mut self, common: Roster, other: Certificate) -> StoreResult<()> {
+        if self.now >= self.evidence.branches.next_request_at
+            && self.should_answer_branch()
+            && let Some(own) = self.find_latest_successor(&common)?
+        {
+            self.evidence.branches.next_request_at = self.now + ANSWER_INTERVAL;
+            self.send_branch_message(BranchMessage::Successor(common.epoch, own.into()));
+        }
+        self.evidence.branches.longer_successor = Some((common, other));
+        Ok(())
+    }
+
+    /// Returns subtrees that cover the log of the own `certificate` with a boundary at `length`, unless a gap hides them.
+    fn read_split_subtrees(&self, certificate: &Certificate, length: u64) -> StoreResult<Option<Subtrees>> {
+        let log_length = certificate.checkpoint.log_length;
+        if length > log_length {
+            return Ok(None);
+        }
+        let parts = self.store.read_subtrees(0..length)?.zip(self.store.read_subtrees(length..log_length)?);
+        Ok(parts.map(|(prefix, suffix)| Subtrees([prefix.0, suffix.0].concat())))
+    }
+
+    /// Halts if the first `length` records in the log of `other`, which `common` endorses, are not this node's.
+    fn compare_logs(
+        &mut self,
+        common: &Roster,
+        other: Certificate,
+        length: u64,
+        subtrees: Subtrees,
+    ) -> StoreResult<()> {
+        let Some(other_root) = LogConflict::compute_prefix_root(&other.checkpoint, length, &subtrees) else {
             return Ok(());
         };
-        let mut own_chain = self.list_successors(&common)?.into_iter();
-        let Some(own) = own_chain.find(|own| own.checkpoint.conflicts_with(&other.checkpoint)) else { return Ok(()) };
-        let group = *self.ledger.group();
-        if other.check_signatures(&group, &*self.verifier).is_ok() {
-            if self.should_answer_branch() {
-                // In the queue of messages it could wait past the halt, and the other branch would never learn.
-                let answer = codec::encode(&Message::Branch(BranchMessage::Successor(epoch, own.clone().into())));
-                if let Err(error) = self.link.send_sync_message(self.now, Recipient::All, &answer) {
-                    tracing::warn!(%error, "dropped the answer to another branch");
+        if self.store.compute_log_root(length)?.is_none_or(|own_root| own_root == other_root) {
+            return Ok(());
+        }
+        for own in self.list_successors(common)? {
+            let Some(own_subtrees) = self.read_split_subtrees(&own, length)? else { continue };
+            let (certificates, subtrees) = ([own, other.clone()], [own_subtrees, subtrees.clone()]);
+            let conflict = LogConflict { group: *self.ledger.group(), certificates, length, subtrees };
+            if conflict.verify(&*self.verifier) {
+                let mut answers = Vec::new();
+                if let Some(latest) = self.find_latest_successor(common)? {
+                    let prefix = self.read_split_subtrees(&latest, length)?;
+                    answers.push(BranchMessage::Successor(common.epoch, latest.into()));
+                    answers.extend(prefix.map(|subtrees| BranchMessage::LogPrefix(length, subtrees)));
                 }
+                self.schedule_halt(answers);
+                return self.save_log_conflict(conflict);
             }
-            self.save_certificate_conflict(&CertificateConflict { group, certificates: [own, other] })?;
-            self.evidence.branches.halt_at = Some(self.now + ANSWER_INTERVAL);
         }
         Ok(())
+    }
+
+    /// Sends the `answers` with which the other branch halts too, and halts once they are out.
+    fn schedule_halt(&mut self, answers: impl IntoIterator<Item = BranchMessage>) {
+        let should_answer = self.should_answer_branch();
+        for answer in answers.into_iter().filter(|_| should_answer) {
+            // In the queue of messages it could wait past the halt, and the other branch would never learn.
+            let payload = codec::encode(&Message::Branch(answer));
+            if let Err(error) = self.link.send_sync_message(self.now, Recipient::All, &payload) {
+                tracing::warn!(%error, "dropped the answer to another branch");
+            }
+        }
+        self.evidence.branches.halt_at = Some(self.now + ANSWER_INTERVAL);
     }
 }

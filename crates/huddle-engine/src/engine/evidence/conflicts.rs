@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use huddle_ledger::merkle::Subtrees;
-use huddle_ledger::{Contradiction, HistoryConflict, Ledger, Proof, Statement};
+use huddle_ledger::{Contradiction, HistoryConflict, Ledger, LogConflict, Proof, Statement};
 use huddle_store::{CertifiedState, Direction, Result as StoreResult, RewrittenPrefix, StoreError, Table};
 use huddle_types::{Certificate, CertificateConflict, Checkpoint, Position};
 
@@ -157,6 +157,11 @@ impl Engine {
 
     pub(super) fn save_certificate_conflict(&mut self, conflict: &CertificateConflict) -> StoreResult<()> {
         self.store.put_row(&CERTIFICATE_CONFLICT, &(), conflict);
+        self.sync_store()
+    }
+
+    pub(super) fn save_log_conflict(&mut self, conflict: LogConflict) -> StoreResult<()> {
+        self.store.put_row(&CONFLICT_PROOF, &(), &Some(Proof::LogConflict(Box::new(conflict)).to_json()));
         self.sync_store()
     }
 
