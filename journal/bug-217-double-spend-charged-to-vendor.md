@@ -11,5 +11,11 @@
   `disputed_value_does_not_displace_a_later_sale_from_the_same_ticket`.
 - **Second fix.** That customer lost its payment with exit status 0. The stall is now named, and a receipt exempts the payment as far
   as the payer had neither disputable draws nor received money. Withholding from both would take the vendor's honest sales again, and paying
-  both leaves the operator's loss unbounded. Tests: `receipt_exempts_a_payment_from_a_dispute_unless_its_payer_drew_twice`;
-  `payment_between_honest_customers_bears_no_dispute_without_its_receipt` is expected to fail.
+  both leaves the operator's loss unbounded. Tests: `receipt_exempts_a_payment_from_a_dispute_unless_its_payer_drew_twice`.
+- **Third fix.** A stall's statement now holds the payments between its members, with their Merkle paths, so no receipt is needed. Settlement also
+  follows chains of payments: received money counts against a payer only if a double draw or an unproven payment can have reached it. Tests:
+  `payment_between_honest_customers_bears_no_dispute_without_its_receipt`, `customer_that_no_double_drawn_value_can_reach_is_paid_in_full`,
+  `tills_statement_exempts_a_payment_between_honest_customers_from_a_dispute`.
+- **Its limits.** A statement holds the first 1,024 such payments that its device has. Any other, one that 0.3.0 stored, and one that the vendor cuts
+  from the file, still needs the receipt, which `settle` asks for with status 3. The totals alone cannot replace the records: they are the same
+  whether the cheat or the honest payer paid that customer.

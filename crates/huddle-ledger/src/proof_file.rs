@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::execution::ensure;
+use crate::statement::ProvenRecord;
 use crate::{
     AuditError, ChainError, HistoryConflict, Identity, LogConflict, Receipt, SnapshotError, Statement,
     VerifiedStatement,
@@ -46,6 +47,9 @@ pub type VerifiedProof = Proof<VerifiedStatement>;
 struct Envelope<P> {
     version: u32,
     proof: P,
+    /// See [`Statement::with_member_payments`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    member_payments: Vec<ProvenRecord>,
 }
 
 /// Why a proof is refused.
@@ -85,7 +89,10 @@ pub enum ProofError {
 impl Proof {
     /// Returns the content of the proof's file.
     pub fn to_json(&self) -> String {
-        serde_json::to_string(&Envelope { version: VERSION, proof: self }).expect("every map key is a number")
+        let member_payments =
+            if let Self::Statement(statement) = self { statement.member_payments.clone() } else { Vec::new() };
+        serde_json::to_string(&Envelope { version: VERSION, proof: self, member_payments })
+            .expect("every map key is a number")
     }
 }
 
@@ -116,7 +123,9 @@ fn verify_content(
         Proof::CertificateConflict(conflict) if conflict.verify(verifier) => Proof::CertificateConflict(conflict),
         Proof::LogConflict(conflict) if conflict.verify(verifier) => Proof::LogConflict(conflict),
         Proof::Receipt(receipt) => Proof::Receipt(Box::new(receipt.verify(verifier)?)),
-        Proof::Statement(statement) => Proof::Statement(Box::new(statement.verify(verifier)?)),
+        Proof::Statement(statement) => {
+            Proof::Statement(Box::new(statement.with_member_payments(envelope.member_payments).verify(verifier)?))
+        }
         Proof::HistoryConflict(conflict) => Proof::HistoryConflict(Box::new(conflict.verify(verifier)?)),
         _ => return Err(ProofError::Invalid("the two signed values do not conflict, or a signature does not verify")),
     };

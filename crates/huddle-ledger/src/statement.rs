@@ -6,7 +6,7 @@ use std::sync::Arc;
 use huddle_types::codec::DecodeError;
 use huddle_types::{
     Account, AccountId, ArchivedAccount, Certificate, DirectVerifier, Fingerprint, Genesis, GroupId, Hash,
-    InvalidGenesis, LogRecord, Position, PublicKey, SecretKey, Signature, TimestampMs, Verifier,
+    InclusionProof, InvalidGenesis, LogRecord, Position, PublicKey, SecretKey, Signature, TimestampMs, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,9 +15,11 @@ use crate::chain::verify_chain_from_genesis;
 use crate::execution::ensure;
 use crate::state::State;
 use crate::tail::REPLAY_TIMEOUT;
-use crate::{AuditError, Ledger, OpenRequest, ProofError, SnapshotError, Tail};
+use crate::{AuditError, Ledger, OpenRequest, ProofError, SnapshotError, Tail, merkle};
 
 type ArchivedAccounts = BTreeMap<AccountId, ArchivedAccount>;
+/// A record, with its position and its path to a checkpoint's log root.
+pub(crate) type ProvenRecord = (Position, LogRecord, InclusionProof);
 
 /// A certified checkpoint or genesis, and the signed events that decide the records after it. It is a *closing
 /// statement* if the group is dissolved after those records.
@@ -41,6 +43,9 @@ pub struct Statement {
     /// The key of the member whose history this is, and its signature.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     exporter: Option<(PublicKey, Signature)>,
+    /// A file holds them outside the statement, where releases up to 0.3.0 ignore them.
+    #[serde(skip)]
+    pub(crate) member_payments: Vec<ProvenRecord>,
 }
 
 fn select_archived<'a>(state: &State, candidates: impl IntoIterator<Item = &'a ArchivedAccount>) -> ArchivedAccounts {
@@ -69,6 +74,7 @@ impl Statement {
             chain: Vec::new(),
             events: Tail::default(),
             exporter: None,
+            member_payments: Vec::new(),
         }
     }
 
@@ -91,6 +97,11 @@ impl Statement {
     pub fn with_tail(self, events: Tail, ledger: &Ledger, archived_accounts: &[ArchivedAccount]) -> Self {
         let archived = select_archived(&ledger.state, archived_accounts);
         Self { is_closed: ledger.is_dissolved(), archived, events, ..self }
+    }
+
+    /// Adds records of the checkpoint's log to [`VerifiedStatement::iter_proven_records`], each with its position and its path.
+    pub fn with_member_payments(self, member_payments: Vec<ProvenRecord>) -> Self {
+        Self { member_payments, ..self }
     }
 
     /// Marks the statement as the history that the holder of `key` saw. If the voters made another history final too,
@@ -125,6 +136,14 @@ impl Statement {
             auditor.audit_active_accounts(&state)?;
             Ledger::from_checkpoint(self.genesis.clone(), checkpoint, state, ledger_verifier)
         };
+        let (length, root) = (ledger.log().length(), ledger.log().compute_root());
+        let is_included = |(position, record, proof): &ProvenRecord| {
+            merkle::verify_proof(proof, merkle::hash_record(record), *position, length, &root)
+        };
+        ensure(
+            self.member_payments.iter().all(is_included),
+            ProofError::Invalid("a record of member_payments is not at its position in the certified log"),
+        )?;
         let tail_records = self.events.replay(&mut ledger, verifier, REPLAY_TIMEOUT)?;
         let tail_voters = ledger.roster().voters.iter().filter(|_| !tail_records.is_empty()).map(|voter| voter.key);
         let is_signed_by_founder_only = (self.chain.iter().flat_map(Certificate::get_signers))
@@ -201,10 +220,13 @@ impl VerifiedStatement {
         self.source.exporter.map(|(key, _)| key)
     }
 
-    /// Returns whether the founder dissolved this history before anybody joined. It then holds no other member's claim,
-    /// and only the founder's key can have started a history that contradicts it.
-    pub fn is_closed_without_members(&self) -> bool {
-        self.is_signed_by_founder_only && self.is_closed() && self.state.account_count == 1
+    /// Returns whether only the founder signed this statement, and dissolved its history before anybody else could vote. Only
+    /// the founder's key can then have started a history that contradicts it.
+    pub fn is_closed_without_other_voters(&self) -> bool {
+        // Before the closing checkpoint, the founder may have signed a roster change that another member can complete.
+        let is_first_epoch_closed =
+            self.certificate().is_some_and(|each| each.checkpoint.is_closing && each.checkpoint.roster.epoch == 0);
+        self.is_signed_by_founder_only && self.is_closed() && (self.state.account_count == 1 || is_first_epoch_closed)
     }
 
     /// The log that the statement proves to be final.
@@ -258,7 +280,8 @@ impl VerifiedStatement {
     /// Iterates over the final records that the file shows, with their positions. A position may repeat.
     pub fn iter_proven_records(&self) -> impl Iterator<Item = (Position, &LogRecord)> {
         let tail = (0..self.log().length()).rev().zip(self.tail_records.iter().rev());
-        tail.chain(self.receipt_record.iter().map(|(position, record)| (*position, record)))
+        let payments = self.source.member_payments.iter().map(|(position, record, _)| (*position, record));
+        tail.chain(payments).chain(self.receipt_record.iter().map(|(position, record)| (*position, record)))
     }
 
     pub(crate) fn find_tail_record(&self, position: Position) -> Option<&LogRecord> {

@@ -27,7 +27,7 @@ pub use files::{FileError, MAX_FILE_BYTES, RefusedFile, read_statements};
 pub use group::{AccountSettlement, GroupSettlement, UnpaidShare};
 pub use huddle_ledger::Payment;
 pub use issuer::{IssuerSettlement, Payout, TicketAmounts, TicketSettlement, Totals};
-pub use remainder::{MissingEvidence, compute_remainder};
+pub use remainder::{MissingEvidence, Remainder, compute_remainder};
 pub use selection::{WithheldGroup, WithholdingReason};
 pub use vendors::Vendor;
 

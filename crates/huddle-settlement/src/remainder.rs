@@ -19,12 +19,21 @@ pub enum MissingEvidence {
     Account(GroupId),
 }
 
-/// Returns the value of `ticket` that none of `statements` shows as drawn or reserved.
+/// The value of a ticket that is not drawn in a settled group.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Remainder {
+    /// The part that belongs to the holder.
+    pub leftover: Amount,
+    /// The part whose owner the statements leave open: see [`crate::TicketAmounts::reserved`].
+    pub reserved: Amount,
+}
+
+/// Returns what `statements` show to remain of `ticket`.
 pub fn compute_remainder(
     statements: Vec<VerifiedStatement>,
     terms: Terms,
     ticket: &Ticket,
-) -> Result<Amount, MissingEvidence> {
+) -> Result<Remainder, MissingEvidence> {
     let terms = Terms { issuer: Some(ticket.issuer), issued_tickets: vec![ticket.clone()], ..terms };
     let settlement = settle(statements, &terms);
     if let Some(stall) = settlement.withheld_groups.iter().find(|each| each.reason == WithholdingReason::NoStatement) {
@@ -39,5 +48,6 @@ pub fn compute_remainder(
         return Err(MissingEvidence::Vendor(vendor.name.clone()));
     }
     let mut tickets = settlement.currencies.iter().flat_map(|book| &book.tickets);
-    Ok(tickets.find(|each| each.key == ticket.key).map_or(0, |each| each.amounts.leftover as Amount))
+    let amounts = tickets.find(|each| each.key == ticket.key).map(|each| each.amounts).unwrap_or_default();
+    Ok(Remainder { leftover: amounts.leftover as Amount, reserved: amounts.reserved as Amount })
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::{HistoryConflict, VerifiedStatement};
-use huddle_types::{AccountId, Fingerprint, GroupId, Name, codec};
+use huddle_types::{AccountId, Certificate, Fingerprint, GroupId, Name, codec};
 use serde::{Serialize, Serializer};
 
 use crate::Terms;
@@ -32,7 +32,7 @@ pub enum WithholdingReason {
         "the stall showed different histories; the sales of each are settled, and a customer's claim that another history contradicts needs that customer's own file"
     )]
     ReconciledConflict(#[serde(serialize_with = "omit_proof")] Box<HistoryConflict>),
-    /// The founder closed a second history that nobody had joined. The group is settled by that of the other members.
+    /// The founder closed a second history that no other member follows. The group is settled by that of the other members.
     #[error("its founder alone signed another history, which is left out; the history of the other members is settled")]
     FounderConflict(#[serde(serialize_with = "omit_proof")] Box<HistoryConflict>),
     /// No copy holds the last state of this many archived accounts. Their balances are not paid.
@@ -81,15 +81,12 @@ pub(crate) struct Selection {
     pub proven_payments: ProvenPayments,
 }
 
-/// Sums the transfers whose records `copies` of one history show.
+/// Sums the transfers whose records `copies` of one history show. A refund is exempt from withholding already.
 fn sum_proven_payments<'a>(copies: impl Iterator<Item = &'a VerifiedStatement>) -> ProvenPayments {
     let records = BTreeMap::from_iter(copies.flat_map(VerifiedStatement::iter_proven_records));
     let mut payments = ProvenPayments::new();
-    for (payer, transfer) in records.values().filter_map(|record| record.as_applied_transfer()) {
-        // A refund is exempt from withholding already.
-        if transfer.payee != AccountId(0) && transfer.get_original().is_none() {
-            *payments.entry(transfer.payee).or_default().entry(payer).or_default() += i128::from(transfer.amount);
-        }
+    for (payer, transfer) in records.values().filter_map(|record| record.as_member_payment()) {
+        *payments.entry(transfer.payee).or_default().entry(payer).or_default() += i128::from(transfer.amount);
     }
     payments
 }
@@ -102,6 +99,19 @@ fn pop_latest(copies: &mut Vec<VerifiedStatement>, reasons: &mut Vec<Withholding
             Err(error) => reasons.push(WithholdingReason::FailedAudit(error.to_string())),
         }
     }
+}
+
+/// Returns whether the founder alone closed the history of `copy`, and each other member of it signed one of `copies` that
+/// contradicts it. Only the founder, whose key has then signed two histories, can have a claim in it.
+fn is_disowned(copy: &VerifiedStatement, copies: &[VerifiedStatement]) -> bool {
+    if !copy.is_closed_without_other_voters() || copy.get_missing_account_count() > 0 {
+        return false;
+    }
+    let mut signers = BTreeSet::new();
+    for other in copies.iter().filter(|other| HistoryConflict::find(copy, std::slice::from_ref(other)).is_some()) {
+        signers.extend(other.certificate().into_iter().flat_map(Certificate::get_signers).chain(other.get_exporter()));
+    }
+    copy.list_accounts().iter().all(|account| account.id == AccountId(0) || signers.contains(&account.key))
 }
 
 impl Selection {
@@ -141,9 +151,9 @@ impl Selection {
         Self { statement, reasons, missing_credentials, proven_payments: ProvenPayments::new() }
     }
 
-    /// Merges the conflicting `copies` without those that were closed before anybody joined, if one history remains.
+    /// Merges the conflicting `copies` without those for which [`is_disowned`] holds, if one history remains.
     fn merge_without_founder(copies: &[VerifiedStatement], terms: &Terms) -> Option<Self> {
-        let others = Vec::from_iter(copies.iter().filter(|copy| !copy.is_closed_without_members()).cloned());
+        let others = Vec::from_iter(copies.iter().filter(|copy| !is_disowned(copy, copies)).cloned());
         (1..copies.len()).contains(&others.len()).then(|| Self::new(others, terms)).filter(Self::is_payable)
     }
 

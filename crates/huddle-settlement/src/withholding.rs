@@ -34,13 +34,39 @@ fn get_valid_funds(account: &Account, finding: &Finding) -> i128 {
     account.get_deposited_total() + finding.valid - finding.disputable
 }
 
-/// Returns how much `payee` still holds of the `payments` that only their payers' own valid funds can have covered.
-fn compute_valid_credit(payee: AccountId, accounts: &AccountStates, payments: &ProvenPayments) -> i128 {
-    let valid_amounts = payments.get(&payee).into_iter().flatten().filter_map(|(payer, amount)| {
-        let (payer, finding) = accounts.get(payer)?;
-        let refused = payer.get_drawn_total() - finding.valid + finding.disputable;
-        Some((amount - refused - (payer.get_received_total() - payer.get_returned_total()).max(0)).max(0))
-    });
+/// Returns the most refused value that each account can have held: its own refused draws, what it received without a
+/// record in `payments`, and the payments from any account for which the result is not zero.
+fn compute_tainted_totals(accounts: &AccountStates, payments: &ProvenPayments) -> BTreeMap<AccountId, i128> {
+    let (mut totals, mut payees_by_payer) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    for (&id, (account, finding)) in accounts {
+        let mut untraced = account.get_received_total() - account.get_returned_total();
+        for (payer, &amount) in
+            payments.get(&id).into_iter().flatten().filter(|(payer, _)| accounts.contains_key(payer))
+        {
+            payees_by_payer.entry(*payer).or_default().push((id, amount));
+            untraced -= amount;
+        }
+        totals.insert(id, account.get_drawn_total() - finding.valid + finding.disputable + untraced.max(0));
+    }
+    let mut queue = Vec::from_iter(totals.iter().filter(|(_, total)| **total > 0).map(|(&id, _)| id));
+    while let Some(payer) = queue.pop() {
+        for (payee, amount) in payees_by_payer.remove(&payer).unwrap_or_default() {
+            *totals.entry(payee).or_default() += amount;
+            queue.push(payee);
+        }
+    }
+    totals
+}
+
+/// Returns how much `payee` still holds of the `payments` that exceed their payers' [`compute_tainted_totals`].
+fn compute_valid_credit(
+    payee: AccountId,
+    accounts: &AccountStates,
+    payments: &ProvenPayments,
+    tainted_totals: &BTreeMap<AccountId, i128>,
+) -> i128 {
+    let received = payments.get(&payee).into_iter().flatten();
+    let valid_amounts = received.filter_map(|(payer, amount)| Some((amount - tainted_totals.get(payer)?).max(0)));
     let (account, finding) = &accounts[&payee];
     let spent_credit =
         i128::from(account.spent_total) - account.get_returned_total() - get_valid_funds(account, finding);
@@ -78,7 +104,7 @@ pub(crate) struct GroupPayouts {
 impl GroupPayouts {
     /// Withholds the charge-backs of `group`. `accounts` has the state and the finding of each of `group.accounts`.
     pub fn new(group: GroupSettlement, accounts: &AccountStates, proven_payments: &ProvenPayments) -> Self {
-        let mut unpaid_own_funds = 0;
+        let (mut unpaid_own_funds, tainted_totals) = (0, compute_tainted_totals(accounts, proven_payments));
         let exposures = Vec::from_iter(accounts.values().zip(&group.accounts).map(|((account, finding), payout)| {
             let (owed, deposited) = (i128::from(payout.owed_by_issuer), account.get_deposited_total());
             let refunded = account.refunds.values().copied().map(i128::from).sum::<i128>();
@@ -88,7 +114,8 @@ impl GroupPayouts {
             let refused = [account.get_drawn_total() - finding.valid, finding.disputable];
             let own_funds = get_valid_funds(account, finding).min(account.balance.into());
             unpaid_own_funds += (own_funds - owed).max(0);
-            let valid_credit = compute_valid_credit(account.id, accounts, proven_payments).clamp(0, received);
+            let valid_credit =
+                compute_valid_credit(account.id, accounts, proven_payments, &tainted_totals).clamp(0, received);
             Exposure {
                 unspent: (owed - received - deposited).max(0),
                 received: received - valid_credit,

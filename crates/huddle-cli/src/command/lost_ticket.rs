@@ -3,10 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use huddle_settlement::{Terms, compute_remainder, read_statements};
-use huddle_types::{
-    Amount, BearerTicket, KeySeed, PublicKey, ReplacementTicket, Ticket, TicketRevocation, parse_ticket_text,
-};
+use huddle_settlement::{Remainder, Terms, compute_remainder, read_statements};
+use huddle_types::{BearerTicket, KeySeed, PublicKey, ReplacementTicket, Ticket, TicketRevocation, parse_ticket_text};
 use rustix::fs::{FlockOperation, flock};
 use serde_json::json;
 
@@ -107,8 +105,17 @@ impl ReissueCommand {
                 sheet.rows[index].number
             )));
         }
-        let remainder = self.compute_remainder(lost)?;
-        ensure!(remainder > 0, refuse("has no value left; `huddle issuer block` blocks it without a replacement"));
+        let Remainder { leftover: remainder, reserved } = self.compute_remainder(lost)?;
+        let reserved_text = (reserved > 0).then(|| {
+            format!(
+                "{} reserved, because a stall's histories disagree on its refund or it was drawn in a payment that is not settled",
+                lost.currency.format_money(reserved)
+            )
+        });
+        if remainder == 0 {
+            let cause = reserved_text.map_or("has no value left".to_owned(), |text| format!("has only {text}"));
+            return Err(refuse(&format!("{cause}; `huddle issuer block` blocks it without a replacement")));
+        }
         let replacement = ReplacementTicket {
             bearer: BearerTicket::issue(lost.currency.clone(), remainder, KeySeed(rand::random()), &issuer),
             revocation: TicketRevocation::sign(lost_key, &issuer),
@@ -116,19 +123,26 @@ impl ReissueCommand {
         write_file(&self.tickets_file, append_row(&sheet, row_index, &replacement)?)?;
 
         let (amount, block) = (lost.currency.format_money(remainder), replacement.revocation.to_string());
-        let text = format!(
+        // The lost device spends a contested refund again if it saw the history with that refund.
+        let exposure = lost.currency.format_money(remainder + reserved);
+        let mut text = format!(
             "Replacement of {amount}, for the customer:\n{}\n\nOrder to block the lost ticket, for the stalls:\n{}\n\n\
-             Until a stall has that order it accepts the lost ticket. The lost device can spend at most {amount} more.",
+             Until a stall has that order it accepts the lost ticket. The lost device can spend at most {exposure} more.",
             self.lost.render_text(&replacement.to_string())?,
             self.lost.render_text(&block)?,
         );
-        let key = replacement.bearer.ticket.key;
-        let view = json!({ "ticket": replacement.to_string(), "ticket_key": key, "amount": remainder, "block": block });
+        text.extend(
+            reserved_text
+                .map(|text| format!("\n\nNot reissued: {text}. `huddle settle` lists it under the lost ticket.")),
+        );
+        let (ticket, key) = (replacement.to_string(), replacement.bearer.ticket.key);
+        let view =
+            json!({ "ticket": ticket, "ticket_key": key, "amount": remainder, "reserved": reserved, "block": block });
         context.output.print_value(&view, text)
     }
 
     /// Returns the value of `lost` that no statement shows as drawn.
-    fn compute_remainder(&self, lost: &Ticket) -> Result<Amount> {
+    fn compute_remainder(&self, lost: &Ticket) -> Result<Remainder> {
         let (paths, unreadable) = find_statement_files(&self.statements)?;
         let (statements, refused) = read_statements(&paths, || {});
         if let Some(file) = unreadable.first().or(refused.first()) {

@@ -3,6 +3,7 @@
 mod archive;
 #[path = "../common/mod.rs"]
 mod common;
+mod disputes;
 mod dissolution;
 mod festival;
 mod full_disk;

@@ -4,10 +4,13 @@ mod chain_wait;
 
 use huddle_ledger::{Clearing, Payment, Proof, Receipt, Statement, merkle};
 use huddle_store::{Direction, Result as StoreResult};
-use huddle_types::{AccountId, ArchivedAccount, Instant, Item, LogRecord, Position, RecordBody};
+use huddle_types::{AccountId, ArchivedAccount, InclusionProof, Instant, Item, LogRecord, Position, RecordBody};
 
 use super::Engine;
 use crate::{AccountBalance, AccountLabel, Error, PageQuery, PaymentView, Result, StatementView};
+
+/// Bounds the size of a statement, whatever its members pay each other. A receipt proves any later payment.
+const MAX_MEMBER_PAYMENT_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Certification {
@@ -48,6 +51,7 @@ impl Engine {
     fn build_statement_view(&mut self) -> Result<StatementView> {
         let log_length = self.ledger.log().length();
         let statement = self.build_statement(&self.store.list_archived_accounts()?)?;
+        let statement = statement.with_member_payments(self.prove_member_payments()?);
         let (accounts, missing_account_count) = statement.list_accounts(&self.ledger);
         let clearing = Clearing::new(&accounts, Some(self.ledger.genesis().issuer));
         // Backfill brings them too, but it is slow under load, and stops at a discard.
@@ -87,6 +91,16 @@ impl Engine {
                 .collect::<Result<_>>()?,
             file: Proof::Statement(Box::new(statement)).to_json(),
         })
+    }
+
+    /// Returns the certified payments between a stall's members. Settlement withholds a double draw from any that it cannot
+    /// trace to its payer. The statement's events show the later ones.
+    fn prove_member_payments(&self) -> StoreResult<Vec<(Position, LogRecord, InclusionProof)>> {
+        let (length, mut payments) = (self.get_certified_length(), Vec::new());
+        for (position, record) in self.store.read_member_payments(length, MAX_MEMBER_PAYMENT_COUNT)? {
+            payments.extend(self.store.build_inclusion_proof(position, length)?.map(|proof| (position, record, proof)));
+        }
+        Ok(payments)
     }
 
     /// Returns the proof file that shows the entry at `position` to be final, and that settlement accepts as a

@@ -138,6 +138,14 @@ fn check_kitty(latest: &File, settlement: &Settlement, is_proven: bool) {
     assert_eq!(received, if is_proven { expected } else { [0; ACCOUNT_COUNT] });
 }
 
+/// Returns whether, after each closed copy but the last of `files`, every member of that copy has exported one of them.
+fn are_copies_disowned(files: &[&File]) -> bool {
+    (1..files.len()).filter(|&index| files[index - 1].statement.is_closed()).all(|index| {
+        let exporters = BTreeSet::from_iter(files[index..].iter().filter_map(|file| file.statement.get_exporter()));
+        files[index - 1].statement.list_accounts()[1..].iter().all(|account| exporters.contains(&account.key))
+    })
+}
+
 fn check_random_subsets(is_kitty: bool) {
     let mut seen_cases = BTreeSet::new();
     for seed in 0..12 {
@@ -158,7 +166,7 @@ fn check_random_subsets(is_kitty: bool) {
             let settlement = if is_kitty { settle(statements, &Terms::default()) } else { settle_checked(&statements) };
             assert_eq!(settlement.withheld_groups.is_empty(), is_complete && !has_conflict);
             if is_kitty {
-                check_kitty(latest, &settlement, is_complete && !has_conflict);
+                check_kitty(latest, &settlement, is_complete && are_copies_disowned(&subset));
             } else {
                 check_stall(&subset, &settlement, has_conflict, is_complete);
             }

@@ -158,7 +158,7 @@ fn remainder_is_refused_exactly_for_the_tickets_of_missing_accounts() {
     let [_, receipt] = export_statement_and_later_receipt();
     let remainders = [0, 20, 21]
         .map(|index| compute_remainder(vec![receipt.clone()], create_terms(), &issue_ticket(index, 10).ticket).ok());
-    assert_eq!(remainders, [None, Some(6), Some(10)]);
+    assert_eq!(remainders.map(|remainder| Some(remainder?.leftover)), [None, Some(6), Some(10)]);
 }
 
 #[test]

@@ -208,7 +208,8 @@ fn check_subset(files: &[&File], lost_index: u64) {
     }
     match compute_remainder(statements, crate::create_terms(), &issue_ticket(lost_index, TICKET_VALUE).ticket) {
         Ok(remainder) => {
-            assert_eq!(remainder, TICKET_VALUE - sum_spending(files, lost_index) - expected_reserved[&lost_index])
+            assert_eq!(remainder.reserved, expected_reserved[&lost_index]);
+            assert_eq!(remainder.leftover, TICKET_VALUE - sum_spending(files, lost_index) - remainder.reserved);
         }
         Err(missing) => assert!(!is_lost_ticket_shown, "{missing}"),
     }

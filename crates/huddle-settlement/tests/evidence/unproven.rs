@@ -1,6 +1,8 @@
 //! Value whose owner the files leave open is paid to nobody, and its group is named.
 
+use huddle_ledger::{Proof, verify_proof_file};
 use huddle_settlement::Payment;
+use huddle_types::Hash;
 
 use super::*;
 
@@ -35,14 +37,40 @@ fn members_second_history_does_not_replace_the_founders() {
 }
 
 #[test]
-#[should_panic(expected = "bug 316")]
 fn founders_copy_from_after_a_join_does_not_withhold_a_kitty() {
     let mut kitty = create_kitty();
     let member = kitty.join_by_invite();
     let copy = close_group(&mut kitty.clone(), FOUNDER);
     transfer_amount(&mut kitty, [FOUNDER, member], 40);
     let settlement = settle(vec![copy, close_group(&mut kitty, member)], &Terms::default());
-    assert_eq!(settlement.groups.len(), 1, "bug 316: the kitty is withheld");
+    assert_eq!(settlement.groups[0].payments, [Payment { payer: FOUNDER, payee: member, amount: 40 }]);
+    assert!(matches!(settlement.withheld_groups[0].reason, WithholdingReason::FounderConflict(_)));
+}
+
+#[test]
+fn founders_history_is_not_left_out_while_one_of_its_members_has_signed_no_other() {
+    let mut kitty = create_kitty();
+    let [creditor, accomplice] = [(); 2].map(|()| kitty.join_by_invite());
+    let mut copy = kitty.clone();
+    let common_prefix = export_statement(&mut kitty.clone(), creditor);
+    transfer_amount(&mut kitty, [FOUNDER, creditor], 40);
+    let statements = vec![common_prefix, close_group(&mut kitty, FOUNDER), close_group(&mut copy, accomplice)];
+    assert_eq!(settle(statements, &Terms::default()).groups, []);
+}
+
+/// Either member can be the one whose key the founder generated, so a preference for either history lists a false debt.
+#[test]
+fn symmetric_histories_of_a_real_and_an_invented_member_list_no_debt() {
+    let mut kitty = create_kitty();
+    let members = [(); 2].map(|()| kitty.join_by_invite());
+    let statements = members.map(|member| {
+        let mut branch = kitty.clone();
+        branch.resume_account(member);
+        branch.run_until_idle();
+        transfer_amount(&mut branch, [FOUNDER, member], 40);
+        close_group(&mut branch, member)
+    });
+    assert_eq!(settle(statements.to_vec(), &Terms::default()).groups, []);
 }
 
 #[test]
@@ -125,9 +153,34 @@ fn refund_in_one_history_is_reserved_until_the_holders_file_shows_it() {
     assert_eq!(amounts.map(|each| (each.drawn, each.reserved, each.leftover)), [(0, 30, 0), (0, 0, 30)]);
 }
 
+/// Returns the statement file that a node with the whole log saves at the latest checkpoint.
+fn export_with_member_payments(stall: &TestGroup) -> String {
+    let length = stall.ledger.get_checkpointed_length();
+    let records = (0..length).zip(&stall.log).filter(|(_, record)| record.as_member_payment().is_some());
+    let payments =
+        records.map(|(position, record)| (position, record.clone(), stall.build_proof(position, length).unwrap()));
+    Proof::Statement(Box::new(stall.export_statement().with_member_payments(payments.collect()))).to_json()
+}
+
+fn close_with_member_payments(stall: &mut TestGroup) -> VerifiedStatement {
+    close_group(stall, FOUNDER);
+    match verify_proof_file(export_with_member_payments(stall).as_bytes(), None, &DirectVerifier).unwrap() {
+        Proof::Statement(statement) => *statement,
+        other => panic!("expected a statement, got {other}"),
+    }
+}
+
+/// Which file shows the payment between two customers.
+#[derive(Clone, Copy, PartialEq)]
+enum Evidence {
+    None,
+    Receipt,
+    Statement,
+}
+
 /// Settles two stalls that are paid 50 from the same ticket value. In the second, a customer also pays 30 to another,
 /// from a ticket that the first stall has drawn too if `is_payer_cheating`.
-fn settle_payment_beside_double_draw(has_receipt: bool, is_payer_cheating: bool) -> (i128, i128, i128, bool) {
+fn settle_payment_beside_double_draw(evidence: Evidence, is_payer_cheating: bool) -> (i128, i128, i128, bool) {
     let (mut stalls, bearer) = ([0, 1].map(open_stall), issue_ticket(1, 30));
     if is_payer_cheating {
         spend_ticket(&mut stalls[0], &bearer, FOUNDER);
@@ -137,9 +190,10 @@ fn settle_payment_beside_double_draw(has_receipt: bool, is_payer_cheating: bool)
     let mut statements = Vec::new();
     for stall in &mut stalls {
         spend_ticket(stall, &issue_ticket(0, 50), FOUNDER);
-        statements.push(close_group(stall, FOUNDER));
+        let has_payments = evidence == Evidence::Statement;
+        statements.push(if has_payments { close_with_member_payments(stall) } else { close_group(stall, FOUNDER) });
     }
-    if has_receipt {
+    if evidence == Evidence::Receipt {
         statements.extend(stalls[1].export_receipt(position).verify(&DirectVerifier).unwrap().into_statement());
     }
     summarize_settlement(&statements)
@@ -147,19 +201,63 @@ fn settle_payment_beside_double_draw(has_receipt: bool, is_payer_cheating: bool)
 
 #[test]
 fn receipt_exempts_a_payment_from_a_dispute_unless_its_payer_drew_twice() {
-    assert_eq!(settle_payment_beside_double_draw(true, false), (50, 30, 50, false));
-    assert_eq!(settle_payment_beside_double_draw(true, true), (80, 0, 80, true));
+    assert_eq!(settle_payment_beside_double_draw(Evidence::Receipt, false), (50, 30, 50, false));
+    assert_eq!(settle_payment_beside_double_draw(Evidence::Receipt, true), (80, 0, 80, true));
 }
 
 #[test]
 fn dispute_that_a_customer_bears_names_the_stall() {
-    let (.., is_named) = settle_payment_beside_double_draw(false, false);
+    let (.., is_named) = settle_payment_beside_double_draw(Evidence::None, false);
     assert!(is_named);
 }
 
 #[test]
-#[should_panic(expected = "bug 217")]
 fn payment_between_honest_customers_bears_no_dispute_without_its_receipt() {
-    let (_, member_total, ..) = settle_payment_beside_double_draw(false, false);
-    assert_eq!(member_total, 30, "bug 217: the payment is withheld before the takings");
+    assert_eq!(settle_payment_beside_double_draw(Evidence::Statement, false), (50, 30, 50, false));
+    assert_eq!(settle_payment_beside_double_draw(Evidence::Statement, true), (80, 0, 80, true));
+}
+
+#[test]
+fn statement_with_an_altered_member_payment_is_refused() {
+    let mut stall = open_stall(0);
+    let payee = stall.join_by_ticket(&issue_ticket(0, 1)).unwrap();
+    spend_ticket(&mut stall, &issue_ticket(1, 30), payee);
+    stall.certify_checkpoint();
+    let mut file: serde_json::Value = serde_json::from_str(&export_with_member_payments(&stall)).unwrap();
+    file["member_payments"][0][0] = 0.into();
+    assert!(verify_proof_file(file.to_string().as_bytes(), None, &DirectVerifier).is_err());
+}
+
+/// Customers pay each other at random, from tickets and from what they received, and one of them draws twice.
+#[test]
+fn customer_that_no_double_drawn_value_can_reach_is_paid_in_full() {
+    let mut exempt_total = 0;
+    for seed in 0..40 {
+        let mut stalls = [0, 1].map(open_stall);
+        let bearers = Vec::from_iter((0..6).map(|index| issue_ticket(index, 60)));
+        spend_ticket(&mut stalls[0], &bearers[0], FOUNDER);
+        let stall = &mut stalls[1];
+        let customers = Vec::from_iter(bearers.iter().map(|bearer| stall.join_by_ticket(bearer).unwrap()));
+        let mut payments = Vec::new();
+        for (&payer, bearer) in customers.iter().zip(&bearers) {
+            let [payee_byte, amount_byte] = Hash::compute("test/payment", &(seed, payer)).truncate();
+            let payee = AccountId((payer.0 + 1 + u32::from(payee_byte) % 6) % 7);
+            let amount = 60 + Amount::from(amount_byte) % (stall.get_account(payer).balance as Amount + 1);
+            pay_account(stall, [payer, payee], bearer, 0..60, amount);
+            payments.push((payer, payee));
+        }
+        let mut reachable = vec![customers[0]];
+        for _ in 0..payments.len() {
+            let next = payments.iter().find(|(payer, payee)| reachable.contains(payer) && !reachable.contains(payee));
+            reachable.extend(next.map(|(_, payee)| *payee));
+        }
+        let settlement = settle_checked(&stalls.each_mut().map(close_with_member_payments));
+        assert_eq!(settlement.currencies[0].totals.disputed, 60, "seed {seed}");
+        let group = settlement.groups.iter().find(|group| group.group == *stalls[1].ledger.group()).unwrap();
+        for account in group.accounts[1..].iter().filter(|account| !reachable.contains(&account.account)) {
+            assert_eq!(account.owed_by_issuer as i64, account.balance, "seed {seed}");
+            exempt_total += account.balance;
+        }
+    }
+    assert!(exempt_total > 0);
 }

@@ -34,6 +34,8 @@ const STATE: Table<(), State> = Table::new("store.log_state");
 const CHUNKS: Table<u64, Chunk> = Table::new("store.log_chunks");
 /// For each stored chunk with records that involve the own account, their number.
 const OWN_COUNTS: Table<u64, u64> = Table::new("store.log_own_counts");
+/// In a stall, the stored chunks that hold a [`LogRecord::as_member_payment`]. Releases up to 0.3.0 wrote no row.
+const MEMBER_PAYMENT_CHUNKS: Table<u64, ()> = Table::new("store.log_member_payment_chunks");
 /// The content of each account's latest [`RecordBody::Archived`].
 const ARCHIVE: Table<u32, ArchivedAccount> = Table::new("store.archived_accounts");
 /// The content of each [`RecordBody::TicketBlocked`], by ticket key.
@@ -168,11 +170,15 @@ impl Store {
 
     /// Adds `records`, which are verified and in order, to the stored chunks.
     fn save_records(&mut self, records: Vec<(Position, LogRecord)>) -> Result<()> {
+        let is_stall = self.get_owner()?.genesis.get_takings_account().is_some();
         for (index, new_records) in &records.into_iter().chunk_by(|(position, _)| position / CHUNK_LENGTH) {
             let Chunk(held) = self.database.get_row(&CHUNKS, &index)?.unwrap_or_default();
             let merged = held.into_iter().merge_join_by(new_records, |left, right| left.0.cmp(&right.0));
             let chunk = Chunk(merged.map(|pair| pair.into_left()).collect());
             self.database.put_row(&CHUNKS, &index, &chunk);
+            if is_stall && chunk.0.iter().any(|(_, record)| record.as_member_payment().is_some()) {
+                self.database.put_row(&MEMBER_PAYMENT_CHUNKS, &index, &());
+            }
             let own_count = chunk.0.iter().filter(|(_, record)| self.log.is_own_record(record)).count() as u64;
             if own_count > 0 {
                 self.log.state.own_count += own_count - self.database.get_row(&OWN_COUNTS, &index)?.unwrap_or(0);
