@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use huddle_settlement::MAX_FILE_BYTES;
@@ -72,6 +72,8 @@ pub fn build_hashed_file_name(stem: &str, content: &str) -> String {
 /// A file that only its owner can access, and that appears at its path whole or not at all.
 pub struct OutputFile<'a> {
     path: &'a Path,
+    /// `path` with its symbolic links resolved, because a rename replaces a link and not its target.
+    target_path: PathBuf,
     file: NamedTempFile,
 }
 
@@ -81,10 +83,10 @@ fn describe_write_error(path: &Path) -> String {
 
 impl<'a> OutputFile<'a> {
     pub fn create(path: &'a Path) -> Result<Self> {
-        Ok(Self {
-            path,
-            file: NamedTempFile::new_in(path.with_file_name(".")).with_context(|| describe_write_error(path))?,
-        })
+        let target_path = if path.is_symlink() && path.is_file() { path.canonicalize()? } else { path.to_owned() };
+        let file =
+            NamedTempFile::new_in(target_path.with_file_name(".")).with_context(|| describe_write_error(path))?;
+        Ok(Self { path, target_path, file })
     }
 
     pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
@@ -93,10 +95,10 @@ impl<'a> OutputFile<'a> {
 
     /// Durably replaces any file at the path.
     pub fn commit(self) -> Result<()> {
-        let Self { path, file } = self;
+        let Self { path, target_path, file } = self;
         (file.as_file().sync_all())
-            .and_then(|()| Ok(file.persist(path)?))
-            .and_then(|_| sync_parent_directory(path))
+            .and_then(|()| Ok(file.persist(&target_path)?))
+            .and_then(|_| sync_parent_directory(&target_path))
             .with_context(|| describe_write_error(path))
     }
 }

@@ -4,6 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use huddle_types::{BearerTicket, DirectVerifier, TopUp};
 
+use crate::common::Network;
 use crate::support::Operator;
 
 const ISSUE_TICKETS: &str = "issuer ticket --csv orders.csv --output tickets.csv --key issuer.key";
@@ -89,4 +90,19 @@ async fn orders_that_happen_to_sum_their_neighbors_are_issued() {
         operator.write_file("orders.csv", format!("name,note,amount\n{rows}"));
         assert!(operator.run_text(ISSUE_TICKETS).await.contains("for 4 rows"));
     }
+}
+
+#[tokio::test]
+async fn reissue_through_a_symbolic_link_updates_its_target() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    operator.write_file("orders.csv", "amount\n50\n");
+    operator.run_text(ISSUE_TICKETS).await;
+    let stall = operator.open_stall(&network, "Tacos", "Tia").await;
+    stall.vendor.run_line(format!("statement --output {}", operator.get_path("Tacos.json").display())).await;
+    std::os::unix::fs::symlink("tickets.csv", operator.get_path("link.csv")).unwrap();
+    let key = &operator.read_csv("tickets.csv")[0]["ticket_key"];
+    let line = format!("issuer reissue {key} --key issuer.key --statements Tacos.json --tickets");
+    operator.run_text(format!("{line} link.csv")).await;
+    assert!(operator.get_path("link.csv").is_symlink());
+    assert!(operator.run_command(format!("{line} tickets.csv")).await.stderr.contains("already reissued"));
 }
