@@ -1,5 +1,6 @@
 //! The data directory, with its lock, the identity key and the files of each group, and the state directory.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -70,13 +71,8 @@ impl DataDirectory {
 
     /// Lists the files whose name is a group's id and extensions.
     fn list_files(&self) -> Result<Vec<(GroupId, PathBuf)>> {
-        let mut files = Vec::new();
-        for entry in fs::read_dir(&self.groups_path).with_path(&self.groups_path)? {
-            let path = entry.with_path(&self.groups_path)?.path();
-            let group_id = path.file_prefix().and_then(|prefix| prefix.to_str()?.parse().ok());
-            files.extend(group_id.map(|group_id| (group_id, path)));
-        }
-        Ok(files)
+        let parse_name = |path: &Path| path.file_prefix()?.to_str()?.parse().ok();
+        Ok(list_paths(&self.groups_path)?.into_iter().filter_map(|path| Some((parse_name(&path)?, path))).collect())
     }
 
     /// Lists the groups that have `file`.
@@ -163,6 +159,44 @@ impl StateDirectory {
     pub fn get_counter_path(&self, group_id: GroupId) -> PathBuf {
         self.0.join(format!("{group_id}.counter"))
     }
+
+    fn get_stall_path(&self, vendor: PublicKey, group_id: GroupId) -> PathBuf {
+        self.0.join(format!("{vendor}.{group_id}.stall"))
+    }
+
+    /// Records that this key is staff of the stall `group_id` of `vendor`, which replaces `previous_group`.
+    pub fn record_stall(&self, vendor: PublicKey, group_id: GroupId, previous_group: Option<GroupId>) -> Result<()> {
+        let path = self.get_stall_path(vendor, group_id);
+        if check_existence(&path)? {
+            return Ok(());
+        }
+        write_private_file(&path, previous_group.map(|id| id.to_string()).unwrap_or_default().as_bytes())
+    }
+
+    /// Reverts [`Self::record_stall`].
+    pub fn remove_stall(&self, vendor: PublicKey, group_id: GroupId) -> Result<()> {
+        let path = self.get_stall_path(vendor, group_id);
+        if check_existence(&path)? { fs::remove_file(&path).with_path(&path) } else { Ok(()) }
+    }
+
+    /// Maps each recorded stall of `vendor` to its `previous_group`.
+    pub fn read_stalls(&self, vendor: PublicKey) -> Result<BTreeMap<GroupId, Option<GroupId>>> {
+        let read_stall = |(group_id, path): (GroupId, PathBuf)| {
+            Ok((group_id, String::from_utf8_lossy(&fs::read(&path).with_path(&path)?).parse().ok()))
+        };
+        self.list_group_files(&format!("{vendor}."), ".stall")?.into_iter().map(read_stall).collect()
+    }
+
+    /// Lists the files whose name is `prefix`, a group's id and `suffix`.
+    fn list_group_files(&self, prefix: &str, suffix: &str) -> Result<Vec<(GroupId, PathBuf)>> {
+        let parse_name =
+            |path: &Path| path.file_name()?.to_str()?.strip_prefix(prefix)?.strip_suffix(suffix)?.parse().ok();
+        Ok(list_paths(&self.0)?.into_iter().filter_map(|path| Some((parse_name(&path)?, path))).collect())
+    }
+}
+
+fn list_paths(directory: &Path) -> Result<Vec<PathBuf>> {
+    fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()).with_path(directory)
 }
 
 fn check_existence(path: &Path) -> Result<bool> {

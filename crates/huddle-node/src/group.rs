@@ -7,7 +7,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use huddle_engine::{
-    Engine, Notification, Phase, PriceCodeView, Request, Status, SubmissionId, SubmissionState, SubmissionView,
+    Engine, Notification, Phase, PriceCodeView, Request, StallView, Status, SubmissionId, SubmissionState,
+    SubmissionView,
 };
 use huddle_types::{GroupId, Instant, Invite, PaymentCode, PublicKey};
 use parking_lot::{Mutex, MutexGuard};
@@ -93,10 +94,21 @@ impl Group {
         runtime.stalls.0.lock().extend(engine.get_vendor_key().map(|vendor| (vendor, Arc::downgrade(&self.0))));
         *self.0.known_suspend.lock() = runtime.clock.measure_suspend(runtime.clock.read_monotonic());
         *self.0.engine.lock() = Ok(engine);
-        if let Err(error) = self.add_addresses(&[]) {
+        if let Err(error) = self.add_addresses(&[]).and(self.record_stall()) {
             tracing::error!(%error, "failed to start a group");
         }
         self.notify_watchers();
+    }
+
+    /// If this device is staff of a vendor's stall, records that outside the store, so that the vendor's next stall can
+    /// name this one after the store is lost.
+    pub(crate) fn record_stall(&self) -> Result<()> {
+        match self.get_status().ok().filter(|status| !status.is_customer).and_then(|status| status.stall) {
+            Some(StallView { vendor: Some(vendor), previous_group, .. }) => {
+                self.0.runtime.state_directory.record_stall(vendor, self.0.id, previous_group)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the group's id.

@@ -1,10 +1,9 @@
 //! Removes a group from the device.
 
-use huddle_engine::Phase;
-use huddle_types::GroupId;
+use huddle_engine::{Engine, PageQuery, Phase};
+use huddle_types::{GroupId, PublicKey};
 
 use super::Node;
-use super::stores::OpenError;
 use crate::error::{Error, PathContext, Result};
 
 impl Node {
@@ -17,12 +16,7 @@ impl Node {
     pub fn delete_group(&self, group_id: GroupId, should_discard_records: bool) -> Result<()> {
         let _is_open = self.lock_open_node(group_id)?;
         let group = self.get_group(group_id)?;
-        // The store may be intact, and its group active.
-        if group.get_status().is_err()
-            && let Err(error @ (OpenError::DiskFull | OpenError::Inaccessible(_))) = self.device.restart_group(&group)
-        {
-            return Err(Error::GroupUnavailable { group_id, reason: error.to_string() });
-        }
+        self.device.retry_opening(&group)?;
         let status = group.get_status().ok();
         // A storage fault hides the phase, and ends with free space or a restart.
         let is_deletable = group.read(|engine, _| {
@@ -43,6 +37,10 @@ impl Node {
             return Err(Error::GroupHasRecords);
         }
         let is_cancelled_join = group.read(|engine, _| Ok(engine.is_cancelled_join())).unwrap_or(false);
+        // Settlement needs no statement of a stall that sold nothing, so the next stall must not name it.
+        if let Ok(Some(vendor)) = group.read(|engine, _| find_vendor_without_sales(engine)) {
+            self.device.runtime.state_directory.remove_stall(vendor, group_id)?;
+        }
         group.stop("it was deleted");
         // Otherwise the rollback counter stays, and tells the next store that an earlier one may have signed entries.
         if is_cancelled_join {
@@ -52,5 +50,21 @@ impl Node {
         self.device.runtime.directory.remove_group_files(group_id)?;
         self.device.groups.write().remove(&group_id);
         Ok(())
+    }
+}
+
+/// Returns the vendor's key if `engine` is that of a dissolved stall whose log has no sale.
+fn find_vendor_without_sales(engine: &Engine) -> huddle_engine::Result<Option<PublicKey>> {
+    let Some(vendor) = engine.get_vendor_key().filter(|_| engine.get_phase() == Phase::Dissolved) else {
+        return Ok(None);
+    };
+    let mut cursor = 0;
+    loop {
+        let page = engine.read_sales(PageQuery { cursor, limit: PageQuery::MAX_LIMIT, is_descending: false })?;
+        if !page.entries.is_empty() || !page.is_current {
+            return Ok(None);
+        } else if std::mem::replace(&mut cursor, page.next_cursor) == page.next_cursor {
+            return Ok(Some(vendor));
+        }
     }
 }

@@ -1,42 +1,54 @@
 //! Opens stalls, and previews their codes.
 
-use huddle_engine::{CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, parse_payment_code};
+use std::collections::BTreeMap;
+
+use huddle_engine::{CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Status, parse_payment_code};
 use huddle_types::{GroupId, VendorIdentity};
 
 use super::Node;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::group::Group;
 
 impl Node {
     /// Opens a stall under the operator-signed `identity`, with this device as its till. If this device is already the
-    /// till of an open stall of that vendor, this returns it. Otherwise the new stall replaces one that has ended here.
+    /// till of an open stall of that vendor, this returns it, or fails if its store keeps it from taking payments.
+    /// Otherwise the new stall replaces one that has ended here, or whose store is lost.
     pub fn open_stall(&self, identity: &VendorIdentity) -> Result<Group> {
-        let mut previous_group = None;
-        for status in self.list_groups().iter().filter_map(|group| group.get_status().ok()) {
-            let Some(stall) = status.stall.filter(|stall| stall.vendor == Some(identity.get_key())) else { continue };
-            if status.is_customer || self.find_replacement(identity, status.group_id).is_some() {
+        let stalls = self.read_stalls(identity)?;
+        let (mut lost_group, mut ended_group) = (None, None);
+        for &group_id in stalls.keys().filter(|&&id| !stalls.values().any(|&previous| previous == Some(id))) {
+            let Some(group) = self.find_intact_group(group_id)? else {
+                lost_group = Some(group_id);
                 continue;
-            }
-            if self.get_group(status.group_id)?.read(|engine, _| Ok(engine.has_ended()))? {
-                previous_group = Some(status.group_id);
-            } else if stall.till == status.key {
-                return self.get_group(status.group_id);
+            };
+            let status = group.get_status()?;
+            let (has_ended, awaits_storage) =
+                group.read(|engine, _| Ok((engine.has_ended(), engine.is_member_awaiting_storage())))?;
+            let is_till = status.stall.as_ref().is_some_and(|stall| stall.till == status.key);
+            if is_till && (!has_ended || awaits_storage) {
+                return check_store_usable(status).map(|()| group);
+            } else if has_ended {
+                ended_group = Some(group_id);
             }
         }
-        self.found_stall(identity, previous_group)
+        self.found_stall(identity, lost_group.or(ended_group))
     }
 
     /// Opens a stall that replaces `group`, of whose staff this device is, with this device as its till. It needs no
     /// quorum in `group`, and settlement pays both to the vendor. If a stall on this device already replaces `group`,
-    /// this returns it.
+    /// this returns it. If the store of that one is lost, the new stall replaces that one.
     pub fn reopen_stall(&self, group: &Group) -> Result<Group> {
         let identity = group.read(|engine, _| {
             engine.get_vendor_identity()?.ok_or(EngineError::PermissionDenied { role: "vendor's staff" })
         })?;
-        match self.find_replacement(&identity, group.get_id()) {
-            Some(replacement) => Ok(replacement),
-            None => self.found_stall(&identity, Some(group.get_id())),
+        let (mut stalls, mut previous_group) = (self.read_stalls(&identity)?, Some(group.get_id()));
+        while let Some((group_id, _)) = stalls.extract_if(.., |_, previous| *previous == previous_group).next() {
+            if let Some(replacement) = self.find_intact_group(group_id)? {
+                return Ok(replacement);
+            }
+            previous_group = Some(group_id);
         }
+        self.found_stall(&identity, previous_group)
     }
 
     /// Describes an invite, a stall's code or a price code, without joining.
@@ -59,13 +71,19 @@ impl Node {
         })
     }
 
-    /// Returns the stall of `identity` that replaces `group_id`, if this device is of its staff.
-    fn find_replacement(&self, identity: &VendorIdentity, group_id: GroupId) -> Option<Group> {
-        self.list_groups().into_iter().find(|group| {
-            let stall = group.get_status().ok().filter(|status| !status.is_customer).and_then(|status| status.stall);
-            stall
-                .is_some_and(|stall| (stall.vendor, stall.previous_group) == (Some(identity.get_key()), Some(group_id)))
-        })
+    /// Maps each stall of `identity` of whose staff this device is or was to the stall that it replaces.
+    fn read_stalls(&self, identity: &VendorIdentity) -> Result<BTreeMap<GroupId, Option<GroupId>>> {
+        // A write may have failed when the group started, or the device was a customer then.
+        self.list_groups().iter().try_for_each(Group::record_stall)?;
+        self.device.runtime.state_directory.read_stalls(identity.get_key())
+    }
+
+    /// Returns the running group `group_id`, or `None` if its store is absent or does not open for good.
+    fn find_intact_group(&self, group_id: GroupId) -> Result<Option<Group>> {
+        let _is_open = self.lock_open_node(group_id)?;
+        let Ok(group) = self.get_group(group_id) else { return Ok(None) };
+        self.device.retry_opening(&group)?;
+        Ok(group.get_status().is_ok().then_some(group))
     }
 
     fn found_stall(&self, identity: &VendorIdentity, previous_group: Option<GroupId>) -> Result<Group> {
@@ -75,5 +93,15 @@ impl Node {
             let mut engine = Engine::create(config, store, new_group, now)?;
             engine.save_vendor_seed(now, identity.seed).map(|()| engine)
         })
+    }
+}
+
+/// Fails if the till with `status` takes no payments because of a storage fault or a restored store.
+fn check_store_usable(status: Status) -> Result<()> {
+    let notice = status.store_notice.filter(|notice| !status.is_current || notice.code == "too_few_intact_voters");
+    let reason = notice.map(|notice| format!("{} To replace the stall, reopen it.", notice.message));
+    match status.fault.map(|fault| fault.message).or(reason) {
+        Some(reason) => Err(Error::GroupUnavailable { group_id: status.group_id, reason }),
+        None => Ok(()),
     }
 }

@@ -10,6 +10,7 @@ use huddle_types::GroupId;
 
 use super::Device;
 use crate::directory::GroupFile;
+use crate::error::Error;
 use crate::group::Group;
 use crate::runtime::Runtime;
 
@@ -84,6 +85,16 @@ impl Device {
         }
         self.schedule_reopening();
         result.map(|engine| group.start(engine)).inspect_err(|error| group.stop(&error.to_string()))
+    }
+
+    /// Starts `group` if it is not running. Fails if a storage fault prevents that, because the store may be intact.
+    pub(super) fn retry_opening(&self, group: &Group) -> Result<(), Error> {
+        if group.get_status().is_err()
+            && let Err(error @ (OpenError::DiskFull | OpenError::Inaccessible(_))) = self.restart_group(group)
+        {
+            return Err(Error::GroupUnavailable { group_id: group.get_id(), reason: error.to_string() });
+        }
+        Ok(())
     }
 
     /// Starts the maintenance if it is due and not running.

@@ -4,6 +4,7 @@ mod closing;
 mod directory;
 mod groups;
 mod polling;
+mod stalls;
 mod store_files;
 mod support;
 mod tickets;

@@ -18,7 +18,7 @@ async fn create_closed_device() -> (Device, Invite, PathBuf) {
     (device, invite, store_path)
 }
 
-fn lock_counter(device: &Device) -> fs::File {
+pub fn lock_counter(device: &Device) -> fs::File {
     let counter_name = format!("state/{}/{}.counter", device.node.get_public_key(), device.get_group().get_id());
     let counter_file = fs::File::open(device.directory.path().join(counter_name)).unwrap();
     rustix::fs::flock(&counter_file, rustix::fs::FlockOperation::LockExclusive).unwrap();

@@ -28,7 +28,7 @@ fn submit_purchase(customer: &Device, code: &Invite, id: &str) -> Group {
     customer.node.get_group(code.genesis.compute_group_id()).unwrap()
 }
 
-async fn complete_purchase(customer: &Device, code: &Invite, id: &str) -> Group {
+pub async fn complete_purchase(customer: &Device, code: &Invite, id: &str) -> Group {
     let group = submit_purchase(customer, code, id);
     let submission = await_with_timeout(group.wait_for_submission(&id.parse().unwrap())).await.unwrap();
     assert_eq!(submission.state, SubmissionState::Applied, "{submission:?}");
@@ -39,12 +39,12 @@ fn is_blocked(till: &Device, ticket_index: u8) -> bool {
     till.get_group().read(|engine, _| Ok(engine.is_ticket_blocked(&issue_ticket(ticket_index).ticket.key))).unwrap()
 }
 
-fn issue_vendor_identity() -> VendorIdentity {
+pub fn issue_vendor_identity() -> VendorIdentity {
     VendorIdentity::issue("Tacos".parse().unwrap(), Currency::default(), 100, KeySeed([2; 32]), &get_issuer())
 }
 
 /// Returns the till of a vendor's stall, its code, and a customer that holds a ticket.
-fn open_vendor_stall() -> (Device, Invite, Device) {
+pub fn open_vendor_stall() -> (Device, Invite, Device) {
     let [till, customer] = [(); 2].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
     let code = till.node.open_stall(&issue_vendor_identity()).unwrap().create_stall_code().unwrap();
     customer.node.add_ticket(issue_ticket(0)).unwrap();
