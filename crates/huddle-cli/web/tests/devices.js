@@ -2,6 +2,7 @@
 
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
+import { cp, rename, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import {
@@ -80,6 +81,21 @@ export class Device {
   /** @returns {Promise<void>} */
   async killNode() {
     if (this.#node?.kill("SIGKILL")) await once(this.#node, "exit");
+  }
+
+  /** @returns {Promise<void>} */
+  async createBackup() {
+    await this.killNode();
+    await cp(this.dataDirectory, `${this.dataDirectory}-backup`, { recursive: true });
+    await this.startNode();
+  }
+
+  /** @returns {Promise<void>} */
+  async restoreBackup() {
+    await this.killNode();
+    await rm(this.dataDirectory, { recursive: true });
+    await rename(`${this.dataDirectory}-backup`, this.dataDirectory);
+    await this.startNode();
   }
 
   /**

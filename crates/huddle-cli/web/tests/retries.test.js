@@ -1,7 +1,6 @@
 // A user who tries again pays once, and sees the true outcome.
 
 import assert from "node:assert/strict";
-import { cp, rename, rm } from "node:fs/promises";
 import { test } from "node:test";
 import {
   formGroup,
@@ -12,7 +11,7 @@ import {
   waitForDialogText,
   waitForText,
 } from "./devices.js";
-import { pasteCode, readOrder, saveScreenshot, sendPayment, submitForm } from "./harness.js";
+import { clickButton, pasteCode, readOrder, saveScreenshot, sendPayment, submitForm, waitForItem } from "./harness.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -111,16 +110,10 @@ for (const secondAmount of ["5", "6"]) {
 test("a price code that a lost store paid is named after the restore", async (context) => {
   const { till, customer, code } = await openStall(context);
   await customer.runLine(`buy ${code} 1`);
-  const backupDirectory = `${customer.dataDirectory}-backup`;
-  await customer.killNode();
-  await cp(customer.dataDirectory, backupDirectory, { recursive: true });
-  await customer.startNode();
+  await customer.createBackup();
   const priceCode = await showPriceCode(await till.openWallet(), "8");
   await customer.runLine(`buy ${priceCode} 8`);
-  await customer.killNode();
-  await rm(customer.dataDirectory, { recursive: true });
-  await rename(backupDirectory, customer.dataDirectory);
-  await customer.startNode();
+  await customer.restoreBackup();
   await customer.waitForStatus((status) => status.is_current);
   // A new purchase is signed only once the account's earlier entries are fetched.
   await customer.runLine(`buy ${code} 2`);
@@ -164,4 +157,54 @@ test("the purchase form counts the balance of an account that it reopens", async
   assert.match(hint, /^35\.00/);
   await submitForm(page, { Amount: "35" });
   await readOrder(page, "35.00 EUR");
+});
+
+test("after a restore each form names the attempt of the lost store", async (context) => {
+  const { Ann, Ben } = await formGroup(context, ["Ann", "Ben", "Cy", "Di"]);
+  const { position } = await Ben.runJson("pay Ann 9");
+  await Ann.createBackup();
+  for (const line of ["pay Ben 60", "deposit 20 --to Ben", "request Ben 30", "split 40", `refund ${position} 2`])
+    await Ann.runLine(line);
+  await Ann.restoreBackup();
+  await Ann.waitForStatus((status) => status.phase === "voting");
+  const page = await Ann.openWallet();
+  /** @type {[string, string, string?][]} */
+  const forms = [
+    ["Pay", "60", "Pay to"],
+    ["Deposit", "20", "Credit to"],
+    ["Request", "30", "Request from"],
+    ["Split", "40"],
+  ];
+  for (const [action, amount, partyLabel] of forms) {
+    await clickButton(page, action);
+    if (partyLabel) await page.getByLabel(partyLabel).selectOption({ label: "Ben" });
+    await submitForm(page, { Amount: amount });
+    await waitForDialogText(page, "The first attempt went through");
+    await page.reload();
+  }
+  await (await waitForItem(page, "Activity", "From Ben")).click();
+  await clickButton(page, "Refund");
+  await submitForm(page, { Amount: "2" });
+  await waitForDialogText(page, "The first attempt went through");
+  await page.reload();
+  await sendPayment(page, { payee: "Cy", amount: "60", memo: "" });
+  await waitForText(page, "Final balance−113.00");
+});
+
+test("a restored device that has not caught up asks before it pays", async (context) => {
+  const { Ann, Ben, Cy, Di } = await formGroup(context, ["Ann", "Ben", "Cy", "Di"]);
+  const others = [Ben, Cy, Di];
+  await Ann.createBackup();
+  await Ann.runLine("pay Ben 60");
+  others.forEach((device) => (device.isIsolated = true));
+  await Ann.restoreBackup();
+  const page = await Ann.openWallet();
+  await sendPayment(page, { payee: "Ben", amount: "60", memo: "" });
+  await waitForDialogText(page, "cannot tell whether you already sent this");
+  assert.equal((await Ann.runJson("status")).pending_count, 0);
+  await page.getByLabel("I have not sent this before").check();
+  await submitForm(page, { Amount: "7" });
+  await Ann.waitForStatus((status) => status.pending_count === 1);
+  others.forEach((device) => (device.isIsolated = false));
+  await waitForText(page, "Final balance−67.00");
 });

@@ -2,7 +2,8 @@
 
 import { createElement } from "../common/dom.js";
 import { formatTime } from "../common/format.js";
-import { ApiError, fetchOptionalJson } from "../common/http.js";
+import { ApiError, fetchJson, fetchOptionalJson } from "../common/http.js";
+import { waitForCurrentBalance } from "./tickets.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @typedef {{submission: Schemas["SubmissionView"], entry?: Schemas["EntryView"]}} Attempt Pending if it has no entry. */
@@ -11,6 +12,7 @@ const ACKNOWLEDGED_KEY = "huddle-acknowledged";
 const MAX_ACKNOWLEDGED_COUNT = 200;
 const RETRY_WINDOW_MS = 3_600_000;
 const RECENT_ENTRY_COUNT = 100;
+const INCOMPLETE_HISTORY_ID = "incomplete-history";
 
 /** @returns {string[]} The ids of the latest submissions whose outcome this browser has shown. */
 export function listAcknowledgedIds() {
@@ -82,9 +84,8 @@ export async function findAppliedAttempt(groupPath, request, isCandidate) {
   for (const entry of page?.entries ?? []) {
     if (entry.result !== "applied" || !isCandidate(entry)) continue;
     if (!entry.submission_id) {
-      // A restored store knows the purchases of the lost one only by their entries.
-      const isSale = entry.order_number && typeof entry.refunded_position !== "number";
-      if (isSale && "purchase" in request && entry.amount === request.purchase.amount)
+      // A restored store knows the submissions of the lost one only by their entries.
+      if (await isEntryOfRequest(groupPath, entry, request))
         return { submission: { id: getAttemptId(entry), request, state: "applied" }, entry };
       continue;
     }
@@ -93,6 +94,51 @@ export async function findAppliedAttempt(groupPath, request, isCandidate) {
     if (submission && getRepeatKey(submission.request) === getRepeatKey(request)) return { submission, entry };
   }
   return undefined;
+}
+
+/**
+ * @param {string} groupPath
+ * @param {Schemas["EntryView"]} entry An applied entry with no submission.
+ * @param {Schemas["Request"]} request
+ * @returns {Promise<boolean>} Whether this account submitted `entry` with the repeat key of `request`.
+ */
+async function isEntryOfRequest(groupPath, entry, request) {
+  const key = getRepeatKey(request);
+  if (!(await listPossibleRequests(groupPath, entry)).some((each) => getRepeatKey(each) === key)) return false;
+  /** @type {Schemas["Status"]} */
+  const status = await fetchJson("GET", groupPath);
+  return entry.account?.key === status.key;
+}
+
+/**
+ * @param {string} groupPath
+ * @param {Schemas["EntryView"]} entry
+ * @returns {Promise<Schemas["Request"][]>} The requests that yield `entry`, with only the fields of their repeat keys.
+ */
+async function listPossibleRequests(groupPath, entry) {
+  const [amount, party] = [entry.amount ?? 0, entry.counterparty?.key ?? ""];
+  if (typeof entry.refunded_position === "number") return [{ refund: { position: entry.refunded_position, amount } }];
+  if (entry.kind === "deposit") return [{ deposit: { account: party, amount } }];
+  if (entry.kind === "transfer") {
+    const payment = { payee: party, amount };
+    return entry.order_number ? [{ transfer: payment }, { purchase: payment }] : [{ transfer: payment }];
+  }
+  if (entry.kind !== "request") return [];
+  /** @type {Schemas["PaymentRequestView"]} */
+  const { total, shares } = await fetchJson("GET", `${groupPath}/requests/${entry.position}`);
+  const payer = shares.length === 1 ? shares[0]?.debtor.key : undefined;
+  const split = { split: { total: total ?? amount, participants: [] } };
+  return payer ? [split, { request_payment: { payer, amount } }] : [split];
+}
+
+/**
+ * @param {string} groupPath
+ * @returns {Promise<boolean>} Whether the store was lost or restored, and the node has yet to fetch the log.
+ */
+async function isHistoryIncomplete(groupPath) {
+  /** @type {Schemas["Status"] | undefined} */
+  const status = await fetchOptionalJson(groupPath);
+  return status?.is_current ? status.phase === "catching_up" : Boolean(status?.store_notice);
 }
 
 /** The attempts of one form, of which at most one takes effect. */
@@ -123,6 +169,35 @@ export class FormAttempts {
   }
 
   /**
+   * Shows a checkbox for `id`, unless the user has checked it.
+   * @param {string} id
+   * @param {string} label
+   * @returns {boolean} Whether it is checked.
+   */
+  #requestConfirmation(id, label) {
+    const confirmation = this.element.querySelector("input");
+    // The question about a known attempt follows that about the history, so its answer covers both.
+    if (confirmation?.checked && [confirmation.value, INCOMPLETE_HISTORY_ID].includes(id)) return true;
+    const checkbox = createElement("input", { type: "checkbox", value: id });
+    this.element.replaceChildren(createElement("label", { class: "choice" }, checkbox, label));
+    this.element.hidden = false;
+    return false;
+  }
+
+  /**
+   * Throws if the node may lack an earlier attempt like `request`, unless the user has accepted that.
+   * @param {Schemas["Request"]} request
+   * @returns {Promise<void>}
+   */
+  async checkHistory(request) {
+    if (!getRepeatKey(request) || !(await isHistoryIncomplete(this.#groupPath))) return;
+    await waitForCurrentBalance(this.#groupPath);
+    if (!(await isHistoryIncomplete(this.#groupPath))) return;
+    if (this.#requestConfirmation(INCOMPLETE_HISTORY_ID, "I have not sent this before")) return;
+    throw new Error("This device was restored and has not caught up, so it cannot tell whether you already sent this.");
+  }
+
+  /**
    * Throws unless the user has confirmed a repeat of `attempt`.
    * @param {Attempt | undefined} attempt
    * @returns {void}
@@ -130,12 +205,8 @@ export class FormAttempts {
   checkRepeat(attempt) {
     if (!attempt) return;
     const { submission, entry } = attempt;
-    const confirmation = this.element.querySelector("input");
-    if (confirmation?.checked && confirmation.value === submission.id)
+    if (this.#requestConfirmation(submission.id, "I want a second one"))
       return acknowledgeSubmissions(entry ? [submission.id] : []);
-    const checkbox = createElement("input", { type: "checkbox", value: submission.id });
-    this.element.replaceChildren(createElement("label", { class: "choice" }, checkbox, "I want a second one"));
-    this.element.hidden = false;
     if (!entry) throw new Error("The first attempt is pending, and may still complete. This would be a second one.");
     const outcome =
       entry.order_number && typeof entry.refunded_position !== "number"

@@ -68,6 +68,7 @@ export function openSubmissionForm(group, form, buildRequest, getDebit) {
     const request = await buildRequest();
     if (!(await attempts.resolveLastAttempt())) {
       await form.checkRequest?.(request);
+      await attempts.checkHistory(request);
       attempts.checkRepeat(await findEarlierAttempt(group.path, request));
       const { settings } = group.status;
       const checkDebit = async () => {

@@ -98,6 +98,7 @@ export async function openPurchaseForm(code, preview, ticket) {
   /** @type {(amount: number) => Promise<Schemas["SubmissionView"]>} */
   const submitPurchase = async (amount) => {
     if (!(await attempts.resolveLastAttempt())) {
+      await attempts.checkHistory(buildRequest(amount));
       const earlier = (await findEarlierAttempt(groupPath, buildRequest(amount))) ?? (await findPaidCode());
       // A new submission would also be paid if the pending one became final just before the node got it.
       if (earlier && !earlier.entry && getPayment(earlier.submission.request)?.reference === (reference ?? "")) {
