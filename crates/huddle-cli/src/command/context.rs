@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use huddle_api::{Client, ErrorDetail, GroupClient};
-use huddle_engine::{AccountList, MemberView, PendingJoin, Status};
+use huddle_engine::{AccountList, MemberView, PendingJoin, Phase, Status};
 use huddle_types::{Currency, GroupId, PublicKey, are_names_confusable, fold_name};
+use tokio::sync::OnceCell;
 
 use super::format::format_account;
 use super::group_selection::{is_selected_by_id, select_group};
@@ -37,6 +38,8 @@ pub struct GroupContext {
     pub other_groups: Vec<(GroupId, GroupClient)>,
     pub currency: Currency,
     pub output: Output,
+    /// Set once [`Self::refresh_names`] has run.
+    name_refresh: OnceCell<()>,
 }
 
 impl Context {
@@ -76,6 +79,7 @@ impl GroupContext {
             other_groups: Vec::new(),
             currency,
             output: context.output,
+            name_refresh: OnceCell::new(),
         })
     }
 
@@ -84,12 +88,34 @@ impl GroupContext {
         self.currency.parse_amount(text).map_err(|error| build_error("invalid_amount", error))
     }
 
+    /// Waits until the node holds every join that is final at any member, because one may make a name ambiguous. It
+    /// gives up if the node sleeps or hears no quorum, so that a request can still be stored.
+    async fn refresh_names(&self) -> Result<()> {
+        let deadline = Instant::now() + ACCOUNT_FETCH_TIMEOUT;
+        if !matches!(
+            self.status.phase,
+            Phase::Joining | Phase::CatchingUp | Phase::Resuming | Phase::Voting | Phase::Following
+        ) {
+            return Ok(());
+        }
+        while self.client.list_accounts_after_barrier().await.is_err() && Instant::now() < deadline {
+            if self.client.get_status().await?.needed_voter_count > 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the key of the member that `selector` names: a key, `@` and an account id, or a unique name.
     pub async fn resolve_member(&self, selector: &str) -> Result<PublicKey> {
         if let Ok(key) = selector.parse() {
             return Ok(key);
         }
-        let (account_id, deadline) = (parse_account_id(selector), Instant::now() + ACCOUNT_FETCH_TIMEOUT);
+        let account_id = parse_account_id(selector);
+        if account_id.is_none() {
+            self.name_refresh.get_or_try_init(|| self.refresh_names()).await?;
+        }
+        let deadline = Instant::now() + ACCOUNT_FETCH_TIMEOUT;
         let mut has_passed_barrier = false;
         loop {
             let joins = self.client.list_pending_joins().await?;

@@ -145,3 +145,34 @@ async fn an_id_of_a_lost_store_does_not_pay_in_the_next_default_group() {
 fn copy_directory(source: &std::path::Path, target: &std::path::Path) {
     assert!(std::process::Command::new("cp").arg("-a").args([source, target]).status().unwrap().success());
 }
+
+#[tokio::test]
+async fn a_name_is_ambiguous_right_after_a_wake_if_a_namesake_has_joined() {
+    let network = Network::start().await;
+    let [ann, _ben, cy, _di, _ed] = network.form_group(["Ann", "Ben", "Cy", "Di", "Ed"]).await;
+    cy.run_line("sleep").await;
+    let new_phone = network.start_phone("NewPhone").await;
+    new_phone.run_line(format!("join {} --name Ben", ann.run_text(&["invite"]).await)).await;
+    ann.run_line("pay Cy 20").await;
+    cy.run_line("wake --no-wait").await;
+    assert_eq!(cy.expect_rejection("pay Ben 20").await, "ambiguous_account");
+}
+
+#[tokio::test]
+async fn repeating_a_pending_purchase_wakes_the_node() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let till = network.start_phone("Till").await;
+    till.run_line(format!("stall open {}", operator.run_text("issuer vendor Tacos --key issuer.key").await)).await;
+    let code = till.run_text(&["invite", "--stall"]).await;
+    let ada = start_customer(&network, "Ada", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
+    ada.run_line(format!("buy {code} 1")).await;
+    send_signal(&till, Signal::SIGSTOP);
+    let line = format!("buy {code} 5 --id order --lapse-after 600");
+    ada.run_line(format!("{line} --no-wait")).await;
+    ada.run_line("sleep").await;
+    send_signal(&till, Signal::SIGCONT);
+    assert_eq!(ada.run_line(&line).await["state"], "applied");
+    ada.run_line("sleep").await;
+    ada.run_line(&line).await;
+    assert_eq!(ada.run_line("status").await["phase"], "asleep");
+}

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use huddle_engine::{Error as EngineError, HeldTicket, Phase, Request, SubmissionId, SubmissionView, TicketStore};
+use huddle_engine::{
+    Error as EngineError, HeldTicket, Phase, Request, SubmissionId, SubmissionState, SubmissionView, TicketStore,
+};
 use huddle_types::{
     Admission, BearerTicket, DirectVerifier, DoubleDrawProof, GroupId, Invite, PublicKey, TicketRevocation,
     parse_ticket_text,
@@ -10,7 +12,7 @@ use huddle_types::{
 
 use super::Node;
 use crate::error::Result;
-use crate::group::block_on;
+use crate::group::{Group, block_on};
 
 /// The optional terms of [`Node::pay_stall_with_options`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -23,6 +25,13 @@ pub struct PurchaseOptions {
 
 fn build_ticket_error(reason: impl ToString) -> EngineError {
     EngineError::InvalidArgument { parameter: "ticket", reason: reason.to_string() }
+}
+
+fn end_sleep(group: &Group) -> Result<()> {
+    group.update(|engine, now| match engine.get_phase() {
+        Phase::Suspending | Phase::Asleep => engine.wake(now),
+        _ => Ok(()),
+    })
 }
 
 impl Node {
@@ -126,6 +135,9 @@ impl Node {
         {
             self.replace_invite(&group, code)?;
             group.add_addresses(&code.addresses)?;
+            if existing.state == SubmissionState::Pending {
+                end_sleep(&group)?;
+            }
             // Release 0.1 stored a purchase as a transfer.
             let is_transfer = existing.request == request.clone().into_plain_form();
             return group.submit_async(id, if is_transfer { existing.request } else { request }).await;
@@ -134,10 +146,7 @@ impl Node {
             self.device.runtime.stalls.supersede_purchases(vendor.key, code.genesis.compute_group_id())?;
         }
         let group = self.join_group(code, name)?;
-        group.update(|engine, now| match engine.get_phase() {
-            Phase::Suspending | Phase::Asleep => engine.wake(now),
-            _ => Ok(()),
-        })?;
+        end_sleep(&group)?;
         group.submit_async(id, request).await
     }
 
