@@ -95,7 +95,7 @@ impl Engine {
             counterparty: counterparty.map(|id| self.get_account_label(id)).transpose()?,
             amount,
             reference: reference.to_owned(),
-            order_number: self.find_sale_position(position, record).map(format_order_number),
+            order_number: self.find_sale_position(position, record)?.map(format_order_number),
             refunded_position: if let Purpose::Refund(position) = purpose { Some(position) } else { None },
             refunded_amount: self.find_refunded_amount(position, record)?,
             request_position: if let Purpose::Request(position) = purpose { Some(position) } else { None },
@@ -106,14 +106,25 @@ impl Engine {
     }
 
     /// Returns the position of the sale that `record`, at `position`, is or refunds.
-    fn find_sale_position(&self, position: Position, record: &LogRecord) -> Option<Position> {
-        let takings = self.ledger.genesis().get_takings_account()?;
-        match (get_purpose(record), record.as_entry()?.account) {
-            (Purpose::Refund(sale), sender) => {
-                (sender == takings || self.ledger.find_host_key(sender).is_some()).then_some(sale)
-            }
-            _ => record.is_sale(self.ledger.genesis()).then_some(position),
+    fn find_sale_position(&self, position: Position, record: &LogRecord) -> StoreResult<Option<Position>> {
+        let genesis = self.ledger.genesis();
+        let (Some(takings), Some(entry)) = (genesis.get_takings_account(), record.as_entry()) else { return Ok(None) };
+        let Purpose::Refund(payment) = get_purpose(record) else {
+            return Ok(record.is_sale(genesis).then_some(position));
+        };
+        if entry.account == takings || self.ledger.find_host_key(entry.account).is_none() {
+            return Ok((entry.account == takings).then_some(payment));
         }
+        // Another host refunds sales, which the takings fund in the next record, and payments to its own account.
+        let is_sale = if let Some(refunded) = self.store.get_record(payment)? {
+            refunded.is_sale(genesis)
+        } else if let Some(next) = self.store.get_record(position + 1)?.filter(|_| entry.rejection.is_none()) {
+            matches!(next.body, RecordBody::RefundFunded { .. })
+        } else {
+            // The till's history has every sale.
+            self.order.own_account != Some(takings) || payment >= self.store.get_history_length()
+        };
+        Ok(is_sale.then_some(payment))
     }
 
     /// Returns the sum of the refunds of `record` at `position`, if it is an applied payment.

@@ -104,6 +104,14 @@ impl Engine {
             Request::Transfer { payee, .. } | Request::Purchase { payee, .. } if *payee == self.key => {
                 Err(Error::for_parameter("payee")(Rejection::SelfPayment))
             }
+            // The shares would be paid to the device's own account, which is not the vendor's.
+            Request::RequestPayment { .. } | Request::Split { .. } | Request::SplitAmongAll { .. }
+                if self.get_vendor_key().is_some()
+                    && self.key != self.ledger.genesis().founder
+                    && !self.is_customer() =>
+            {
+                Err(Error::PermissionDenied { role: "till" })
+            }
             Request::RequestPayment { payer, .. } if *payer == self.key => {
                 Err(Error::for_parameter("payer")(Rejection::SelfPayment))
             }

@@ -535,3 +535,46 @@ fn refund_returns_to_the_balance_what_the_balance_paid() {
     assert_eq!(wallet.list_remaining(), [3000]);
     assert_eq!(stall.network.devices[stall.customer].engine.get_balance().final_balance, 1000);
 }
+
+#[test]
+fn only_the_till_requests_payments_for_a_vendor() {
+    let mut stall = open_vendor_stall(&[5000]);
+    stall.record_sale("sale", 1000);
+    let (account, reference) = (get_key(CUSTOMER), String::new);
+    let requests = [
+        Request::RequestPayment { payer: account, amount: 700, reference: reference() },
+        Request::Split { total: 700, participants: vec![Participant { account, weight: 1 }], reference: reference() },
+        Request::SplitAmongAll { total: 700, reference: reference() },
+    ];
+    for (index, request) in requests.into_iter().enumerate() {
+        let id = index.to_string();
+        let result =
+            stall.network.devices[STAFF].engine.submit(stall.network.now, id.parse().unwrap(), request.clone());
+        assert_eq!(result.err().map(|error| error.get_code()), Some("permission_denied"));
+        stall.submit_request(0, &id, request);
+        stall.network.expect_applied(0, &id);
+    }
+}
+
+#[test]
+fn sales_omit_the_refund_of_a_payment_to_a_staff_account() {
+    let mut stall = open_vendor_stall(&[5000]);
+    let sale = stall.record_sale("sale", 1000);
+    stall.submit_request(CUSTOMER, "tip", build_transfer(STAFF, 700));
+    let tip = stall.network.expect_applied(CUSTOMER, "tip");
+    for (id, position) in [("tip", tip), ("sale", sale)] {
+        stall.submit_request(STAFF, id, build_refund(position, Some(300)));
+        stall.network.expect_applied(STAFF, id);
+    }
+    stall.submit_request(0, "close", Request::Dissolve {});
+    [0, STAFF].into_iter().for_each(|index| stall.network.wait_for_phase(index, Phase::Dissolved));
+    for (index, is_discarded) in [(STAFF, false), (0, false), (0, true)] {
+        let engine = &mut stall.network.devices[index].engine;
+        if is_discarded {
+            engine.discard_foreign_entries().unwrap();
+        }
+        let sales = engine.read_sales(PageQuery { cursor: 0, limit: 100, is_descending: false }).unwrap().entries;
+        let rows = Vec::from_iter(sales.iter().map(|entry| (entry.amount, entry.refunded_position)));
+        assert_eq!(rows, [(Some(1000), None), (Some(300), Some(sale))], "{index} {is_discarded}");
+    }
+}
