@@ -131,6 +131,7 @@ impl Engine {
     fn start_sync(&mut self) -> StoreResult<Option<Commit>> {
         self.outbox.save_changes(&mut self.store);
         self.save_signer();
+        self.save_report();
         self.stage_gaps();
         let commit = self.store.start_commit()?;
         if commit.is_some() {

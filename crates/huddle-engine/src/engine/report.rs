@@ -1,5 +1,7 @@
 //! Holds back from clients whatever is not synced or not current.
 
+mod saved;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -47,6 +49,8 @@ pub(super) struct Report {
     pub sync_at: Option<Instant>,
     /// Whether nothing may be sent before that sync.
     pub is_sync_urgent: bool,
+    /// The [version](Self::get_version) of which the store holds a copy.
+    saved_version: Option<(u64, bool)>,
     changed_accounts: BTreeSet<AccountId>,
     withheld: VecDeque<Notification>,
     staged: Staged,
@@ -64,6 +68,7 @@ impl Report {
             requests: BTreeMap::new(),
             retained_statement: None,
             is_restarting: true,
+            saved_version: None,
             changed_accounts: BTreeSet::new(),
             withheld: VecDeque::new(),
             sync_at: None,
@@ -71,6 +76,11 @@ impl Report {
             is_current: false,
             staged: Staged::default(),
         }
+    }
+
+    /// Returns the reported log length, and whether a statement is retained.
+    fn get_version(&self) -> (u64, bool) {
+        (self.head.length, matches!(self.retained_statement, Some(Some(_))))
     }
 
     /// Makes the engine sync before it sends anything else.

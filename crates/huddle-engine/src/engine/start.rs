@@ -116,6 +116,7 @@ impl Engine {
             engine.replay_journal()?;
         }
         engine.report_stored_state();
+        engine.load_report()?;
         engine.verify_store(is_new)?;
         engine.start_recovery_after_restart();
         engine.update_phase();
