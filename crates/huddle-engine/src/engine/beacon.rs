@@ -10,6 +10,7 @@ use huddle_types::{AccountId, Instant, codec};
 use rand::RngExt;
 
 use super::Engine;
+use crate::Phase;
 use crate::message::{Beacon, Message};
 
 /// A sole voter that is in range sends a summary about every second.
@@ -101,7 +102,7 @@ impl Engine {
                 && !self.ledger.roster().voters.iter().any(|voter| is_audible(voter.id))
     }
 
-    /// Returns whether this node must send beacons unasked, because idle customers and non-voting staff send no gossip.
+    /// Returns whether this node must send beacons unasked, because idle non-voters send no gossip.
     fn should_send_periodic_beacons(&self) -> bool {
         let ledger = &self.ledger;
         // Ids are consecutive, so these include an archived account if there is one. It may be a customer's.
@@ -109,8 +110,11 @@ impl Engine {
             let mut ids = (0..=ledger.iter_accounts().count() as u32).map(AccountId);
             ids.any(|id| ledger.is_customer(id) || ledger.is_archived(id))
         };
+        // A closed group only answers, so a member that has missed the dissolution must send first.
+        let is_idle_non_voter = matches!(self.lifecycle.phase, Phase::Following | Phase::Resuming)
+            && self.progress.get_stall_time().is_none();
         self.is_gossip_silent()
-            && (ledger.genesis().extension.vendor.is_some() || may_have_customer())
+            && (is_idle_non_voter || ledger.genesis().extension.vendor.is_some() || may_have_customer())
             && self.lifecycle.sleep_deadline.is_none()
             && !self.is_customer()
     }
