@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use huddle_store::Table;
-use huddle_types::{Instant, Item, RemovalReason, RosterChange, get_quorum};
+use huddle_types::{Height, Instant, Item, RemovalReason, RosterChange, get_quorum};
 
 use super::Engine;
 use super::log_handover::LogHandover;
@@ -12,6 +12,8 @@ use crate::{Notification, Phase};
 /// Has a row from a request to leave until the others have confirmed the log. It is false once the first attempt
 /// has ended, so that later ones do not delay [`Phase::Left`].
 const PENDING_HANDOVER: Table<(), bool> = Table::new("engine.pending_handover");
+/// The ledger's height at the last request to leave.
+const LEAVE_HEIGHT: Table<(), Height> = Table::new("engine.leave_height");
 
 /// How long a node that is no longer needed still answers requests, so that slower members can finish the last block.
 const HANDOVER_TIME: Duration = Duration::from_secs(2);
@@ -24,6 +26,8 @@ const CLOSING_TIME: Duration = Duration::from_secs(5);
 /// Twice the longest interval between the requests of a member that fetches the log.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(32);
 const MAX_EXTENSION: Duration = Duration::from_secs(60);
+/// A group lives for hours, so one that has had no block for this long is presumed to be abandoned.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default)]
 pub(super) struct Handover {
@@ -52,6 +56,21 @@ impl Engine {
     /// Makes a restart continue the handover of the leave that the next commit stores.
     pub(super) fn save_pending_handover(&mut self) {
         self.store.put_row(&PENDING_HANDOVER, &(), &true);
+        self.store.put_row(&LEAVE_HEIGHT, &(), &self.ledger.height());
+    }
+
+    /// Returns whether the group may need the vote of this node, which has asked to leave and is still in the roster.
+    ///
+    /// A group that has ordered a block since the request had a quorum, and has retained this voter. That the node hears
+    /// no quorum at `now` then shows only that it is out of range or has just restarted.
+    pub fn is_needed_leaver(&self, now: Instant) -> bool {
+        if self.lifecycle.phase != Phase::Leaving || self.ledger.roster().find_voter_by_key(&self.key).is_none() {
+            return false;
+        }
+        let leave_height = self.store.get_row(&LEAVE_HEIGHT, &()).ok().flatten();
+        let is_retained = self.is_account_closed() || leave_height.is_some_and(|height| height < self.ledger.height());
+        let block_age_ms = self.get_wall_time_ms().saturating_sub(self.ledger.ordering().block_time_ms);
+        is_retained && Duration::from_millis(block_age_ms) < ABANDONMENT_TIMEOUT || self.count_needed_voters(now) == 0
     }
 
     /// Returns whether this node, which has reached the terminal `phase`, has served the others for long enough.

@@ -147,3 +147,92 @@ fn spendable_counts_a_payment_exactly_once_at_every_step_of_a_catch_up() {
         engine.get_submission(&id).unwrap().state == SubmissionState::Applied
     });
 }
+
+#[test]
+fn repeated_restarts_next_to_a_stale_member_keep_the_reported_prefix() {
+    // The longer log makes the node install a checkpoint.
+    for payment_count in [1, 200] {
+        let (mut network, stale, restarted) = (Network::form_group(7), 5, 6);
+        let position = complete_request(&mut network, restarted, create_payment_request(1), &[]).position.unwrap();
+        let id = network.submit_transfer(restarted, "dinner", 2, 6000);
+        network.run_with_filter(Duration::from_secs(2), |_, destination| destination != restarted);
+        complete_request(&mut network, 1, Request::PayRequest { position }, &[restarted]);
+        for _ in 0..payment_count {
+            complete_request(&mut network, 0, create_transfer(restarted, 1), &[restarted]);
+        }
+        network.run_with_filter(Duration::from_secs(2), |source, destination| source.max(destination) < restarted);
+        complete_request(&mut network, 0, create_transfer(restarted, 1000), &[stale, restarted]);
+        let read_state = |network: &mut Network| {
+            let engine = &mut network.devices[restarted].engine;
+            let (status, statement) = (engine.get_status(network.now), engine.export_statement(network.now).unwrap());
+            (
+                (status.log_head, status.voters, status.pending_count, engine.get_balance(), engine.list_members()),
+                (statement.log_length, statement.balances, engine.list_payment_requests().unwrap()),
+                engine.get_submission(&id).unwrap().state,
+            )
+        };
+        network.reopen_last_device();
+        let expected = read_state(&mut network);
+        for _ in 0..3 {
+            network.run_with_filter(Duration::from_secs(20), |source, destination| source.min(destination) >= stale);
+            network.reopen_last_device();
+            assert_eq!(read_state(&mut network), expected);
+        }
+
+        network.wait_for_phase(restarted, Phase::Voting);
+        network.wait_until(restarted, |engine| engine.get_submission(&id).unwrap().state == SubmissionState::Applied);
+        network.reopen_last_device();
+        assert_eq!(network.devices[restarted].engine.get_balance().final_balance, 1007 + payment_count - 6000);
+    }
+}
+
+#[test]
+fn replaced_device_that_was_out_of_range_learns_of_the_dissolution() {
+    for member_count in [2, 4, 7] {
+        let (mut network, member, old_device) = (Network::form_group(member_count), member_count - 1, member_count);
+        let old_disk = network.replace_device(member, network.devices[member].disk.store.create_copy().into());
+        network.wait_for_phase(member, Phase::Voting);
+        network.run_for(Duration::from_secs(3));
+        let new_device = network.devices.pop().unwrap();
+        network.add_device(old_disk, Engine::open);
+        network.devices.insert(member, new_device);
+        network.wait_for_phase(old_device, Phase::Following);
+        network.run_for(Duration::from_secs(10));
+
+        complete_request(&mut network, 0, create_transfer(member, 100), &[old_device]);
+        complete_request(&mut network, 0, Request::Dissolve {}, &[old_device]);
+        network.run_with_filter(Duration::from_secs(120), |source, destination| source.max(destination) < old_device);
+        network.wait_for_phase(old_device, Phase::Dissolved);
+        assert_eq!(network.devices[old_device].engine.get_balance().final_balance, 100);
+
+        network.run_for(Duration::from_secs(120));
+        network.run_with_filter(Duration::from_secs(60), |source, _| panic!("device {source} still sends"));
+    }
+}
+
+#[test]
+fn retained_leaver_is_needed_out_of_range_and_after_a_restart_until_the_group_is_abandoned() {
+    let (mut network, absent, leaver) = (Network::form_group(4), 2, 3);
+    let is_needed = |network: &Network| network.devices[leaver].engine.is_needed_leaver(network.now);
+    network.devices[leaver].engine.leave(network.now).unwrap();
+    network.run_with_filter(Duration::from_secs(10), |source, destination| source != absent && destination != absent);
+    network.run_with_filter(Duration::from_secs(60), |_, _| false);
+    assert!(network.devices[leaver].engine.get_status(network.now).needed_voter_count > 0);
+    assert!(is_needed(&network));
+    network.reopen_last_device();
+    assert!(is_needed(&network));
+
+    network.now += Duration::from_secs(24 * 3600);
+    network.reopen_last_device();
+    assert!(!is_needed(&network));
+}
+
+#[test]
+fn leaver_of_a_group_that_has_no_quorum_is_not_needed() {
+    let mut network = Network::form_group(2);
+    network.run_for(Duration::from_secs(10));
+    network.devices[1].engine.leave(network.now).unwrap();
+    network.run_with_filter(Duration::from_secs(10), |_, _| false);
+    assert_eq!(network.devices[1].engine.get_phase(), Phase::Leaving);
+    assert!(!network.devices[1].engine.is_needed_leaver(network.now));
+}
