@@ -56,6 +56,11 @@ impl Client {
         fetch_json(self.build_request(Method::POST, "/v1/confirm-upgrade")).await
     }
 
+    /// Confirms that no other device has replaced the node, in the groups that show `device_unconfirmed`.
+    pub async fn confirm_device(&self) -> Result<GroupList> {
+        fetch_json(self.build_request(Method::POST, "/v1/confirm-device")).await
+    }
+
     /// Gives up the node's votes, before its data directory moves to another device.
     pub async fn retire_device(&self) -> Result<GroupList> {
         fetch_json(self.build_request(Method::POST, "/v1/retire-device")).await

@@ -53,6 +53,22 @@ async fn retired_device_halts_and_its_member_votes_on_the_new_device() {
 }
 
 #[tokio::test]
+async fn restarted_voter_vouches_for_a_member_on_a_new_device_after_confirm_device() {
+    let network = Network::start().await;
+    let [mut ann, mut ben] = network.form_group(["Ann", "Ben"]).await;
+    ann.run_text(&["pay", "Ben", "5"]).await;
+    ann.process.kill().await.unwrap();
+    ben.process.kill().await.unwrap();
+    std::fs::rename(&ben.data_directory, network.directory.path().join("Replacement")).unwrap();
+    let (ann, replacement) = (network.start_phone("Ann").await, network.start_phone("Replacement").await);
+    ann.wait_for_status(|status| status.store_notice.as_ref().is_some_and(|each| each.code == "device_unconfirmed"))
+        .await;
+    ann.run_text(&["confirm-device"]).await;
+    ann.run_text(&["pay", "Ben", "2"]).await;
+    replacement.wait_for_balance(700).await;
+}
+
+#[tokio::test]
 async fn retire_device_keeps_a_group_of_which_it_is_the_only_voter() {
     let network = Network::start().await;
     let [ann] = network.form_group(["Ann"]).await;

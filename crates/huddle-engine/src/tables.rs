@@ -16,6 +16,8 @@ use crate::signer::{Signer, SignerExtension};
 pub(crate) const LOCAL_STATE: Table<(), LocalState> = Table::new("engine.local_state");
 pub(crate) const SIGNER: Table<(), Signer> = Table::new("engine.signer");
 pub(crate) const SIGNER_EXTENSION: Table<(), SignerExtension> = Table::new("engine.signer_extension");
+/// The voter id that this store held, with no signed renewal, when its device was retired.
+pub(crate) const RETIRED_VOTER: Table<(), VoterId> = Table::new("engine.retired_voter");
 pub(crate) const OUTBOX: Table<SubmissionIndex, Submission> = Table::new("engine.outbox");
 /// When the payments in [`OUTBOX`] lapse.
 pub(crate) const EXPIRIES: Table<SubmissionIndex, Expiry> = Table::new("engine.expiries");

@@ -92,6 +92,11 @@ impl HuddleNode {
         self.0.confirm_upgrade().map_err(convert_error)
     }
 
+    /// Answers the notice `device_unconfirmed`. Call it only once the user has said that no other device has replaced this one.
+    pub fn confirm_device(&self) -> Result<()> {
+        self.0.confirm_device().map_err(convert_error)
+    }
+
     /// Gives up this device's votes, before its data directory moves to another device.
     pub fn retire_device(&self) -> Result<()> {
         self.0.retire_device().map_err(convert_error)

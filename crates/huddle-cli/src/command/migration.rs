@@ -1,4 +1,4 @@
-//! The steps that a user takes after an upgrade, and before a move to another device.
+//! The steps that a user takes after an upgrade, and around a move to another device.
 
 use anyhow::Result;
 
@@ -7,6 +7,11 @@ use super::context::Context;
 pub async fn confirm_upgrade(context: &Context) -> Result<()> {
     let groups = context.connect_node()?.confirm_upgrade().await?;
     context.output.print_value(&groups, "Confirmed: this data directory is the latest copy.")
+}
+
+pub async fn confirm_device(context: &Context) -> Result<()> {
+    let groups = context.connect_node()?.confirm_device().await?;
+    context.output.print_value(&groups, "Confirmed in each group that asked: no other device has replaced this one.")
 }
 
 pub async fn retire_device(context: &Context) -> Result<()> {

@@ -128,6 +128,12 @@ enum Command {
     /// reverse final payments and spend a ticket twice.
     #[command(after_help = "Example:\n  huddle confirm-upgrade")]
     ConfirmUpgrade,
+    /// Confirm that no other device has replaced this one, when a group's status asks for it
+    ///
+    /// Run it only if you have not used the group on another device since it last ran on this one. Confirming a replaced
+    /// device can reverse final payments.
+    #[command(after_help = "Example:\n  huddle confirm-device")]
+    ConfirmDevice,
     /// Give up this device's votes, before its data directory moves to another device
     #[command(after_help = "Example:\n  huddle retire-device")]
     RetireDevice,
@@ -205,6 +211,7 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::Dissolve(submit) => statement::dissolve_group(context, submit).await,
         Command::Delete(command) => command.run(context).await,
         Command::ConfirmUpgrade => migration::confirm_upgrade(context).await,
+        Command::ConfirmDevice => migration::confirm_device(context).await,
         Command::RetireDevice => migration::retire_device(context).await,
         Command::Issuer(command) => command.run(context),
         Command::Settle(command) => command.run(context),

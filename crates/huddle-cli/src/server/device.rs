@@ -18,6 +18,7 @@ pub fn build_routes() -> OpenApiRouter<Node> {
         .routes(routes!(list_groups, create_group))
         .routes(routes!(join_group))
         .routes(routes!(confirm_upgrade))
+        .routes(routes!(confirm_device))
         .routes(routes!(retire_device))
 }
 
@@ -54,6 +55,13 @@ async fn list_groups(State(node): State<Node>) -> Json<GroupList> {
 #[utoipa::path(post, path = "/v1/confirm-upgrade", tag = "node", responses((status = OK, body = GroupList)))]
 async fn confirm_upgrade(node: State<Node>) -> ApiResult<Json<GroupList>> {
     node.confirm_upgrade()?;
+    Ok(list_groups(node).await)
+}
+
+/// Confirm that no other device has replaced this one, in the groups that show `device_unconfirmed`
+#[utoipa::path(post, path = "/v1/confirm-device", tag = "node", responses((status = OK, body = GroupList)))]
+async fn confirm_device(node: State<Node>) -> ApiResult<Json<GroupList>> {
+    node.confirm_device()?;
     Ok(list_groups(node).await)
 }
 

@@ -20,6 +20,7 @@ const MAX_LISTED_NAMES = 8;
 /** @type {Record<string, string>} */
 const STORE_NOTICE_TITLES = {
   upgrade_unconfirmed: "Upgrade not confirmed",
+  device_unconfirmed: "Is this your latest device?",
   store_replaced: "Another device votes for you",
 };
 

@@ -18,8 +18,10 @@ use crate::message::Message;
 use crate::outbox::ChainHead;
 use crate::signer::hash_entry;
 use crate::signer::negotiation::{
-    Agreement, Announcement, Ballot, LocalView, Need, Negotiation, Stage, VoterState, hash_endorsement,
+    Agreement, Announcement, Ballot, LocalView, Need, Negotiation, Stage, VoterState, build_resume_salt,
+    hash_endorsement, is_from_id_holder,
 };
+use crate::{Notification, StoreNotice};
 
 /// A voter that cannot use its id says so once no block has ended for this long. Usually a quorum replaces the id first.
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,6 +54,14 @@ pub(super) struct RenewalState {
     signing: Option<Signing>,
     /// The hash of the last cut that this voter refused to sign, and the reason.
     refusal: Option<(Hash, RenewalError)>,
+    /// Whether the order has shown this node to be current, and it has run without a pause since. No other device of its
+    /// key can then have replaced it, if they run one at a time.
+    is_latest_device: bool,
+    /// The hash of the cut that this voter signs only after [`Engine::confirm_device`], and of the one that it confirmed.
+    unconfirmed_cut: Option<Hash>,
+    confirmed_cut: Option<Hash>,
+    /// The notice after the last step.
+    notice: Option<StoreNotice>,
     /// The last height at which the announcements left no quorum that could sign events.
     blocked_height: Option<Height>,
     /// Whether a voter that signs no events has announced since the last step.
@@ -187,6 +197,9 @@ impl Engine {
     pub(super) fn run_renewal(&mut self) -> StoreResult<()> {
         self.creator.is_rule_stale |= self.signer.release_pledge(|cut| cut.is_superseded(&self.ledger));
         self.renewal.signing.take_if(|_| self.signer.get_signed_agreement().is_none());
+        // A closed account counts as fresh without a proof.
+        self.renewal.is_latest_device =
+            self.recovery.is_fresh && (self.renewal.is_latest_device || !self.is_account_closed());
         let is_lost = self.check_lost_voter_id();
         let is_involved = is_lost || self.signer.get_pledge().is_some() || self.renewal.has_request;
         let is_undecided = !is_lost && (self.has_lost_voter_id() || self.signer.is_unconfirmed());
@@ -206,7 +219,7 @@ impl Engine {
             self.sign_renewal(ballot, agreement.clone())?;
         }
 
-        let resume = is_lost.then(|| self.select_renewal_resume());
+        let resume = is_lost.then(|| self.select_renewal_resume()).transpose()?;
         let last_event = self.local.last_event.map(|event| event.id).filter(|id| self.signer.owns_voter_id(id.voter));
         let view = LocalView {
             can_vote: self.creator.voter.is_some(),
@@ -228,7 +241,16 @@ impl Engine {
         let is_awaited = |other: &VoterState| other.stage == Stage::Stopped && other.resume.is_none();
         let is_due =
             state.stage != Stage::Voting || state.is_refused || negotiation.iter_states(view.height).any(is_awaited);
-        if let Some((ballot, agreement)) = agreement {
+        // A join or a renewal that stopped before the others cited this voter's first event continues without its user.
+        let is_cited = |voter| self.get_ordered_sequence(voter) > 0 || self.consensus.is_chain_cited(voter);
+        let has_voted = self.creator.voter.is_some_and(is_cited);
+        let cut = agreement.as_ref().map(|(_, agreement)| &agreement.cut);
+        self.renewal.unconfirmed_cut = cut
+            .filter(|_| has_voted && !self.renewal.is_latest_device)
+            .filter(|cut| negotiation.requires_latest_device(&view, &self.signer, cut))
+            .map(|cut| cut.compute_hash(view.group))
+            .filter(|&hash| Some(hash) != self.renewal.confirmed_cut);
+        if let Some((ballot, agreement)) = agreement.filter(|_| self.renewal.unconfirmed_cut.is_none()) {
             self.sign_renewal(ballot, agreement)?;
         }
         self.creator.is_rule_stale = true;
@@ -238,6 +260,19 @@ impl Engine {
         if is_due {
             self.set_announcement(state, if need == Need::Renewal { tips } else { Vec::new() });
         }
+        let notice = self.build_store_notice();
+        if notice != self.renewal.notice {
+            self.renewal.notice = notice;
+            self.notifications.push_back(Notification::StatusChanged);
+        }
+        Ok(())
+    }
+
+    /// Records the user's statement that this member has run the group on no other device since it last ran on this one. It
+    /// applies only to the renewal for which the notice `device_unconfirmed` is shown.
+    pub fn confirm_device(&mut self, now: Instant) -> crate::Result<()> {
+        self.begin_call(now);
+        self.renewal.confirmed_cut = self.renewal.unconfirmed_cut.take().or(self.renewal.confirmed_cut);
         Ok(())
     }
 
@@ -270,13 +305,16 @@ impl Engine {
     }
 
     /// Returns this store's `Resume` for the cut. One that the signer has dropped may precede another store's in the log.
-    fn select_renewal_resume(&mut self) -> Operation {
+    fn select_renewal_resume(&mut self) -> StoreResult<Operation> {
+        let is_id_holder = self.is_id_holder()?;
+        self.renewal.resume.take_if(|resume| is_from_id_holder(resume) != is_id_holder);
         let signed = self.signer.get_pledge().and_then(|pledge| pledge.get_cut().resumes.get(&self.key));
         let mut candidates = signed.into_iter().chain(&self.renewal.resume);
         let unordered = candidates.find(|resume| self.signer.has_salted_entry(&hash_entry(resume))).cloned();
-        let resume = unordered.unwrap_or_else(|| self.ledger.prepare_resume(self.rng.random()));
+        let resume =
+            unordered.unwrap_or_else(|| self.ledger.prepare_resume(build_resume_salt(self.rng.random(), is_id_holder)));
         self.register_salted_entry(&resume);
-        self.renewal.resume.insert(resume).clone()
+        Ok(self.renewal.resume.insert(resume).clone())
     }
 
     /// Signs the checkpoints that follow `agreement`, if this node holds its events and they keep every final entry.

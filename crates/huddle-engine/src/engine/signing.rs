@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Engine;
 use crate::Result;
 use crate::signer::{CounterMark, Generation, Opening, Signer, hash_entry};
-use crate::tables::{SIGNER, SIGNER_EXTENSION};
+use crate::tables::{RETIRED_VOTER, SIGNER, SIGNER_EXTENSION};
 
 /// The counter's file holds the newest ancestors of an own event as far as the write stays within one page. In a small
 /// group that is all that the store's commit adds, and no other voter in reach may hold them.
@@ -33,6 +33,10 @@ pub(super) struct Watermark {
     pub log_head: Option<(u64, Hash)>,
     /// The device has signed events only under lower ids.
     end_voter: VoterId,
+    /// Whether it has signed a renewal as an intact voter since its last event. This follows the [`CounterExtension`],
+    /// except in the counters of release 0.3.0.
+    #[serde(skip)]
+    has_vouched: bool,
 }
 
 /// What follows the [`CounterValue`], except in a counter of format version 3.
@@ -46,7 +50,14 @@ struct CounterExtension {
 }
 
 fn decode_counter(mut bytes: &[u8]) -> Option<(CounterValue, CounterExtension)> {
-    Some((codec::decode_prefix(&mut bytes).ok()?, codec::decode(bytes).unwrap_or_default()))
+    let value = codec::decode_prefix(&mut bytes).ok()?;
+    let mut extension: CounterExtension = codec::decode_prefix(&mut bytes).unwrap_or_default();
+    extension.watermark.has_vouched = codec::decode(bytes).unwrap_or_default();
+    Some((value, extension))
+}
+
+fn encode_counter(value: &CounterValue, extension: &CounterExtension) -> Vec<u8> {
+    codec::encode(&(value, extension, extension.watermark.has_vouched))
 }
 
 impl Engine {
@@ -112,12 +123,15 @@ impl Engine {
         {
             let extension =
                 CounterExtension { watermark: self.watermark, unverified: Some(mark.generation), ..previous };
-            return self.store.set_counter(codec::encode(&(value, extension)), CounterOrder::AfterStore);
+            return self.store.set_counter(encode_counter(&value, &extension), CounterOrder::AfterStore);
         }
         if let Some(event) = &own_event {
             let log_head = Some((self.ledger.log().length(), self.ledger.log().compute_root()));
-            self.watermark = Watermark { log_head, end_voter: VoterId(event.id().voter.0.saturating_add(1)) };
+            let end_voter = VoterId(event.id().voter.0.saturating_add(1));
+            self.watermark = Watermark { log_head, end_voter, has_vouched: false };
         }
+        self.watermark.has_vouched |=
+            self.signer.get_signed_agreement().is_some_and(|(_, signed)| !signed.cut.resumes.contains_key(&self.key));
         let extension = CounterExtension {
             watermark: self.watermark,
             unverified: None,
@@ -126,7 +140,7 @@ impl Engine {
         let mut value = CounterValue { mark, events: Vec::new() };
         if let Some(own_event) = own_event.filter(|_| mark.redo_from.is_some()) {
             let others = self.consensus.iter_live_events().filter(|event| event.hash() != own_event.hash());
-            let mut byte_count = codec::get_encoded_size(&(&value, &extension));
+            let mut byte_count = encode_counter(&value, &extension).len();
             for event in [&own_event].into_iter().chain(Vec::from_iter(others).into_iter().rev()) {
                 let parts = (event.body().clone(), event.signed_header().signature);
                 byte_count += codec::get_encoded_size(&parts);
@@ -137,7 +151,7 @@ impl Engine {
             }
         }
         let order = if mark.redo_from.is_some() { CounterOrder::Concurrent } else { CounterOrder::AfterStore };
-        self.store.set_counter(codec::encode(&(value, extension)), order);
+        self.store.set_counter(encode_counter(&value, &extension), order);
     }
 
     /// Records that this run has created `operation` with a random salt. Whatever is ordered after it is newer than this
@@ -206,6 +220,15 @@ impl Engine {
         !self.list_missing_voters(self.now).is_empty()
     }
 
+    /// Returns whether the counter, or the store of a retired device, shows that this key has vouched in no renewal under its
+    /// id in the roster.
+    pub(super) fn is_id_holder(&self) -> StoreResult<bool> {
+        let Some(voter) = self.ledger.roster().find_voter_by_key(&self.key) else { return Ok(false) };
+        let is_last_signed_id = self.watermark.end_voter.0.checked_sub(1) == Some(voter.id.0);
+        Ok(is_last_signed_id && !self.watermark.has_vouched
+            || self.store.get_row(&RETIRED_VOTER, &())? == Some(voter.id))
+    }
+
     /// Gives up this device's voter ids and halts, because its member moves to another device. If it starts again, it
     /// vouches in no renewal. The only voter of a roster keeps its id, since no other device could get one.
     pub fn retire_store(&mut self, now: Instant) -> Result<()> {
@@ -213,6 +236,12 @@ impl Engine {
         let is_only_voter = self.has_ledger() && self.ledger.iter_renewal_voters().all(|voter| voter.key == self.key);
         if is_only_voter || self.ledger.is_closed() {
             return Ok(());
+        }
+        if let Some(voter) = self.creator.voter
+            && self.signer.get_signed_agreement().is_none()
+            && !self.signer.is_unconfirmed()
+        {
+            self.store.put_row(&RETIRED_VOTER, &(), &voter);
         }
         self.signer.retire_store();
         self.apply_roster();

@@ -19,6 +19,9 @@ pub type Ballot = u64;
 /// The limit on the rise of a ballot in one step, so that a dishonest voter cannot exhaust the ballots.
 const MAX_BALLOT_INCREMENT: Ballot = 1 << 24;
 
+/// Ends the salt of a `Resume` for which [`build_resume_salt`] got `is_id_holder`.
+const ID_HOLDER_SUFFIX: [u8; 2] = *b"id";
+
 /// A cut that every voter has endorsed in one ballot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Agreement {
@@ -93,6 +96,18 @@ impl Announcement {
 /// Returns the digest that an endorsement signs. Pledges in stores of format version 3 have ballot 0.
 pub(crate) fn hash_endorsement(ballot: Ballot, cut_hash: Hash) -> Hash {
     if ballot == 0 { cut_hash } else { Hash::compute("huddle/renewal-ballot", &(ballot, cut_hash)) }
+}
+
+/// Returns the salt of a lost voter's `Resume`, with 48 bits of `random_bytes`. `is_id_holder` states that the voter knows
+/// that it has vouched in no renewal under its id in the roster. Only the device that held that id can know this.
+pub(crate) fn build_resume_salt(mut random_bytes: [u8; 8], is_id_holder: bool) -> [u8; 8] {
+    random_bytes[6..].copy_from_slice(&if is_id_holder { ID_HOLDER_SUFFIX } else { [0; 2] });
+    random_bytes
+}
+
+/// Returns the `is_id_holder` of [`build_resume_salt`].
+pub(crate) fn is_from_id_holder(resume: &Operation) -> bool {
+    matches!(resume, Operation::Resume { salt, .. } if salt.ends_with(&ID_HOLDER_SUFFIX))
 }
 
 /// Returns the position of an endorsement in a total order. Further events or lost voters raise it within a ballot.
@@ -224,6 +239,23 @@ impl Negotiation {
         } else {
             Need::Renewal
         }
+    }
+
+    /// Returns whether this voter may sign `cut` only if no other device of its key has run since this one did.
+    ///
+    /// A lost voter's former device may have vouched for such a device in another renewal, of which no store in `cut` has a
+    /// record. That renewal needed every key, so the signature of one honest, intact voter rules it out too.
+    pub fn requires_latest_device(&self, view: &LocalView, signer: &Signer, cut: &Cut) -> bool {
+        let cut_hash = cut.compute_hash(view.group);
+        let intact_signers = self.iter_states(view.height).filter(|state| {
+            state.stage == Stage::Signed
+                && state.endorsement.is_some_and(|(hash, _)| hash == cut_hash)
+                && !cut.resumes.contains_key(&state.key)
+        });
+        !cut.resumes.contains_key(&view.key)
+            && !cut.resumes.values().all(is_from_id_holder)
+            && signer.get_signed_agreement().is_none_or(|(_, signed)| signed.cut != *cut)
+            && intact_signers.count() <= view.keys.len().saturating_sub(1) / 3
     }
 
     /// Updates the pledge of `signer` for the `held` events. Returns the state to announce, and the agreement to sign.

@@ -9,7 +9,7 @@ use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use stateright::{Checker, Model, Property};
 
-use super::negotiation::{LocalView, Negotiation, Stage, VoterState};
+use super::negotiation::{LocalView, Negotiation, Stage, VoterState, build_resume_salt};
 use super::*;
 
 const GROUP: GroupId = GroupId([0; 32]);
@@ -29,6 +29,8 @@ struct Device {
     negotiation: Negotiation,
     /// The number of each voter's events that it holds.
     tips: Vec<u32>,
+    /// Whether it has taken a step of the negotiation. Tracked only for [`NegotiationModel::has_confirmations`].
+    has_run: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -44,8 +46,8 @@ struct Network {
 
 impl StdHash for Network {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        for Device { signer, negotiation, tips, .. } in &self.devices {
-            (signer, codec::encode(negotiation), tips).hash(hasher);
+        for Device { signer, negotiation, tips, has_run, .. } in &self.devices {
+            (signer, codec::encode(negotiation), tips, has_run).hash(hasher);
         }
         (Vec::from_iter(self.messages.keys()), &self.signers, &self.tips).hash(hasher);
     }
@@ -64,6 +66,8 @@ struct NegotiationModel {
     /// Each device's voter, and whether its store is intact.
     devices: Vec<(u8, bool)>,
     max_event_count: u32,
+    /// Whether an intact device counts as its key's latest only until another device of that key has run.
+    has_confirmations: bool,
 }
 
 impl NegotiationModel {
@@ -76,14 +80,25 @@ impl NegotiationModel {
             key: PublicKey([index; 32]),
         };
         let voters = BTreeSet::from_iter(devices.iter().map(|&(voter, _)| voter)).into_iter().map(create_voter);
-        Self { roster: Roster { epoch: 0, voters: voters.collect() }, devices, max_event_count }
+        Self {
+            roster: Roster { epoch: 0, voters: voters.collect() },
+            devices,
+            max_event_count,
+            has_confirmations: false,
+        }
     }
 
     /// Does what the engine does in one step of device `index`, and returns its announcement.
     fn run_step(&self, network: &mut Network, index: usize) -> Message {
-        let Device { voter, salt, signer, negotiation, tips } = &mut network.devices[index];
+        let own = &network.devices[index];
+        let others =
+            Vec::from_iter(network.devices.iter().filter(|each| each.voter == own.voter && each.salt != own.salt));
+        let (is_id_holder, is_latest_device) = (others.is_empty(), others.iter().all(|other| !other.has_run));
+        let Device { voter, salt, signer, negotiation, tips, has_run } = &mut network.devices[index];
+        *has_run = self.has_confirmations;
+        let salt = build_resume_salt([*salt; 8], is_id_holder);
         let Voter { id, key, .. } = self.roster.voters[usize::from(*voter)];
-        let resume = Operation::Resume { checkpoint: Fingerprint::compute(&GROUP, &[0; 32]), salt: [*salt; 8] };
+        let resume = Operation::Resume { checkpoint: Fingerprint::compute(&GROUP, &[0; 32]), salt };
         let view = LocalView {
             group: &GROUP,
             key,
@@ -99,7 +114,9 @@ impl NegotiationModel {
         let next_voter = VoterId(self.roster.voters.len() as u32);
         let held = Cut { height: 0, tips, pending_voters: next_voter..next_voter, resumes: BTreeMap::new() };
         let (mut state, agreement) = negotiation.run_step(&view, signer, held, |_| Signature([0; 64]));
-        if let Some((ballot, agreement)) = agreement {
+        if let Some((ballot, agreement)) = agreement
+            && (is_latest_device || !negotiation.requires_latest_device(&view, signer, &agreement.cut))
+        {
             network.signers.entry(codec::encode(&agreement.cut)).or_default().insert(*voter);
             signer.sign_agreement(ballot, agreement, &key);
         }
@@ -163,6 +180,7 @@ impl Model for NegotiationModel {
             signer: Signer::new(0, is_intact.then_some(VoterId(0))),
             negotiation: Negotiation::default(),
             tips: tips.clone(),
+            has_run: false,
         });
         vec![Network { devices: devices.collect(), messages: BTreeMap::new(), signers: BTreeMap::new(), tips }]
     }
@@ -288,6 +306,51 @@ fn three_voters_finish_with_late_events_or_two_restored_devices_of_one_key() {
 fn three_voters_finish_or_cancel_with_old_devices_and_their_replacements() {
     for (intact_voters, lost_voters) in [(&[0, 1, 2][..], &[2][..]), (&[0, 2], &[1, 2]), (&[0, 1, 2], &[1, 2])] {
         check_random_paths(&NegotiationModel::new(intact_voters, lost_voters, 3), 600);
+    }
+}
+
+/// Runs `model` with one device per key at a time, which it switches at random. Returns the number of runs in which a cut
+/// completes, and of those in which another cut gets its first signature of an intact voter afterwards.
+fn count_completed_runs(model: &NegotiationModel) -> (usize, usize) {
+    let choices = model.list_device_choices();
+    let count_vouched_cuts = |network: &Network| {
+        let cuts = network.signers.iter().map(|(cut, signers)| (codec::decode::<Cut>(cut).unwrap(), signers));
+        cuts.filter(|(cut, signers)| signers.iter().any(|&voter| !cut.resumes.contains_key(&PublicKey([voter; 32]))))
+            .count()
+    };
+    let (mut complete_count, mut conflict_count) = (0, 0);
+    for seed in 0..500 {
+        let (rng, mut network) = (&mut ChaCha20Rng::seed_from_u64(seed), model.init_states().remove(0));
+        let mut cut_count_at_completion = None;
+        for _ in 0..6 {
+            let indices = &choices[rng.random_range(0..choices.len())];
+            indices.iter().for_each(|&index| network.devices[index].negotiation = Negotiation::default());
+            for _ in 0..rng.random_range(0..8 * indices.len()) {
+                let message = model.run_step(&mut network, indices[rng.random_range(0..indices.len())]);
+                for &receiver in indices {
+                    rng.random_bool(0.8).then(|| network.devices[receiver].receive_message(&message));
+                }
+                if model.iter_complete_cuts(&network).next().is_some() {
+                    cut_count_at_completion.get_or_insert_with(|| count_vouched_cuts(&network));
+                }
+            }
+        }
+        complete_count += usize::from(cut_count_at_completion.is_some());
+        conflict_count +=
+            usize::from(cut_count_at_completion.is_some_and(|count| count < count_vouched_cuts(&network)));
+    }
+    (complete_count, conflict_count)
+}
+
+#[test]
+fn old_devices_that_wait_for_a_confirmation_sign_no_other_cut_after_a_renewal() {
+    for voters in [&[0, 1][..], &[0, 1, 2]] {
+        let model = NegotiationModel::new(voters, voters, 0);
+        let (_, conflict_count) = count_completed_runs(&model);
+        assert!(conflict_count > 0, "expected a conflict among {voters:?} without confirmations");
+        let (complete_count, conflict_count) =
+            count_completed_runs(&NegotiationModel { has_confirmations: true, ..model });
+        assert!(complete_count > 0 && conflict_count == 0, "{voters:?}: {conflict_count} of {complete_count} runs");
     }
 }
 

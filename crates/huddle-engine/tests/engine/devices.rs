@@ -159,7 +159,124 @@ fn retired_device_does_not_vouch_for_a_member_that_restores_on_a_new_device() {
     network.assert_stopped();
 }
 
-/// Without the retirement, no rule can tell that case from a plain move of the second member, which must recover.
+impl Network {
+    /// Asserts that device `index` asks its user before it vouches, and that nothing becomes final meanwhile.
+    #[track_caller]
+    fn assert_device_unconfirmed(&mut self, index: usize) {
+        let id = self.submit_transfer(0, "unconfirmed", 1, 1);
+        self.run_for(Duration::from_secs(30));
+        assert_eq!(self.devices[0].engine.get_submission(&id).unwrap().state, SubmissionState::Pending);
+        assert_eq!(self.get_notice_code(index).as_deref(), Some("device_unconfirmed"));
+    }
+
+    fn restart_device(&mut self, index: usize) {
+        self.replace_device(index, self.devices[index].disk.clone());
+    }
+}
+
+#[test]
+fn unretired_device_does_not_vouch_for_a_member_that_restores_on_a_new_device() {
+    let mut network = form_idle_group(2);
+    let backup = pay_on_second_device(&mut network, false);
+    // A confirmation that precedes the notice has no effect.
+    network.devices[0].engine.confirm_device(network.now).unwrap();
+    network.replace_device(1, backup);
+    network.assert_device_unconfirmed(0);
+    assert!(network.devices[1].engine.get_status(network.now).store_notice.unwrap().message.contains("confirm-device"));
+}
+
+#[test]
+fn old_devices_of_two_members_that_have_both_moved_do_not_renew() {
+    let mut network = form_idle_group(2);
+    let old_devices = [0, 1].map(|index| {
+        let old_device = network.replace_device(index, network.copy_store(index));
+        network.wait_for_phase(index, Phase::Voting);
+        network.complete_transfer(index, "on-new-device", 1 - index, 40);
+        network.run_for(Duration::from_secs(3));
+        (index, old_device)
+    });
+    for (index, disk) in old_devices {
+        network.replace_device(index, disk);
+    }
+    network.assert_device_unconfirmed(1);
+}
+
+#[test]
+fn counter_that_has_vouched_for_a_move_does_not_let_the_old_device_vouch_for_its_restored_store() {
+    let mut network = form_idle_group(2);
+    let backup = network.copy_store(1);
+    let old_device = network.replace_device(0, network.copy_store(0));
+    while network.get_notice_code(1).is_none() {
+        network.run_for(STEP);
+    }
+    network.run_with_filter(Duration::from_secs(2), |source, _| source == 1);
+    assert_eq!([0, 1].map(|index| network.count_renewals(index)), [1, 0]);
+    network.restore_store(1, backup.store);
+    network.replace_device(0, old_device);
+    network.assert_device_unconfirmed(0);
+}
+
+/// Cuts the founder's first device off, without stopping it, while its member pays on a second one.
+fn pay_while_first_device_runs(is_suspended: bool) -> Network {
+    let mut network = form_idle_group(2);
+    let backup = network.copy_store(1);
+    let second_index = network.add_second_device(0, network.copy_store(0));
+    let request = Request::Transfer { payee: derive_key(1).get_public_key(), amount: 40, reference: String::new() };
+    let id = network.devices[second_index].engine.submit(network.now, "rent".parse().unwrap(), request).unwrap().id;
+    network.run_with_filter(Duration::from_secs(20), |source, destination| source.min(destination) > 0);
+    assert_eq!(network.devices.pop().unwrap().engine.get_submission(&id).unwrap().state, SubmissionState::Applied);
+    if is_suspended {
+        network.devices[0].engine.handle_suspend(network.now);
+    }
+    network.replace_device(1, backup);
+    network
+}
+
+#[test]
+fn device_that_was_suspended_while_its_replacement_ran_does_not_vouch() {
+    pay_while_first_device_runs(true).assert_device_unconfirmed(0);
+}
+
+#[test]
+#[should_panic(expected = "bug 103")]
+fn device_that_ran_out_of_range_while_its_replacement_ran_does_not_vouch() {
+    let mut network = pay_while_first_device_runs(false);
+    network.run_for(Duration::from_secs(30));
+    assert_eq!(network.count_renewals(0), 0, "bug 103");
+}
+
+#[test]
+fn one_running_or_confirmed_voter_lets_the_restarted_ones_vouch_for_a_move() {
+    for restarted_count in [1, 2] {
+        let mut network = form_idle_group(3);
+        network.replace_device(2, network.copy_store(2));
+        (0..restarted_count).for_each(|index| network.restart_device(index));
+        if restarted_count == 2 {
+            network.assert_device_unconfirmed(1);
+            network.devices[1].engine.confirm_device(network.now).unwrap();
+        }
+        network.complete_transfer(2, "second", 0, 1);
+    }
+}
+
+#[test]
+fn restarted_voters_vouch_unasked_for_a_restore_on_the_same_device_or_a_move_after_retirement() {
+    for (member_count, is_move) in [(2, false), (2, true), (3, false), (3, true)] {
+        let mut network = form_idle_group(member_count);
+        let backup = network.copy_store(0);
+        network.complete_transfer(0, "second", 1, 1);
+        if is_move {
+            network.devices[0].engine.retire_store(network.now).unwrap();
+            network.replace_device(0, network.copy_store(0));
+        } else {
+            network.restore_store(0, backup.store);
+        }
+        (0..member_count).for_each(|index| network.restart_device(index));
+        network.complete_transfer(0, "third", 1, 1);
+    }
+}
+
+/// Without the retirement, only the user can tell that case from a plain move of the second member.
 #[test]
 fn unretired_device_and_a_backup_on_a_new_device_hold_the_same_bytes_as_after_a_plain_move() {
     let [plain_move, after_payment] = [false, true].map(|has_payment| {
@@ -345,6 +462,22 @@ fn lost_store_recovers_with_an_invite_whose_roster_has_signed_no_checkpoint() {
         let invite = Invite { pin, ..network.devices[0].engine.create_invite(network.now).unwrap() };
         assert!(network.join_after_store_loss(&invite, true), "bug 408");
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 317")]
+fn member_on_a_new_device_does_not_vote_under_its_former_id_on_the_branch_of_a_dishonest_inviter() {
+    let mut network = Network::form_group(1);
+    let clone = network.devices[0].disk.create_copy();
+    network.add_member();
+    network.complete_transfer(1, "first", 0, 1);
+    let former_epoch = network.devices[1].engine.get_status(network.now).epoch;
+    network.replace_device(0, clone);
+    let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+    let is_voting = network.join_after_store_loss(&invite, false);
+    // Each epoch of either branch adds one voter id, so equal epochs mean equal ids.
+    let epoch = network.devices[1].engine.get_status(network.now).epoch;
+    assert!(!is_voting || epoch > former_epoch, "bug 317: the member votes under its former id");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The steps that a user takes after an upgrade, and before a move to another device.
+//! The steps that a user takes after an upgrade, and around a move to another device.
 
 use huddle_engine::Engine;
 
@@ -13,6 +13,15 @@ impl Node {
             group.update(Engine::confirm_upgrade)?;
         }
         self.device.runtime.tickets.confirm_upgrade()
+    }
+
+    /// Confirms that this member has used the groups that show `device_unconfirmed` on no other device since they last ran
+    /// on this one. It has no effect on other groups. Confirming a replaced device can reverse payments.
+    pub fn confirm_device(&self) -> Result<()> {
+        for group in self.list_groups().into_iter().filter(|group| group.get_status().is_ok()) {
+            group.update(Engine::confirm_device)?;
+        }
+        Ok(())
     }
 
     /// Gives up this device's votes and halts its groups, because the data directory moves to another device. A group

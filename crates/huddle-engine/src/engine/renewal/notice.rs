@@ -6,7 +6,7 @@ use huddle_types::PublicKey;
 
 use crate::StoreNotice;
 use crate::engine::Engine;
-use crate::signer::negotiation::Need;
+use crate::signer::negotiation::{Need, Stage, is_from_id_holder};
 
 const REMEDY: &str = "Unless members with a later roster come into range, export a statement and open a new group.";
 
@@ -51,10 +51,25 @@ impl Engine {
                  voters have checked it. If they cannot, and it is this member's latest copy, run `huddle confirm-upgrade`."
                     .to_owned(),
             ),
+            Need::Renewal if self.renewal.unconfirmed_cut.is_some() => (
+                "device_unconfirmed",
+                format!(
+                    "{cause} This device was stopped meanwhile, so it cannot tell whether another one has replaced it. If this \
+                     member has not used the group on another device since, run `huddle confirm-device`. Otherwise start \
+                     that device: a recovery from this one can reverse final payments."
+                ),
+            ),
             Need::Renewal => {
                 let missing = list_names(&|key| *key != self.key && !states.contains_key(key));
-                let ending =
-                    if missing.is_empty() { "All have answered".into() } else { format!("Missing: {missing}") };
+                let is_unsigned = |key: &PublicKey| states.get(key).is_some_and(|state| state.stage != Stage::Signed);
+                let unsigned = list_names(&|key| *key != self.key && !lost.contains_key(key) && is_unsigned(key));
+                let ending = if !missing.is_empty() {
+                    format!("Missing: {missing}")
+                } else if unsigned.is_empty() || lost.values().all(is_from_id_holder) {
+                    "All have answered".into()
+                } else {
+                    format!("The devices of {unsigned} have not signed, and may be asking for `huddle confirm-device`")
+                };
                 ("renewal_needs_all_voters", format!("{cause} Recovery needs every voter. {ending}."))
             }
             _ if !lost.is_empty() || self.signer.is_restored && !self.signer.is_verified() && !self.is_current() => {
