@@ -41,6 +41,7 @@ impl Ledger {
                 Item::RevivalPart(part) => self.add_revival_part(creator.id, part),
                 Item::ReportSilence(voters) => self.record_silence_report(creator.id, voters),
                 Item::YieldVote => self.schedule.yielding_voter = Some(creator.id),
+                Item::TrackPriceCodes => self.state.paid_price_codes = Some(Default::default()),
             }
         }
         std::mem::take(&mut self.new_records)
@@ -62,6 +63,8 @@ impl Ledger {
             Item::RevokeTicket(revocation) => self.check_revocation(revocation).is_ok(),
             Item::Revive(archived) => self.can_revive(archived),
             Item::RevivalPart(part) => self.can_add_revival_part(part),
+            // Version 2 would not return the draw of a rejected payment to its ticket.
+            Item::TrackPriceCodes => self.genesis.is_v3() && self.state.paid_price_codes.is_none(),
             Item::ReportSilence(voters) => voters.iter().any(|&voter| self.accepts_silence_report(voter)),
             Item::YieldVote => self.schedule.yielding_voter.is_none() && self.is_till_requesting_vote(),
         }

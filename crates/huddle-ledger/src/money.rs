@@ -50,6 +50,7 @@ impl Ledger {
         }
         ensure(is_refund || !self.is_vendor_account(payer.id), Rejection::TakingsLocked)?;
         check_amount(transfer.amount)?;
+        self.check_price_code(payer.id, operation)?;
         let refunder = self.check_refund(payer.id, payee, transfer, operation.get_refunded_terms())?;
         let from_takings = self.check_refund_funding(refunder, payer, transfer.amount)?;
         if let Purpose::Request(position) = transfer.get_purpose() {
@@ -74,6 +75,7 @@ impl Ledger {
         evidence: &DebitEvidence,
     ) {
         operation.get_draws().iter().for_each(|draw| self.apply_draw(payer, draw));
+        self.record_price_payment(payer, operation);
         let mut earlier_total = 0;
         match transfer.get_purpose() {
             Purpose::Payment => {}

@@ -42,6 +42,10 @@ pub(crate) struct State {
     /// The default takes no bytes, and is the only value outside a vendor's version-4 stall.
     #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
     pub stall_planner: StallPlanner,
+    /// The latest paid price codes with their payers, oldest first. `None` takes no bytes, and is the only value before
+    /// an [`huddle_types::Item::TrackPriceCodes`].
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub paid_price_codes: Option<VecDeque<(Fingerprint, AccountId)>>,
 }
 
 /// The version-3 state of a group. The default takes no bytes, and is the only value in a version-2 group.
@@ -68,7 +72,9 @@ impl State {
     /// Returns the bytes of a snapshot: the version-2 fields, and then the extensions up to the last that is not the
     /// default.
     pub fn encode(&self) -> Vec<u8> {
-        if self.stall_planner != StallPlanner::default() {
+        if let Some(codes) = &self.paid_price_codes {
+            codec::encode(&(self, &self.extension, &self.v4_extension, &self.stall_planner, codes))
+        } else if self.stall_planner != StallPlanner::default() {
             codec::encode(&(self, &self.extension, &self.v4_extension, &self.stall_planner))
         } else if self.v4_extension != StateExtensionV4::default() {
             codec::encode(&(self, &self.extension, &self.v4_extension))
@@ -91,6 +97,9 @@ impl State {
         }
         if !remainder.is_empty() {
             state.stall_planner = codec::decode_prefix(&mut remainder)?;
+        }
+        if !remainder.is_empty() {
+            state.paid_price_codes = Some(codec::decode_prefix(&mut remainder)?);
         }
         if state.encode() == bytes { Ok(state) } else { Err(DecodeError::NotCanonical) }
     }

@@ -86,6 +86,8 @@ pub enum Item {
     RevivalPart(Box<RevivalPart>),
     /// From the only voter of a vendor's stall: passes the vote to the founder, whose `Resume` is queued.
     YieldVote,
+    /// Makes the group record who pays each price code from now on, and reject another account's payment of it.
+    TrackPriceCodes,
 }
 
 /// Consecutive bytes of an encoded [`ArchivedAccount`]. The account is revived once one voter has had all parts ordered

@@ -84,6 +84,8 @@ pub enum Rejection {
     TakingsLocked,
     /// the purchase did not reach the stall in time, and nothing was paid
     Lapsed,
+    /// another customer has already paid this price code, and nothing was paid; ask the vendor for a new one
+    PriceCodePaid,
 }
 
 impl Rejection {

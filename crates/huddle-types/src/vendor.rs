@@ -110,6 +110,8 @@ pub struct PaymentCode {
     pub price: Option<Price>,
 }
 
+const PRICE_PREFIX: &str = "price:";
+
 /// The price of one order.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Price {
@@ -117,6 +119,20 @@ pub struct Price {
     pub amount: Amount,
     /// The memo of the payment, by which the device that shows the code recognizes it.
     pub reference: Memo,
+}
+
+impl Price {
+    /// Returns a price of `amount` whose reference holds `salt`.
+    pub fn new(amount: Amount, salt: u32) -> Self {
+        Self { amount, reference: format!("{PRICE_PREFIX}{salt:08x}").parse().expect("the reference is a valid memo") }
+    }
+
+    /// Returns whether `memo` has the form of a price's reference.
+    pub fn is_reference(memo: &str) -> bool {
+        let is_salt =
+            |text: &str| text.len() == 8 && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
+        memo.strip_prefix(PRICE_PREFIX).is_some_and(is_salt)
+    }
 }
 
 impl std::fmt::Display for PaymentCode {

@@ -12,23 +12,38 @@ import {
   waitForDialogText,
   waitForText,
 } from "./devices.js";
-import { clickButton, joinGroup, readOrder, waitForItem } from "./harness.js";
+import { clickButton, joinGroup, pasteCode, readOrder, submitForm, waitForItem } from "./harness.js";
 
 test("the Charge card shows each payment of its code, their refunds, and the stall's closing", async (context) => {
-  const { till, customer, addDevice, issueCode } = await openStall(context);
-  const [page, other] = [await till.openWallet(), await addDevice()];
-  await other.runLine(`ticket add ${await issueCode("ticket", "10")}`);
+  const { till, customer } = await openStall(context);
+  const page = await till.openWallet();
   const code = await showPriceCode(page, "8");
   await customer.runLine(`buy ${code} 8`);
-  await other.runLine(`buy ${code} 8`);
+  await customer.runLine(`buy ${code} 8`);
   await waitForDialogText(page, "This code was paid 2 times");
-  await till.runLine(`refund ${await findLastPayment(other)}`);
+  await till.runLine(`refund ${await findLastPayment(customer)}`);
   await waitForDialogText(page, "8.00 EUR refunded");
   assert.equal(await page.locator("dialog .order.final").count(), 1);
   await clickButton(page, "Close");
   await showPriceCode(page, "3");
   await till.runLine("dissolve");
   await waitForDialogText(page, "This stall is closed");
+});
+
+test("a second customer's payment of a price code is rejected, and its value returns", async (context) => {
+  const { till, customer, addDevice, issueCode } = await openStall(context);
+  const [tillPage, other] = [await till.openWallet(), await addDevice()];
+  await other.runLine(`ticket add ${await issueCode("ticket", "10")}`);
+  const [code, page] = [await showPriceCode(tillPage, "8"), await other.openWallet()];
+  await pasteCode(page, "Pay a stall", code);
+  await waitForDialogText(page, "left to spend");
+  await customer.runLine(`buy ${code} 8`);
+  await submitForm(page);
+  await page.locator(".order.rejected").getByText("Another customer has already paid this code").waitFor();
+  await waitForText(page, "Left on your ticket10.00 EUR");
+  await readOrder(tillPage, "8.00 EUR");
+  assert.equal(await tillPage.locator("dialog .order.final").count(), 1);
+  assert.equal((await till.runJson("balance")).final, 800);
 });
 
 test("the sheets of a request and of a payment follow a withdrawal and a refund", async (context) => {

@@ -20,6 +20,7 @@ const REASON_TEXTS = {
   already_paid: "The earlier attempt was paid, so this one was not.",
   superseded: "A later attempt replaced this one. Nothing was paid.",
   lapsed: "The stall did not answer in time: it is closed or out of range. Nothing was paid.",
+  price_code_paid: "Another customer has already paid this code. Nothing was paid. Ask the vendor for a new one.",
   ticket_blocked: "The ticket is blocked. Ask the operator.",
   ticket_unconfirmed:
     "The ticket is from release 0.1, and may be a backup’s. If it is not, run “huddle confirm-upgrade” to spend it.",

@@ -3,6 +3,7 @@
 mod archive;
 mod deadlines;
 mod faults;
+mod price_codes;
 mod rejoining;
 
 use std::collections::BTreeMap;

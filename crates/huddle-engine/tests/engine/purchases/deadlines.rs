@@ -5,7 +5,7 @@ use huddle_types::PeerId;
 use super::*;
 
 impl Stall {
-    fn restart_till(&mut self, disk: Disk, skew_ms: i64) {
+    pub(super) fn restart_till(&mut self, disk: Disk, skew_ms: i64) {
         let others = self.network.devices.split_off(1);
         self.network.devices.clear();
         self.network.add_device(disk, |config, store, now| Engine::open(skew_clock(config, skew_ms), store, now));
