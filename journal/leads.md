@@ -36,4 +36,3 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - A script that seals its own datagrams must use wire version 4, or it passes without reaching the node.
 - No tester has tried variants of the fixes of 106 to 108, 111, 114, 115, 117, 118, 217 to 222, 303, 307, 314, 402, 408, 411, 418 to 421, 434, 436, 437, 501, 502 and 510, nor read the second
   fixes of 113, 114, 124, 204, 227, 240 to 243, 403, 441 and 525 to 528.
-- `churn_keeps_its_rates_and_the_size_of_the_group` checks mean rates over four seeds, and no longer bounds the members that are still leaving. A tester judged that less strict.

@@ -153,23 +153,28 @@ fn count_churn(seed: u64) -> (u32, u32) {
     let (_, history) =
         record_history(&["duration_s=240", "group.members=10", "load.transfers_per_s=0", churn, &seed], 1);
     let (mut member_count, mut change_count, mut sleep_count) = (10, 0, 0);
+    let mut leaving_count = 0;
     let mut notice_times_us = std::collections::BTreeMap::new();
     for record in history.iter().skip_while(|record| record.content != Content::LoadStart) {
         match record.content {
             Content::Join { .. } => (member_count, change_count) = (member_count + 1, change_count + 1),
             Content::Phase { phase: huddle_engine::Phase::Leaving } => {
-                member_count -= i32::from(notice_times_us.insert(record.node, record.time_us).is_none())
+                let is_first = i32::from(notice_times_us.insert(record.node, record.time_us).is_none());
+                (member_count, leaving_count) = (member_count - is_first, leaving_count + is_first);
             }
             Content::Depart { is_permanent: true, .. } => {
                 assert!(record.time_us - notice_times_us[&record.node] < 30_000_000, "{record:?}");
-                change_count += 1;
+                (change_count, leaving_count) = (change_count + 1, leaving_count - 1);
             }
             Content::Return { .. } => sleep_count += 1,
             _ => {}
         }
         // A newcomer joins late while every host is away.
         assert!((8..=10).contains(&member_count), "{member_count} members have not given notice at {record:?}");
+        assert!(member_count + leaving_count <= 12, "{leaving_count} members are leaving at {record:?}");
     }
+    assert!((25..55).contains(&change_count), "expected about 40 joins and departures, found {change_count}");
+    assert!((30..66).contains(&sleep_count), "expected about 48 sleeps, found {sleep_count}");
     (change_count, sleep_count)
 }
 
