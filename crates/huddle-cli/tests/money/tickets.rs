@@ -190,6 +190,7 @@ async fn each_file_settles_its_sale_after_the_stall_has_lost_its_quorum() {
             phone.run_line(format!("{command} --output {}", operator.get_path("file.json").display())).await;
             let line = format!("settle file.json --issuer {} --json", operator.issuer);
             let report = operator.run_command(line).await.expect_json(0);
+            std::fs::remove_file(operator.get_path("file.json")).unwrap();
             assert_eq!(report["currencies"][0]["totals"]["owed"], 1200, "{} {command}", phone.name);
         }
     }
