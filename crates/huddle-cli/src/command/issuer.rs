@@ -1,8 +1,10 @@
 //! The payments operator's commands, which need no node.
 
+mod subtotals;
+
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use huddle_engine::GroupSettings;
 use huddle_types::{Amount, BearerTicket, Currency, GroupId, KeySeed, PublicKey, SecretKey, TopUp};
 use serde_json::json;
@@ -11,16 +13,16 @@ use super::context::Context;
 use super::files::{check_absent, read_sheet_with_units, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
-use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text};
+use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text, is_column_title};
 
 const AMOUNT_COLUMN: &str = "amount";
 const TOTAL_LABELS: [&str; 9] =
     ["total", "totals", "grand total", "subtotal", "sum", "summe", "gesamt", "totaal", "totale"];
 /// These and [`TOTAL_LABELS`] also occur in longer labels and in names, so such a row must be a sum too.
 const TOTAL_WORDS: [&str; 12] = [
+    "ergebnis",
+    "gesamtbetrag",
     "gesamtergebnis",
-    "gesamtsumme",
-    "zwischensumme",
     "somme",
     "suma",
     "razem",
@@ -211,10 +213,14 @@ impl<'a> Issuer<'a> {
             sheet.parse_column("currency", check_code)?;
         }
         let amounts = sheet.parse_column(AMOUNT_COLUMN, |cell| self.parse_amount(cell))?;
-        match find_total_row(sheet, &amounts) {
-            Some(row) => Err(row.build_error(
-                "it looks like a total of other rows; delete it, or if it is an order, rename it or move it to the top",
-            )),
+        let advice = "delete it, or if it is an order, rename it or move it to the top";
+        if let Some(numbers) = subtotals::find_subtotal_rows(sheet, &amounts) {
+            let others = Vec::from_iter(numbers[1..].iter().map(usize::to_string)).join(", ");
+            let ending = if others.is_empty() { others } else { format!("; the same applies to row {others}") };
+            bail!("row {}: it looks like a total of other rows; {advice}{ending}", numbers[0]);
+        }
+        match find_total_row(sheet, &amounts, &self.currency.list_units()) {
+            Some(row) => Err(row.build_error(format!("it looks like a total of other rows; {advice}"))),
             None => Ok(amounts),
         }
     }
@@ -271,13 +277,25 @@ pub fn parse_id<T: std::str::FromStr>(text: &str) -> Result<T, &'static str> {
 }
 
 pub fn is_total_label(cell: &str) -> bool {
-    TOTAL_LABELS.iter().any(|label| cell.trim_end_matches(':').eq_ignore_ascii_case(label))
+    is_total_label_with_unit(cell, &[])
+}
+
+fn is_total_label_with_unit(cell: &str, units: &[String]) -> bool {
+    TOTAL_LABELS.iter().any(|label| is_column_title(cell.trim_end_matches(':'), label, units))
+}
+
+/// Returns the words of `cell` in lower case.
+fn split_words(cell: &str) -> impl Iterator<Item = String> {
+    cell.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()).map(str::to_lowercase)
+}
+
+/// German forms compounds, such as "Tagessumme".
+fn is_total_word(word: &str) -> bool {
+    is_total_label(word) || TOTAL_WORDS.contains(&word) || word.ends_with("summe")
 }
 
 fn has_total_word(cell: &str) -> bool {
-    let text = cell.to_lowercase();
-    text.split(|character: char| !character.is_alphabetic())
-        .any(|word| is_total_label(word) || TOTAL_WORDS.contains(&word))
+    split_words(cell).any(|word| is_total_word(&word))
 }
 
 /// Returns how many of the first `amounts`, which are positive, sum to `total`.
@@ -290,7 +308,7 @@ fn count_summands<'a>(amounts: impl Iterator<Item = &'a Amount>, total: Amount) 
 }
 
 /// Returns a row that is labeled as a total, or that sums adjacent rows and has another sign of being one.
-fn find_total_row<'a>(sheet: &'a Sheet, amounts: &[Amount]) -> Option<&'a Row> {
+fn find_total_row<'a>(sheet: &'a Sheet, amounts: &[Amount], units: &[String]) -> Option<&'a Row> {
     let count_filled = |row: &Row| row.cells.iter().filter(|cell| !cell.is_empty()).count();
     let is_total = |&(index, row): &(usize, &Row)| {
         let above_count = count_summands(amounts[..index].iter().rev(), amounts[index]);
@@ -302,7 +320,7 @@ fn find_total_row<'a>(sheet: &'a Sheet, amounts: &[Amount]) -> Option<&'a Row> {
         };
         let is_sparse = || sheet.rows[..index].iter().all(|other| count_filled(other) > count_filled(row));
         let (is_last, has_many_summands) = (index + 1 == amounts.len(), index >= MIN_UNLABELED_SUMMAND_COUNT);
-        row.cells.iter().any(|cell| is_total_label(cell))
+        row.cells.iter().any(|cell| is_total_label_with_unit(cell, units))
             || (is_sum || above_count == Some(index)) && has_own_label()
             || above_count == Some(index)
                 && (is_last && has_many_summands || (is_last || has_many_summands) && is_sparse())

@@ -3,5 +3,5 @@
 mod reader;
 mod writer;
 
-pub use reader::{Row, Sheet};
+pub use reader::{Row, Sheet, is_column_title};
 pub use writer::{BYTE_ORDER_MARK, encode_rows, encode_sheet, escape_text, format_time};

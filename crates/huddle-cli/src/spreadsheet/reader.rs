@@ -17,7 +17,7 @@ pub struct Row {
     pub number: usize,
     pub cells: Vec<String>,
     has_unclosed_quote: bool,
-    unquoted_text: String,
+    untrimmed_cells: csv::StringRecord,
 }
 
 impl Row {
@@ -49,8 +49,20 @@ fn split_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
         let has_unclosed_quote = record
             .iter()
             .any(|cell| cell.contains('\n') && !text[offset..].contains(&format!("\"{}\"", cell.replace('"', "\"\""))));
-        let unquoted_text = Vec::from_iter(&record).join(&char::from(delimiter).to_string());
-        cells.iter().any(|cell| !cell.is_empty()).then_some(Row { number, cells, has_unclosed_quote, unquoted_text })
+        let row = Row { number, cells, has_unclosed_quote, untrimmed_cells: record };
+        (row.cells.iter().any(|cell| !cell.is_empty()) || has_ditto_marks(&row, 1, delimiter)).then_some(row)
+    })
+}
+
+/// Returns whether the two quotes around a cell of `row` are ditto marks, each of which is a whole cell. The text between
+/// them then starts and ends with a cell boundary, and hides a line break or some of the `column_count` cells.
+fn has_ditto_marks(row: &Row, column_count: usize, delimiter: u8) -> bool {
+    let (delimiter, cell_count) = (char::from(delimiter), row.cells.len());
+    row.untrimmed_cells.iter().map(|cell| cell.trim_matches(' ')).any(|cell| {
+        let is_bounded = cell.starts_with([delimiter, '\n']) && cell.ends_with([delimiter, '\n']);
+        // Line breaks at both ends put the marks in the last and in the first column.
+        let is_padded_text = cell.starts_with('\n') && cell.ends_with('\n') && cell_count > 1;
+        is_bounded && !is_padded_text && (cell.contains('\n') || cell_count < column_count)
     })
 }
 
@@ -79,7 +91,7 @@ fn decode_text(bytes: &[u8], country_code: Option<&str>) -> String {
 }
 
 /// Returns whether `title` is `name`, alone or with one of `units`: `Amount (EUR)`, `Amount in €`, `amount_eur`.
-fn is_column_title(title: &str, name: &str, units: &[String]) -> bool {
+pub fn is_column_title(title: &str, name: &str, units: &[String]) -> bool {
     let Some((_, rest)) = title.split_at_checked(name.len()).filter(|(start, _)| start.eq_ignore_ascii_case(name))
     else {
         return false;
@@ -152,17 +164,21 @@ fn fit_row(mut row: Row, header: &Row, required_column: &str, delimiter: u8) -> 
     };
     let is_misaligned =
         delimiter == b',' && row.cells.len() != header.cells.len() && row.cells.windows(2).any(may_split_number);
-    // A second stray quote closes the first. Read without quotes, the text between them then gives whole rows.
+    // A second stray quote closes the first. Read without quotes, the text between them then gives whole rows with
+    // amounts. A delimiter before a space is punctuation, as in an address.
     let required_index = header.cells.iter().position(|name| name == required_column).unwrap_or(0);
-    let has_digit = |cell: &str| cell.contains(char::is_numeric);
-    let is_numeric = row.cells.get(required_index).is_some_and(|cell| has_digit(cell));
+    let separator = char::from(delimiter).to_string();
     let is_whole_row = |line: &&str| {
-        let cells = Vec::from_iter(line.split(char::from(delimiter)));
-        cells.len() > last_named_index && (!is_numeric || has_digit(cells[required_index]))
+        let cells = Vec::from_iter(line.split(&separator));
+        cells.len() > last_named_index
+            && resembles_amount(cells[required_index].as_bytes())
+            && !cells[1..].iter().any(|cell| cell.starts_with(' '))
     };
-    let holds_rows = row.unquoted_text.lines().filter(is_whole_row).count() > 1;
+    let holds_rows = Vec::from_iter(&row.untrimmed_cells).join(&separator).lines().filter(is_whole_row).count() > 1;
     let cause = if row.cells.iter().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
         "the text is not UTF-8; save the file as \"CSV UTF-8\""
+    } else if has_ditto_marks(&row, last_named_index + 1, delimiter) {
+        "a double quote that is a whole cell hides the following cells; close its double quote, or replace a ditto mark with its value"
     } else if has_surplus || is_misaligned {
         "the cells do not match the header's columns; put a value that contains the delimiter in double quotes"
     } else if row.has_unclosed_quote || holds_rows {
@@ -255,6 +271,51 @@ mod tests {
             "amount,name,note\n5,\"Ann\n6,\"Ben\n7,Cy",
         ] {
             assert!(read_amounts(text).unwrap_err().to_string().contains("close its double quote"), "{text:?}");
+        }
+    }
+
+    /// Every pair of cells, in every layout, with and without the empty last cell of each row.
+    #[test]
+    fn two_ditto_marks_never_drop_a_row_or_shift_a_cell() {
+        for (delimiter, has_last_cell) in [(",", true), (",", false), (";", true), (";", false)] {
+            for (first, second) in (0..12).flat_map(|second| (0..second).map(move |first| (first, second))) {
+                let mut cells = ["North", "A", "Ann", "7", "South", "B", "Ben", "8", "East", "C", "Cy", "9"];
+                (cells[first], cells[second]) = ("\"", "\"");
+                let ending = if has_last_cell { delimiter } else { "" };
+                let rows = cells.chunks(4).map(|row| format!("{}{ending}\n", row.join(delimiter)));
+                let text = "field,row,name,fee,note\n".replace(',', delimiter) + &String::from_iter(rows);
+                assert!(Sheet::parse(text.as_bytes(), "name", &[]).is_err(), "{text}");
+            }
+        }
+        assert!(read_amounts("amount\n10\n\"\n\"\n").is_err());
+        assert!(read_amounts("amount,name\n5,\"Ann\n6,Ben\"\n").is_err());
+    }
+
+    #[test]
+    fn cells_of_several_lines_from_a_csv_writer_are_read_in_any_column() {
+        for text in [
+            "Tacos, burritos\nBeer, wine",
+            "Ann Smith\nFlat 2, 12 High St\nLondon",
+            "12 High St,\nLondon, W1 4AB, UK,",
+            "Zoë\n12, rue Haute\nParis, 75001, France",
+            "\nLondon, UK\n",
+            "\n",
+            "a; b\n1; 2; 3",
+        ] {
+            for (delimiter, column_index) in
+                DELIMITERS.into_iter().flat_map(|byte| [0, 1, 2].map(|index| (byte, index)))
+            {
+                let mut writer = csv::WriterBuilder::new().delimiter(delimiter).from_writer(Vec::new());
+                for (mut row, cell) in [(vec!["name", "amount"], "address"), (vec!["Ann", "5"], text)] {
+                    row.insert(column_index, cell);
+                    writer.write_record(row).unwrap();
+                }
+                let bytes = writer.into_inner().unwrap();
+                for required_column in ["name", "amount"] {
+                    let sheet = Sheet::parse(&bytes, required_column, &[]).expect(text);
+                    assert_eq!(sheet.rows[0].cells[column_index], text.trim());
+                }
+            }
         }
     }
 

@@ -106,3 +106,55 @@ async fn reissue_through_a_symbolic_link_updates_its_target() {
     assert!(operator.get_path("link.csv").is_symlink());
     assert!(operator.run_command(format!("{line} tickets.csv")).await.stderr.contains("already reissued"));
 }
+
+/// Issues tickets for `rows` under the header `day,name,amount`, and returns the error message, if any.
+async fn find_refusal(operator: &Operator, rows: &[&str]) -> Option<String> {
+    operator.write_file("orders.csv", format!("day,name,amount\n{}\n", rows.join("\n")));
+    let output = operator.run_command(ISSUE_TICKETS).await;
+    std::fs::remove_file(operator.get_path("tickets.csv")).is_err().then_some(output.stderr)
+}
+
+#[tokio::test]
+async fn deleting_the_rows_that_refusals_name_leaves_exactly_the_orders() {
+    let operator = Operator::create().await;
+    // A row that starts with a space is a sum.
+    for sheet in [
+        "Mo,Al,5|Mo,Bo,7| Mo Ergebnis,,12|Di,Cy,9|Di,Ed,4| Di Ergebnis,,13| Gesamtergebnis,,25",
+        "Mo,Al,5|Mo,Bo,5| Mo,Yhteensä,10|Tu,Cy,5|Tu,Ed,5| Tu,Yhteensä,10| Kaikki,x,20",
+        " Mo,Yhteensä,12|Mo,Al,5|Mo,Bo,7| Tu,Yhteensä,13|Tu,Cy,9|Tu,Ed,4",
+        "Mo,Al,5|Mo,Bo,7| x,Monday,12|Tu,Cy,9|Tu,Ed,4| y,Tuesday,13| z,Week,25",
+        "Mo,Al,5|Mo,Bo,7| Mo,,12|Tu,Cy,9|Tu,Ed,4| Tu,,13",
+        "Mo,Al,5|Tu,Cy,9|Tu,Ed,4| ,,13|We,Bo,8",
+        " ,,21|Mo,Al,5|Mo,Bo,7|Tu,Cy,9",
+        "Mo,Al,5|Mo,Bo,7|Tu,Cy,9| Total Tuesday,,9| Total of the week,,21",
+        "Mo,Al,5|Mo,Bo,5|Tu,Cy,5| Tu,Cy Total,5|Tu,Ed,8",
+        "Mo,Al,5|Tu,Cy,9|Tu,Ed,4| Tu,Tagessumme,13|We,Bo,8",
+        "Mo,Al,5|Mo,Bo,7|Tu,Cy,9| Total (EUR):,,12",
+    ] {
+        let mut rows = Vec::from_iter(sheet.split('|'));
+        while let Some(message) = find_refusal(&operator, &rows).await {
+            assert!(message.contains("total of other rows"), "{message}");
+            let numbers = message.rsplit(|character: char| !character.is_ascii_digit()).flat_map(str::parse::<usize>);
+            numbers.for_each(|number| _ = rows.remove(number - 2));
+        }
+        assert_eq!(rows, Vec::from_iter(sheet.split('|').filter(|row| !row.starts_with(' '))));
+    }
+}
+
+#[tokio::test]
+async fn orders_that_resemble_subtotals_are_issued() {
+    let operator = Operator::create().await;
+    for sheet in [
+        "Mo,Al,10|Mo,Bo,20|Mo,Cy,30|Tu,Di,10|Tu,Ed,20|Tu,Fay,30",
+        "Mo,Al,5|Tu,Bo,5|Mo,Cy,5|Tu,Di,5|Mo,Ed,5|Tu,Fay,5|Mo,Gus,15",
+        "Mo,Al,5|Mo,Al guest,5|Tu,Cy,9|Tu,Cy guest,9",
+        "Mo,Al,5|Mo,Bo,5|Mo,Total Energies,5|Tu,Cy,9",
+        "Tageskarte,Al,5|Tageskarte,Bo,5|Gesamtkarte,Cy,10|Tageskarte,Di,5",
+        "Mo,Bo,7|Mo,Al,5|Mo,Suma Rao,5|Tu,Cy,9",
+        "day,Al,5|day,Bo,5|vip,Cy,10|day,Di,5|day,Ed,5|vip,Fay,10",
+        "Mo,Al,5|Mo,Bo,5|,,10|Tu,Cy,9|,,4|Tu,Di,7",
+        "Mo,Al,5|Mo,Bo,5|,Cy,10|Tu,Di,9",
+    ] {
+        assert_eq!(find_refusal(&operator, &Vec::from_iter(sheet.split('|'))).await, None, "{sheet}");
+    }
+}
