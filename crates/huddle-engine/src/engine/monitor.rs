@@ -148,7 +148,18 @@ impl Engine {
     pub(super) fn list_missing_voters(&self, now: Instant) -> Vec<&Voter> {
         let voters = &self.report.roster.voters;
         let cutoff = self.progress.get_presence_cutoff(now, voters.len());
-        let is_missing = |voter: &&Voter| voter.key != self.key && self.get_last_heard(voter) < Some(cutoff);
+        // A summary names no sender and is not relayed. So an idle voter that is bound to no neighbor, because it has
+        // signed no event or is out of direct range, stays as present as it last was for as long as the group is audible.
+        let is_idle_group_audible = !self.progress.is_stalled(now) && self.gossip.get_last_frame_time() >= cutoff;
+        let is_present = |voter: &Voter, heard_at: Instant| {
+            heard_at >= cutoff
+                || is_idle_group_audible
+                    && self.gossip.find_neighbor(voter.id).is_none()
+                    && heard_at >= self.progress.get_presence_cutoff(heard_at, voters.len())
+        };
+        let is_missing = |voter: &&Voter| {
+            voter.key != self.key && !self.get_last_heard(voter).is_some_and(|heard_at| is_present(voter, heard_at))
+        };
         voters.iter().filter(is_missing).filter(|_| self.is_radio_on() && !self.ledger.is_closed()).collect()
     }
 }

@@ -236,3 +236,32 @@ fn leaver_of_a_group_that_has_no_quorum_is_not_needed() {
     assert_eq!(network.devices[1].engine.get_phase(), Phase::Leaving);
     assert!(!network.devices[1].engine.is_needed_leaver(network.now));
 }
+
+#[test]
+fn idle_group_reports_missing_voters_only_while_they_are_out_of_range() {
+    let count_missing = |network: &Network| {
+        Vec::from_iter(network.devices.iter().map(|device| device.engine.get_status(network.now).missing_voters.len()))
+    };
+    for (member_count, sleeper_count) in [(2, 0), (3, 0), (3, 2), (4, 0), (4, 2), (7, 0)] {
+        let mut network = Network::form_group(member_count);
+        for index in 0..sleeper_count {
+            network.devices[index].engine.sleep(network.now).unwrap();
+            network.wait_for_phase(index, Phase::Asleep);
+        }
+        (0..sleeper_count).for_each(|index| network.devices[index].engine.wake(network.now).unwrap());
+        network.run_for(Duration::from_secs(90));
+        assert_eq!(count_missing(&network), vec![0; member_count]);
+        network.run_with_filter(Duration::from_secs(90), |_, _| false);
+        assert_eq!(count_missing(&network), vec![member_count - 1; member_count]);
+    }
+}
+
+#[test]
+fn stalled_group_reports_voters_that_have_signed_no_event() {
+    let mut network = Network::form_group(3);
+    network.run_for(Duration::from_secs(60));
+    network.submit_transfer(0, "dinner", 1, 1);
+    network.run_with_filter(Duration::from_secs(5), |source, destination| source.max(destination) < 2);
+    let status = network.devices[0].engine.get_status(network.now);
+    assert_eq!((status.needed_voter_count, status.missing_voters.len()), (1, 1));
+}

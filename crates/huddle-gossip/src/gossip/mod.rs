@@ -371,6 +371,11 @@ impl Gossip {
         self.pool.table.get_chain(voter)?.verified_at.max(self.pool.peers.get_heard_at(voter))
     }
 
+    /// Returns when a frame last arrived from any peer.
+    pub fn get_last_frame_time(&self) -> Instant {
+        self.history.get_last_heard()
+    }
+
     /// Returns the address of `voter` and when it was last heard, if it has ever been in range.
     pub fn find_neighbor(&self, voter: VoterId) -> Option<(PeerId, Instant)> {
         self.pool.peers.get_peer(voter).zip(self.pool.peers.get_heard_at(voter))
