@@ -8,7 +8,7 @@ use crate::error::{Error, PathContext, Result};
 
 impl Node {
     /// Deletes the files of a group that this node has left or asked to leave, or that has ended, halted for good or failed
-    /// to open. The other members are not told. It refuses a leaver that still votes in a quorum, and a store that
+    /// to open. The other members are not told. It refuses a leaver whose vote the group may need, and a store that
     /// a storage fault keeps from opening.
     ///
     /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
@@ -25,9 +25,7 @@ impl Node {
                 phase => matches!(phase, Phase::Leaving | Phase::Left | Phase::Expelled | Phase::Dissolved),
             })
         });
-        let is_needed_voter = status.as_ref().is_some_and(|status| {
-            status.phase == Phase::Leaving && status.needed_voter_count == 0 && status.voters.contains(&status.key)
-        });
+        let is_needed_voter = matches!(group.read(|engine, now| Ok(engine.is_needed_leaver(now))), Ok(true));
         if matches!(is_deletable, Ok(false)) || is_needed_voter {
             return Err(Error::GroupActive);
         }
