@@ -14,7 +14,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - An id that release 0.2.0 rejected as `account_archived` or `stale_refund` executes if it is repeated after a store loss.
 - The check of an id in other groups cannot see one that has not caught up. `pay NAME` on such a node misses a namesake who joined meanwhile.
 - A waiting split dates unseen joins by the wall clock, so skew can include the wrong member.
-- `issuer reissue` omits a contested refund without saying so. A staff device's `request` is paid to its own account.
+- A staff device's `request` is paid to its own account.
 - In older groups a parties-only receipt shows an archived party's whole account.
 
 ## Hangs and refusals
@@ -22,6 +22,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - Two simultaneous leaves can still take the quorum from an older group.
 - If both members of a group of two run `retire-device` before either has moved, the group stops. A retired device runs again after a restart.
 - A dishonest quorum of any old roster can halt a group.
+- Two branches may still miss each other if the common roster endorses only the shorter one's first certificate, whose log has not diverged yet, and the longer one has new voter ids.
 - With checkpoints every 2 s and archiving forced on, one group stalled with 3 of 4 voters, and a receipt was briefly unavailable.
 - A till that a full disk has halted can refuse `statement`. A directory that 0.2.0 stopped cleanly does not start on a full disk.
 - A store with a damaged version byte is not replaced by `join`.

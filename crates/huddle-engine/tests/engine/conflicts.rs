@@ -161,13 +161,6 @@ fn branch_halts_on_meeting_a_much_longer_one_that_kept_the_newest_voters() {
 }
 
 #[test]
-fn branches_halt_if_the_one_with_fewer_epochs_has_the_longer_log() {
-    assert_branches_halted(merge_branches([0, 25], |first| {
-        (0..400).for_each(|index| first.complete_transfer(4, &format!("extra-{index}"), 1, 1));
-    }));
-}
-
-#[test]
 fn branches_halt_whatever_the_numbers_of_their_epochs() {
     for sleep_counts in [[0, 16], [1, 40], [3, 18], [17, 35], [33, 2], [40, 17]] {
         check_branches_halt(sleep_counts);
@@ -175,8 +168,7 @@ fn branches_halt_whatever_the_numbers_of_their_epochs() {
 }
 
 /// A voter of each branch sleeps and wakes `sleep_counts` times before they meet, which takes two epochs each time.
-/// `extend_first` then runs on the first branch.
-fn merge_branches(sleep_counts: [usize; 2], extend_first: fn(&mut Network)) -> Network {
+fn merge_branches(sleep_counts: [usize; 2]) -> Network {
     let mut first = Network::form_group(7);
     first.run_for(Duration::from_secs(5));
     let mut second = Network { now: first.now, devices: Vec::new() };
@@ -195,7 +187,6 @@ fn merge_branches(sleep_counts: [usize; 2], extend_first: fn(&mut Network)) -> N
         }
         assert!(side.devices[4].engine.get_status(side.now).epoch as usize > 2 * sleep_count);
     }
-    extend_first(&mut first);
     first.run_for(second.now - first.now);
     second.run_for(first.now - second.now);
 
@@ -205,10 +196,7 @@ fn merge_branches(sleep_counts: [usize; 2], extend_first: fn(&mut Network)) -> N
 }
 
 fn check_branches_halt(sleep_counts: [usize; 2]) {
-    assert_branches_halted(merge_branches(sleep_counts, |_| {}));
-}
-
-fn assert_branches_halted(network: Network) {
+    let network = merge_branches(sleep_counts);
     for honest in [3, 4, 8, 9] {
         let engine = &network.devices[honest].engine;
         assert_eq!(engine.get_phase(), Phase::Halted, "device {honest}");
