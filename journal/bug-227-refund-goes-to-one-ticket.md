@@ -9,6 +9,7 @@
 - **Cost.** One more range in the state per ticket of such a purchase. `tickets_combine_and_a_refund_is_spent_at_another_stall` had
   expected a ticket that paid 10.00 to get 30.00, and was corrected.
 - **Test.** `each_ticket_gets_back_what_it_paid_of_a_refunded_purchase`.
-  `each_ticket_gets_back_what_it_paid_at_a_version_3_stall` is expected to fail.
+- **Version 3.** The payer's node lists the tickets that have paid at the stall before first, so the ledger's rule is exact if there is at most one.
+  No order of the draws helps with two, or if the balance paid a part: `each_ticket_gets_back_what_it_paid_if_both_had_paid_before` is expected to fail.
 - **Missed at first.** A purchase that the balance paid in part needs a new range too, as a reviewing tester, a model, found:
   `refund_returns_to_the_balance_what_the_balance_paid`.

@@ -9,7 +9,7 @@ The deferral of a notice judged a roster without silent and sleeping voters, whi
 ## Fix
 
 In version 4 the planner judges the roster that results, and retains as few leavers as its quorum needs. In an older group the leaver's node wakes the group, and signs its `Leave` only
-once the others that it hears are such a quorum; two simultaneous leaves can still pass that check.
+once the others that it hears are such a quorum.
 
 The cost is that `leave` stays pending until the absent voter returns or is replaced. Dropping the absent voter instead would let silence take the roster below `min_voters`. The same wait
 for a sleep was rejected: a sleeper goes after 5 s in any case, and a larger roster then needs more of them back.

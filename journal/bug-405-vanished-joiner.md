@@ -10,8 +10,19 @@ Silence is counted in blocks, so a voter that departed in an idle period still c
 
 In version 4 only voters heard since the request count. That costs two blocks per batch of joiners.
 
-Still open: older groups keep their rule, and a roster of one or two still depends on the joiners that it adds.
+In an older group the joiner's node waits until its `Join`, or a `Barrier`, is final. It then keeps the group ordering with further barriers until each
+voter is heard or no longer counts as live, and only then signs its `Resume`. That costs a few blocks per join or return, and 1.5 s if a voter is absent.
+
+A group of two had a wider window. While one voter was away, the other held a joiner's `Resume`, and both ordered it long after the joiner had given up.
+There too the `Resume` now follows a final entry.
+
+## Still open
+
+A roster of one or two depends on the joiners that it adds, and no rule avoids that: the quorum of two is 2 and of three is 3, so the old voters are
+no quorum of any larger roster. Undoing the addition would confirm entries without two-thirds of an epoch's voters. It is the limit that up to three voters must
+all be present.
 
 ## Tests
 
-`roster_changes.rs` in huddle-ledger, with an expected failure for each open case.
+`roster_changes.rs` in huddle-ledger, with an expected failure for the open case. In huddle-engine,
+`joiner_that_vanishes_at_any_time_does_not_stall_an_idle_group_with_a_departed_voter` and `joiner_that_departs_during_an_outage_of_a_group_of_two_gets_no_vote`.

@@ -8,4 +8,7 @@ Found by the storage and history testers, both models. In a young group the memb
 
 **Test.** `lost_store_recovers_with_a_new_invite_of_a_young_group`.
 
-**Costs and dropped attempts.** An invite that 0.2.0 issued still has the old pin; the test after that one is expected to fail. Its holder must delete the group and use a new invite. Accepting any certificate that leads to the pinned roster would let anybody forge the state.
+**Invites of 0.2.0** still have the old pin. A member of the pinned roster that has no ledger also accepts the certificate which began that epoch, if a third of
+the pinned roster signed it. That includes an honest voter, and only a stalled server offers it. `lost_store_recovers_with_an_invite_whose_roster_has_signed_no_checkpoint` shows it.
+
+**Dropped attempts.** Accepting any certificate that leads to the pinned roster would let anybody forge the state. Trust from genesis would let a founder who has left do so.

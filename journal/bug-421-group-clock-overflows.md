@@ -7,5 +7,7 @@
   block ordered before it answers a query, so the first purchase after a correction applies.
 - **Rejected.** A limit just above the longest timeout. After an idle hour, a lost purchase would have a deadline ahead of the clock, and
   would become valid later.
-- **Still open.** An older group's state hash includes its clock, so it keeps the overflow. `huddle stall reopen` replaces such a stall.
-- **Tests.** `clock.rs` in huddle-ledger, and `purchases_apply_after_repeated_resets_of_the_clocks_of_the_staff`.
+- **Older stalls.** Their state hash includes the clock, so the ledger keeps the overflow. A voter's node ignores a wall clock that falls below 2025, and after
+  a restart continues an hour after the last block. Until the correction, records get that estimate as their time. A clock that has overflowed already, or does
+  so by jumps decades ahead, needs `huddle stall reopen`.
+- **Tests.** `clock.rs` in huddle-ledger, and `purchases_apply_after_repeated_resets_of_the_clocks_of_the_staff`. For version 3, `older_stalls.rs` in huddle-engine.

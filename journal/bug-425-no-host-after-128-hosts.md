@@ -9,6 +9,7 @@ Hosts that had left counted toward the limit of 128.
 ## Fix
 
 In version 4 they move to `former_hosts`. That list keeps the latest 128, so an unused invite expires once 128 further hosts have left. Older groups keep their rule.
+No node can help there: only a host appoints, and the ledger refuses that at the limit too. Such a group still pays, and a quorum can dissolve it.
 
 ## Tests
 

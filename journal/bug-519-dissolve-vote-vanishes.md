@@ -9,9 +9,11 @@ Each checkpoint discarded the votes of accounts outside the roster, and a restar
 ## Fix
 
 From version 4 on, the vote stays while its account is open and active, and counts while it is in the roster. Counting absent members' votes
-was rejected: they would meet the quorum of a smaller roster. An older group's rule cannot change, so the wallet tells the voter that its
-vote lapsed. The form says that the quorum follows the roster.
+was rejected: they would meet the quorum of a smaller roster. The form says that the quorum follows the roster.
+
+An older group's rule cannot change, so the node stores that it has voted and signs `Dissolve` again on its return. It forgets the vote when the account leaves or is archived,
+and does not repeat it as a host, whose `Dissolve` would end the group alone. The wallet reports a vote that lapsed before the upgrade.
 
 ## Tests
 
-`notices.test.js`, and the ledger's `vote_to_dissolve_counts_again_after_a_suspension_from_version_4_on`.
+`older_groups.rs` in huddle-engine, `notices.test.js`, and the ledger's `vote_to_dissolve_counts_again_after_a_suspension_from_version_4_on`.

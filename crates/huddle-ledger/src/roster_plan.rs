@@ -198,6 +198,17 @@ impl Ledger {
         self.roster.voters.iter().any(|voter| !self.is_silent(voter) && !self.is_heard_since(voter, height))
     }
 
+    /// Returns whether a voter counts as live before version 4, although it has not been heard since the block at `height`.
+    pub fn has_unheard_live_voter(&self, height: Height) -> bool {
+        self.roster.voters.iter().any(|voter| self.is_live(voter) && !self.is_heard_since(voter, height))
+    }
+
+    /// Returns whether the roster still holds a silent or sleeping voter that it can remove.
+    pub fn has_planned_suspension(&self) -> bool {
+        let is_suspension = |reason| matches!(reason, RemovalReason::Silent | RemovalReason::Suspended);
+        self.plan_roster_change().removed.into_values().any(is_suspension)
+    }
+
     /// Returns whether `voter` is live, and has created an event since the block at `height`.
     fn is_heard_since(&self, voter: &Voter, height: Height) -> bool {
         let missed_block_count = self.state.planner.get_silence(voter.id).block_count;

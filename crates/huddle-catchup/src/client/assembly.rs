@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use huddle_ledger::{Ledger, Snapshot};
+use huddle_link::MemberId;
 use huddle_link::blob::{BlobTag, MAX_BLOB_BYTES};
 use huddle_store::{CertifiedState, CheckpointState, Result};
 use huddle_types::{Certificate, CertificateConflict, Checkpoint, Epoch, Roster, RosterPin, codec};
@@ -39,6 +40,16 @@ pub(super) struct Assembly {
 pub(crate) fn is_endorsed(certificate: &Certificate, trusted: &Roster) -> bool {
     let epoch = trusted.epoch.saturating_sub(certificate.checkpoint.ends_epoch().into());
     certificate.is_endorsed_by(&Roster { epoch, voters: trusted.voters.clone() })
+}
+
+/// Returns whether `certificate` leads to a roster that holds `member`, and at least a third of that roster signed it.
+///
+/// That includes an honest voter. It suffices for a `member` that lost its store and whose invite pins that roster, which may
+/// be unable to sign a checkpoint without it.
+pub(crate) fn is_endorsed_for_voter(certificate: &Certificate, member: MemberId) -> bool {
+    let (roster, signers) = (certificate.checkpoint.get_next_roster(), certificate.get_signers());
+    let signer_count = roster.voters.iter().filter(|voter| signers.contains(&voter.key)).count();
+    roster.voters.iter().any(|voter| MemberId::from(&voter.key) == member) && 3 * signer_count >= roster.voters.len()
 }
 
 impl Assembly {
@@ -218,7 +229,10 @@ impl Assembly {
             Vec::from_iter(received.chain([((context.find_overheard_signatures)(checkpoint), None)]))
         {
             let certificate = Certificate { checkpoint: checkpoint.clone(), signatures };
-            let Some(trusted_count) = self.find_endorser(&certificate) else { continue };
+            let is_own_roster = context.ledger.is_none()
+                && RosterPin::new(&checkpoint.get_next_roster()) == self.pin
+                && is_endorsed_for_voter(&certificate, MemberId::from(&shared.key));
+            let Some(trusted_count) = self.find_endorser(&certificate).or(is_own_roster.then_some(0)) else { continue };
             if certificate.check_signatures(&shared.group, &*shared.verifier).is_ok() {
                 return Some((certificate, trusted_count));
             }

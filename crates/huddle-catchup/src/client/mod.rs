@@ -10,7 +10,7 @@ mod records;
 mod sync;
 mod tickets;
 
-pub(crate) use self::assembly::is_endorsed;
+pub(crate) use self::assembly::{is_endorsed, is_endorsed_for_voter};
 pub(crate) use self::exchange::RESPONDER_GROWTH;
 pub(crate) use self::proofs::ProofSubject;
 pub(crate) use self::records::RecordClient;

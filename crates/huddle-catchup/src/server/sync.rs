@@ -13,7 +13,7 @@ use super::query::PAGE_BYTES;
 use super::segments::{Gap, Segments, Selection};
 use super::{Demand, Response};
 use crate::Context;
-use crate::client::is_endorsed;
+use crate::client::{is_endorsed, is_endorsed_for_voter};
 use crate::context::Shared;
 use crate::wire::{Dictionary, Piece, SyncState};
 
@@ -175,7 +175,11 @@ impl SyncServer {
             let is_above = state.summary.as_ref().is_none_or(|summary| summary.height < height);
             let begins_trusted_epoch = || {
                 let next_roster = checkpoint.get_next_roster();
-                next_roster.epoch == state.trusted_epoch && is_endorsed(&served.certificate, &next_roster)
+                let is_last_resort = context.is_stalled
+                    && state.needs_roster
+                    && is_endorsed_for_voter(&served.certificate, demand.sender.member);
+                next_roster.epoch == state.trusted_epoch
+                    && (is_last_resort || is_endorsed(&served.certificate, &next_roster))
             };
             let is_usable = match is_closed {
                 true => checkpoint.is_closing,

@@ -1,14 +1,18 @@
 //! Joining, sleeping, resuming and leaving.
 
+mod dissolve_vote;
+mod presence_check;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_types::{
-    AccountId, AccountStatus, Admission, Credential, EventId, Height, Instant, Invite, InviteSecret, Item, Join,
-    KeySeed, MAX_VOTERS, Name, Operation, Rejection, RosterPin, Voter,
+    AccountId, AccountStatus, Admission, Credential, Instant, Invite, InviteSecret, Join, KeySeed, MAX_VOTERS, Name,
+    Operation, Rejection, RosterPin, Voter,
 };
 use rand::RngExt;
 
+use self::presence_check::PresenceCheck;
 use super::Engine;
 use super::handover::Handover;
 use super::submissions::prerequisites::Prerequisites;
@@ -40,9 +44,7 @@ pub(super) struct Lifecycle {
     pub ticket_block_deadline: Option<Instant>,
     host_deadline: Option<Instant>,
     pub sleep_deadline: Option<Instant>,
-    /// The first own event after the `Leave` became due, and the height of the block that ordered it.
-    leave_barrier: Option<EventId>,
-    leave_height: Option<Height>,
+    presence_check: PresenceCheck,
     /// Present while a node that has left fetches later entries, such as refunds.
     pub refresh_deadline: Option<Instant>,
     /// Whether this node was allowed to submit entries when it fell asleep.
@@ -65,8 +67,7 @@ impl Default for Lifecycle {
             ticket_block_deadline: None,
             host_deadline: None,
             sleep_deadline: None,
-            leave_barrier: None,
-            leave_height: None,
+            presence_check: PresenceCheck::default(),
             refresh_deadline: None,
             was_ready: false,
             was_closed: false,
@@ -133,6 +134,7 @@ impl Engine {
 
     fn end_sleep(&mut self) -> Result<()> {
         self.lifecycle.sleep_deadline = None;
+        self.lifecycle.presence_check.reset_addition();
         self.lifecycle.is_outbox_stale = true;
         if self.lifecycle.phase == Phase::Asleep {
             self.skip_buffered_datagrams();
@@ -312,11 +314,13 @@ impl Engine {
         let is_idle = !self.order.needs_blocks
             && !self.consensus.has_unordered_payload()
             && !self.gossip.is_group_far_ahead(self.now);
-        if is_needed && (self.is_returning() || !is_idle && !self.gossip.is_following(self.now)) {
-            // It would not notice its admission in time, and the group would have to suspend it again.
+        // It would not notice its admission in time, and the group would have to suspend it again.
+        let is_behind = self.is_returning() || !is_idle && !self.gossip.is_following(self.now);
+        if is_needed && (is_behind || !self.check_voters_before_addition()) {
             self.lifecycle.outbox_retry_at = Some(self.now + self.gossip.get_period());
             self.set_deadline(self.lifecycle.outbox_retry_at);
         } else if is_needed {
+            self.lifecycle.presence_check.reset_addition();
             let resume = self.create_resume();
             self.queue_operation(resume);
         }
@@ -327,12 +331,13 @@ impl Engine {
         if !self.local.is_leaving && self.lifecycle.sleep_deadline.is_none() {
             return;
         }
-        if !self.get_own_account().is_some_and(|account| account.is_open()) {
+        // An account that is open again was rejoined by a later store, which ends this store's leave.
+        if self.lifecycle.was_closed || !self.get_own_account().is_some_and(|account| account.is_open()) {
             return;
         }
         // A request whose nonce an unknown entry consumed gets another once the history shows that.
         let has_unassigned_requests = self.outbox.iter_unassigned().next().is_some()
-            || self.has_unknown_entries()
+            || self.has_unknown_entries() && self.outbox.get_request_count() > 0
             || self.has_pending_refund_before(SubmissionIndex::MAX);
         match (self.local.is_leaving, self.find_pending_membership_operation()) {
             (true, pending) if pending != Some(&Operation::Leave) && !has_unassigned_requests => self.queue_leave(),
@@ -352,22 +357,6 @@ impl Engine {
         }
         self.lifecycle.outbox_retry_at = Some(self.now + self.gossip.get_period());
         self.set_deadline(self.lifecycle.outbox_retry_at);
-    }
-
-    /// Returns whether the group has a quorum without this node, and wakes it to find out. Voters count from the block
-    /// that orders a new own event, as they would from that of the notice.
-    fn check_quorum_after_leave(&mut self) -> bool {
-        let Some((account, next_event)) = self.order.own_account.zip(self.create_barrier()) else { return true };
-        self.lifecycle.leave_barrier.take_if(|barrier| barrier.voter != next_event.voter);
-        let barrier = *self.lifecycle.leave_barrier.get_or_insert(next_event);
-        if !self.check_barrier(barrier) {
-            return false;
-        }
-        let height = *self.lifecycle.leave_height.get_or_insert(self.ledger.height() + 1);
-        if self.ledger.has_unheard_voter(height) && !self.order.needs_blocks {
-            self.submit_item(Item::RequestCheckpoint);
-        }
-        self.ledger.has_quorum_without(account, height)
     }
 
     /// Returns whether the ledger expects this node to vote.

@@ -129,7 +129,9 @@ impl Engine {
     /// Returns whether the order holds something that this node signed after the proof started, or can hold nothing more
     /// for this account.
     pub(super) fn check_freshness(&mut self) -> bool {
-        if self.recovery.has_ordered_entry || self.ledger.is_dissolved() || self.is_account_closed() {
+        // A leaver that the roster retains can still have an event ordered.
+        let is_voter = self.creator.voter.is_some() && self.get_own_account().is_some_and(|own| !own.is_expelled());
+        if self.recovery.has_ordered_entry || self.ledger.is_dissolved() || self.is_account_closed() && !is_voter {
             return true;
         }
         let Some(next_event) = self.create_barrier() else { return false };

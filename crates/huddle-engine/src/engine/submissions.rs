@@ -284,6 +284,7 @@ impl Engine {
                 self.fail_unexecuted_submissions(&Error::NotMember);
             }
             self.queue_resume();
+            self.repeat_dissolve_vote()?;
             if self.recovery.is_fresh && self.creator.voter.is_none() {
                 self.queue_barrier();
             }
@@ -350,10 +351,12 @@ impl Engine {
         if self.report.is_restarting {
             return Ok(());
         }
+        self.track_dissolve_vote(&record);
         let mut resolved = None;
         if let Some(entry) = record.as_entry().filter(|entry| Some(entry.account) == self.order.own_account) {
             self.record_ordered_operation(position, &entry.operation)?;
             match self.outbox.complete_entry(entry) {
+                Some(client) if self.is_suspended_vote(entry) => _ = self.outbox.push_submission(Some(client)),
                 Some(client) => resolved = Some(self.save_result(client, position, entry)?),
                 None => self.record_unclaimed_entry(position, entry),
             }

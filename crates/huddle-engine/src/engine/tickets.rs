@@ -154,6 +154,10 @@ impl Engine {
         }
         if total == amount {
             self.ledger.check_draw_limit(amount).map_err(PrepareError::from)?;
+            if !genesis.is_v4() {
+                // A refund fills the last ticket first, up to all that it has paid here, which is exact for a new one.
+                draws.sort_by_key(|draw| !self.has_earlier_draws(&draw.ticket.key));
+            }
             return Ok(draws);
         }
         let remaining = genesis.currency.format_money(total);
@@ -162,6 +166,13 @@ impl Engine {
             Some(rejection) => Error::Refused(rejection.into()),
             None => Error::Refused(PrepareError::TicketExhausted { remaining }),
         })
+    }
+
+    /// Returns whether the account has a pending draw on the ticket with this `key`, or a final one that is not refunded.
+    fn has_earlier_draws(&self, key: &PublicKey) -> bool {
+        let mut pending = self.outbox.iter_operations(self.get_final_nonce()).flat_map(Operation::get_draws);
+        self.get_own_account().is_some_and(|account| account.get_net_drawn(key) > 0)
+            || pending.any(|draw| draw.ticket.key == *key)
     }
 
     /// Returns the end of the draws on `held` that the account or the outbox holds.

@@ -452,7 +452,6 @@ fn lost_store_recovers_with_a_new_invite_of_a_young_group() {
 
 /// The invites of release 0.2.0 pin the present roster.
 #[test]
-#[should_panic(expected = "bug 408")]
 fn lost_store_recovers_with_an_invite_whose_roster_has_signed_no_checkpoint() {
     for member_count in [2, 3] {
         let mut network = Network::form_group(member_count);
@@ -460,7 +459,7 @@ fn lost_store_recovers_with_an_invite_whose_roster_has_signed_no_checkpoint() {
         let store = Store::open_memory(&network.copy_store(0).store).unwrap();
         let pin = RosterPin::new(&store.get_certified_state().unwrap().certificate.checkpoint.get_next_roster());
         let invite = Invite { pin, ..network.devices[0].engine.create_invite(network.now).unwrap() };
-        assert!(network.join_after_store_loss(&invite, true), "bug 408");
+        assert!(network.join_after_store_loss(&invite, true), "{member_count} members");
     }
 }
 

@@ -116,10 +116,15 @@ fn statement_and_requests_keep_the_stored_prefix_next_to_a_stale_member() {
     complete_request(&mut network, 0, create_transfer(restarted, 50), &[stale, restarted]);
     network.reopen_last_device();
     let stored = network.devices[restarted].engine.export_statement(network.now).unwrap();
+    let count_decided_slots = |engine: &Engine| -> u64 {
+        let counters = engine.get_metrics().counters;
+        counters.iter().filter(|(name, _)| name.starts_with("consensus_slots")).map(|(_, count)| count).sum()
+    };
+    let stored_slot_count = count_decided_slots(&network.devices[restarted].engine);
     network.run_with_filter(Duration::from_secs(20), |source, destination| source >= stale && destination >= stale);
 
     let engine = &mut network.devices[restarted].engine;
-    assert!(engine.get_metrics().counters["catch_up_synced_event_count"] > 0);
+    assert!(count_decided_slots(engine) > stored_slot_count, "the node ordered nothing from the stale member");
     let view = engine.export_statement(network.now).unwrap();
     assert_eq!((view.log_length, view.balances), (stored.log_length, stored.balances));
     assert_eq!(engine.list_payment_requests().unwrap().len(), 1);

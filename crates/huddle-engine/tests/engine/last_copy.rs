@@ -113,6 +113,19 @@ fn request_ends_although_no_member_holds_the_missed_own_entries() {
 }
 
 #[test]
+fn member_can_leave_and_host_can_dissolve_although_no_member_holds_the_missed_own_entries() {
+    let mut network = create_group_with_lost_records();
+    network.devices[0].engine.leave(network.now).unwrap();
+    network.run_for(Duration::from_secs(30));
+    assert_eq!(network.devices[1].engine.get_status(network.now).voter_count, 1);
+
+    let mut network = create_group_with_lost_records();
+    let id = network.devices[0].engine.submit(network.now, "end".parse().unwrap(), Request::Dissolve {}).unwrap().id;
+    (0..2).for_each(|index| network.wait_for_phase(index, Phase::Dissolved));
+    assert_eq!(network.devices[0].engine.get_submission(&id).unwrap().state, SubmissionState::Applied);
+}
+
+#[test]
 fn leaver_resumes_a_timed_out_handover_after_a_wake_or_restart() {
     for is_restart in [false, true] {
         let mut network = create_group_with_past_epochs();

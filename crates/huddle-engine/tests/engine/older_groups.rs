@@ -60,21 +60,93 @@ fn a_former_member_cannot_return_with_a_ticket() {
     assert_eq!((error.get_code(), network.devices[2].engine.get_phase()), ("invalid_invite", Phase::Left));
 }
 
-/// Adds a fifth voter, which votes to dissolve at the start of an outage. Returns whether its vote counts afterwards.
-fn vote_during_outage(mut network: Network) -> bool {
-    let voter = network.add_member();
-    network.run_for(Duration::from_secs(20));
-    network.devices[voter].engine.submit(network.now, "vote".parse().unwrap(), Request::Dissolve {}).unwrap();
-    network.run_with_filter(Duration::from_secs(90), |source, destination| source != voter && destination != voter);
-    assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 4);
-    network.run_for(Duration::from_secs(60));
-    assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 5);
-    network.devices[0].engine.list_members().iter().any(|member| member.has_dissolve_vote)
+#[test]
+fn simultaneous_leaves_do_not_leave_an_absent_voter_in_the_quorum() {
+    for payment_count in 0..6 {
+        let mut network = open_version_3_group();
+        let absent = network.add_member();
+        (0..payment_count)
+            .for_each(|index| network.complete_transfer(index % 5, &format!("before-{index}"), (index + 1) % 5, 1));
+        network.run_for(Duration::from_secs(20));
+        (2..4).for_each(|index| network.devices[index].engine.leave(network.now).unwrap());
+        network.run_without_devices(&[absent], 90);
+        assert_eq!(network.list_ordering_voters(1, &[absent]), [0, 1], "payment_count: {payment_count}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "bug 524")]
+fn joiner_that_vanishes_at_any_time_does_not_stall_an_idle_group_with_a_departed_voter() {
+    for (payment_count, delay_ms) in (0..4).flat_map(|count| (5..13).map(move |exponent| (count, 1 << exponent))) {
+        let mut network = open_version_3_group();
+        (0..payment_count).for_each(|index| network.complete_transfer(3 - index, &format!("before-{index}"), index, 1));
+        network.run_for(Duration::from_secs(20));
+        network.start_member();
+        network.run_with_filter(Duration::from_millis(delay_ms), |source, destination| source != 3 && destination != 3);
+        network.run_without_devices(&[3, 4], 30);
+        let voters = network.list_ordering_voters(1, &[3, 4]);
+        assert!(voters.len() <= 4, "payment_count: {payment_count}, delay_ms: {delay_ms}");
+    }
+}
+
+#[test]
+fn joiner_gets_the_vote_with_and_without_a_departed_voter() {
+    for (absent, expected_voters) in [(&[][..], &[0, 1, 2, 3, 4][..]), (&[3], &[0, 1, 2, 4])] {
+        let mut network = open_version_3_group();
+        network.start_member();
+        network.run_without_devices(absent, 10);
+        assert_eq!(network.list_ordering_voters(4, absent), expected_voters);
+    }
+}
+
+fn count_dissolve_votes(network: &Network) -> usize {
+    network.devices[0].engine.list_members().iter().filter(|member| member.has_dissolve_vote).count()
+}
+
+#[test]
 fn an_outage_only_delays_a_vote_to_dissolve_as_in_version_4() {
-    assert!(vote_during_outage(Network::form_group(4)));
-    assert!(vote_during_outage(open_version_3_group()), "bug 524");
+    for (is_version_3, is_ordered_first, is_restarted) in (0..8).map(|bits| (bits & 1 > 0, bits & 2 > 0, bits & 4 > 0))
+    {
+        let case =
+            format!("is_version_3: {is_version_3}, is_ordered_first: {is_ordered_first}, is_restarted: {is_restarted}");
+        let mut network = if is_version_3 { open_version_3_group() } else { Network::form_group(4) };
+        let voter = network.add_member();
+        network.run_for(Duration::from_secs(20));
+        let engine = &mut network.devices[voter].engine;
+        let id = engine.submit(network.now, "vote".parse().unwrap(), Request::Dissolve {}).unwrap().id;
+        network.run_for(Duration::from_secs(if is_ordered_first { 5 } else { 0 }));
+        network.run_without_devices(&[voter], 90);
+        assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 4);
+        if is_restarted {
+            network.replace_device(voter, network.devices[voter].disk.create_copy());
+        }
+        network.run_for(Duration::from_secs(60));
+        assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 5);
+        let state = network.devices[voter].engine.get_submission(&id).unwrap().state;
+        assert_eq!((count_dissolve_votes(&network), state), (1, SubmissionState::Applied), "{case}");
+    }
+}
+
+#[test]
+fn vote_to_dissolve_is_not_repeated_after_a_leave_or_an_appointment() {
+    for is_appointed in [false, true] {
+        let mut network = open_version_3_group();
+        let voter = network.add_member();
+        network.devices[voter].engine.submit(network.now, "vote".parse().unwrap(), Request::Dissolve {}).unwrap();
+        network.run_for(Duration::from_secs(20));
+        assert_eq!(count_dissolve_votes(&network), 1);
+        let key = derive_key(voter).get_public_key();
+        if is_appointed {
+            let request = Request::AppointHost { account: key };
+            network.devices[0].engine.submit(network.now, "appoint".parse().unwrap(), request).unwrap();
+            network.run_without_devices(&[voter], 90);
+        } else {
+            network.devices[voter].engine.leave(network.now).unwrap();
+            network.wait_for_phase(voter, Phase::Left);
+            let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+            let admission = Admission::from_invite(&invite.genesis.compute_group_id(), &key, &invite.secret.unwrap());
+            network.devices[voter].engine.rejoin(network.now, "", admission).unwrap();
+        }
+        network.run_for(Duration::from_secs(60));
+        assert_eq!((network.devices[voter].engine.get_phase(), count_dissolve_votes(&network)), (Phase::Voting, 0));
+    }
 }

@@ -3,6 +3,7 @@
 mod archive;
 mod deadlines;
 mod faults;
+mod older_stalls;
 mod price_codes;
 mod rejoining;
 

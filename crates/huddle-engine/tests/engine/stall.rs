@@ -48,14 +48,14 @@ fn only_the_till_votes_until_there_are_four_staff_devices() {
 }
 
 impl Network {
-    fn run_without_devices(&mut self, absent: &[usize], duration_s: u64) {
+    pub fn run_without_devices(&mut self, absent: &[usize], duration_s: u64) {
         let is_delivered = |source, destination| !absent.contains(&source) && !absent.contains(&destination);
         self.run_with_filter(Duration::from_secs(duration_s), is_delivered);
     }
 
     /// Returns the indices of the voters, once an entry of device `observer` is final without the `absent` devices.
     #[track_caller]
-    fn list_ordering_voters(&mut self, observer: usize, absent: &[usize]) -> Vec<usize> {
+    pub fn list_ordering_voters(&mut self, observer: usize, absent: &[usize]) -> Vec<usize> {
         let id = self.submit_transfer(observer, &self.now.0.to_string(), 0, 1);
         self.run_without_devices(absent, 10);
         let engine = &self.devices[observer].engine;

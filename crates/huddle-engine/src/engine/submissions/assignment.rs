@@ -37,11 +37,14 @@ struct DeferredRequests {
 impl Engine {
     pub(super) fn assign_nonces(&mut self) -> StoreResult<()> {
         // An entry between a `Leave` and the next `Join` would be rejected.
-        if self.has_unknown_entries() || self.has_pending_leave() {
+        if self.has_pending_leave() {
             return Ok(());
         }
         let mut deferred = DeferredRequests::default();
         for index in Vec::from_iter(self.outbox.iter_unassigned().map(|(index, _)| index)) {
+            if self.has_unknown_entries() && !self.is_leading_host_dissolve(index) {
+                break;
+            }
             self.claim_entry(index)?;
             let Some(client) = self.outbox.get_request(index).cloned() else { continue };
             match self.try_assign_nonce(index, &client.request, &mut deferred)? {
@@ -61,6 +64,16 @@ impl Engine {
         Ok(())
     }
 
+    /// Returns whether submission `index` is a host's `Dissolve` that follows no request. The group is still open, so no
+    /// unknown entry has had its effect, and it need not wait for records that may be lost.
+    fn is_leading_host_dissolve(&self, index: SubmissionIndex) -> bool {
+        let request = self.outbox.get_request(index);
+        request.is_some_and(|client| matches!(client.request, Request::Dissolve {}))
+            && request == self.outbox.iter_requests().next()
+            && self.is_current()
+            && self.get_host_account().is_ok()
+    }
+
     fn try_assign_nonce(
         &mut self,
         index: SubmissionIndex,
@@ -78,6 +91,9 @@ impl Engine {
         }
         if matches!(request, Request::Dissolve {}) && self.has_pending_refund_before(index) {
             return Ok(Attempt::Stopped);
+        }
+        if matches!(request, Request::Dissolve {}) && self.must_postpone_vote() {
+            return Ok(Attempt::Deferred(WaitReason::GroupResponse));
         }
         if matches!(request, Request::SplitAmongAll { .. }) && !self.check_submission_barrier(index) {
             return Ok(Attempt::Deferred(WaitReason::GroupResponse));

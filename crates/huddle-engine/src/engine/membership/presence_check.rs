@@ -1,0 +1,76 @@
+//! Postpones a `Resume` or `Leave` until the order shows which voters are present, where the ledger does not check that.
+//!
+//! Voters count from the block that orders something new of this node, because an idle group leaves old events unordered.
+
+use huddle_types::{EventId, Height, Item, Operation};
+use rand::RngExt;
+
+use crate::engine::Engine;
+
+#[derive(Default)]
+pub(super) struct PresenceCheck {
+    /// The first own event after the `Leave` became due, and the height of the block that ordered it.
+    leave_barrier: Option<EventId>,
+    leave_height: Option<Height>,
+    /// Whether a `Join` or `Barrier` has been pending since the `Resume` became due, and the height at which it was final.
+    has_addition_probe: bool,
+    addition_height: Option<Height>,
+}
+
+impl PresenceCheck {
+    /// Makes the next `Resume` need another check.
+    pub fn reset_addition(&mut self) {
+        (self.has_addition_probe, self.addition_height) = (false, None);
+    }
+}
+
+impl Engine {
+    /// Returns whether the group has a quorum without this node, and wakes it to find out.
+    pub(super) fn check_quorum_after_leave(&mut self) -> bool {
+        let Some((account, next_event)) = self.order.own_account.zip(self.create_barrier()) else { return true };
+        let check = &mut self.lifecycle.presence_check;
+        check.leave_barrier.take_if(|barrier| barrier.voter != next_event.voter);
+        let barrier = *check.leave_barrier.get_or_insert(next_event);
+        if !self.check_barrier(barrier) {
+            return false;
+        }
+        let height = *self.lifecycle.presence_check.leave_height.get_or_insert(self.ledger.height() + 1);
+        let has_unheard_voter = self.ledger.has_unheard_voter(height);
+        if has_unheard_voter && !self.order.needs_blocks {
+            self.submit_item(Item::RequestCheckpoint);
+        }
+        // Other voters may leave at the same time, and `min_voters` would then retain the absent ones.
+        !has_unheard_voter && !self.ledger.has_planned_suspension() && self.ledger.has_quorum_without(account, height)
+    }
+
+    /// Returns whether this node may ask for an additional voter id, and wakes the group to find out.
+    ///
+    /// A roster of two depends on the voter that it adds, so it must not order the request after an outage, when this node
+    /// may be gone. A larger roster before version 4 would count a voter that departed while the group was idle.
+    pub(super) fn check_voters_before_addition(&mut self) -> bool {
+        let roster = self.ledger.roster();
+        let voter_count = roster.voters.len();
+        let is_checked_by_ledger = voter_count > 2 && self.ledger.genesis().is_v4();
+        if is_checked_by_ledger || voter_count == 1 || roster.find_voter_by_key(&self.key).is_some() {
+            return true;
+        }
+        let is_probe = |operation: &Operation| matches!(operation, Operation::Join(_) | Operation::Barrier { .. });
+        let is_probe_pending = self.outbox.iter_operations(self.get_final_nonce()).any(is_probe);
+        let check = &mut self.lifecycle.presence_check;
+        let had_probe = std::mem::replace(&mut check.has_addition_probe, true);
+        if is_probe_pending {
+            return false;
+        }
+        if had_probe {
+            let height = *check.addition_height.get_or_insert(self.ledger.height() + 1);
+            if voter_count == 2 || !self.ledger.has_unheard_live_voter(height) {
+                return true;
+            }
+        }
+        if !had_probe || !self.order.needs_blocks && !self.consensus.has_unordered_payload() {
+            let barrier = Operation::Barrier { salt: self.rng.random() };
+            self.queue_operation(barrier);
+        }
+        false
+    }
+}

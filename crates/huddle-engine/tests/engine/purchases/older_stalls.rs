@@ -1,0 +1,81 @@
+//! What the nodes of a version-3 stall do, whose ledger rules cannot change.
+
+use huddle_store::Store;
+use huddle_types::{Genesis, GroupVersion};
+
+use super::*;
+
+fn open_version_3_stall(wallet: &Arc<Wallet>) -> Stall {
+    let (mut network, disk) = (Network::default(), Disk::default());
+    let issuer = Some(derive_key(FOUNDER).get_public_key());
+    network.add_device(disk.clone(), |config, store, now| {
+        let group = NewGroup::new(&config, GroupSettings { issuer, ..Default::default() })?;
+        Engine::create(config, store, group, now)
+    });
+    // The store holds no event yet, so nothing else in it depends on the group id.
+    network.devices.clear();
+    let mut store = Store::open_memory(&disk.store).unwrap();
+    let (genesis, &key) = store.get_identity().unwrap();
+    store.initialize(Genesis { version: GroupVersion::V3, ..genesis.clone() }, key);
+    store.commit().unwrap();
+    drop(store);
+    network.add_device(disk, Engine::open);
+    network.run_for(Duration::from_secs(5));
+    let mut stall = Stall { network, customer: 1, wallet: wallet.clone() };
+    stall.add_customer(Disk::default(), 0);
+    stall
+}
+
+#[test]
+fn purchases_apply_and_lapse_after_repeated_resets_of_the_clock_of_the_till() {
+    for is_restarted in [false, true] {
+        let mut stall = open_version_3_stall(&Wallet::create(&[5000]));
+        stall.complete_purchase("first", 100);
+        for (index, base_ms) in [0, 1_800_000_000_000].repeat(5).into_iter().enumerate() {
+            let network = &mut stall.network;
+            let unix_time_ms = base_ms + network.now.0 / 1000;
+            if is_restarted {
+                let (customer, till) = (network.devices.pop(), network.devices.pop().unwrap());
+                let disk = till.disk.create_copy();
+                network
+                    .add_device(disk, |config, store, now| Engine::open(Config { unix_time_ms, ..config }, store, now));
+                network.devices.extend(customer);
+            } else {
+                network.devices[0].engine.set_wall_clock(network.now, unix_time_ms);
+            }
+            stall.network.run_for(Duration::from_secs(30));
+            stall.complete_purchase(&index.to_string(), 100);
+        }
+        stall.network.run_for(Duration::from_secs(30));
+        stall.lose_purchase("abandoned", 100);
+        stall.run_without(&[stall.customer], 62);
+        assert_eq!(stall.wait_for_result("abandoned"), "Rejected: lapsed", "is_restarted: {is_restarted}");
+    }
+}
+
+/// Returns the value of two tickets after a purchase from both is refunded. Those at `used_indices` had paid 500 before.
+fn refund_divided_purchase(used_indices: &[usize]) -> Vec<u64> {
+    let mut stall = open_version_3_stall(&Wallet::create(&[1000, 5000]));
+    for &index in used_indices {
+        stall.submit_purchase(&index.to_string(), 500, Some(stall.wallet.list_tickets()[index].bearer.ticket.key));
+        assert_eq!(stall.wait_for_result(&index.to_string()), "applied");
+    }
+    stall.complete_purchase("divided", 1100);
+    let position = stall.get_submission("divided").position.unwrap();
+    stall.submit_request(0, "refund", Request::Refund { position, amount: None, reference: String::new() });
+    stall.network.run_for(Duration::from_secs(30));
+    stall.wallet.list_remaining()
+}
+
+#[test]
+fn each_ticket_gets_back_what_it_paid_if_at_most_one_had_paid_before() {
+    assert_eq!([&[][..], &[0], &[1]].map(refund_divided_purchase), [[1000, 5000], [500, 5000], [1000, 4500]]);
+}
+
+#[test]
+#[should_panic(expected = "bug 227")]
+fn each_ticket_gets_back_what_it_paid_if_both_had_paid_before() {
+    let remaining = refund_divided_purchase(&[0, 1]);
+    assert_eq!(remaining.iter().sum::<u64>(), 5000);
+    assert_eq!(remaining, [500, 4500], "bug 227: a ticket got the other ticket's part");
+}
