@@ -8,7 +8,6 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - Handover confirmations, `GapReply` and `ChainMissing` are unsigned.
 - `pay --id` may execute again in the next default group once the first group is deleted.
 - Two price codes with one amount and reference may count as one sale after a restore.
-- A closed account always counts as fresh, so a paused leaver that the roster retains may be current while stale.
 - A second restart shows entries that the first fetched while it was not current.
 - A key that moves without its ticket file can read `lapsed` for a paid id until its history arrives.
 - An id that release 0.2.0 rejected as `account_archived` or `stale_refund` executes if it is repeated after a store loss.
@@ -19,7 +18,6 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Hangs and refusals
 
-- Two simultaneous leaves can still take the quorum from an older group.
 - If both members of a group of two run `retire-device` before either has moved, the group stops. A retired device runs again after a restart.
 - A dishonest quorum of any old roster can halt a group.
 - Two branches may still miss each other if the common roster endorses only the shorter one's first certificate, whose log has not diverged yet, and the longer one has new voter ids.
