@@ -8,16 +8,20 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - Handover confirmations, `GapReply` and `ChainMissing` are unsigned.
 - `pay --id` may execute again in the next default group once the first group is deleted.
 - Two price codes with one amount and reference may count as one sale after a restore.
-- A second restart shows entries that the first fetched while it was not current.
 - A key that moves without its ticket file can read `lapsed` for a paid id until its history arrives.
 - An id that release 0.2.0 rejected as `account_archived` or `stale_refund` executes if it is repeated after a store loss.
 - The check of an id in other groups cannot see one that has not caught up. `pay NAME` on such a node misses a namesake who joined meanwhile.
 - A waiting split dates unseen joins by the wall clock, so skew can include the wrong member.
 - A staff device's `request` is paid to its own account.
 - In older groups a parties-only receipt shows an archived party's whole account.
+- A `wake` of a member that left showed `dissolved` before the commit, with an old balance marked not current, 3 times on an overloaded disk.
+- A member that had left was once `is_current` in `left` after a `wake`, without a final refund. Only its balance said that it was not current.
+- In an idle group, a voter that has moved from direct range to two hops may be listed as missing.
 
 ## Hangs and refusals
 
+- On unicast with bound addresses, a sole host that moves with only its key cannot return if its old invite's addresses are dead. Nobody else can
+  invite, and the group stops (4 load runs).
 - If both members of a group of two run `retire-device` before either has moved, the group stops. A retired device runs again after a restart.
 - A dishonest quorum of any old roster can halt a group.
 - Two branches may still miss each other if the common roster endorses only the shorter one's first certificate, whose log has not diverged yet, and the longer one has new voter ids.
@@ -30,6 +34,8 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Tests
 
+- Not tried: bug 442 for a stall's customer and its ticket value, a handover that only a replaced device confirms, revival in parts under faults, and a
+  clock that is wrong at a restart.
 - Any change of the protocol draws the simulated runs again. `stuck/7200394.toml`, `flood.rs`, `joiners_do_not_collapse_a_slow_shared_channel` (3 of 56 seeds) and the
   campaign's large groups have each failed on some builds.
 - A script that seals its own datagrams must use wire version 4, or it passes without reaching the node.
