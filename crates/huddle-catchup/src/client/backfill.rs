@@ -204,9 +204,12 @@ impl BackfillClient {
             }
         } else {
             let member_count = voter_count + shared.count_syncing_neighbors(context.now);
-            let factor = match context.is_restoring_log {
-                true => shared.rng.random::<f64>(),
-                false => count_doublings(context.store).max(1.0) + 4.0 * shared.rng.random::<f64>(),
+            let (doubling_count, fraction) = (count_doublings(context.store), shared.rng.random::<f64>());
+            // Only members that overhear each other take turns.
+            let factor = match (shared.is_broadcast(), context.is_restoring_log) {
+                (true, true) => fraction,
+                (true, false) => doubling_count.max(1.0) + 4.0 * fraction,
+                (false, _) => doubling_count + 4.0 * fraction,
             };
             let earliest = if is_urgent { context.now } else { self.free_time.max(context.now) };
             let start_time = earliest + (DELAY_PER_VOTER * member_count as u32).mul_f64(factor);
