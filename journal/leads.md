@@ -41,3 +41,5 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - A script that seals its own datagrams must use wire version 4, or it passes without reaching the node.
 - No tester has tried variants of the fixes of 106 to 108, 111, 114, 115, 117, 118, 217 to 222, 303, 307, 314, 402, 408, 411, 418 to 421, 434, 436, 437, 501, 502 and 510, nor read the second
   fixes of 113, 114, 124, 204, 227, 240 to 243, 403, 441 and 525 to 528.
+- On unicast with 180-byte frames, the last of 16 joiners can lag for 3 to 7 s: it syncs late, and changes its server when one offer is lost.
+  `small_frames_get_coded_repair` therefore misses its latency limit on 2 or 3 of 16 seeds, on 0.3.0 too.
