@@ -109,10 +109,10 @@ fn merged_results_equal_one_campaign_and_may_not_overlap() {
 }
 
 #[test]
-#[should_panic(expected = "bug 430")]
 fn scenario_7200394_converges() {
     let scenario = Scenario::parse(include_str!("../../../scenarios/stuck/7200394.toml"), &[]).unwrap();
-    let report = huddle_bench::sim::run_scenario(&scenario).unwrap();
-    assert!(report.findings.violations.is_empty(), "{report}");
-    assert!(report.is_clean(), "bug 430: {report}");
+    for seed in (scenario.seed..).take(12) {
+        let report = huddle_bench::sim::run_scenario(&Scenario { seed, ..scenario.clone() }).unwrap();
+        assert!(report.is_clean(), "{report}");
+    }
 }

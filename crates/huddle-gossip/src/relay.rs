@@ -123,6 +123,13 @@ impl Relay {
         }
     }
 
+    /// Returns whether a voter in range reports that no chain of voters connects it to `creator`.
+    pub fn has_disconnected_voter(&self, creator: VoterId) -> bool {
+        self.neighbors.values().any(|neighbor| {
+            neighbor.voter.is_some() && neighbor.hop_counts.get(&creator) == Some(&HopCounts::MAX_COUNT)
+        })
+    }
+
     /// Takes the next queued event, if it has at most `max_bytes`.
     pub fn take_event(&mut self, max_bytes: usize) -> Option<Arc<[u8]>> {
         self.queue.pop_front_if(|bytes| bytes.len() <= max_bytes)

@@ -408,6 +408,7 @@ impl Gossip {
             self.mean_event_bytes +=
                 (compact.len() as f64 - self.mean_event_bytes) / self.pool.table.get_voters().len().max(8) as f64;
             self.relay.record_event(&self.pool.table, event.id(), &compact);
+            self.relay_as_nonvoter(now, &event);
             self.add_coded_event(now, event.id(), compact, Confidence::Verified);
         }
         for item in &event.body().payload.items {
@@ -425,6 +426,24 @@ impl Gossip {
             self.puller.record_progress(now);
         }
         self.events.push_back(event);
+    }
+
+    /// Sends `event` on if this member has no vote and may be the only path from its creator to a voter. A copy from
+    /// another member cancels that.
+    fn relay_as_nonvoter(&mut self, now: Instant, event: &Event) {
+        if self.own_voter.is_none() && !self.is_catching_up && self.relay.has_disconnected_voter(event.id().voter) {
+            let due_at = now + self.pacer.get_period().mul_f64(self.rng.random());
+            let parts = [AnswerPart::Event(event.to_ref(), Detail::Compact)].into();
+            let class = TrafficClass::Repair;
+            self.responder.push_answer(Answer {
+                requester: None,
+                class,
+                is_unnamed: false,
+                requested_at: now,
+                due_at,
+                parts,
+            });
+        }
     }
 
     fn process_fork(&mut self, now: Instant, proof: ForkProof) {

@@ -1,5 +1,6 @@
 //! The receiving side of blob transfers.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use huddle_types::{PublicKey, Verifier};
@@ -7,8 +8,11 @@ use huddle_types::{PublicKey, Verifier};
 use super::{BlobTag, MAX_BLOB_BYTES, Symbol};
 use crate::fountain::{self, Layout, MAX_EXTRA_SYMBOL_COUNT};
 
-/// The limit on incomplete blobs, for unsigned and for signed symbols each.
-const MAX_PARTIAL_COUNT: usize = 16;
+/// The limit on incomplete blobs, for unsigned and for signed symbols each. A third of the largest roster can forge
+/// the pieces of a checkpoint at the same time.
+const MAX_PARTIAL_COUNT: usize = 256;
+/// A request lists this many incomplete blobs that had a symbol last, and this many others that have the most symbols.
+const LISTED_PARTIAL_COUNTS: (usize, usize) = (16, 8);
 /// RaptorQ's limit for one source block.
 const MAX_SYMBOL_COUNT: usize = 56_403;
 
@@ -100,7 +104,11 @@ impl BlobReceiver {
 
     /// Lists the incomplete blobs of signed or of unsigned symbols, each with its number of symbols.
     pub fn list_partials(&self, is_signed: bool) -> Vec<(BlobTag, u16)> {
-        let partials = self.partials.iter().filter(|(id, _)| id.signer.is_some() == is_signed);
-        partials.map(|(id, partial)| (id.tag, partial.symbols.len() as u16)).collect()
+        let mut partials = Vec::from_iter(self.partials.iter().filter(|(id, _)| id.signer.is_some() == is_signed));
+        partials.sort_by_key(|(_, partial)| Reverse(partial.last_use));
+        let (recent_count, largest_count) = LISTED_PARTIAL_COUNTS;
+        partials.get_mut(recent_count..).unwrap_or_default().sort_by_key(|(_, partial)| Reverse(partial.symbols.len()));
+        partials.truncate(recent_count + largest_count);
+        partials.into_iter().map(|(id, partial)| (id.tag, partial.symbols.len() as u16)).collect()
     }
 }

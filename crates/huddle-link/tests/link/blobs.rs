@@ -127,6 +127,18 @@ fn symbols_of_two_senders_add_up() {
 }
 
 #[test]
+fn forged_checkpoints_of_a_third_of_the_voters_displace_no_incomplete_blob() {
+    const FORGED_BLOB_COUNT: usize = 26 * 4;
+    let (mut sender, mut receiver) = (create_sender(0, create_order(Instant(0), 20_000, 0)), BlobReceiver::default());
+    let take_symbol = |sender: &mut BlobSender| Symbol::parse(&build_symbol(sender).unwrap()).unwrap();
+    (0..10).for_each(|_| _ = receiver.insert_symbol(take_symbol(&mut sender), None));
+    for length in (5000..).take(FORGED_BLOB_COUNT) {
+        receiver.insert_symbol(take_symbol(&mut create_sender(0, create_order(Instant(0), length, 0))), None);
+    }
+    assert!(receiver.list_partials(false).contains(&(Blob::new(generate_bytes(20_000)).tag(), 10)));
+}
+
+#[test]
 fn wrong_symbols_spoil_an_unsigned_transfer_but_not_a_signed_one() {
     let key = SecretKey::from_seed([1; 32]);
     let mut sender = create_sender(0, Order { signing_key: Some(key.clone()), ..create_order(Instant(0), 20_000, 0) });
