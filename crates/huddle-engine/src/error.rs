@@ -57,7 +57,9 @@ pub enum Error {
     PurchasePending(huddle_types::GroupId),
     #[error("a later purchase at this stall replaced this one, which was not paid")]
     Superseded,
-    #[error("it was still waiting in a backup that has been restored, and was not executed; submit it with a new id")]
+    #[error(
+        "it was waiting or had failed before the store was restored or lost, and was not executed; submit it with a new id"
+    )]
     StoreRestored,
     #[error(
         "this device's tickets are from release 0.1 and may be a backup's; run `huddle confirm-upgrade` if they are not, or have the issuer replace them"

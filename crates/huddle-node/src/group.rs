@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use crate::commit_worker::CommitWorker;
 use crate::directory::GroupFile;
 use crate::error::{Error, Result};
+use crate::failure_files::FailureFiles;
 use crate::runtime::Runtime;
 use crate::subscription::{Feed, Subscription};
 use crate::transport::{Discovery, ReceivedFrame};
@@ -90,6 +91,10 @@ impl Group {
     pub(crate) fn start(&self, mut engine: Engine) {
         let runtime = &self.0.runtime;
         engine.set_ticket_store(runtime.tickets.clone());
+        let counter_path = runtime.state_directory.get_counter_path(self.0.id);
+        if let Err(error) = engine.set_failure_store(Box::new(FailureFiles { counter_path })) {
+            tracing::error!(%error, "failed to copy the stored failures to the state directory");
+        }
         engine.delegate_commits();
         runtime.stalls.0.lock().extend(engine.get_vendor_key().map(|vendor| (vendor, Arc::downgrade(&self.0))));
         *self.0.known_suspend.lock() = runtime.clock.measure_suspend(runtime.clock.read_monotonic());

@@ -14,6 +14,7 @@ mod clock;
 mod commit_worker;
 mod directory;
 mod error;
+mod failure_files;
 mod group;
 mod node;
 mod proof_carrier;

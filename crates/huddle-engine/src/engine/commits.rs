@@ -12,7 +12,7 @@ use huddle_types::{Event, EventRef, Instant, Transmit};
 
 use super::Engine;
 use super::report::SYNC_DELAY;
-use crate::{Error, Notification, Result, SubmissionId};
+use crate::{Error, FailureStore, Notification, Result, SubmissionId};
 
 const STORAGE_FAULT_CODE: &str = "storage_failed";
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -48,6 +48,8 @@ pub(super) struct Commits {
     pub queued: UnsyncedIds,
     /// Failed submissions, which clients still see as pending.
     pub failed: UnsyncedIds,
+    /// Holds each failure before the commit that lets clients see it.
+    pub failure_store: Option<Box<dyn FailureStore>>,
     /// Why the store is not writable.
     pub error: Option<StoreError>,
     /// The datagrams that waited for the last commit. They do not wait for the next.

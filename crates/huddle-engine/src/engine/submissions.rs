@@ -1,6 +1,7 @@
 //! Takes each submission from its client id to exactly one result.
 
 mod assignment;
+mod failures;
 pub(super) mod prerequisites;
 
 use huddle_store::{Direction, Result as StoreResult, StoreError};
@@ -69,7 +70,8 @@ impl Engine {
         self.commits.queued.insert(id);
         self.report.request_shared_sync(self.now);
         self.lifecycle.is_outbox_stale = true;
-        if let Err(error) = self.claim_entry(index).and_then(|_| self.update_outbox()) {
+        let result = self.cancel_failed_request(index).and_then(|()| self.claim_entry(index));
+        if let Err(error) = result.and_then(|_| self.update_outbox()) {
             self.handle_store_error(&error);
         }
         Ok(())
@@ -314,6 +316,10 @@ impl Engine {
     }
 
     pub(super) fn fail_submission(&mut self, index: SubmissionIndex, error: &Error) {
+        let result = self.outbox.get_request(index).map(|client| self.save_failure(client, error.get_code()));
+        if let Some(Err(store_error)) = result {
+            return self.handle_store_error(&store_error);
+        }
         let Some(client) = self.outbox.remove_submission(index).and_then(|submission| submission.client) else {
             return;
         };

@@ -2,6 +2,7 @@
 
 mod closing;
 mod directory;
+mod failed_ids;
 mod groups;
 mod polling;
 mod stalls;
