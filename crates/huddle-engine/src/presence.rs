@@ -18,7 +18,7 @@ const STALL_RECOVERY_TIME: Duration = Duration::from_secs(3);
 pub(crate) struct Progress {
     is_waiting: bool,
     /// When an event was last ordered.
-    ordered_at: Option<Instant>,
+    pub ordered_at: Option<Instant>,
     /// The later of that and the start of the present wait.
     waiting_since: Instant,
     stall_ended_at: Option<Instant>,

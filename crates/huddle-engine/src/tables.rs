@@ -29,7 +29,8 @@ pub(crate) const SENT_DRAW_ENDS: Table<(), BTreeMap<PublicKey, Amount>> = Table:
 pub(crate) const OUTCOMES: Table<String, Outcome> = Table::new("engine.outcomes");
 /// The positions of this account's entries whose submissions were lost with a store, by [`huddle_types::EntryTag`].
 pub(crate) const UNCLAIMED_ENTRIES: Table<[u8; 6], Position> = Table::new("engine.unclaimed_entries");
-/// By submission id, the wall-clock time in milliseconds and the log length when a [`Request::SplitAmongAll`] arrived.
+/// By submission id, the wall-clock time in milliseconds and the log length when a split arrived. Up to release 0.3.0
+/// only a [`Request::SplitAmongAll`] got a row.
 pub(crate) const SPLIT_TIMES: Table<String, (u64, Position)> = Table::new("engine.split_times");
 /// By accused key.
 pub(crate) const FORK_PROOFS: Table<PublicKey, ForkProof> = Table::new("engine.fork_proofs");
@@ -68,9 +69,16 @@ pub(crate) enum Outcome {
         request: Request,
         reason: String,
     },
+    /// Written up to release 0.3.0.
     FailedAt {
         request: Request,
         reason: String,
         unix_time_ms: u64,
+    },
+    FailedAtLength {
+        request: Request,
+        reason: String,
+        unix_time_ms: u64,
+        log_length: u64,
     },
 }

@@ -170,6 +170,11 @@ impl Node {
         if invite.secret.is_some() || group.read(|engine, _| Ok(engine.needs_rejoin()))? {
             let admission = self.create_admission(invite)?;
             group.update(|engine, now| engine.rejoin(now, name, admission))?;
+        } else if group.read(|engine, _| Ok(engine.may_need_rejoin()))?
+            // An account that is still open needs no ticket.
+            && let Ok(admission) = self.create_admission(invite)
+        {
+            group.update(|engine, now| engine.rejoin(now, name, admission))?;
         }
         if let Some(seed) = invite.secret.as_ref().and_then(|secret| secret.vendor_seed) {
             group.update(|engine, now| engine.save_vendor_seed(now, seed))?;

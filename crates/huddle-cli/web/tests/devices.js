@@ -2,7 +2,7 @@
 
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { cp, rename, rm } from "node:fs/promises";
+import { cp, readFile, rename, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import {
@@ -81,6 +81,21 @@ export class Device {
   /** @returns {Promise<void>} */
   async killNode() {
     if (this.#node?.kill("SIGKILL")) await once(this.#node, "exit");
+  }
+
+  /**
+   * @param {number} offsetMs What the node adds to the system's wall clock.
+   * @returns {Promise<void>}
+   */
+  async setClockOffset(offsetMs) {
+    /** @type {(name: string) => Promise<string>} */
+    const readValue = async (name) => (await readFile(join(this.dataDirectory, name), "utf8")).trim();
+    const response = await fetch(`${await readValue("api-url")}/v1/node/clock-offset`, {
+      method: "PUT",
+      headers: { authorization: `Bearer ${await readValue("api-token")}`, "content-type": "application/json" },
+      body: JSON.stringify({ offset_ms: offsetMs }),
+    });
+    if (!response.ok) throw new Error(`clock-offset failed with status ${response.status}`);
   }
 
   /** @returns {Promise<void>} */

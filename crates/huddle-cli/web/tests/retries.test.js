@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import {
   formGroup,
   openStall,
@@ -208,3 +209,40 @@ test("a restored device that has not caught up asks before it pays", async (cont
   others.forEach((device) => (device.isIsolated = false));
   await waitForText(page, "Final balance−67.00");
 });
+
+test("a price code that a deleted store paid is not paid again, and its order is shown", async (context) => {
+  const { till, customer, code } = await openStall(context);
+  const priceCode = await till.runLine("stall price 8");
+  for (const line of [`buy ${priceCode} 8`, `buy ${code} 2`, "leave", "delete --discard-records"])
+    await customer.runLine(line);
+  const page = await customer.openWallet();
+  await pasteCode(page, "Pay a stall", priceCode);
+  await waitForDialogText(page, "left to spend");
+  await submitForm(page);
+  await readOrder(page, "8.00 EUR");
+  await waitForText(page, "Left on your ticket40.00 EUR");
+  assert.equal((await till.runJson("balance")).final, 1000);
+  await customer.runLine(`buy ${priceCode} 8`);
+  assert.equal((await till.runJson("balance")).final, 1800);
+});
+
+for (const offsetMs of [120_000, -120_000]) {
+  test(`the card shows the latest purchase if the customer's clock is off by ${offsetMs} ms`, async (context) => {
+    const { customer, code } = await openStall(context);
+    await customer.setClockOffset(offsetMs);
+    await customer.runLine(`buy ${code} 5`);
+    customer.isIsolated = true;
+    // The stall's last answer must have expired, or the node would sign the purchase.
+    await setTimeout(5000);
+    await assert.rejects(customer.runLine(`buy ${code} 6 --lapse-after=5`), { code: 3 });
+    const openStallScreen = async () => {
+      const page = await customer.openWallet();
+      await (await waitForItem(page, "Your groups", "Tacos")).click();
+      return page;
+    };
+    await (await openStallScreen()).locator(".order.rejected").getByText("6.00 EUR").waitFor();
+    customer.isIsolated = false;
+    await customer.runLine(`buy ${code} 7`);
+    await readOrder(await openStallScreen(), "7.00 EUR");
+  });
+}

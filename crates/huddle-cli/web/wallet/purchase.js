@@ -175,6 +175,16 @@ export function createOrderCard(group, sale) {
 }
 
 /**
+ * @param {Schemas["SubmissionView"]} submission
+ * @param {Schemas["EntryView"]} [entry]
+ * @returns {boolean} Whether `submission` failed after `entry` was final. Earlier releases stored only the time.
+ */
+function hasFailedAfter({ failed_at_log_length: logLength, failed_at_ms: timeMs }, entry) {
+  if (typeof logLength === "number") return logLength > (entry?.position ?? -1);
+  return (timeMs ?? 0) > (entry?.unix_time_ms ?? 0);
+}
+
+/**
  * Acknowledges a paid order and the failures before it, unless a dialog covers the card.
  * @param {Group} group A stall in which this device is a customer.
  * @returns {HTMLElement | undefined} The state of the latest purchase.
@@ -203,12 +213,18 @@ export function createPurchaseCard(group) {
     getPayment(initialSubmission.request) &&
     !ignoredIds.includes(initialSubmission.id) &&
     initialSubmission;
+  const repeat = purchases.findLast((each) => duplicateIds.includes(each.id) && hasFailedAfter(each, entries[0]));
+  const repeatedCode = repeat?.reason === "already_paid" && getPayment(repeat.request)?.reference;
   // An earlier order must not pass for the new one, whose entry the node may not have fetched yet.
-  const entry = entries.find((each) => !initial || each.submission_id === initial.id);
+  const entry = entries.find((each) =>
+    initial
+      ? each.submission_id === initial.id
+      : !repeatedCode || (each.order_number && each.reference === repeatedCode),
+  );
   const submission =
     submissions.findLast(({ state }) => state === "pending") ??
-    submissions.findLast(({ id, failed_at_ms: timeMs }) =>
-      initial ? id === initial.id : !ignoredIds.includes(id) && (timeMs ?? 0) > (entry?.unix_time_ms ?? 0),
+    submissions.findLast((each) =>
+      initial ? each.id === initial.id : !ignoredIds.includes(each.id) && hasFailedAfter(each, entries[0]),
     ) ??
     (initial && !entry ? { ...initial, state: /** @type {const} */ ("pending") } : undefined);
   if (submission)

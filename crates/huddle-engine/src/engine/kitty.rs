@@ -4,13 +4,17 @@ use std::collections::BTreeMap;
 
 use huddle_ledger::{PrepareError, split_expense};
 use huddle_types::{
-    AccountId, Amount, MAX_VOTERS, Memo, Operation, Position, Purpose, RecordBody, Rejection, Split, TimestampMs,
+    AccountId, Amount, EventBody, MAX_VOTERS, Memo, Operation, Position, Purpose, RecordBody, Rejection, Split,
+    TimestampMs,
 };
 
 use super::Engine;
 use super::requests::Unprepared;
 use crate::tables::SPLIT_TIMES;
-use crate::{Error, Participant, Request, Result};
+use crate::{Error, Participant, Request, Result, SubmissionId};
+
+/// While the group orders, a voter creates an event in each period, and one that was lost arrives in a later period.
+const MAX_EVENT_AGE_PERIODS: u32 = 4;
 
 impl Engine {
     /// Returns this account's id. Before the join is final it returns an id that no account has.
@@ -46,6 +50,31 @@ impl Engine {
         Ok(changes)
     }
 
+    /// Returns what the other voters' wall clocks read when this device's read `time_ms`. A barrier must have passed
+    /// since, so that a quorum has created events shortly before the last one was ordered.
+    fn convert_to_group_time(&self, time_ms: TimestampMs) -> TimestampMs {
+        let mut latest_ms = BTreeMap::new();
+        for event in self.order.recently_ordered.iter().chain(self.consensus.iter_live_events()) {
+            let voter = self.ledger.roster().find_voter(event.id().voter).filter(|voter| voter.key != self.key);
+            if let Some(voter) = voter {
+                let timestamp_ms = latest_ms.entry(voter.id).or_default();
+                *timestamp_ms = event.body().timestamp_ms.max(*timestamp_ms);
+            }
+        }
+        let mut timestamps_ms = Vec::from_iter(latest_ms.into_values());
+        timestamps_ms.sort_unstable();
+        let Some(&group_ms) = timestamps_ms.get(timestamps_ms.len() / 2) else { return time_ms };
+        let idle_time = self.now - self.progress.ordered_at.unwrap_or(self.now);
+        let own_ms = self.get_wall_time_ms().saturating_sub(idle_time.as_millis() as u64);
+        // A smaller difference may be the age of the events. A larger one is rounded up, which omits no earlier join.
+        let max_age_ms =
+            (MAX_EVENT_AGE_PERIODS * self.gossip.get_period()).as_millis() as u64 + EventBody::TIMESTAMP_STEP_MS;
+        if (group_ms..=group_ms.saturating_add(max_age_ms)).contains(&own_ms) {
+            return time_ms;
+        }
+        time_ms.saturating_add(group_ms).saturating_add(max_age_ms).saturating_sub(own_ms)
+    }
+
     /// Returns the accounts that were open when the split among all `request` was submitted. Fails if one has closed
     /// since, because the others would bear its share.
     pub(super) fn list_open_participants(&self, request: &Request) -> Result<Vec<Participant>, Unprepared> {
@@ -55,11 +84,7 @@ impl Engine {
             && let Some((submitted_ms, start)) =
                 self.store.get_row(&SPLIT_TIMES, &client.id.to_string()).map_err(Error::from)?
         {
-            let last_record =
-                self.store.get_record(self.ledger.log().length().saturating_sub(1)).map_err(Error::from)?;
-            let group_time_ms = last_record.map_or(0, |record| record.get_time_ms(self.ledger.genesis()));
-            let clock_lag_ms = group_time_ms.saturating_sub(self.get_wall_time_ms());
-            changes = self.read_membership_changes(start, submitted_ms.saturating_add(clock_lag_ms))?;
+            changes = self.read_membership_changes(start, self.convert_to_group_time(submitted_ms))?;
         }
         let participants = self.list_participants_before(&changes)?;
         for (&id, _) in changes.iter().filter(|(_, was_open)| **was_open) {
@@ -71,13 +96,24 @@ impl Engine {
     }
 
     /// Returns whether `request` is a split that omits an account which is known to have been open at `position`, or
-    /// now. Only a split among all that release 0.2 listed, in a group before version 4, may do so.
-    pub(super) fn is_partial_split(&self, request: &Request, position: Option<Position>) -> bool {
+    /// now. Only a split among all that release 0.2 listed, in a group before version 4, may do so. `id` is `None` for
+    /// a request that this store does not hold.
+    pub(super) fn is_partial_split(
+        &self,
+        id: Option<&SubmissionId>,
+        request: &Request,
+        position: Option<Position>,
+    ) -> bool {
         let Request::Split { participants, .. } = request else { return false };
-        self.ledger.genesis().is_v4()
+        (self.ledger.genesis().is_v4() || id.is_some_and(|id| self.is_recorded_split(id)))
             && (self.read_membership_changes(position.unwrap_or(Position::MAX), 0))
                 .and_then(|changes| self.list_participants_before(&changes))
                 .is_ok_and(|open| open.iter().any(|participant| !participants.contains(participant)))
+    }
+
+    /// Returns whether this release stored the split `id`.
+    fn is_recorded_split(&self, id: &SubmissionId) -> bool {
+        self.store.get_row(&SPLIT_TIMES, &id.to_string()).is_ok_and(|row| row.is_some())
     }
 
     /// Returns every account, active or archived, that was open before `changes`, with equal weights.

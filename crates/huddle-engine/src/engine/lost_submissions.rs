@@ -5,10 +5,10 @@
 
 use huddle_ledger::Ledger;
 use huddle_store::{Direction, Result as StoreResult};
-use huddle_types::{EntryRecord, EntryTag, LogRecord, Position};
+use huddle_types::{EntryRecord, EntryTag, LogRecord, Position, Price};
 
 use super::Engine;
-use crate::outbox::{ChainHead, ClientRequest, SubmissionIndex, is_outdated_attempt};
+use crate::outbox::{Cancellation, ChainHead, ClientRequest, SubmissionIndex, is_outdated_attempt};
 use crate::tables::{SPLIT_TIMES, UNCLAIMED_ENTRIES};
 use crate::{Error, PageQuery, Participant, Request, Result, SubmissionId};
 
@@ -37,6 +37,24 @@ impl Engine {
     pub(super) fn record_unclaimed_entry(&mut self, position: Position, entry: &EntryRecord) {
         if entry.tag != EntryTag::NONE && !is_outdated_attempt(entry) {
             self.store.put_row(&UNCLAIMED_ENTRIES, &entry.tag.0, &position);
+            self.cancel_repeated_price_payments(entry);
+        }
+    }
+
+    /// Cancels the pending purchases of the price code that `entry` paid, because their clients could not see it.
+    fn cancel_repeated_price_payments(&mut self, entry: &EntryRecord) {
+        let Some(paid) = entry.operation.as_transfer().filter(|paid| {
+            entry.rejection.is_none() && paid.get_original().is_none() && Price::is_reference(paid.get_memo())
+        }) else {
+            return;
+        };
+        for index in self.outbox.list_indices() {
+            if let Some(Request::Purchase { amount, reference, .. }) =
+                self.outbox.get_request(index).map(|client| &client.request)
+                && (*amount, reference.as_str()) == (paid.amount, paid.get_memo())
+            {
+                self.outbox.cancel_request(index, Cancellation::AlreadyPaid);
+            }
         }
     }
 
@@ -83,7 +101,7 @@ impl Engine {
                 let listed = ClientRequest { id: client.id.clone(), request };
                 if listed.compute_tag() == entry.tag {
                     let position = self.store.get_row(&UNCLAIMED_ENTRIES, &entry.tag.0)?;
-                    return Ok(position.filter(|_| !self.is_partial_split(&listed.request, position)));
+                    return Ok(position.filter(|_| !self.is_partial_split(None, &listed.request, position)));
                 }
             }
         }
@@ -100,9 +118,10 @@ impl Engine {
         }
     }
 
-    /// Stores the present time for `client`, if it is a split among all that has none.
+    /// Stores the present time for `client`, if it is a split that has none. A listed split from before an upgrade gets none.
     fn record_split_time(&mut self, client: &ClientRequest) -> StoreResult<()> {
-        if matches!(client.request, Request::SplitAmongAll { .. })
+        let is_new_list = matches!(client.request, Request::Split { .. }) && self.commits.queued.contains(&client.id);
+        if (is_new_list || matches!(client.request, Request::SplitAmongAll { .. }))
             && self.store.get_row(&SPLIT_TIMES, &client.id.to_string())?.is_none()
         {
             let row = (self.get_wall_time_ms(), self.ledger.log().length());

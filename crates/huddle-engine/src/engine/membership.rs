@@ -175,12 +175,18 @@ impl Engine {
                 && !self.find_own_account_state().is_some_and(|account| account.is_expelled())
     }
 
-    /// Reopens the account, with its closing balance and the role of `admission`, if it [needs that](Self::needs_rejoin).
+    /// Like [`Self::needs_rejoin`], and also true for a customer whose restored store may precede its leave.
+    pub fn may_need_rejoin(&self) -> bool {
+        let is_stale = self.signer.is_restored && !self.signer.is_verified() && !self.recovery.is_fresh;
+        self.needs_rejoin() || is_stale && self.is_customer() && self.local.join.is_none() && !self.has_ended()
+    }
+
+    /// Reopens the account, with its closing balance and the role of `admission`, if it [needs that](Self::may_need_rejoin).
     /// The join follows a `Leave` that is signed, and cancels one that is not. An invite also makes a customer a member.
     pub fn rejoin(&mut self, now: Instant, name: &str, admission: Admission) -> Result<()> {
         self.begin_call(now);
         let is_promotion = matches!(admission.credential, Credential::Invite(_)) && self.is_customer();
-        if !self.needs_rejoin() && (!is_promotion || self.has_ended()) {
+        if !self.may_need_rejoin() && (!is_promotion || self.has_ended()) {
             return Ok(());
         }
         // Only a whole leave ends a member's role and hands over its history.

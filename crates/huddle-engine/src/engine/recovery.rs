@@ -68,9 +68,12 @@ impl Engine {
 
     /// Returns whether the roster may hold this key, although its restored store shows that it has left.
     pub(super) fn may_have_lost_vote(&self) -> bool {
-        let is_unsynced =
-            self.signer.is_restored && !self.signer.is_verified() && self.recovery.target_length.is_none();
-        is_unsynced && !self.is_customer() || self.has_lost_voter_id()
+        self.is_unsynced_backup() && !self.is_customer() || self.has_lost_voter_id()
+    }
+
+    /// Returns whether this store was restored, and no peer has stated the log's length since recovery started.
+    pub(super) fn is_unsynced_backup(&self) -> bool {
+        self.signer.is_restored && !self.signer.is_verified() && self.recovery.target_length.is_none()
     }
 
     /// Sets the prefix to reach from what neighbors claim.

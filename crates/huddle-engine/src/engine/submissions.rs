@@ -11,7 +11,7 @@ use super::Engine;
 use super::requests::Unprepared;
 use crate::outbox::{ChainHead, ClientRequest, SubmissionIndex};
 use crate::tables::{OUTCOMES, Outcome};
-use crate::{Error, Request, Result, SubmissionId, SubmissionState, SubmissionView};
+use crate::{Error, Phase, Request, Result, SubmissionId, SubmissionState, SubmissionView};
 
 impl ClientRequest {
     fn into_view(self, state: SubmissionState, position: Option<Position>, reason: Option<&str>) -> SubmissionView {
@@ -23,12 +23,22 @@ impl ClientRequest {
             position,
             reason,
             failed_at_ms: None,
+            failed_at_log_length: None,
             waiting_for: None,
         }
     }
 
-    fn into_failed_view(self, reason: &str, failed_at_ms: Option<u64>) -> SubmissionView {
-        SubmissionView { failed_at_ms, ..self.into_view(SubmissionState::Failed, None, Some(reason)) }
+    fn into_failed_view(
+        self,
+        reason: &str,
+        failed_at_ms: Option<u64>,
+        failed_at_log_length: Option<u64>,
+    ) -> SubmissionView {
+        SubmissionView {
+            failed_at_ms,
+            failed_at_log_length,
+            ..self.into_view(SubmissionState::Failed, None, Some(reason))
+        }
     }
 
     fn to_pending_view(&self) -> SubmissionView {
@@ -93,7 +103,8 @@ impl Engine {
         match self.find_submission(id).map_err(to_unknown_outcome)? {
             Some(existing)
                 if !request.is_repetition_of(&existing.request)
-                    || *request != existing.request && self.is_partial_split(&existing.request, existing.position) =>
+                    || *request != existing.request
+                        && self.is_partial_split(Some(id), &existing.request, existing.position) =>
             {
                 Err(Error::SubmissionIdConflict(id.clone()))
             }
@@ -103,9 +114,15 @@ impl Engine {
 
     fn check_new_request(&mut self, request: &Request) -> Result<()> {
         // A final refusal would be false for an id whose result is among the entries that this node has yet to fetch.
-        let may_lack_results =
-            self.has_unknown_entries() || !self.is_current() && !self.is_account_closed() && !self.ledger.is_closed();
-        self.check_can_submit().map_err(|error| if may_lack_results { Error::NotCaughtUp } else { error })?;
+        if let Err(error) = self.check_can_submit() {
+            if !self.may_lack_results() {
+                return Err(error);
+            }
+            if self.lifecycle.phase == Phase::Left {
+                self.wake(self.now)?;
+            }
+            return Err(Error::NotCaughtUp);
+        }
         self.validate_request(request)?;
         self.check_second_attempt(request)?;
         self.check_admission()?;
@@ -116,6 +133,18 @@ impl Engine {
             return Err(error);
         }
         Ok(())
+    }
+
+    /// Returns whether the account may have entries that this node has yet to fetch.
+    fn may_lack_results(&self) -> bool {
+        let may_be_stale = if self.is_account_closed() {
+            // A later state of a restored store may have reopened the account.
+            let is_restored = self.signer.is_restored && !self.signer.is_verified();
+            !self.ledger.is_dissolved() && (self.is_unsynced_backup() || is_restored && !self.is_current())
+        } else {
+            !self.is_current() && !self.ledger.is_closed()
+        };
+        may_be_stale || self.has_unknown_entries()
     }
 
     /// Returns why `request` is invalid by this node's present ledger and tickets.
@@ -196,17 +225,22 @@ impl Engine {
             }
         };
         // A key that moved to an empty device looks new there until the log shows its entries, so the log prevails.
-        let build_failed_view = |client: ClientRequest, reason: String, failed_at_ms| {
+        let build_failed_view = |client: ClientRequest, reason: String, failed_at_ms, log_length| {
             Ok(Some(match self.find_unclaimed_entry(&client)? {
                 Some((position, entry)) => to_final_view(client, position, &entry),
                 None if self.commits.failed.contains(id) => client.to_pending_view(),
-                None => client.into_failed_view(&reason, failed_at_ms),
+                None => client.into_failed_view(&reason, failed_at_ms, log_length),
             }))
         };
         let request = match self.store.get_row(&OUTCOMES, &id.to_string())? {
-            Some(Outcome::Failed { request, reason }) => return build_failed_view(to_client(request), reason, None),
+            Some(Outcome::Failed { request, reason }) => {
+                return build_failed_view(to_client(request), reason, None, None);
+            }
             Some(Outcome::FailedAt { request, reason, unix_time_ms }) => {
-                return build_failed_view(to_client(request), reason, Some(unix_time_ms));
+                return build_failed_view(to_client(request), reason, Some(unix_time_ms), None);
+            }
+            Some(Outcome::FailedAtLength { request, reason, unix_time_ms, log_length }) => {
+                return build_failed_view(to_client(request), reason, Some(unix_time_ms), Some(log_length));
             }
             Some(Outcome::Final { request }) => Some(request),
             None => None,
@@ -323,13 +357,19 @@ impl Engine {
         let Some(client) = self.outbox.remove_submission(index).and_then(|submission| submission.client) else {
             return;
         };
-        let (reason, unix_time_ms) = (error.get_code(), self.get_wall_time_ms());
-        let outcome = Outcome::FailedAt { request: client.request.clone(), reason: reason.to_owned(), unix_time_ms };
+        let (reason, unix_time_ms, log_length) =
+            (error.get_code(), self.get_wall_time_ms(), self.ledger.log().length());
+        let outcome = Outcome::FailedAtLength {
+            request: client.request.clone(),
+            reason: reason.to_owned(),
+            unix_time_ms,
+            log_length,
+        };
         self.store.put_row(&OUTCOMES, &client.id.to_string(), &outcome);
         // An earlier copy of the store could execute the request, so it must not pass for intact.
         self.signer.record_purchase();
         self.commits.failed.insert(client.id.clone());
-        self.report.add_submission(self.now, client.into_failed_view(reason, Some(unix_time_ms)));
+        self.report.add_submission(self.now, client.into_failed_view(reason, Some(unix_time_ms), Some(log_length)));
     }
 
     /// Stores that `entry` at `position` is the result of `client`.

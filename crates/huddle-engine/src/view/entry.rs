@@ -200,6 +200,9 @@ pub struct SubmissionView {
     /// This device's wall-clock time when the submission failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failed_at_ms: Option<u64>,
+    /// The length of this node's log at that time. It orders the failure among the entries, whose times are from other clocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failed_at_log_length: Option<u64>,
     /// What a pending submission needs before the node can send it to be ordered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<WaitReason>,

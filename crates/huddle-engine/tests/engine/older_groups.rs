@@ -150,3 +150,23 @@ fn vote_to_dissolve_is_not_repeated_after_a_leave_or_an_appointment() {
         assert_eq!((network.devices[voter].engine.get_phase(), count_dissolve_votes(&network)), (Phase::Voting, 0));
     }
 }
+
+#[test]
+fn split_among_all_conflicts_with_the_id_of_a_new_split_among_some() {
+    let mut network = open_version_3_group();
+    let participants = (0..2)
+        .map(|index| huddle_engine::Participant { account: derive_key(index).get_public_key(), weight: 1 })
+        .collect();
+    let submit_split = |network: &mut Network, request| {
+        network.devices[1]
+            .engine
+            .submit(network.now, "taxi".parse().unwrap(), request)
+            .map_err(|error| error.get_code())
+    };
+    submit_split(&mut network, Request::Split { total: 300, participants, reference: String::new() }).unwrap();
+    for _ in 0..2 {
+        let result = submit_split(&mut network, Request::SplitAmongAll { total: 300, reference: String::new() });
+        assert_eq!(result.err(), Some("submission_id_conflict"));
+        network.wait_until(1, |engine| engine.list_pending_submissions().is_empty());
+    }
+}

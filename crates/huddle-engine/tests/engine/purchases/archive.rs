@@ -19,7 +19,7 @@ use huddle_types::{
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 
-use super::{Stall, Wallet};
+use super::{Stall, TWO_HOURS_MS, Wallet};
 use crate::network::{Disk, Network, derive_key};
 
 const STAFF: usize = 1;
@@ -576,5 +576,35 @@ fn sales_omit_the_refund_of_a_payment_to_a_staff_account() {
         let sales = engine.read_sales(PageQuery { cursor: 0, limit: 100, is_descending: false }).unwrap().entries;
         let rows = Vec::from_iter(sales.iter().map(|entry| (entry.amount, entry.refunded_position)));
         assert_eq!(rows, [(Some(1000), None), (Some(300), Some(sale))], "{index} {is_discarded}");
+    }
+}
+
+#[test]
+fn split_among_all_includes_exactly_the_earlier_unseen_join_whatever_its_clock_reads() {
+    for skew_ms in [0, 5000, -5000, 60_000, -60_000, TWO_HOURS_MS, -TWO_HOURS_MS] {
+        for (is_asleep, outage_ms) in [(false, 5000), (false, 100_000), (true, 5000), (true, 100_000)] {
+            let mut network = Network::form_group(5);
+            let clock_ms = (1_800_000_000_000 + network.now.0 / 1000).saturating_add_signed(skew_ms);
+            network.devices[1].engine.set_wall_clock(network.now, clock_ms);
+            if is_asleep {
+                network.suspend_device(1);
+            }
+            for is_earlier in [true, false] {
+                network.start_member();
+                let member_count = network.devices.len();
+                while network.devices[0].engine.list_members().len() < member_count {
+                    network.run_except(&[1], 100);
+                }
+                if is_earlier {
+                    network.start_request(1, "split", Request::SplitAmongAll { total: 1200, reference: String::new() });
+                }
+                network.run_except(&[1], if is_earlier { 4000 } else { outage_ms });
+            }
+            network.devices[1].engine.wake(network.now).unwrap();
+            let position = network.expect_applied(1, "split");
+            let shares = network.devices[1].engine.get_payment_request(position).unwrap().shares;
+            let debtors = Vec::from_iter(shares.iter().map(|share| share.debtor.id));
+            assert_eq!(debtors, [0, 2, 3, 4, 5], "{skew_ms} {is_asleep} {outage_ms}");
+        }
     }
 }

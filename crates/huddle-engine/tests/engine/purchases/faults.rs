@@ -409,3 +409,96 @@ fn purchase_spends_a_final_credit_that_the_customer_has_not_received_yet() {
         assert_eq!(stall.wait_for_result("next"), "applied", "ticket_value = {ticket_value}");
     }
 }
+
+#[test]
+fn price_code_that_a_lost_store_paid_is_paid_again_only_once_that_is_known() {
+    for (staff_count, is_wiped, idle_s) in [(1, false, 0), (1, true, 0), (4, false, 0), (4, true, 0), (4, false, 300)] {
+        let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
+        stall.complete_purchase("first", 100);
+        let (backup, payee) = (stall.copy_store(), crate::network::derive_key(0).get_public_key());
+        let reference = stall.network.devices[0].engine.create_price(800).unwrap().reference.to_string();
+        let request = Request::Purchase { payee, amount: 800, reference, ticket: None, timeout_s: None };
+        let ids = ["original", "blind", "original", "deliberate"];
+        for (id, expected) in ids.into_iter().zip(["applied", "Failed: already_paid", "applied", "applied"]) {
+            match id {
+                "blind" if is_wiped => stall.wipe_customer(),
+                "blind" => stall.restore_customer(&backup),
+                _ => {}
+            }
+            stall.submit_request(stall.customer, id, request.clone());
+            assert_eq!(stall.wait_for_result(id), expected, "{staff_count} {is_wiped} {idle_s} {id}");
+            stall.network.run_for(Duration::from_secs(idle_s));
+        }
+        assert_eq!((stall.get_takings(), stall.wallet.list_remaining()), (1700, vec![3300]));
+    }
+}
+
+#[test]
+fn restored_customer_rejoins_if_its_lost_store_has_left() {
+    for (staff_count, has_left, outage_s) in [1, 4]
+        .into_iter()
+        .flat_map(|count| [(count, true, 0), (count, true, 10), (count, false, 0), (count, false, 10)])
+    {
+        let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
+        stall.complete_purchase("first", 100);
+        let (backup, customer) = (stall.copy_store(), stall.customer);
+        stall.complete_purchase("second", 100);
+        if has_left {
+            stall.network.devices[customer].engine.leave(stall.network.now).unwrap();
+            stall.network.wait_for_phase(customer, Phase::Left);
+        }
+        stall.restore_customer(&backup);
+        assert!(stall.get_customer().may_need_rejoin());
+        stall.rejoin_with_ticket(customer).unwrap();
+        stall.submit_purchase("third", 500, None);
+        stall.run_without(&[customer], outage_s);
+        assert_eq!(stall.wait_for_result("third"), "applied", "{staff_count} {has_left} {outage_s}");
+        stall.network.wait_for_phase(customer, Phase::Following);
+        assert_eq!((stall.get_takings(), stall.wallet.list_remaining()), (700, vec![4300]));
+    }
+}
+
+#[test]
+fn store_that_was_restored_from_a_leave_refuses_no_id_until_it_has_heard_the_group() {
+    for (is_customer, is_open) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut stall = Stall::open("Tacos", &[0; 6], &Wallet::create(&[5000]));
+        stall.complete_purchase("first", 100);
+        let invite = stall.network.devices[0].engine.create_invite(stall.network.now).unwrap();
+        let (device, group) = (stall.customer, invite.genesis.compute_group_id());
+        let rejoin = |stall: &mut Stall| {
+            if is_customer {
+                return stall.rejoin_with_ticket(device).unwrap();
+            }
+            let (key, now) = (crate::network::derive_key(device).get_public_key(), stall.network.now);
+            let admission = Admission::from_invite(&group, &key, invite.secret.as_ref().unwrap());
+            stall.get_customer().rejoin(now, "", admission).unwrap();
+            stall.network.wait_for_phase(device, Phase::Voting);
+        };
+        rejoin(&mut stall);
+        stall.network.devices[device].engine.leave(stall.network.now).unwrap();
+        stall.network.wait_for_phase(device, Phase::Left);
+        let backup = stall.copy_store();
+        rejoin(&mut stall);
+        stall.try_purchase("order", 200).unwrap();
+        assert_eq!(stall.wait_for_result("order"), "applied");
+        if !is_open {
+            stall.network.devices[device].engine.leave(stall.network.now).unwrap();
+            stall.network.wait_for_phase(device, Phase::Left);
+        }
+        stall.restore_customer(&backup);
+        let case = format!("{is_customer} {is_open}");
+        for outage_s in [0, 30] {
+            stall.run_without(&[device], outage_s);
+            assert_eq!(stall.try_purchase("order", 200).unwrap_err().get_code(), "not_caught_up", "{case}");
+        }
+        stall.network.devices[device].engine.wake(stall.network.now).unwrap();
+        for _ in 0..1000 {
+            stall.network.run_for(Duration::from_millis(10));
+            let code = stall.try_purchase("order", 200).err().map(|error| error.get_code());
+            assert!(matches!(code, None | Some("not_caught_up")), "{case} {code:?}");
+        }
+        assert_eq!(stall.wait_for_result("order"), "applied", "{case}");
+        let code = stall.try_purchase("other", 200).err().map(|error| error.get_code());
+        assert_eq!(code, (!is_open).then_some("not_member"), "{case}");
+    }
+}

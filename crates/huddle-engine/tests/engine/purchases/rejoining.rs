@@ -12,7 +12,7 @@ impl Stall {
         assert_eq!(self.network.devices[device].engine.get_phase(), Phase::Leaving);
     }
 
-    fn rejoin_with_ticket(&mut self, device: usize) -> huddle_engine::Result<()> {
+    pub(super) fn rejoin_with_ticket(&mut self, device: usize) -> huddle_engine::Result<()> {
         let engine = &mut self.network.devices[device].engine;
         let status = engine.get_status(self.network.now);
         let admission = Admission::from_ticket(&status.group_id, &status.key, &self.wallet.list_tickets()[0].bearer);
