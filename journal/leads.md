@@ -10,9 +10,13 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - Two price codes with one amount and reference may count as one sale after a restore.
 - A key that moves without its ticket file can read `lapsed` for a paid id until its history arrives.
 - An id that release 0.2.0 rejected as `account_archived` or `stale_refund` executes if it is repeated after a store loss.
-- The check of an id in other groups cannot see one that has not caught up. `pay NAME` on such a node misses a namesake who joined meanwhile.
-- A waiting split dates unseen joins by the wall clock, so skew can include the wrong member.
-- A staff device's `request` is paid to its own account.
+- The check of an id in other groups cannot see one that has not caught up.
+- `pay NAME` on a node that sleeps or hears no quorum misses a namesake who joined meanwhile.
+- A waiting split may charge a member that joined in the same second (242), or misdate a join whose carrier's clock is wrong (246).
+- Two orders without a price code count as one on the purchase card (241). Bug 527 may remain on a node that lacks part of the log.
+- `requests` and `members` print empty tables with no notice on a store that is not current.
+- The wallet's one-hour window for a repeat, and the order of failures in **Activity**, compare the device's clock with the entries' times.
+- After a restore from before its leave, a member's `join INVITE` may do nothing until it has caught up. Bug 534's fix covers only customers.
 - In older groups a parties-only receipt shows an archived party's whole account.
 - A `wake` of a member that left showed `dissolved` before the commit, with an old balance marked not current, 3 times on an overloaded disk.
 - A member that had left was once `is_current` in `left` after a `wake`, without a final refund. Only its balance said that it was not current.
@@ -39,6 +43,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - Any change of the protocol draws the simulated runs again. `stuck/7200394.toml`, `flood.rs`, `joiners_do_not_collapse_a_slow_shared_channel` (3 of 56 seeds) and the
   campaign's large groups have each failed on some builds.
 - A script that seals its own datagrams must use wire version 4, or it passes without reaching the node.
+- The clients tester did not run the Rust, Kotlin and Swift interfaces, nor variants of 501, 510 and 525, such as the name "Бар 1".
 - No tester has tried variants of the fixes of 106 to 108, 111, 114, 115, 117, 118, 217 to 222, 303, 307, 314, 402, 408, 411, 418 to 421, 434, 436, 437, 501, 502 and 510, nor read the second
   fixes of 113, 114, 124, 204, 227, 240 to 243, 403, 441 and 525 to 528.
 - On unicast with 180-byte frames, the last of 16 joiners can lag for 3 to 7 s: it syncs late, and changes its server when one offer is lost.
