@@ -17,6 +17,8 @@ REFUSAL_CODES = PERMANENT_REFUSAL_CODES | {"submission_id_conflict", "halted", "
 
 
 def is_in_log(model: Model, entry: Json) -> bool:
+    if entry.get("refunded_amount") and not model.customers:
+        return False
     position, local_fields = entry["position"], {"submission_id": None, "refunded_amount": None}
     # A build of format version 2 reports no `order_number`.
     entry = {"order_number": None} | entry | local_fields
@@ -78,7 +80,9 @@ def check_idempotency(model: Model) -> Iterator[str]:
         accepted = [get_payment(call.request["body"]) for call in submits if not call.error_code]
         if not submission.loss_count and any(transfer != submission.transfer for transfer in accepted):
             yield f"{submission.id} was accepted with two different requests"
-    payments = [entry for entry in model.log if entry["kind"] == "transfer" and entry["refunded_position"] is None]
+    transfers = [entry for entry in model.log if entry["kind"] == "transfer"]
+    # Only the load of a stall requests refunds.
+    payments = [entry for entry in transfers if entry["refunded_position"] is None or not model.customers]
     executed = Counter((*get_keys(entry), entry["amount"], entry["reference"]) for entry in payments)
     cloned_keys = {model.keys[node] for node in model.clone_times}
     for fields in (fields for fields in executed - permitted if fields[0] not in cloned_keys):

@@ -19,3 +19,5 @@
 - **Its limits.** A statement holds the first 1,024 such payments that its device has. Any other, one that 0.3.0 stored, and one that the vendor cuts
   from the file, still needs the receipt, which `settle` asks for with status 3. The totals alone cannot replace the records: they are the same
   whether the cheat or the honest payer paid that customer.
+- **Still open.** `payment_that_the_statement_omits_bears_no_dispute_without_its_receipt` is expected to fail. A reviewing tester, a model, named two untried fixes:
+  a limit derived from the largest file, and a scan that indexes the records of 0.3.0. A stall with two histories proves no payments at all.

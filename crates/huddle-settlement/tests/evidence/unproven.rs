@@ -218,6 +218,13 @@ fn payment_between_honest_customers_bears_no_dispute_without_its_receipt() {
 }
 
 #[test]
+#[should_panic(expected = "bug 217")]
+fn payment_that_the_statement_omits_bears_no_dispute_without_its_receipt() {
+    let (_, member_total, ..) = settle_payment_beside_double_draw(Evidence::None, false);
+    assert_eq!(member_total, 30, "bug 217: the payment is withheld before the takings");
+}
+
+#[test]
 fn statement_with_an_altered_member_payment_is_refused() {
     let mut stall = open_stall(0);
     let payee = stall.join_by_ticket(&issue_ticket(0, 1)).unwrap();
