@@ -9,5 +9,6 @@
   would become valid later.
 - **Older stalls.** Their state hash includes the clock, so the ledger keeps the overflow. A voter's node ignores a wall clock that falls below 2025, and after
   a restart continues an hour after the last block. Until the correction, records get that estimate as their time. A clock that has overflowed already, or does
-  so by jumps decades ahead, needs `huddle stall reopen`.
+  so by jumps decades ahead, needs `huddle stall reopen`. A node cannot tell such a jump from the correction of a clock that was behind, which must date later payments:
+  `purchases_apply_after_repeated_jumps_of_the_clock_of_the_till_into_the_future` is expected to fail.
 - **Tests.** `clock.rs` in huddle-ledger, and `purchases_apply_after_repeated_resets_of_the_clocks_of_the_staff`. For version 3, `older_stalls.rs` in huddle-engine.

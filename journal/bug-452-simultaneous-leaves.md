@@ -5,5 +5,7 @@
 - **Cause.** Each leaver counted the other toward the quorum. `min_voters` then retained the absent voter, in a roster of three.
 - **Fix.** The leaver's node also waits until every voter is heard or silent, and until the roster has dropped those that it can.
 - **Cost.** A leave takes about 4 s longer if a voter has just departed.
-- **Limit.** If `min_voters` is above its default and retains an absent voter, each of several leavers can still count the others. No entry announces a leave in advance.
+- **Still open.** If `min_voters` is above its default and retains an absent voter, each of several leavers can still count the others. No entry announces a leave in advance, and
+  refusing every leave while a voter is absent would keep the members of a large roster for good.
+  `version_3_group_with_raised_min_voters_keeps_its_quorum_through_simultaneous_leaves` is expected to fail.
 - **Test.** `simultaneous_leaves_do_not_leave_an_absent_voter_in_the_quorum`.

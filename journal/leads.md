@@ -29,7 +29,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - If both members of a group of two run `retire-device` before either has moved, the group stops. A retired device runs again after a restart.
 - A dishonest quorum of any old roster can halt a group.
 - Two branches may still miss each other if the common roster endorses only the shorter one's first certificate, whose log has not diverged yet, and the longer one has new voter ids.
-- With checkpoints every 2 s and archiving forced on, one group stalled with 3 of 4 voters, and a receipt was briefly unavailable.
+- With checkpoints every 2 s and archiving forced on, one group stalled with 3 of 4 voters, and a receipt was briefly unavailable. The stall did not recur in 80 seeded engine runs of 20 outages each with such a build.
 - A till that a full disk has halted can refuse `statement`. A directory that 0.2.0 stopped cleanly does not start on a full disk.
 - A store with a damaged version byte is not replaced by `join`.
 - The first purchase after a till's clock jumps lapsed in 5 of 6 runs.

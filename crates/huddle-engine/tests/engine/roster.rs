@@ -1,10 +1,34 @@
 //! Joins and leaves while a voter is absent.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
-use huddle_engine::Phase;
+use huddle_engine::{Engine, GroupSettings, NewGroup, Phase, SubmissionState};
+use huddle_store::Store;
+use huddle_types::{Genesis, GroupVersion};
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 
-use crate::network::Network;
+use crate::network::{Disk, Network};
+
+/// Returns a network with only the founder of a version-3 group.
+pub fn create_version_3_group(settings: GroupSettings) -> Network {
+    let (mut network, disk) = (Network::default(), Disk::default());
+    network.add_device(disk.clone(), |config, store, now| {
+        let group = NewGroup::new(&config, settings)?;
+        Engine::create(config, store, group, now)
+    });
+    // The store holds no event yet, so nothing else in it depends on the group id.
+    network.devices.clear();
+    let mut store = Store::open_memory(&disk.store).unwrap();
+    let (genesis, &key) = store.get_identity().unwrap();
+    store.initialize(Genesis { version: GroupVersion::V3, ..genesis.clone() }, key);
+    store.commit().unwrap();
+    drop(store);
+    network.add_device(disk, Engine::open);
+    network.run_for(Duration::from_secs(5));
+    network
+}
 
 #[test]
 fn joiner_that_departs_during_an_outage_of_a_group_of_two_gets_no_vote() {
@@ -35,4 +59,46 @@ fn retained_leaver_is_not_current_after_a_pause_until_it_holds_the_missed_entrie
     assert!(!network.devices[2].engine.get_status(network.now).is_current);
     network.wait_for_phase(2, Phase::Left);
     assert!(network.devices[2].engine.get_log_head().length >= expected_length);
+}
+
+#[test]
+#[should_panic(expected = "bug 452")]
+fn version_3_group_with_raised_min_voters_keeps_its_quorum_through_simultaneous_leaves() {
+    for leavers in [2..3, 2..4] {
+        let mut network = create_version_3_group(GroupSettings { min_voters: 5, ..Default::default() });
+        (1..5).for_each(|_| _ = network.add_member());
+        network.run_for(Duration::from_secs(20));
+        leavers.clone().for_each(|index| network.devices[index].engine.leave(network.now).unwrap());
+        network.run_without_devices(&[4], 90);
+        let id = network.submit_transfer(0, "after-leaves", 1, 1);
+        network.run_without_devices(&[4], 10);
+        let is_ordered = network.devices[0].engine.get_submission(&id).unwrap().position.is_some();
+        assert!(is_ordered || leavers.len() > 1, "one leave took the quorum");
+        assert!(is_ordered, "bug 452: the roster retains the absent voter among three");
+    }
+}
+
+#[test]
+fn any_three_of_four_voters_order_amid_frequent_checkpoints_and_outages() {
+    for seed in 0..3 {
+        let (mut network, rng) = (Network::form_group(4), RefCell::new(ChaCha8Rng::seed_from_u64(seed)));
+        for round in 0..20 {
+            let absent = rng.borrow_mut().random_range(0..4);
+            let min_step_count = rng.borrow_mut().random_range(0..30);
+            let payer = (absent + 1) % 4;
+            let id = network.submit_transfer(payer, &round.to_string(), absent, 1);
+            for step in 0.. {
+                let engine = &mut network.devices[payer].engine;
+                if step >= min_step_count && engine.get_submission(&id).unwrap().state == SubmissionState::Applied {
+                    break;
+                }
+                assert!(step < 120, "seed {seed}, round {round}: {:?}", engine.get_status(network.now));
+                // An export requests a checkpoint.
+                let _ = engine.export_statement(network.now);
+                network.run_with_filter(Duration::from_millis(500), |source, destination| {
+                    source != absent && destination != absent && rng.borrow_mut().random_bool(0.8)
+                });
+            }
+        }
+    }
 }

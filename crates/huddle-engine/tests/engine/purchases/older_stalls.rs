@@ -1,26 +1,11 @@
 //! What the nodes of a version-3 stall do, whose ledger rules cannot change.
 
-use huddle_store::Store;
-use huddle_types::{Genesis, GroupVersion};
-
 use super::*;
+use crate::roster::create_version_3_group;
 
 fn open_version_3_stall(wallet: &Arc<Wallet>) -> Stall {
-    let (mut network, disk) = (Network::default(), Disk::default());
     let issuer = Some(derive_key(FOUNDER).get_public_key());
-    network.add_device(disk.clone(), |config, store, now| {
-        let group = NewGroup::new(&config, GroupSettings { issuer, ..Default::default() })?;
-        Engine::create(config, store, group, now)
-    });
-    // The store holds no event yet, so nothing else in it depends on the group id.
-    network.devices.clear();
-    let mut store = Store::open_memory(&disk.store).unwrap();
-    let (genesis, &key) = store.get_identity().unwrap();
-    store.initialize(Genesis { version: GroupVersion::V3, ..genesis.clone() }, key);
-    store.commit().unwrap();
-    drop(store);
-    network.add_device(disk, Engine::open);
-    network.run_for(Duration::from_secs(5));
+    let network = create_version_3_group(GroupSettings { issuer, ..Default::default() });
     let mut stall = Stall { network, customer: 1, wallet: wallet.clone() };
     stall.add_customer(Disk::default(), 0);
     stall
@@ -51,6 +36,21 @@ fn purchases_apply_and_lapse_after_repeated_resets_of_the_clock_of_the_till() {
         stall.run_without(&[stall.customer], 62);
         assert_eq!(stall.wait_for_result("abandoned"), "Rejected: lapsed", "is_restarted: {is_restarted}");
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 421")]
+fn purchases_apply_after_repeated_jumps_of_the_clock_of_the_till_into_the_future() {
+    let mut stall = open_version_3_stall(&Wallet::create(&[5000]));
+    stall.complete_purchase("first", 100);
+    for base_ms in [3_600_000_000_000, 1_800_000_000_000].repeat(3) {
+        let now = stall.network.now;
+        stall.network.devices[0].engine.set_wall_clock(now, base_ms + now.0 / 1000);
+        stall.network.run_for(Duration::from_secs(30));
+    }
+    stall.submit_purchase("last", 100, None);
+    stall.network.run_for(Duration::from_secs(90));
+    assert_eq!(stall.wait_for_result("last"), "applied", "bug 421: the group's clock has overflowed");
 }
 
 /// Returns the value of two tickets after a purchase from both is refunded. Those at `used_indices` had paid 500 before.
