@@ -93,6 +93,11 @@ impl Tail {
 }
 
 impl Ledger {
+    /// Verifies and orders `tail`, which follows this ledger's last block, and executes what it decides.
+    pub fn execute_tail(&mut self, tail: &Tail, verifier: &dyn Verifier) -> Result<(), ProofError> {
+        tail.replay(self, verifier, REPLAY_TIMEOUT).map(drop)
+    }
+
     /// Starts the election of the block that follows the last finished one.
     pub fn create_consensus(&self) -> Consensus {
         Consensus::new(self.group, self.roster.clone(), self.next_voter_id(), self.ordering().clone())

@@ -1,8 +1,9 @@
 //! Statements and receipts, and the checkpoints that they need.
 
 mod chain_wait;
+mod durable_prefix;
 
-use huddle_ledger::{Clearing, Payment, Proof, Receipt, Statement, merkle};
+use huddle_ledger::{Clearing, Payment, Proof, Receipt, Statement, Tail, merkle};
 use huddle_store::{Direction, Result as StoreResult};
 use huddle_types::{AccountId, ArchivedAccount, InclusionProof, Instant, Item, LogRecord, Position, RecordBody};
 
@@ -17,6 +18,8 @@ pub(super) struct Certification {
     /// The log's length when this node last requested a checkpoint.
     requested_length: u64,
     chain_wait: chain_wait::ChainWait,
+    /// Replaces the journal during [`Engine::export_durable_state`].
+    durable_tail: Option<Tail>,
 }
 
 impl Engine {
@@ -27,7 +30,7 @@ impl Engine {
     pub fn export_statement(&mut self, now: Instant) -> Result<StatementView> {
         self.begin_call(now);
         self.request_checkpoint(self.ledger.log().length().saturating_sub(1));
-        let view = self.build_statement_view()?;
+        let view = self.export_durable_state(Self::build_statement_view)?;
         if self.is_caught_up() || view.log_length == self.report.head.length {
             return Ok(view);
         }
@@ -44,7 +47,7 @@ impl Engine {
     /// Keeps the statement of a returning node, before its first input can extend the ledger.
     pub(super) fn retain_reported_statement(&mut self) {
         if !self.is_caught_up() && self.report.retained_statement.is_none() {
-            self.report.retained_statement = Some(self.build_statement_view().ok());
+            self.report.retained_statement = Some(self.export_durable_state(Self::build_statement_view).ok());
         }
     }
 
@@ -109,6 +112,10 @@ impl Engine {
         self.begin_call(now);
         let record = self.get_final_record(position)?;
         self.request_checkpoint(position);
+        self.export_durable_state(|engine| engine.build_receipt(position, record))
+    }
+
+    fn build_receipt(&mut self, position: Position, record: LogRecord) -> Result<String> {
         let parties = record.get_involved_accounts();
         let own_party = self.order.own_account.filter(|own| parties.contains(own));
         let (mut archived_accounts, mut has_parties) = (Vec::new(), true);
@@ -167,12 +174,18 @@ impl Engine {
 
     /// Returns the statement of the ledger's whole log.
     pub(super) fn build_statement(&mut self, archived_accounts: &[ArchivedAccount]) -> Result<Statement> {
-        // An exported event is a sent one: if a crash lost it, the node would sign its sequence number again.
-        if self.commits.last_synced_event != self.local.last_event {
-            self.sync_for_client(|_| {})?;
+        if let Some(tail) = self.certification.durable_tail.clone() {
+            let statement = self.read_certified_statement(archived_accounts)?;
+            return Ok(statement.with_tail(tail, &self.ledger, archived_accounts).sign(&self.secret_key));
         }
+        self.sync_own_event()?;
         let statement = self.read_certified_statement(archived_accounts)?;
         Ok(self.append_journal(statement, archived_accounts)?)
+    }
+
+    /// An exported event is a sent one: if a crash lost it, the node would sign its sequence number again.
+    fn sync_own_event(&mut self) -> Result<()> {
+        if self.commits.last_synced_event == self.local.last_event { Ok(()) } else { self.sync_for_client(|_| {}) }
     }
 
     /// Extends `statement`, which is that of the certified checkpoint, to the ledger's whole log, and signs it.
