@@ -1,12 +1,13 @@
 //! The files through which a node tells its owner's programs where its API is.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::{Error, Result};
 
@@ -45,15 +46,13 @@ impl Endpoint {
 
     /// Writes this endpoint to `data_directory`, readable by the owner only.
     pub fn publish(&self, data_directory: &Path) -> io::Result<PublishedEndpoint> {
-        for path in [TOKEN_FILE_NAME, URL_FILE_NAME].map(|file_name| data_directory.join(file_name)) {
-            // This frees the space of the new files on a full disk. Either file may be absent.
-            let _ = (fs::remove_file(path.with_extension(RESERVED_EXTENSION)), fs::remove_file(path));
-        }
+        let [token_path, url_path] = [TOKEN_FILE_NAME, URL_FILE_NAME].map(|file_name| data_directory.join(file_name));
+        reserve_files(data_directory);
         // The URL is written first and read last, so that no reader sends this token to an earlier run's port.
-        create_private_file(data_directory, &self.url)?.persist(data_directory.join(URL_FILE_NAME))?;
-        let token_file = create_private_file(data_directory, &self.token)?;
+        create_private_file(&url_path, &self.url)?.persist(&url_path)?;
+        let token_file = create_private_file(&token_path, &self.token)?;
         flock(&token_file, FlockOperation::LockExclusive)?;
-        let locked_file = token_file.persist(data_directory.join(TOKEN_FILE_NAME))?;
+        let locked_file = token_file.persist(token_path)?;
         Ok(PublishedEndpoint { data_directory: data_directory.into(), _locked_file: locked_file })
     }
 
@@ -63,11 +62,25 @@ impl Endpoint {
     }
 }
 
-/// `tempfile` creates files with mode 0600.
-fn create_private_file(directory: &Path, content: &str) -> io::Result<NamedTempFile> {
-    let mut file = NamedTempFile::new_in(directory)?;
+/// Renames the files of a run that has ended. Either may be absent.
+fn reserve_files(data_directory: &Path) {
+    for path in [TOKEN_FILE_NAME, URL_FILE_NAME].map(|file_name| data_directory.join(file_name)) {
+        // Readers ignore files that remain, because the lock is released.
+        let _ = fs::rename(&path, path.with_extension(RESERVED_EXTENSION));
+    }
+}
+
+/// Returns a temporary file for `path` with `content` and mode 0600, and consumes the reserved file of `path`.
+fn create_private_file(path: &Path, content: &str) -> io::Result<NamedTempFile> {
+    let reserved_path = TempPath::try_from_path(path.with_extension(RESERVED_EXTENSION))?;
+    let mut new_file = NamedTempFile::new_in(path.with_file_name("."))?;
+    let Err(error) = new_file.write_all(content.as_bytes()) else { return Ok(new_file) };
+    // It is overwritten in place, because a store that awaits space could take the blocks that a removal frees.
+    let mut file = File::options().write(true).open(&reserved_path).map_err(|_| error)?;
+    file.set_permissions(Permissions::from_mode(0o600))?;
     file.write_all(content.as_bytes())?;
-    Ok(file)
+    file.set_len(content.len() as u64)?;
+    Ok(NamedTempFile::from_parts(file, reserved_path))
 }
 
 /// Marks an [`Endpoint`] as live until it is dropped or the process ends.
@@ -79,10 +92,6 @@ pub struct PublishedEndpoint {
 
 impl Drop for PublishedEndpoint {
     fn drop(&mut self) {
-        for file_name in [TOKEN_FILE_NAME, URL_FILE_NAME] {
-            // Readers ignore files that remain, because the lock is released.
-            let path = self.data_directory.join(file_name);
-            let _ = fs::rename(&path, path.with_extension(RESERVED_EXTENSION));
-        }
+        reserve_files(&self.data_directory);
     }
 }

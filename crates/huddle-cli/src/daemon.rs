@@ -2,9 +2,10 @@
 
 use std::io::{self, IsTerminal};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Context;
-use huddle_api::Endpoint;
+use huddle_api::{Endpoint, PublishedEndpoint};
 use huddle_node::Node;
 use tokio::sync::oneshot;
 use tracing_subscriber::filter::Targets;
@@ -12,6 +13,8 @@ use tracing_subscriber::prelude::*;
 
 use crate::server::{self, LoopbackServer};
 use crate::signal::StopSignals;
+
+const PUBLISH_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Options of the HTTP server and the log.
 #[derive(Clone, Debug, clap::Args)]
@@ -54,17 +57,44 @@ impl DaemonOptions {
 pub async fn serve_node(node: Node, data_directory: &Path, options: &DaemonOptions) -> anyhow::Result<()> {
     let mut signals = StopSignals::install()?;
     let server = LoopbackServer::start(options.port, server::build_node_site(node.clone())).await?;
-    let _published = server.endpoint().publish(data_directory).context("cannot write the API token file")?;
-    tracing::info!(url = server.endpoint().url, key = %node.get_public_key(), "serving the API");
-    print_banner(server.endpoint(), options);
-    let result = signals.run_until_signal(wait_for_supervisor_exit(options)).await;
+    let mut _published = None;
+    let serve_api = async {
+        _published = Some(publish_endpoint(server.endpoint(), data_directory).await?);
+        tracing::info!(url = server.endpoint().url, key = %node.get_public_key(), "serving the API");
+        print_banner(server.endpoint(), options);
+        std::future::pending().await
+    };
+    let run_until_exit = async {
+        tokio::select! {
+            biased;
+            result = serve_api => result,
+            result = wait_for_supervisor_exit(options) => result.context("cannot read standard input"),
+        }
+    };
+    let result = signals.run_until_signal(run_until_exit).await;
     if result.is_none() {
         tracing::info!("giving notice of sleep before stopping");
         signals.run_until_signal(node.enter_background()).await;
     }
     node.close();
     server.drain_connections().await;
-    result.unwrap_or(Ok(())).context("cannot read standard input")
+    result.unwrap_or(Ok(()))
+}
+
+/// Waits for space if the disk is full and no earlier run has reserved that of the endpoint's files.
+async fn publish_endpoint(endpoint: &Endpoint, data_directory: &Path) -> anyhow::Result<PublishedEndpoint> {
+    let mut has_warned = false;
+    loop {
+        match endpoint.publish(data_directory) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(%error, "cannot write the API token file; the API starts once there is space");
+                }
+                tokio::time::sleep(PUBLISH_RETRY_INTERVAL).await;
+            }
+            result => return result.context("cannot write the API token file"),
+        }
+    }
 }
 
 fn print_banner(endpoint: &Endpoint, options: &DaemonOptions) {
