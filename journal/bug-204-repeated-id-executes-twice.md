@@ -9,7 +9,7 @@ The command line expanded "every member" into the request, whose tag then differ
 ## Fix
 
 The engine now resolves the participants after the tag is computed (bug 225). Unless `--group` is an id, a command refuses an id that only another group on the node knows. Answering from that group was
-rejected, because a script may reuse `order-1` in each group, and would be told that an unpaid order is paid. A node that has deleted the first group cannot know its ids.
+rejected, because a script may reuse `order-1` in each group, and would be told that an unpaid order is paid. Bug 252 covers deleted groups.
 
 ## Tests
 

@@ -100,6 +100,15 @@ impl GroupClient {
         fetch_json(self.build_request(Method::POST, &format!("/submissions/{id}/lookup")).json(request)).await
     }
 
+    /// Returns another group, which the node has deleted, for which [`Self::has_submission`] held.
+    pub async fn find_deleted_submission(
+        &self,
+        id: &SubmissionId,
+        request: &Request,
+    ) -> Result<Option<huddle_types::GroupId>> {
+        fetch_json(self.build_request(Method::POST, &format!("/submissions/{id}/deleted-group")).json(request)).await
+    }
+
     /// Waits, with no timeout, until a submission is no longer pending.
     pub async fn wait_for_outcome(&self, id: &SubmissionId) -> Result<SubmissionView> {
         loop {

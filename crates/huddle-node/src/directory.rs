@@ -1,6 +1,6 @@
 //! The data directory, with its lock, the identity key and the files of each group, and the state directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -16,6 +16,7 @@ use crate::error::{Error, PathContext, Result};
 pub const KEY_FILE_NAME: &str = "identity.key";
 const LOCK_FILE_NAME: &str = "lock";
 const GROUPS_DIRECTORY_NAME: &str = "groups";
+const SUBMISSIONS_SUFFIX: &str = ".submissions";
 
 /// A file that belongs to one group.
 #[derive(Clone, Copy)]
@@ -185,6 +186,28 @@ impl StateDirectory {
             Ok((group_id, String::from_utf8_lossy(&fs::read(&path).with_path(&path)?).parse().ok()))
         };
         self.list_group_files(&format!("{vendor}."), ".stall")?.into_iter().map(read_stall).collect()
+    }
+
+    /// Adds `fingerprints` to those of the submissions in the deleted stores of `group_id`.
+    pub fn record_submissions(&self, group_id: GroupId, fingerprints: &BTreeSet<[u8; 6]>) -> Result<()> {
+        if fingerprints.is_empty() {
+            return Ok(());
+        }
+        let path = self.0.join(format!("{group_id}{SUBMISSIONS_SUFFIX}"));
+        let mut bytes = if check_existence(&path)? { fs::read(&path).with_path(&path)? } else { Vec::new() };
+        bytes.splice(..0, fingerprints.iter().flatten().copied());
+        write_private_file(&path, &bytes)
+    }
+
+    /// Lists the groups for which [`Self::record_submissions`] has got one of `fingerprints`.
+    pub fn find_submission_groups(&self, fingerprints: &[[u8; 6]]) -> Result<Vec<GroupId>> {
+        let mut group_ids = Vec::new();
+        for (group_id, path) in self.list_group_files("", SUBMISSIONS_SUFFIX)? {
+            if fs::read(&path).with_path(&path)?.as_chunks().0.iter().any(|chunk| fingerprints.contains(chunk)) {
+                group_ids.push(group_id);
+            }
+        }
+        Ok(group_ids)
     }
 
     /// Lists the files whose name is `prefix`, a group's id and `suffix`.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use huddle_types::{Hash, Position};
 
-use crate::{Result, Store, Table};
+use crate::{Direction, Result, Store, Table};
 
 /// By `position / ROW_LENGTH`: each label with `position % ROW_LENGTH`.
 const LABELS: Table<u64, Vec<(u8, String)>> = Table::new("store.labels");
@@ -48,6 +48,12 @@ impl Store {
             labels.extend(row.map(|(offset, label)| (row_index * ROW_LENGTH + u64::from(offset), label)));
         }
         Ok(labels.into_iter().collect())
+    }
+
+    /// Returns every label.
+    pub fn list_labels(&self) -> Result<Vec<String>> {
+        let rows = self.read_rows(&LABELS, .., Direction::Ascending, usize::MAX)?;
+        Ok(rows.into_iter().flat_map(|(_, row)| row).map(|(_, label)| label).collect())
     }
 
     /// Returns the position that has `label`.

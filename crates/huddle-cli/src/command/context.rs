@@ -36,6 +36,8 @@ pub struct GroupContext {
     pub status: Status,
     /// The groups that the same command may have selected earlier. It is empty if `--group` is an id.
     pub other_groups: Vec<(GroupId, GroupClient)>,
+    /// Whether `--group` is absent or a name, and so may have meant another group earlier.
+    pub is_selection_implicit: bool,
     pub currency: Currency,
     pub output: Output,
     /// Set once [`Self::refresh_names`] has run.
@@ -62,7 +64,8 @@ impl Context {
         let client = self.connect_node()?;
         let (list, selector) = (client.list_groups().await?, self.group.as_deref());
         let mut group = GroupContext::new(self, &client, select_group(&list, selector)?.clone())?;
-        if !is_selected_by_id(group.status.group_id, selector) {
+        group.is_selection_implicit = !is_selected_by_id(group.status.group_id, selector);
+        if group.is_selection_implicit {
             let other_ids = list.groups.iter().map(|status| status.group_id).filter(|&id| id != group.status.group_id);
             group.other_groups = other_ids.map(|id| (id, client.select_group(id))).collect();
         }
@@ -77,6 +80,7 @@ impl GroupContext {
             client: client.select_group(status.group_id),
             status,
             other_groups: Vec::new(),
+            is_selection_implicit: false,
             currency,
             output: context.output,
             name_refresh: OnceCell::new(),

@@ -130,6 +130,16 @@ async fn check_id_in_other_groups(group: &GroupContext, id: &SubmissionId, reque
             return Err(build_error("ambiguous_group", message));
         }
     }
+    if group.is_selection_implicit
+        && let Some(deleted_id) = group.client.find_deleted_submission(id, request).await?
+        && !group.client.has_submission(id, request).await?
+    {
+        let message = format!(
+            "submission {id} was made in the deleted group {deleted_id:.8}; pass `--group {:.8}` to submit again",
+            group.status.group_id
+        );
+        return Err(build_error("ambiguous_group", message));
+    }
     Ok(())
 }
 

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use axum::extract::State;
 use huddle_api::WaitQuery;
 use huddle_engine::{Request, SubmissionId, SubmissionState, SubmissionView};
 use huddle_node::{Group, Node};
+use huddle_types::GroupId;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -34,6 +36,7 @@ pub fn build_routes() -> OpenApiRouter<Node> {
         .routes(routes!(submit_request, get_submission))
         .routes(routes!(list_submissions))
         .routes(routes!(look_up_submission))
+        .routes(routes!(find_deleted_submission))
 }
 
 /// Submit a transfer or another request
@@ -75,6 +78,21 @@ async fn look_up_submission(
     Json(request): Json<Request>,
 ) -> ApiResult<Json<bool>> {
     Ok(Json(group.read(|engine, _| engine.has_submission(path.id, request))?))
+}
+
+/// Find another group, which this node has deleted, in which a request was submitted
+///
+/// The response is that group's id, or null. It submits nothing.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/submissions/{id}/deleted-group", tag = "submissions",
+    params(GroupPath, SubmissionPath), request_body = Request,
+    responses((status = OK, body = Option<String>, content_type = "application/json")))]
+async fn find_deleted_submission(
+    State(node): State<Node>,
+    SelectedGroup(group): SelectedGroup,
+    Path(path): Path<SubmissionPath>,
+    Json(request): Json<Request>,
+) -> ApiResult<Json<Option<GroupId>>> {
+    Ok(Json(node.list_deleted_groups_of_submission(path.id, request)?.into_iter().find(|&id| id != group.get_id())))
 }
 
 /// List the pending or the failed submissions, oldest first

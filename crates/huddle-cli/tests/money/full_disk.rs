@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 use std::process::Stdio;
 
-use crate::common::{Network, Phone, wait_until};
-use tokio::io::AsyncReadExt;
+use crate::common::{Network, Phone, build_command, run_with_timeout, wait_until};
+use crate::support::{Operator, start_customer};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 const VOLUME_BYTES: usize = 8 << 20;
@@ -94,4 +95,70 @@ async fn records_of_one_of_several_groups_are_discarded_only_by_name() {
     ann.expect_error(&["delete", "--discard-records"], "ambiguous_group").await;
     ann.run_json(&["delete", "--discard-records", "--group", "Ride"]).await;
     assert_eq!(ann.run_json(&["balance"]).await["final"], 10_000);
+}
+
+#[tokio::test]
+async fn node_without_reserved_endpoint_files_waits_for_space() {
+    let network = Network::start().await;
+    let volume = Volume::mount(&network, "Ann").await;
+    let [mut ann] = network.form_group(["Ann"]).await;
+    ann.process.stop().await.unwrap();
+    // Release 0.2 leaves no reserve.
+    for file_name in ["api-token.reserved", "api-url.reserved"] {
+        std::fs::remove_file(ann.data_directory.join(file_name)).unwrap();
+    }
+    volume.fill_space();
+    let mut command = build_command(&["node", "--transport", &network.get_transport(), "--data-dir"]);
+    command.arg(&ann.data_directory).arg("--state-dir").arg(network.directory.path().join("Ann.state"));
+    let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut log_lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    while !run_with_timeout(log_lines.next_line()).await.unwrap().unwrap().contains("cannot write the API token") {}
+    std::fs::remove_file(&volume.filler_path).unwrap();
+    wait_until(async || ann.run_command(&["deposit", "1", "--id", "cash"]).await.exit_code == 0).await;
+}
+
+#[tokio::test]
+async fn till_that_a_full_disk_halted_exports_exactly_its_confirmed_sales() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let volume = Volume::mount(&network, "Tacos").await;
+    let stall = operator.open_stall(&network, "Tacos", "Tia").await;
+    let ada = start_customer(&network, "Ada", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
+    let position = stall.serve_customer(&ada, "10").await;
+    volume.fill_space();
+    // The first commits may fit into space that the store has allocated.
+    let buy_cent = async || ada.run_command(&["buy", &stall.code, "0.01", "--no-wait"]).await.expect_text(0);
+    let has_result = async || ada.run_line("status").await["pending_count"] == 0;
+    while stall.vendor.run_line("status").await["phase"] != "halted" {
+        buy_cent().await;
+        wait_until(async || has_result().await || stall.vendor.run_line("status").await["phase"] == "halted").await;
+    }
+    let confirmed_takings = stall.vendor.run_line("balance").await["final"].take();
+    for (file_name, command) in
+        [("statement.json", "statement".into()), ("receipt.json", format!("receipt {position}"))]
+    {
+        stall.vendor.run_line(format!("{command} --output {}", operator.get_path(file_name).display())).await;
+    }
+    let line = format!("settle statement.json receipt.json --issuer {} --json", operator.issuer);
+    assert_eq!(operator.run_command(line).await.expect_json(0)["currencies"][0]["totals"]["owed"], confirmed_takings);
+    std::fs::remove_file(&volume.filler_path).unwrap();
+    wait_for_phase(&stall.vendor, "Tacos", "voting").await;
+    wait_until(has_result).await;
+    stall.serve_customer(&ada, "1").await;
+}
+
+#[tokio::test]
+async fn deletion_on_a_full_disk_keeps_the_submission_ids() {
+    let network = Network::start().await;
+    let volume = Volume::mount(&network, "Ann").await;
+    let state_directory = volume.filler_path.with_file_name("state");
+    std::fs::create_dir(&state_directory).unwrap();
+    std::os::unix::fs::symlink(state_directory, network.directory.path().join("Ann.state")).unwrap();
+    let [ann] = network.form_group(["Ann"]).await;
+    ann.run_line("dissolve --id end").await;
+    wait_for_phase(&ann, "Camp", "dissolved").await;
+    volume.fill_space();
+    ann.run_line("delete --discard-records").await;
+    std::fs::remove_file(&volume.filler_path).unwrap();
+    ann.run_line("create Ride").await;
+    assert_eq!(ann.expect_rejection("dissolve --id end").await, "ambiguous_group");
 }

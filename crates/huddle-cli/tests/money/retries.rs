@@ -36,6 +36,28 @@ async fn an_id_from_an_earlier_default_group_needs_the_id_of_a_group() {
 }
 
 #[tokio::test]
+async fn an_id_from_a_deleted_group_needs_the_id_of_a_group() {
+    let network = Network::start().await;
+    let [mut ann, _ben] = network.form_group(["Ann", "Ben"]).await;
+    let lines = ["deposit 20 --id cash", "pay Ann 5 --id rent", "dissolve --id end"];
+    for line in [lines[0], "pay Ben 5 --id rent", lines[2]] {
+        ann.run_line(line).await;
+    }
+    ann.wait_for_status(|status| status.phase == Phase::Dissolved).await;
+    ann.run_line("delete --discard-records").await;
+    ann.process.kill().await.unwrap();
+    let ann = network.start_phone("Ann").await;
+    let group_id = ann.run_line("create Ride --name Ann").await["group_id"].take();
+    for line in lines {
+        assert_eq!(ann.expect_rejection(line).await, "ambiguous_group", "{line}");
+    }
+    ann.run_line("deposit 1 --id other").await;
+    ann.run_line(format!("{} --group {}", lines[0], group_id.as_str().unwrap())).await;
+    ann.run_line(lines[0]).await;
+    assert_eq!(ann.run_line("balance").await["final"], 2100);
+}
+
+#[tokio::test]
 async fn no_group_is_the_default_while_a_store_does_not_open() {
     let network = Network::start().await;
     let [mut ann] = network.form_group(["Ann"]).await;
@@ -139,6 +161,8 @@ async fn an_id_of_a_lost_store_does_not_pay_in_the_next_default_group() {
     ben.run_line(format!("join {} --name Ben", ann.run_text(&["invite"]).await)).await;
     let payee = ann.run_line("status").await["key"].take();
     let line = format!("pay {} 5 --id tent", payee.as_str().unwrap());
+    assert_eq!(ben.expect_rejection(&line).await, "ambiguous_group");
+    ben.run_line("delete --discard-records --group Camp").await;
     assert_eq!(ben.expect_rejection(&line).await, "ambiguous_group");
 }
 

@@ -1,6 +1,7 @@
 //! Read-only calls.
 
 mod accounts;
+mod fingerprints;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,6 +1,8 @@
 //! Removes a group from the device.
 
-use huddle_engine::{Engine, PageQuery, Phase};
+use std::io::ErrorKind;
+
+use huddle_engine::{Engine, PageQuery, Phase, Request, SubmissionId};
 use huddle_types::{GroupId, PublicKey};
 
 use super::Node;
@@ -39,6 +41,17 @@ impl Node {
         if let Ok(Some(vendor)) = group.read(|engine, _| find_vendor_without_sales(engine)) {
             self.device.runtime.state_directory.remove_stall(vendor, group_id)?;
         }
+        let fingerprints = group.read(|engine, _| engine.list_submission_fingerprints()).unwrap_or_default();
+        let record_submissions = || self.device.runtime.state_directory.record_submissions(group_id, &fingerprints);
+        // On a full disk this succeeds only after the removal has freed space.
+        let is_recorded = match record_submissions() {
+            Err(Error::File { cause, .. })
+                if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+            {
+                false
+            }
+            result => result.map(|()| true)?,
+        };
         group.stop("it was deleted");
         // Otherwise the rollback counter stays, and tells the next store that an earlier one may have signed entries.
         if is_cancelled_join {
@@ -47,7 +60,15 @@ impl Node {
         }
         self.device.runtime.directory.remove_group_files(group_id)?;
         self.device.groups.write().remove(&group_id);
-        Ok(())
+        if is_recorded { Ok(()) } else { record_submissions() }
+    }
+
+    /// Lists the groups whose deleted stores had a submission with this `id`, or knew that `request` was executed under it.
+    pub fn list_deleted_groups_of_submission(&self, id: SubmissionId, request: Request) -> Result<Vec<GroupId>> {
+        self.device
+            .runtime
+            .state_directory
+            .find_submission_groups(&Engine::compute_submission_fingerprints(id, request))
     }
 }
 

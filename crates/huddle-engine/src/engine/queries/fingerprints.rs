@@ -1,0 +1,32 @@
+//! Short hashes by which a node recognizes a group's submissions after it has deleted the store.
+
+use std::collections::BTreeSet;
+
+use huddle_store::Direction;
+use huddle_types::Hash;
+
+use crate::engine::Engine;
+use crate::outbox::ClientRequest;
+use crate::tables::{OUTCOMES, UNCLAIMED_ENTRIES};
+use crate::{Request, Result, SubmissionId};
+
+fn hash_id(id: &str) -> [u8; 6] {
+    Hash::compute("huddle/submission-id", id).truncate()
+}
+
+impl Engine {
+    /// Returns the hash of each submission's id, and the tag of each entry that a lost store executed.
+    pub fn list_submission_fingerprints(&self) -> Result<BTreeSet<[u8; 6]>> {
+        let mut ids = self.store.list_labels()?;
+        ids.extend(self.store.read_rows(&OUTCOMES, .., Direction::Ascending, usize::MAX)?.into_iter().map(|row| row.0));
+        ids.extend(self.outbox.iter_requests().map(|client| client.id.to_string()));
+        let tags = self.store.read_rows(&UNCLAIMED_ENTRIES, .., Direction::Ascending, usize::MAX)?;
+        Ok(ids.iter().map(|id| hash_id(id)).chain(tags.into_iter().map(|row| row.0)).collect())
+    }
+
+    /// Returns the values of which [`Self::list_submission_fingerprints`] has one if `request` was submitted under `id`.
+    pub fn compute_submission_fingerprints(id: SubmissionId, request: Request) -> [[u8; 6]; 3] {
+        let client = ClientRequest { id, request };
+        [hash_id(client.id.as_str()), client.compute_tag().0, client.compute_exact_tag().0]
+    }
+}
