@@ -1,6 +1,6 @@
 # Bug 452: two simultaneous leaves stopped an older group
 
-- **Found by** a developer, a model, from the code of the fix of 403.
+- **Found by** models, as a lead from the code of the fix of 403.
 - **Symptom.** In a group of five that 0.2.0 had founded, one voter stopped and two left together. Payments stayed pending in 2 of 2 runs on real processes.
 - **Cause.** Each leaver counted the other toward the quorum. `min_voters` then retained the absent voter, in a roster of three.
 - **Fix.** The leaver's node also waits until every voter is heard or silent, and until the roster has dropped those that it can.

@@ -1,6 +1,6 @@
 # Bug 453: a leaver that still voted was current while stale
 
-- **Found by** a developer, a model, from the code.
+- **Found by** models, as a lead from the code. The core tester, a model, also showed it on real processes.
 - **Symptom.** A member that had left, and that the roster retained, showed `is_current` after a pause although it lacked a final payment.
 - **Cause.** A closed account needed no proof of being current, because it can have no entry applied.
 - **Fix.** While it has a voter id it proves that with an event, like any voter.
