@@ -12,6 +12,11 @@ Found by the storage tester, a model. An operator started a copy once to check i
 
 **Stores of format version 2.** The tester of the recovery fixes, a model, found that the first such store to open took the counter, although it signed nothing. Its mark is now provisional until the store is confirmed or its signer changes, and another such store may replace that mark. Test: `only_the_first_confirmed_store_of_version_2_votes_whichever_was_opened_first`.
 
-**Open.** An up-to-date copy of an only voter's store matches the counter, and signs its `Resume` as it starts, so the original then lacks a released event. Postponing that `Resume` would leave the `Suspend` in force while the voter orders others' entries, which could remove it from the roster. That was not built. Test: `only_voter_keeps_its_vote_after_a_current_copy_ran_without_a_request`.
+**Up-to-date copies.** Such a copy matches the counter. An only voter's copy signed a `Resume` or a clock event as it started, or a `Suspend` as it stopped, so the original then lacked a
+released event. It now signs none of them until it hears a member or has something to order. The `Resume` then goes into its first event, so the `Suspend` cannot remove it.
+Tests: `only_voter_keeps_its_vote_after_a_current_copy_ran_without_a_request` and the two after it. On real processes the till sold again, whether it had been stopped or killed.
 
-A copy of format version 2 that was stopped in order still takes the counter, probably because it queues a `Resume`, which changes its signer. The first test missed that. Test: `suspended_store_of_version_2_keeps_its_vote_after_its_copy_was_opened`.
+A copy of format version 2 took the counter with the `Resume` that it queued. An unconfirmed voter now queues none. Test: `suspended_store_of_version_2_keeps_its_vote_after_its_copy_was_opened`.
+Keeping the mark provisional until that entry is ordered was not built: two copies could then share the entry, as in [bug 136](bug-136-copies-share-one-resume.md).
+
+**What remains by design.** A copy that gets a request, hears a member, has unfinished ordering or finds the clock set back signs an event, and is the intact store from then on.

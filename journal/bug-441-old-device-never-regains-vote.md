@@ -10,4 +10,6 @@ Found by the tester of the recovery fixes, a model. One of four voters returned 
 
 **Costs and dropped attempts.** A few more blocks at each start of a replaced device. Pinging the replacement cannot work: the link drops messages from its own member id.
 
-**Open.** If both devices run and the replacement stops while the group is idle, nothing starts the check: `running_old_device_takes_over_when_its_replacement_stops_in_an_idle_group`.
+**Second fix.** If both devices ran and the replacement stopped while the group was idle, nothing started the check. The old device now pings its own voter id through another voter, which
+repeats the ping and passes the answer on. Nine unanswered pings start the check. That costs four small messages every 4 s while both devices run, and no event. Voters on 0.3.0 do not
+relay, so the interval then doubles with each timeout. Test: `running_old_device_takes_over_when_its_replacement_stops_in_an_idle_group`. On real processes at 10% loss the old device voted after 10 s.

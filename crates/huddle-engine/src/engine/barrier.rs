@@ -92,11 +92,16 @@ impl Engine {
             return;
         };
         let height = self.ledger.height();
-        let sequence = self.get_ordered_sequence(voter.id);
-        self.barriers.replacement_progress.take_if(|(previous, _)| *previous != sequence);
+        let (voter, sequence) = (voter.id, self.get_ordered_sequence(voter.id));
+        if self.barriers.replacement_progress.take_if(|(previous, _)| *previous != sequence).is_some() {
+            self.replacement_ping.reset_timer();
+        }
         let (_, heard_height) = *self.barriers.replacement_progress.get_or_insert((sequence, height));
         let replaced_height = *self.barriers.replaced_height.get_or_insert(height);
         let is_live = heard_height >= replaced_height + PROBE_BLOCK_COUNT && height < heard_height + PROBE_BLOCK_COUNT;
+        if is_live && self.ping_replacement(voter) {
+            (self.barriers.replaced_height, self.has_input) = (None, true);
+        }
         if self.barriers.last_passed == self.barriers.last_requested
             && !is_live
             && self.check_timer(self.barriers.next_probe_at)

@@ -60,6 +60,13 @@ impl Engine {
     /// Has a stall order an event of a new voter whose clock differs, or of one whose clock was set back, so that it knows
     /// the offset before the next sale.
     pub(super) fn announce_own_clock(&mut self) {
+        // A clock that leads the last block's is also what idle time looks like.
+        if self.is_idle_sole_voter()
+            && self.purchases.correction.pending.is_none()
+            && self.get_clock_lead_s().is_some_and(|lead_s| lead_s >= 0)
+        {
+            return;
+        }
         if self.is_harmful_reset(self.get_wall_time_ms()) {
             let unix_time_ms = self.ledger.ordering().block_time_ms.saturating_add(PRESUMED_IDLE_TIME_S * 1000);
             self.wall_clock = WallClock { read_at: self.now, unix_time_ms };

@@ -293,6 +293,9 @@ impl Engine {
         if self.is_customer() || self.is_nonvoting_staff() || self.is_replaced_device() || !self.has_ledger() {
             return self.queue_barrier();
         }
+        if self.should_defer_resume() {
+            return;
+        }
         // A `Leave` waits for earlier requests, and only a current node can fail one.
         let must_become_current = !self.recovery.is_fresh && self.outbox.iter_unassigned().next().is_some();
         if self.lifecycle.sleep_deadline.is_some() || self.local.is_leaving && !must_become_current {
@@ -369,7 +372,7 @@ impl Engine {
     fn needs_notice(&self) -> bool {
         let membership = self.get_own_account().map(|account| self.ledger.get_membership(account.id));
         membership
-            .filter(|_| !self.is_replaced_device())
+            .filter(|_| !self.is_replaced_device() && !self.is_idle_sole_voter())
             .is_some_and(|membership| (membership.voter.is_some() || membership.is_resuming) && !membership.is_retiring)
     }
 

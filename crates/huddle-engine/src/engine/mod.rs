@@ -28,6 +28,7 @@ mod purchases;
 mod queries;
 mod recovery;
 mod renewal;
+mod replacement_ping;
 mod report;
 mod requests;
 mod signing;
@@ -110,12 +111,15 @@ pub struct Engine {
     recovery: recovery::Recovery,
     returns: tickets::Returns,
     renewal: renewal::RenewalState,
+    replacement_ping: replacement_ping::ReplacementPing,
     report: report::Report,
     store_check: store_check::StoreCheck,
     watchdog: watchdog::Watchdog,
     watermark: signing::Watermark,
 
     fault: Option<Fault>,
+    /// Whether this run has heard no member and has had nothing to order.
+    is_idle_since_start: bool,
     /// Whether an input has arrived since the last [`Self::advance`].
     has_input: bool,
     /// The earliest time that a step of the last [`Self::advance`] waits for.
@@ -238,6 +242,7 @@ impl Engine {
         self.gossip.set_congestion(self.link.is_saturated(), self.link.get_flooders());
         while let Some(event) = self.link.poll_event() {
             self.call_hook(|hook, context| hook.observe_input(context, &event));
+            self.end_initial_idle();
             self.retain_reported_statement();
             self.handle_link_event(event)?;
             self.handle_catch_up_outputs()?;
@@ -271,6 +276,11 @@ impl Engine {
             self.monitor_successor();
         }
         self.update_freshness();
+        if self.is_idle_since_start && !self.is_idle_sole_voter() {
+            self.end_initial_idle();
+            // A deferred `Resume` must be in the first event, or the `Suspend` could remove this voter.
+            self.update_outbox()?;
+        }
         self.take_turn()?;
         // An own event can decide the order too.
         self.update_freshness();
@@ -321,7 +331,10 @@ impl Engine {
                 self.handle_carry_request(request, Some(&signed))?
             }
             Ok(Message::Renewal(announcement)) => self.handle_announcement(*announcement),
-            Ok(Message::Ping(voter)) => self.handle_ping(sender, voter),
+            Ok(Message::Ping(voter)) => {
+                self.handle_ping(sender, voter);
+                self.relay_ping(sender, voter);
+            }
             Ok(Message::ClockQuery(query)) => self.handle_clock_query(sender, &query),
             Ok(Message::ClockReply(reply)) => self.handle_clock_reply(sender.member, reply),
             Ok(Message::Branch(message)) => self.handle_branch_message(message)?,
@@ -332,7 +345,7 @@ impl Engine {
             Ok(Message::Beacon(beacon)) => self.handle_beacon(beacon),
             Ok(Message::GapQuery(gaps)) => self.handle_gap_query(gaps),
             Ok(Message::GapReply { gaps, held }) => self.handle_gap_reply(sender, &gaps, held),
-            Ok(Message::Pong) => {}
+            Ok(Message::Pong) => self.handle_pong(sender),
             Err(_) => self.increment_counter("malformed_messages"),
         }
         Ok(())

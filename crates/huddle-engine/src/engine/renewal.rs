@@ -19,7 +19,7 @@ use crate::outbox::ChainHead;
 use crate::signer::hash_entry;
 use crate::signer::negotiation::{
     Agreement, Announcement, Ballot, LocalView, Need, Negotiation, Stage, VoterState, build_resume_salt,
-    hash_endorsement, is_from_id_holder,
+    hash_endorsement, is_from_known_device,
 };
 use crate::{Notification, StoreNotice};
 
@@ -306,13 +306,13 @@ impl Engine {
 
     /// Returns this store's `Resume` for the cut. One that the signer has dropped may precede another store's in the log.
     fn select_renewal_resume(&mut self) -> StoreResult<Operation> {
-        let is_id_holder = self.is_id_holder()?;
-        self.renewal.resume.take_if(|resume| is_from_id_holder(resume) != is_id_holder);
+        let is_known_device = self.is_known_device()?;
+        self.renewal.resume.take_if(|resume| is_from_known_device(resume) != is_known_device);
         let signed = self.signer.get_pledge().and_then(|pledge| pledge.get_cut().resumes.get(&self.key));
         let mut candidates = signed.into_iter().chain(&self.renewal.resume);
         let unordered = candidates.find(|resume| self.signer.has_salted_entry(&hash_entry(resume))).cloned();
-        let resume =
-            unordered.unwrap_or_else(|| self.ledger.prepare_resume(build_resume_salt(self.rng.random(), is_id_holder)));
+        let resume = unordered
+            .unwrap_or_else(|| self.ledger.prepare_resume(build_resume_salt(self.rng.random(), is_known_device)));
         self.register_salted_entry(&resume);
         Ok(self.renewal.resume.insert(resume).clone())
     }

@@ -188,6 +188,28 @@ impl Engine {
         Ok(())
     }
 
+    /// Returns whether this is the only voter, and nothing has needed its vote since it started. It then signs no entry or
+    /// event of its own accord. The store may be a copy that is only being checked, and an event would outdate the original.
+    pub(super) fn is_idle_sole_voter(&self) -> bool {
+        self.is_idle_since_start
+            && self.creator.voter.is_some()
+            && self.ledger.roster().voters.len() == 1
+            && self.items.is_empty()
+            && self.outbox.list_indices().is_empty()
+            && !self.order.needs_blocks
+            && !self.consensus.has_unordered_payload()
+            && self.ledger.get_pending_checkpoint().is_none()
+    }
+
+    /// Returns whether this voter postpones its `Resume`, which would take the counter from any other copy of its store.
+    pub(super) fn should_defer_resume(&self) -> bool {
+        self.is_idle_sole_voter() || self.signer.is_unconfirmed() && self.creator.voter.is_some()
+    }
+
+    pub(super) fn end_initial_idle(&mut self) {
+        self.lifecycle.is_outbox_stale |= std::mem::take(&mut self.is_idle_since_start);
+    }
+
     /// Returns whether the account has a voter id or is about to get one.
     fn has_voter_claim(&self) -> bool {
         let membership = self.ledger.find_account_id(&self.key).map(|account| self.ledger.get_membership(account));
@@ -220,13 +242,11 @@ impl Engine {
         !self.list_missing_voters(self.now).is_empty()
     }
 
-    /// Returns whether the counter, or the store of a retired device, shows that this key has vouched in no renewal under its
-    /// id in the roster.
-    pub(super) fn is_id_holder(&self) -> StoreResult<bool> {
+    /// Returns the `is_known_device` of [`build_resume_salt`](crate::signer::negotiation::build_resume_salt).
+    pub(super) fn is_known_device(&self) -> StoreResult<bool> {
         let Some(voter) = self.ledger.roster().find_voter_by_key(&self.key) else { return Ok(false) };
-        let is_last_signed_id = self.watermark.end_voter.0.checked_sub(1) == Some(voter.id.0);
-        Ok(is_last_signed_id && !self.watermark.has_vouched
-            || self.store.get_row(&RETIRED_VOTER, &())? == Some(voter.id))
+        let has_voted = self.watermark.end_voter.0.checked_sub(1).is_some_and(|last_id| last_id <= voter.id.0);
+        Ok(has_voted && !self.watermark.has_vouched || self.store.get_row(&RETIRED_VOTER, &())? == Some(voter.id))
     }
 
     /// Gives up this device's voter ids and halts, because its member moves to another device. If it starts again, it

@@ -49,7 +49,7 @@ impl Engine {
 
     fn confirm_store(&mut self) {
         self.signer.confirm_store();
-        self.creator.is_rule_stale = true;
+        (self.creator.is_rule_stale, self.lifecycle.is_outbox_stale) = (true, true);
         self.report.request_sync(self.now);
     }
 

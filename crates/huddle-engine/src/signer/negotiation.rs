@@ -19,8 +19,8 @@ pub type Ballot = u64;
 /// The limit on the rise of a ballot in one step, so that a dishonest voter cannot exhaust the ballots.
 const MAX_BALLOT_INCREMENT: Ballot = 1 << 24;
 
-/// Ends the salt of a `Resume` for which [`build_resume_salt`] got `is_id_holder`.
-const ID_HOLDER_SUFFIX: [u8; 2] = *b"id";
+/// Ends the salt of a `Resume` for which [`build_resume_salt`] got `is_known_device`.
+const KNOWN_DEVICE_SUFFIX: [u8; 2] = *b"id";
 
 /// A cut that every voter has endorsed in one ballot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,16 +98,16 @@ pub(crate) fn hash_endorsement(ballot: Ballot, cut_hash: Hash) -> Hash {
     if ballot == 0 { cut_hash } else { Hash::compute("huddle/renewal-ballot", &(ballot, cut_hash)) }
 }
 
-/// Returns the salt of a lost voter's `Resume`, with 48 bits of `random_bytes`. `is_id_holder` states that the voter knows
-/// that it has vouched in no renewal under its id in the roster. Only the device that held that id can know this.
-pub(crate) fn build_resume_salt(mut random_bytes: [u8; 8], is_id_holder: bool) -> [u8; 8] {
-    random_bytes[6..].copy_from_slice(&if is_id_holder { ID_HOLDER_SUFFIX } else { [0; 2] });
+/// Returns the salt of a lost voter's `Resume`, with 48 bits of `random_bytes`. `is_known_device` states that its device
+/// has voted in this group and has vouched in no renewal since, or that its store was retired under its id in the roster.
+pub(crate) fn build_resume_salt(mut random_bytes: [u8; 8], is_known_device: bool) -> [u8; 8] {
+    random_bytes[6..].copy_from_slice(&if is_known_device { KNOWN_DEVICE_SUFFIX } else { [0; 2] });
     random_bytes
 }
 
-/// Returns the `is_id_holder` of [`build_resume_salt`].
-pub(crate) fn is_from_id_holder(resume: &Operation) -> bool {
-    matches!(resume, Operation::Resume { salt, .. } if salt.ends_with(&ID_HOLDER_SUFFIX))
+/// Returns the `is_known_device` of [`build_resume_salt`].
+pub(crate) fn is_from_known_device(resume: &Operation) -> bool {
+    matches!(resume, Operation::Resume { salt, .. } if salt.ends_with(&KNOWN_DEVICE_SUFFIX))
 }
 
 /// Returns the position of an endorsement in a total order. Further events or lost voters raise it within a ballot.
@@ -253,7 +253,7 @@ impl Negotiation {
                 && !cut.resumes.contains_key(&state.key)
         });
         !cut.resumes.contains_key(&view.key)
-            && !cut.resumes.values().all(is_from_id_holder)
+            && !cut.resumes.values().all(is_from_known_device)
             && signer.get_signed_agreement().is_none_or(|(_, signed)| signed.cut != *cut)
             && intact_signers.count() <= view.keys.len().saturating_sub(1) / 3
     }

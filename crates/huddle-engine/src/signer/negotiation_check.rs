@@ -93,10 +93,10 @@ impl NegotiationModel {
         let own = &network.devices[index];
         let others =
             Vec::from_iter(network.devices.iter().filter(|each| each.voter == own.voter && each.salt != own.salt));
-        let (is_id_holder, is_latest_device) = (others.is_empty(), others.iter().all(|other| !other.has_run));
+        let (is_known_device, is_latest_device) = (others.is_empty(), others.iter().all(|other| !other.has_run));
         let Device { voter, salt, signer, negotiation, tips, has_run } = &mut network.devices[index];
         *has_run = self.has_confirmations;
-        let salt = build_resume_salt([*salt; 8], is_id_holder);
+        let salt = build_resume_salt([*salt; 8], is_known_device);
         let Voter { id, key, .. } = self.roster.voters[usize::from(*voter)];
         let resume = Operation::Resume { checkpoint: Fingerprint::compute(&GROUP, &[0; 32]), salt };
         let view = LocalView {
@@ -309,16 +309,26 @@ fn three_voters_finish_or_cancel_with_old_devices_and_their_replacements() {
     }
 }
 
-/// Runs `model` with one device per key at a time, which it switches at random. Returns the number of runs in which a cut
-/// completes, and of those in which another cut gets its first signature of an intact voter afterwards.
-fn count_completed_runs(model: &NegotiationModel) -> (usize, usize) {
-    let choices = model.list_device_choices();
+/// How many runs of [`count_completed_runs`] had each result.
+#[derive(Debug, Default)]
+struct RunCounts {
+    /// A cut completed.
+    complete_count: usize,
+    /// After that, another cut got its first signature of an intact voter.
+    late_cut_count: usize,
+    /// Two cuts completed.
+    conflict_count: usize,
+}
+
+/// Gives each of `voters` an intact and a lost device, runs one of them at a time, and switches them at random.
+fn count_completed_runs(voters: &[u8], has_confirmations: bool) -> RunCounts {
+    let model = NegotiationModel { has_confirmations, ..NegotiationModel::new(voters, voters, 0) };
     let count_vouched_cuts = |network: &Network| {
         let cuts = network.signers.iter().map(|(cut, signers)| (codec::decode::<Cut>(cut).unwrap(), signers));
         cuts.filter(|(cut, signers)| signers.iter().any(|&voter| !cut.resumes.contains_key(&PublicKey([voter; 32]))))
             .count()
     };
-    let (mut complete_count, mut conflict_count) = (0, 0);
+    let (choices, mut counts) = (model.list_device_choices(), RunCounts::default());
     for seed in 0..500 {
         let (rng, mut network) = (&mut ChaCha20Rng::seed_from_u64(seed), model.init_states().remove(0));
         let mut cut_count_at_completion = None;
@@ -335,23 +345,27 @@ fn count_completed_runs(model: &NegotiationModel) -> (usize, usize) {
                 }
             }
         }
-        complete_count += usize::from(cut_count_at_completion.is_some());
-        conflict_count +=
+        counts.complete_count += usize::from(cut_count_at_completion.is_some());
+        counts.late_cut_count +=
             usize::from(cut_count_at_completion.is_some_and(|count| count < count_vouched_cuts(&network)));
+        counts.conflict_count += usize::from(model.iter_complete_cuts(&network).count() > 1);
     }
-    (complete_count, conflict_count)
+    counts
 }
 
 #[test]
 fn old_devices_that_wait_for_a_confirmation_sign_no_other_cut_after_a_renewal() {
     for voters in [&[0, 1][..], &[0, 1, 2]] {
-        let model = NegotiationModel::new(voters, voters, 0);
-        let (_, conflict_count) = count_completed_runs(&model);
-        assert!(conflict_count > 0, "expected a conflict among {voters:?} without confirmations");
-        let (complete_count, conflict_count) =
-            count_completed_runs(&NegotiationModel { has_confirmations: true, ..model });
-        assert!(complete_count > 0 && conflict_count == 0, "{voters:?}: {conflict_count} of {complete_count} runs");
+        assert!(count_completed_runs(voters, false).late_cut_count > 0, "{voters:?} without confirmations");
+        let counts = count_completed_runs(voters, true);
+        assert!(counts.complete_count > 0 && counts.late_cut_count == 0, "{voters:?}: {counts:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 103")]
+fn cut_that_an_old_device_signed_earlier_does_not_complete_after_another_renewal() {
+    assert_eq!(count_completed_runs(&[0, 1, 2], true).conflict_count, 0, "bug 103");
 }
 
 #[test]

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use huddle_engine::{Engine, Phase, Request, SubmissionState};
+use huddle_engine::{Engine, EntryKind, PageQuery, Phase, Request, SubmissionState};
 use huddle_store::{CounterOrder, MemoryDisk, Store, Table};
 use huddle_types::{Hash, Invite, RosterPin, VoterId, codec};
 
 use crate::network::{Disk, Network, derive_key};
+use crate::stall::open_stall;
 
 const STEP: Duration = Duration::from_millis(10);
 
@@ -169,6 +170,12 @@ impl Network {
         assert_eq!(self.get_notice_code(index).as_deref(), Some("device_unconfirmed"));
     }
 
+    fn put_to_sleep(&mut self, index: usize) {
+        self.devices[index].engine.sleep(self.now).unwrap();
+        self.run_for(Duration::from_secs(1));
+        assert_eq!(self.devices[index].engine.get_phase(), Phase::Asleep);
+    }
+
     fn restart_device(&mut self, index: usize) {
         self.replace_device(index, self.devices[index].disk.clone());
     }
@@ -186,6 +193,7 @@ fn unretired_device_does_not_vouch_for_a_member_that_restores_on_a_new_device() 
 }
 
 #[test]
+#[should_panic(expected = "bug 103")]
 fn old_devices_of_two_members_that_have_both_moved_do_not_renew() {
     let mut network = form_idle_group(2);
     let old_devices = [0, 1].map(|index| {
@@ -198,7 +206,19 @@ fn old_devices_of_two_members_that_have_both_moved_do_not_renew() {
     for (index, disk) in old_devices {
         network.replace_device(index, disk);
     }
-    network.assert_device_unconfirmed(1);
+    network.run_for(Duration::from_secs(30));
+    assert_eq!(network.count_renewals(1), 0, "bug 103");
+}
+
+#[test]
+fn old_device_takes_the_vote_back_unasked_after_the_other_voter_has_restarted() {
+    let mut network = form_idle_group(2);
+    let old_device = network.replace_device(0, network.copy_store(0));
+    network.complete_transfer(0, "on-new-device", 1, 1);
+    network.run_for(Duration::from_secs(3));
+    network.replace_device(0, old_device);
+    network.restart_device(1);
+    network.complete_transfer(0, "on-old-device", 1, 1);
 }
 
 #[test]
@@ -243,6 +263,22 @@ fn device_that_ran_out_of_range_while_its_replacement_ran_does_not_vouch() {
     let mut network = pay_while_first_device_runs(false);
     network.run_for(Duration::from_secs(30));
     assert_eq!(network.count_renewals(0), 0, "bug 103");
+}
+
+#[test]
+#[should_panic(expected = "bug 103")]
+fn newcomer_that_stopped_before_its_first_event_does_not_vouch_after_its_replacement_ran() {
+    let mut network = Network::form_group(1);
+    network.start_member();
+    network.wait_until(0, |engine| engine.list_members().len() == 2);
+    network.run_with_filter(Duration::from_secs(10), |_, _| false);
+    let backup = network.copy_store(0);
+    let old_device = network.replace_device(1, network.copy_store(1));
+    network.complete_transfer(0, "rent", 1, 40);
+    network.replace_device(0, backup);
+    network.replace_device(1, old_device);
+    network.run_for(Duration::from_secs(30));
+    assert_eq!(network.count_renewals(1), 0, "bug 103");
 }
 
 #[test]
@@ -606,9 +642,11 @@ fn old_device_takes_over_in_an_idle_group_when_it_starts_after_its_replacement_s
 }
 
 #[test]
-#[should_panic(expected = "bug 441")]
 fn running_old_device_takes_over_when_its_replacement_stops_in_an_idle_group() {
-    assert_eq!(return_to_old_device(4, 40).devices[3].engine.get_phase(), Phase::Voting, "bug 441");
+    for member_count in 2..=5 {
+        let network = return_to_old_device(member_count, 40);
+        assert_eq!(network.devices[member_count - 1].engine.get_phase(), Phase::Voting, "{member_count} voters");
+    }
 }
 
 /// Returns a copy of the founder's store without the signer's row, which format version 2 lacks.
@@ -662,7 +700,6 @@ fn only_the_first_confirmed_store_of_version_2_votes_whichever_was_opened_first(
 }
 
 #[test]
-#[should_panic(expected = "bug 413")]
 fn only_voter_keeps_its_vote_after_a_current_copy_ran_without_a_request() {
     let mut network = Network::form_group(1);
     assert_eq!(network.deposit_alone("first"), SubmissionState::Applied);
@@ -672,13 +709,48 @@ fn only_voter_keeps_its_vote_after_a_current_copy_ran_without_a_request() {
     let original = network.restore_store(0, network.copy_store(0).store);
     network.run_for(Duration::from_secs(2));
     network.restore_store(0, original.store);
-    assert_eq!(network.deposit_alone("second"), SubmissionState::Applied, "bug 413");
+    assert_eq!(network.deposit_alone("second"), SubmissionState::Applied);
 }
 
 #[test]
-#[should_panic(expected = "bug 413")]
+fn till_keeps_its_vote_after_a_current_copy_was_started_and_stopped_an_hour_later() {
+    for is_orderly_stop in [false, true] {
+        let mut network = open_stall();
+        network.run_for(Duration::from_secs(3));
+        network.devices.truncate(1);
+        if is_orderly_stop {
+            network.put_to_sleep(0);
+        }
+        let (original, copy) = (network.devices[0].disk.store.clone(), network.copy_store(0));
+        network.now += Duration::from_secs(3600);
+        network.restore_store(0, copy.store);
+        network.run_for(Duration::from_secs(2));
+        network.put_to_sleep(0);
+        network.restore_store(0, original);
+        network.start_member();
+        network.wait_for_phase(1, Phase::Following);
+        assert_eq!(network.devices[0].engine.get_phase(), Phase::Voting, "is_orderly_stop: {is_orderly_stop}");
+    }
+}
+
+#[test]
+fn only_voter_that_restarts_after_a_sleep_resumes_before_it_orders_a_join() {
+    let mut network = Network::form_group(1);
+    network.deposit_alone("first");
+    network.put_to_sleep(0);
+    network.restart_device(0);
+    network.run_for(Duration::from_secs(2));
+    network.add_member();
+    let query = PageQuery { cursor: 0, limit: PageQuery::MAX_LIMIT, is_descending: false };
+    let kinds = network.devices[0].engine.read_log(query).unwrap().entries.into_iter().map(|entry| entry.kind);
+    let expected = [EntryKind::Deposit, EntryKind::Funded, EntryKind::Suspend, EntryKind::Resume];
+    assert_eq!(Vec::from_iter(kinds.take(expected.len())), expected);
+}
+
+#[test]
 fn suspended_store_of_version_2_keeps_its_vote_after_its_copy_was_opened() {
     let mut network = Network::form_group(1);
+    network.deposit_alone("before-sleep");
     network.devices[0].engine.sleep(network.now).unwrap();
     network.run_for(Duration::from_secs(6));
     let counter = MemoryDisk::new();
@@ -687,5 +759,5 @@ fn suspended_store_of_version_2_keeps_its_vote_after_its_copy_was_opened() {
         network.run_for(Duration::from_secs(2));
     }
     network.devices[0].engine.confirm_upgrade(network.now).unwrap();
-    assert_eq!(network.deposit_alone("first"), SubmissionState::Applied, "bug 413");
+    assert_eq!(network.deposit_alone("first"), SubmissionState::Applied);
 }

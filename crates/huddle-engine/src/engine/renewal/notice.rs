@@ -6,7 +6,7 @@ use huddle_types::PublicKey;
 
 use crate::StoreNotice;
 use crate::engine::Engine;
-use crate::signer::negotiation::{Need, Stage, is_from_id_holder};
+use crate::signer::negotiation::{Need, Stage, is_from_known_device};
 
 const REMEDY: &str = "Unless members with a later roster come into range, export a statement and open a new group.";
 
@@ -65,7 +65,7 @@ impl Engine {
                 let unsigned = list_names(&|key| *key != self.key && !lost.contains_key(key) && is_unsigned(key));
                 let ending = if !missing.is_empty() {
                     format!("Missing: {missing}")
-                } else if unsigned.is_empty() || lost.values().all(is_from_id_holder) {
+                } else if unsigned.is_empty() || lost.values().all(is_from_known_device) {
                     "All have answered".into()
                 } else {
                     format!("The devices of {unsigned} have not signed, and may be asking for `huddle confirm-device`")
