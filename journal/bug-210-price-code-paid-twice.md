@@ -21,8 +21,13 @@ one of two concurrent payments, and a voter with a gap in its log could not tell
 
 ## Cost
 
-The snapshot grows by about 7 bytes per code, and holds the last 256. Older codes, those paid before the upgrade and those of a version-2
-group can be paid again. Release 0.3.0 cannot read a stall's events or files from the item on.
+The snapshot grows by about 7 bytes per code, and holds the last 256. Release 0.3.0 cannot read a stall's events or files from the item on.
+
+## Still open
+
+Older codes, those paid before the upgrade and those of a version-2 group can be paid again. Every new customer fetches the snapshot, so it
+cannot hold all codes. `second_payer_of_a_price_code_is_rejected_after_1000_later_codes` is expected to fail. Not tried: a reference that
+holds the log's length at its creation, so that the ledger could reject a code that is older than those it remembers.
 
 ## Tests
 

@@ -108,8 +108,8 @@ impl ItemQueue {
     }
 
     /// Skips each carrier at `get_timeout` of its item, and queues the items that have none left and would execute.
-    /// `is_early` tells whether entries that are not final precede an item. An item stays held while it `awaits_quorum`.
-    /// Returns the next timeout.
+    /// `is_early` tells whether entries that are not final precede an item. While an item `awaits_quorum`, it stays held
+    /// and no carrier is skipped. Returns the next timeout.
     pub fn release_items(
         &mut self,
         now: Instant,
@@ -127,7 +127,10 @@ impl ItemQueue {
         for mut held in std::mem::take(&mut self.held) {
             let mut earlier = self.items.iter().chain(self.carried_runs.iter().rev().map(|(run, _)| run));
             let is_blocked = is_early(&held.item) && !earlier.any(|run| is_predecessor(run, &held.item));
-            if is_blocked || held.carriers.pop_if(|next| get_timeout(*next, held.due_since) <= now).is_some() {
+            if is_blocked
+                || awaits_quorum(&held)
+                || held.carriers.pop_if(|next| get_timeout(*next, held.due_since) <= now).is_some()
+            {
                 held.due_since = now;
             }
             match (is_blocked, held.carriers.is_empty()) {

@@ -118,7 +118,7 @@ async fn second_customer_cannot_pay_a_paid_price_code() {
     ada.run_line(format!("buy {code} 4.50")).await;
 
     let output = ben.run_command(&["buy", code, "4.50"]).await;
-    assert_ne!(output.exit_code, 0, "bug 210: one price code was paid twice");
+    assert_ne!(output.exit_code, 0, "one price code was paid twice");
     assert_eq!(till.run_line("balance").await["final"], 450);
     assert_eq!(ben.expect_rejection(format!("buy {code} 4.50")).await, "price_code_paid");
     ben.run_line(format!("buy {} 50", till.run_line("stall price 50").await["code"].as_str().unwrap())).await;

@@ -240,9 +240,11 @@ impl Engine {
         };
         let is_live = |id| is_event_live(&self.ledger, id);
         let can_carry = |item: &Item| self.ledger.can_carry(item);
+        // In a busy group the earlier carriers wait for the same frames. In an idle one, only a takeover starts a query.
+        let is_busy = self.consensus.has_unordered_payload();
         let mut items = std::mem::take(&mut self.items);
-        let timeout =
-            items.release_items(self.now, get_timeout, is_early, |held| self.awaits_quorum(held), can_carry, is_live);
+        let awaits_quorum = |held: &HeldItem| (is_busy || held.carriers.is_empty()) && self.awaits_quorum(held);
+        let timeout = items.release_items(self.now, get_timeout, is_early, awaits_quorum, can_carry, is_live);
         self.items = items;
         self.creator.is_rule_stale |= !self.items.is_empty();
         self.set_deadline(timeout);

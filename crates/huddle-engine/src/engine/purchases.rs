@@ -3,6 +3,7 @@
 //! Such a payment is signed only while the group is in range. Until then it lapses on this device, and afterwards only
 //! by the group's ordered result. A request fails on the device only if the node knows that no store of its key executes it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_ledger::{CLOCK_TOLERANCE_S, MAX_CLOCK_LEAD_S};
@@ -26,8 +27,14 @@ use crate::{Error, Request, Result, SubmissionState};
 /// after the quorum is lost stays pending until it returns, so this is short, and an idle group is always asked.
 const FRAME_TIMEOUT: Duration = Duration::from_millis(400);
 
+/// In a busy group, a voter waits this many carrier delays for a quorum's frames before it spends airtime on a query.
+/// That allows for a few lost frames of one voter.
+const FRAME_WAIT_DELAY_COUNT: u32 = 4;
+
 #[derive(Default)]
 pub(super) struct Purchases {
+    /// This voter's payments since whose submission it has heard no quorum, with that time. They have no carrier to check it.
+    unconfirmed_submissions: BTreeMap<SubmissionIndex, Instant>,
     pub clock: StallClock,
     was_clock_known: bool,
     /// The number of steps so far. The first runs in [`Engine::open`], before the caller can set the ticket store.
@@ -61,6 +68,9 @@ impl Engine {
             self.purchases.clock.cancel_backoff();
         }
         self.get_or_insert_expiry(index, timeout_s);
+        if self.get_signing_voter().is_some() && !self.has_heard_quorum_since(self.now) {
+            self.purchases.unconfirmed_submissions.insert(index, self.now);
+        }
         self.track_sent_draws();
     }
 
@@ -146,7 +156,8 @@ impl Engine {
         let remaining = self.get_or_insert_expiry(index, None).get_remaining_time(self.get_wall_time_ms());
         let request = &self.outbox.get_request(index).ok_or(Unprepared::Waiting)?.request;
         let can_sign = !self.is_second_attempt(request) && !self.may_lack_signed_entries();
-        let clock_s = self.read_group_clock_s().filter(|_| can_sign);
+        let is_confirmed = !self.purchases.unconfirmed_submissions.contains_key(&index);
+        let clock_s = self.read_group_clock_s().filter(|_| can_sign && is_confirmed);
         let deadline_s = clock_s.ok_or(Unprepared::Waiting)?.saturating_add(remaining.as_secs() as u32);
         let chosen_ticket = request.get_chosen_ticket();
         if self.needs_unchecked_ticket(&transfer, chosen_ticket) {
@@ -210,16 +221,32 @@ impl Engine {
     pub(super) fn awaits_quorum(&self, held: &HeldItem) -> bool {
         let clock_s = self.build_clock_reply([0; 4]).map_or(self.ledger.get_block_clock_s(), |reply| reply.clock_s);
         held.item.list_purchases().iter().any(|&(_, deadline_s)| deadline_s >= clock_s)
-            && !self.purchases.clock.has_quorum_answered_since(held.received_at)
-            && !self.has_frames_of_quorum(|time| time > held.received_at)
+            && !self.has_heard_quorum_since(held.received_at)
     }
 
-    /// Returns when this voter needs answers for a purchase that it holds. In a busy group, frames usually arrive first.
+    fn has_heard_quorum_since(&self, start: Instant) -> bool {
+        self.purchases.clock.has_quorum_answered_since(start) || self.has_frames_of_quorum(|time| time > start)
+    }
+
+    /// Lets this voter's own payments be signed once it has heard a quorum since their submission.
+    fn confirm_submissions(&mut self) {
+        let mut submissions = std::mem::take(&mut self.purchases.unconfirmed_submissions);
+        let earlier_count = submissions.len();
+        submissions.retain(|&index, &mut time| {
+            self.creator.voter.is_some() && self.outbox.has_expiry(index) && !self.has_heard_quorum_since(time)
+        });
+        self.lifecycle.is_outbox_stale |= submissions.len() < earlier_count;
+        self.purchases.unconfirmed_submissions = submissions;
+    }
+
+    /// Returns when this voter needs answers for an own or held purchase that awaits a quorum.
     fn get_carrier_query_time(&self) -> Option<Instant> {
         self.get_signing_voter()?;
         let waiting = self.items.iter_due_items().filter(|held| self.awaits_quorum(held));
-        let received_at = waiting.map(|held| held.received_at).min()?;
-        Some(received_at + self.get_carrier_delay() * u32::from(self.consensus.has_unordered_payload()))
+        let own_times = self.purchases.unconfirmed_submissions.values().copied();
+        let start = waiting.map(|held| held.received_at).chain(own_times).min()?;
+        let delay_count = if self.consensus.has_unordered_payload() { FRAME_WAIT_DELAY_COUNT } else { 0 };
+        Some(start + self.get_carrier_delay() * delay_count)
     }
 
     /// Returns whether the device's counters show that another store has signed entries, which may have executed or
@@ -275,6 +302,7 @@ impl Engine {
     /// group is heard.
     pub(super) fn expire_purchases(&mut self) -> StoreResult<()> {
         let is_waiting = self.outbox.iter_unassigned().next().is_some();
+        self.confirm_submissions();
         self.purchases.step_count += 1;
         self.has_input |= is_waiting && self.purchases.step_count == 1;
         let is_clock_known = is_waiting && self.read_group_clock_s().is_some();

@@ -255,3 +255,13 @@ fn group_tracks_the_last_256_paid_price_codes() {
     assert_eq!(pay_price(&mut group, BOB, Price::new(1, 1)), Err(Rejection::PriceCodePaid));
     assert_eq!(pay_price(&mut group, BOB, Price::new(1, 0)), Ok(()));
 }
+
+#[test]
+#[should_panic(expected = "bug 210")]
+fn second_payer_of_a_price_code_is_rejected_after_1000_later_codes() {
+    let mut group = create_funded_group(3);
+    group.carry_item(Item::TrackPriceCodes);
+    (0..1000).for_each(|salt| pay_price(&mut group, ALICE, Price::new(1, salt)).unwrap());
+    pay_price(&mut group, BOB, Price::new(1, 1000)).unwrap();
+    assert_eq!(pay_price(&mut group, BOB, Price::new(1, 0)), Err(Rejection::PriceCodePaid), "bug 210");
+}

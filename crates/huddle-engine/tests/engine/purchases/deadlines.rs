@@ -136,7 +136,7 @@ fn purchase_that_no_quorum_saw_before_its_deadline_lapses() {
     stall.network.run_with_filter(Duration::from_secs(120), |source, destination| {
         wallet.list_remaining() == [4500] || [source, destination].iter().all(|index| ![2, 3].contains(index))
     });
-    assert_ne!(stall.wait_for_result("lunch"), "applied", "bug 229");
+    assert_eq!(stall.wait_for_result("lunch"), "Rejected: lapsed");
 }
 
 #[test]
@@ -156,6 +156,24 @@ fn purchase_that_arrives_after_the_loss_of_the_quorum_applies_only_if_that_retur
             let takings = stall.get_takings();
             assert_eq!(takings + stall.wallet.list_remaining()[0] as i64, 5000, "{case}");
         }
+    }
+}
+
+#[test]
+fn own_purchase_of_a_voter_that_has_just_lost_its_quorum_lapses() {
+    for idle_ms in [0, 100, 300, 1000] {
+        let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create(&[5000]));
+        let wallet = Arc::new(Wallet::default());
+        wallet.tickets.lock().unwrap().push(HeldTicket::new(issue_ticket(9, 5000)));
+        stall.network.devices[1].engine.set_ticket_store(wallet.clone());
+        stall.customer = 1;
+        stall.complete_purchase("first", 500);
+        stall.network.run_for(Duration::from_millis(idle_ms));
+        stall.submit_purchase("lunch", 2000, None);
+        stall.run_without(&[2, 3], 90);
+        let result = (stall.wait_for_result("lunch"), wallet.list_remaining());
+        assert_eq!(result, ("Failed: lapsed".to_owned(), vec![4500]), "idle_ms = {idle_ms}");
+        stall.complete_purchase("dinner", 100);
     }
 }
 

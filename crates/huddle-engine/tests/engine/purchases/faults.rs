@@ -391,7 +391,7 @@ fn purchase_spends_a_final_refund_that_the_customer_has_not_received_yet() {
 
     let result = stall.try_purchase("next", 400);
     let is_exhausted = matches!(result, Err(Error::Refused(PrepareError::TicketExhausted { .. })));
-    assert!(!is_exhausted, "bug 510: the purchase is refused by a ledger that lacks the refund");
+    assert!(!is_exhausted, "the purchase is refused by a ledger that lacks the refund");
     result.unwrap();
     assert_eq!(stall.wait_for_result("next"), "applied");
 }
