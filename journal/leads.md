@@ -4,9 +4,10 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Loss or a wrong answer
 
+- The wallet's guard against a double tap blocks only pointer events. Nobody has tried a repeated Enter key.
+- A stall names one previous stall. If a device has lost two that do not name each other, settlement learns of one.
 - `delete` ignores an unconfirmed handover. Once, under heavy load, a leaver stayed in `leaving` for over 100 s while its only peer slept.
 - Handover confirmations, `GapReply` and `ChainMissing` are unsigned.
-- `pay --id` may execute again in the next default group once the first group is deleted.
 - Two price codes with one amount and reference may count as one sale after a restore.
 - A key that moves without its ticket file can read `lapsed` for a paid id until its history arrives.
 - An id that release 0.2.0 rejected as `account_archived` or `stale_refund` executes if it is repeated after a store loss.
@@ -24,13 +25,16 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Hangs and refusals
 
+- A restored sole till could not delete its stopped stall: `leave` stayed pending, and `delete` refused.
+- On multicast with a path MTU of 1,280, a backfill of large frames took 72 s in one run on an overloaded machine.
+- At load averages of 400 to 800, one rejoin after store damage stayed `catching_up` for over 30 s, and one `stall reopen` timed out.
+- A full disk still refuses `statement` if the failed commit holds a certified checkpoint above the last reported block.
 - On unicast with bound addresses, a sole host that moves with only its key cannot return if its old invite's addresses are dead. Nobody else can
   invite, and the group stops (4 load runs).
 - If both members of a group of two run `retire-device` before either has moved, the group stops. A retired device runs again after a restart.
 - A dishonest quorum of any old roster can halt a group.
 - Two branches may still miss each other if the common roster endorses only the shorter one's first certificate, whose log has not diverged yet, and the longer one has new voter ids.
 - With checkpoints every 2 s and archiving forced on, one group stalled with 3 of 4 voters, and a receipt was briefly unavailable. The stall did not recur in 80 seeded engine runs of 20 outages each with such a build.
-- A till that a full disk has halted can refuse `statement`. A directory that 0.2.0 stopped cleanly does not start on a full disk.
 - A store with a damaged version byte is not replaced by `join`.
 - The first purchase after a till's clock jumps lapsed in 5 of 6 runs.
 - A station that keeps forging reports can hold a sole till at 64 kbit/s. Idle customers beyond the till's range send about 2 requests per second.

@@ -100,7 +100,7 @@ impl GroupClient {
         fetch_json(self.build_request(Method::POST, &format!("/submissions/{id}/lookup")).json(request)).await
     }
 
-    /// Returns another group, which the node has deleted, for which [`Self::has_submission`] held.
+    /// Returns another group in which the node submitted `id`, even if its store is deleted or lost.
     pub async fn find_deleted_submission(
         &self,
         id: &SubmissionId,

@@ -188,26 +188,38 @@ impl StateDirectory {
         self.list_group_files(&format!("{vendor}."), ".stall")?.into_iter().map(read_stall).collect()
     }
 
-    /// Adds `fingerprints` to those of the submissions in the deleted stores of `group_id`.
+    fn get_submissions_path(&self, group_id: GroupId) -> PathBuf {
+        self.0.join(format!("{group_id}{SUBMISSIONS_SUFFIX}"))
+    }
+
+    /// Like [`Self::record_submissions`] for one `fingerprint`, without a sync.
+    pub fn append_submission(&self, group_id: GroupId, fingerprint: [u8; 6]) -> Result<()> {
+        let path = self.get_submissions_path(group_id);
+        let file = OpenOptions::new().append(true).create(true).mode(0o600).open(&path);
+        file.and_then(|mut file| file.write_all(&fingerprint)).with_path(&path)
+    }
+
+    /// Durably adds `fingerprints` to those of the submissions in `group_id`.
     pub fn record_submissions(&self, group_id: GroupId, fingerprints: &BTreeSet<[u8; 6]>) -> Result<()> {
         if fingerprints.is_empty() {
             return Ok(());
         }
-        let path = self.0.join(format!("{group_id}{SUBMISSIONS_SUFFIX}"));
+        let path = self.get_submissions_path(group_id);
         let mut bytes = if check_existence(&path)? { fs::read(&path).with_path(&path)? } else { Vec::new() };
         bytes.splice(..0, fingerprints.iter().flatten().copied());
         write_private_file(&path, &bytes)
     }
 
-    /// Lists the groups for which [`Self::record_submissions`] has got one of `fingerprints`.
-    pub fn find_submission_groups(&self, fingerprints: &[[u8; 6]]) -> Result<Vec<GroupId>> {
-        let mut group_ids = Vec::new();
+    /// Returns a group other than `excluded_id` for which one of `fingerprints` is recorded.
+    pub fn find_submission_group(&self, excluded_id: GroupId, fingerprints: &[[u8; 6]]) -> Result<Option<GroupId>> {
+        // A partial append shifts the later ones.
+        let is_match = |window: &[u8]| fingerprints.iter().any(|fingerprint| fingerprint == window);
         for (group_id, path) in self.list_group_files("", SUBMISSIONS_SUFFIX)? {
-            if fs::read(&path).with_path(&path)?.as_chunks().0.iter().any(|chunk| fingerprints.contains(chunk)) {
-                group_ids.push(group_id);
+            if group_id != excluded_id && fs::read(&path).with_path(&path)?.windows(6).any(is_match) {
+                return Ok(Some(group_id));
             }
         }
-        Ok(group_ids)
+        Ok(None)
     }
 
     /// Lists the files whose name is `prefix`, a group's id and `suffix`.

@@ -135,7 +135,7 @@ async fn check_id_in_other_groups(group: &GroupContext, id: &SubmissionId, reque
         && !group.client.has_submission(id, request).await?
     {
         let message = format!(
-            "submission {id} was made in the deleted group {deleted_id:.8}; pass `--group {:.8}` to submit again",
+            "submission {id} was made in group {deleted_id:.8}, whose store was deleted or lost; pass `--group {:.8}` to submit again",
             group.status.group_id
         );
         return Err(build_error("ambiguous_group", message));

@@ -46,13 +46,16 @@ pub fn build_routes() -> OpenApiRouter<Node> {
     params(GroupPath, SubmissionPath, WaitQuery), request_body = Request,
     responses((status = OK, body = SubmissionView)))]
 async fn submit_request(
+    State(node): State<Node>,
     SelectedGroup(group): SelectedGroup,
     Path(path): Path<SubmissionPath>,
     Query(wait): Query<WaitQuery>,
     Json(request): Json<Request>,
 ) -> ApiResult<Json<SubmissionView>> {
     let timeout = parse_timeout(wait)?;
-    wait_for_outcome(&group, group.submit_async(path.id, request).await?, timeout).await
+    let submission = group.submit_async(path.id.clone(), request.clone()).await?;
+    node.record_submission(group.get_id(), path.id, request);
+    wait_for_outcome(&group, submission, timeout).await
 }
 
 /// Get a submission's state
@@ -80,7 +83,7 @@ async fn look_up_submission(
     Ok(Json(group.read(|engine, _| engine.has_submission(path.id, request))?))
 }
 
-/// Find another group, which this node has deleted, in which a request was submitted
+/// Find another group in which this node submitted an id, even if its store is deleted or lost
 ///
 /// The response is that group's id, or null. It submits nothing.
 #[utoipa::path(post, path = "/v1/groups/{group_id}/submissions/{id}/deleted-group", tag = "submissions",
@@ -92,7 +95,7 @@ async fn find_deleted_submission(
     Path(path): Path<SubmissionPath>,
     Json(request): Json<Request>,
 ) -> ApiResult<Json<Option<GroupId>>> {
-    Ok(Json(node.list_deleted_groups_of_submission(path.id, request)?.into_iter().find(|&id| id != group.get_id())))
+    Ok(Json(node.find_deleted_submission(group.get_id(), path.id, request)?))
 }
 
 /// List the pending or the failed submissions, oldest first

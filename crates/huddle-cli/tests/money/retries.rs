@@ -58,6 +58,20 @@ async fn an_id_from_a_deleted_group_needs_the_id_of_a_group() {
 }
 
 #[tokio::test]
+async fn an_id_from_a_damaged_and_deleted_store_is_refused_in_the_next_group() {
+    let network = Network::start().await;
+    let [mut ann] = network.form_group(["Ann"]).await;
+    ann.run_line("deposit 20 --id cash").await;
+    let group_id = ann.wait_for_status(|_| true).await.group_id;
+    ann.process.kill().await.unwrap();
+    std::fs::write(ann.data_directory.join(format!("groups/{group_id}.redb")), [1; 4096]).unwrap();
+    let ann = network.start_phone("Ann").await;
+    ann.run_line(format!("delete --discard-records --group {group_id}")).await;
+    ann.run_line("create Ride").await;
+    assert_eq!(ann.expect_rejection("deposit 20 --id cash").await, "ambiguous_group");
+}
+
+#[tokio::test]
 async fn no_group_is_the_default_while_a_store_does_not_open() {
     let network = Network::start().await;
     let [mut ann] = network.form_group(["Ann"]).await;

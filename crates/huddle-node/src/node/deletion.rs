@@ -63,12 +63,24 @@ impl Node {
         if is_recorded { Ok(()) } else { record_submissions() }
     }
 
-    /// Lists the groups whose deleted stores had a submission with this `id`, or knew that `request` was executed under it.
-    pub fn list_deleted_groups_of_submission(&self, id: SubmissionId, request: Request) -> Result<Vec<GroupId>> {
-        self.device
-            .runtime
-            .state_directory
-            .find_submission_groups(&Engine::compute_submission_fingerprints(id, request))
+    /// Notes outside the store that `group_id` has accepted `request` under `id`, for [`Self::find_deleted_submission`].
+    /// Without that, the id is noted only if the store is still readable when it is deleted.
+    pub fn record_submission(&self, group_id: GroupId, id: SubmissionId, request: Request) {
+        let [id_hash, ..] = Engine::compute_submission_fingerprints(id, request);
+        if let Err(error) = self.device.runtime.state_directory.append_submission(group_id, id_hash) {
+            tracing::debug!(%error, "failed to record a submission's id");
+        }
+    }
+
+    /// Returns a group other than `group_id` in which `request` was submitted under `id`, even if its store is deleted or lost.
+    pub fn find_deleted_submission(
+        &self,
+        group_id: GroupId,
+        id: SubmissionId,
+        request: Request,
+    ) -> Result<Option<GroupId>> {
+        let fingerprints = Engine::compute_submission_fingerprints(id, request);
+        self.device.runtime.state_directory.find_submission_group(group_id, &fingerprints)
     }
 }
 
