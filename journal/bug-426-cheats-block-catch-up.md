@@ -12,7 +12,10 @@ Its test had checked a single instant.
 With 4 forgers and 3 flooders among 22 members, two newcomers arrived within 40 s of the load on 6 of 6 seeds, against 4 of 6. The median arrival was still 23 s.
 On seed 730105002, `dishonest` and `dishonest_recovery` converge in full, with arrivals of up to 70 and 55 s.
 
-**What remains.** A strict request has no such guarantee, and forgers make every request strict. Extending it was rejected: one cheat's signed requests could then claim it at every server.
+**Evicted blobs.** A receiver held 16 incomplete blobs, and twelve forgers send 48. In campaign seed 44700026 the honest server's symbols were evicted before the next ones came. It now holds 256, within the same
+bytes, and a request also lists the 8 that are furthest along (`forged_checkpoints_of_a_third_of_the_voters_displace_no_incomplete_blob`). That seed's members then got their checkpoints, but it still had not converged 100 s after the load.
+
+**What remains.** Under a flood a server has about 2 kB/s, so a checkpoint is 15 s old or more when it is installed, and the buffered frames often do not bridge that. Halving the turns' share during a stream did not help (3 of 5 seeds, against 4). A strict request has no such guarantee, and forgers make every request strict. Extending it was rejected: one cheat's signed requests could then claim it at every server.
 Under a flood the journal also grows faster than the stream delivers it.
 
 **Test.** `newcomers_catch_up_among_forgers_withholders_and_flooders` is expected to fail.

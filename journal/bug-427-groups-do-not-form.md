@@ -15,5 +15,9 @@
 | Over several hops, a first sync request selects 64 ranks. One trace had spent 10 s on ranks that were out of range. | Kept. With it, 3 of 13 runs of four variants formed, in 150 to 172 s. |
 | A pull cancels its sender's answer at other servers | No visible gain. Dropped. |
 | A voter judges whether it lags by the voters in range, and not by the roster | No visible gain. Dropped. |
+| A member that hears no voter does not ask for a vote while the group is busy | 1 of 4 seeds formed, against 1 of 5. Dropped. |
+| Non-voters relay for voters | 1 of 4. Kept for [bug 430](bug-430-stuck-campaign-runs.md). |
+
+In those traces, each hop of non-voters added 10 s or more of lag. They follow only by sync, and often from a neighbor that lags too, because ranks ignore heights. The roster therefore grows by one member in about 6 s.
 
 **Tests.** `forty_stalls_form_at_once_on_one_channel` passes. `thirty_members_form_a_group_over_six_hops` is expected to fail.

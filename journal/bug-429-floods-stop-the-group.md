@@ -1,15 +1,33 @@
 # Bug 429: a flooding third stops the group
 
-**Found by** the scenario `flood`. **Still open.**
+**Found by** the scenario `flood`. **Still open for latency, and for the limits of the liveness argument.**
 
 **How it showed.** With 26 of 80 voters flooding, no block ended.
 
 **Cause and fix.** [Floods](floods.md) has both. With them and 12 flooders of 40, three seeds had a p99 of 20 to 24 s, and a fourth did not converge on one build.
 
-**What remains.** `flood` converged on seed 730105002 on one build, and not on a later one. Shortened to 12 s of load and a drain of 45 s, it converges on 1 of 5 seeds on the first and on 2 of 5 on the second.
-In a traced run every node had marked exactly the flooders, yet no block followed the onset for 27 s, and the honest voters took about one turn in two seconds. Presumably they waited for the flooders' events that some had cited before the marking.
+`flood` still converged on none of seeds 1 to 3. Traces of it and of campaign seed 44700077 (13 fork bombs among 56, stuck for 900 s) showed four more causes.
 
-With 26 of 80 running `fork_bomb`, 2,863 transfers were pending a minute after the load. They send only turns, so nobody is marked as a flooder. The same attack by 7 of 22 has a p99 of 3 to 5 s,
-and by 13 of 40 one of 11 to 13 s. No fix was tried for it, nor for the [limits on live events and on an election's length](../docs/safety.md#limits-of-the-liveness-argument).
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A needed voter dropped the gap for a flooder's event that others had cited, because the answers were queued. A stalled group makes no new citation, and answers to summaries omit flooders. | Each probe renews the awaited gaps, and a node with a backlog drops none. | `a_cited_event_of_a_flooder_is_pulled_again_after_all_pulls_were_lost` |
+| A suspended flooder took no turns and lost its mark, and the limit on marks shrank with the roster. Its requests then occupied every server. | During a flood every member's messages count and are limited. The limit on marks follows the members. | `suspended_flooders_stay_marked` |
+| A fork bomb sends only turns, so nobody limited its own rate, and symbols queued for seconds. | An exposed forker's turns count as messages. | `turns_are_a_flood_only_if_their_sender_is_a_forker` |
+| Stalled voters synced each other's uncited events of flooders and forkers. | A server omits them. | `event_of_an_avoided_voter_is_uncited_unless_another_voter_descends_from_it` |
 
-**Tests.** `a_flood_neither_stalls_the_group_nor_hides_a_fork` passes. `a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_forks` is expected to fail.
+The first fix alone changed nothing measurable; the other three were measured together.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `flood` | 0 of 3 seeds converge | 5 of 5, with a p99 of 24 to 47 s |
+| 13 of 40 flood at 500 kbit/s | 1 of 5 | 3 of 3 (`a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_messages`) |
+| Campaign seeds 44700077 and 44700059 | Stuck | The first scenario converges on 3 of 3 other seeds, and the second 54 s after its load. |
+
+**Cost.** During a flood, a member without a vote sends messages at half of the flooders' threshold at most. A forker that forges another member's address can have it marked, as a flooder could before.
+
+**Failed attempts.** Pulls at most once per period during a flood, no sync probes during one, and half the turns' share for a stream: none gave a clear gain on 3 to 5 seeds.
+
+**What remains.** With 26 of 80 running `fork_bomb`, two seeds converged 43 and 65 s after the load. Four customers that flood a stall delay payments by over 3 s. No fix was tried for the
+[limits on live events and on an election's length](../docs/safety.md#limits-of-the-liveness-argument).
+
+**Tests.** `a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_forks`, which allows 25 s, and `several_flooders_delay_no_payment_by_seconds` are expected to fail.

@@ -25,4 +25,16 @@ The mesh that joiners can cut did not stall with [today's invites](bug-408-new-i
 **Tests.** `fewer_than_a_third_of_the_voters_are_flooders` and `relayed_messages_of_many_neighbors_do_not_delay_an_own_one` pass. `newcomers_join_over_two_lossy_hops_among_flooders` is expected to fail: on 6 of 8 seeds, the group has not
 converged 90 s after the load. In the one that was traced, the journal grew faster than the newcomers' stream.
 
-`stuck/7200394.toml` converged on some builds and does not on this one, as in release 0.2.0. `scenario_7200394_converges` is expected to fail.
+**Voters that only non-voters connect.** In `stuck/7200394.toml`, suspensions left one needed voter out of the range of the other two. Only voters relayed, so each event crossed by a probe, and the sleepers
+were still resuming 90 s after the load. A non-voter now repeats an event for a voter that reports no path to its creator. `scenario_7200394_converges` runs 12 seeds, of which 3 failed before.
+That costs up to one copy per non-voter in range, in the `Repair` class, also if the report is false.
+
+**New seeds.** No run reported a violation. The builds differ in unrelated fixes too.
+
+| Build | Members | Runs | Stuck | Slow |
+| --- | --- | --- | --- | --- |
+| `048cce5`, from seed 44700000 | Any | 171 | 2, both with [fork bombs](bug-429-floods-stop-the-group.md) | 9 |
+| With the fixes of bug 429, from 44710000 | Any | 80 | 0 | 6 |
+| With relays by non-voters too | 4, 7 and 11 | 2,815 | 0 | 14 |
+
+The first two campaigns were stopped with runs in progress, which are likelier to be stuck. The slowest run took 577 s after its load: 58 members over two hops, with three flooders (44710055).

@@ -39,12 +39,15 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - The first purchase after a till's clock jumps lapsed in 5 of 6 runs.
 - A station that keeps forging reports can hold a sole till at 64 kbit/s. Idle customers beyond the till's range send about 2 requests per second.
 - On unicast, a LAN with only link-local IPv6 does not connect, and a customer beyond the 512th waits up to 30 s.
+- On `shared_unicast`, probe trains follow turns, so a group with a period of seconds keeps the initial estimate of 250 kbit/s for minutes (campaign seed 44840535
+  with 4 members). Answers to one flooder's pulls took three times that estimate (44840820).
+- A carry request that all four carriers lose is repeated only after its size at 250 bytes/s, about 2 s for a busy customer. One busy stall overestimated its channel 3.7 times, and had a p99 of 11 s.
 
 ## Tests
 
 - Not tried: bug 442 for a stall's customer and its ticket value, a handover that only a replaced device confirms, revival in parts under faults, and a
   clock that is wrong at a restart.
-- Any change of the protocol draws the simulated runs again. `stuck/7200394.toml`, `flood.rs`, `joiners_do_not_collapse_a_slow_shared_channel` (3 of 56 seeds) and the
+- Any change of the protocol draws the simulated runs again. `flood.rs`, `joiners_do_not_collapse_a_slow_shared_channel` (3 of 56 seeds) and the
   campaign's large groups have each failed on some builds.
 - A script that seals its own datagrams must use wire version 4, or it passes without reaching the node.
 - The clients tester did not run the Rust, Kotlin and Swift interfaces, nor variants of 501, 510 and 525, such as the name "Бар 1".
