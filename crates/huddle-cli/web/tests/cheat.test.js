@@ -30,7 +30,10 @@ test("an equivocating member is exposed and expelled", async () => {
   await ann.getByText("4 of 5 voting members").waitFor();
 
   cheat.child.kill("SIGUSR1");
-  await runCommand("pay", "Ann", "1", "--no-wait", getDataOption("Mal"));
+  // The payment wakes an idle group. One that is still busy with the join can expel Mal first.
+  await runCommand("pay", "Ann", "1", "--no-wait", getDataOption("Mal")).catch((error) =>
+    assert.match(error.stderr, /no longer a member/),
+  );
   await ann.getByText("Mal was caught cheating").waitFor();
   await waitForItem(ann, "Members", "Mal", "Expelled");
   await saveScreenshot(ann, "cheat");
