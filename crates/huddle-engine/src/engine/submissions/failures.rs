@@ -13,8 +13,13 @@ impl Engine {
     pub fn set_failure_store(&mut self, failure_store: Box<dyn FailureStore>) -> Result<()> {
         self.commits.failure_store = Some(failure_store);
         for (id, outcome) in self.store.read_rows(&OUTCOMES, .., Direction::Ascending, usize::MAX)? {
-            if let Outcome::Failed { request, reason } | Outcome::FailedAt { request, reason, .. } = outcome {
-                self.save_failure(&ClientRequest { id: id.try_into()?, request }, &reason)?;
+            match outcome {
+                Outcome::Final { .. } => {}
+                Outcome::Failed { request, reason }
+                | Outcome::FailedAt { request, reason, .. }
+                | Outcome::FailedAtLength { request, reason, .. } => {
+                    self.save_failure(&ClientRequest { id: id.try_into()?, request }, &reason)?;
+                }
             }
         }
         Ok(())
