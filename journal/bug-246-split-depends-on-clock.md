@@ -7,3 +7,4 @@
 - **Failed attempt.** Taking the events' time as exact omitted a member that joined just before the split, so the shift is rounded up.
 - **Limit.** A join that the node has not seen is dated to a second and those four periods, by the clock of the voter that carried it.
 - **Test.** `split_among_all_includes_exactly_the_earlier_unseen_join_whatever_its_clock_reads`: 7 clock errors, 4 outages.
+- **Still open.** `split_among_all_excludes_an_unseen_join_directly_after_it_whichever_clock_is_wrong` shows the limit, and is expected to fail.

@@ -8,3 +8,4 @@
 - **Limit.** A node that sleeps or hears no quorum resolves the name among the members that it knows. A refusal there would break the
   promise that a payment out of range stays pending.
 - **Test.** `a_name_is_ambiguous_right_after_a_wake_if_a_namesake_has_joined`.
+- **Still open.** `sleeping_node_does_not_pay_a_name_that_has_become_ambiguous` shows the limit, and is expected to fail.

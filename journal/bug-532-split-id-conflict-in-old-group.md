@@ -5,3 +5,4 @@
 - **Fix.** The node also marks each listed split that it receives, and such a split is never release 0.2's.
 - **Limit.** The mark is lost with the store. In such a group the repetition then gets the earlier split's result.
 - **Test.** `split_among_all_conflicts_with_the_id_of_a_new_split_among_some`.
+- **Still open.** `split_among_all_does_not_get_the_result_of_a_split_among_some_after_a_restore` shows the limit, and is expected to fail.

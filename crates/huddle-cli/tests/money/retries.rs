@@ -197,6 +197,21 @@ async fn a_name_is_ambiguous_right_after_a_wake_if_a_namesake_has_joined() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "bug 249")]
+async fn sleeping_node_does_not_pay_a_name_that_has_become_ambiguous() {
+    let network = Network::start().await;
+    let [ann, _ben, cy, _di, _ed] = network.form_group(["Ann", "Ben", "Cy", "Di", "Ed"]).await;
+    ann.run_line("pay Cy 20").await;
+    cy.run_line("sleep").await;
+    let new_phone = network.start_phone("NewPhone").await;
+    new_phone.run_line(format!("join {} --name Ben", ann.run_text(&["invite"]).await)).await;
+    cy.run_command(&["pay", "Ben", "20", "--id", "lunch", "--no-wait"]).await;
+    cy.run_line("wake").await;
+    let output = cy.run_command(&["wait", "lunch"]).await;
+    assert_ne!(output.exit_code, 0, "bug 249: the older of two accounts named Ben was paid");
+}
+
+#[tokio::test]
 async fn repeating_a_pending_purchase_wakes_the_node() {
     let (operator, network) = (Operator::create().await, Network::start().await);
     let till = network.start_phone("Till").await;

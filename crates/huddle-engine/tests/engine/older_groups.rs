@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use huddle_engine::{Engine, Phase, Request, SubmissionState};
+use huddle_engine::{Engine, Participant, Phase, Request, SubmissionState};
 use huddle_types::{Admission, BearerTicket, Currency, KeySeed};
 
 use crate::fixture::read_fixture;
-use crate::network::{Network, derive_key};
+use crate::network::{Disk, Network, derive_key};
 
 fn open_version_3_group() -> Network {
     let mut network = Network::default();
@@ -154,9 +154,8 @@ fn vote_to_dissolve_is_not_repeated_after_a_leave_or_an_appointment() {
 #[test]
 fn split_among_all_conflicts_with_the_id_of_a_new_split_among_some() {
     let mut network = open_version_3_group();
-    let participants = (0..2)
-        .map(|index| huddle_engine::Participant { account: derive_key(index).get_public_key(), weight: 1 })
-        .collect();
+    let participants =
+        (0..2).map(|index| Participant { account: derive_key(index).get_public_key(), weight: 1 }).collect();
     let submit_split = |network: &mut Network, request| {
         network.devices[1]
             .engine
@@ -169,4 +168,27 @@ fn split_among_all_conflicts_with_the_id_of_a_new_split_among_some() {
         assert_eq!(result.err(), Some("submission_id_conflict"));
         network.wait_until(1, |engine| engine.list_pending_submissions().is_empty());
     }
+}
+
+/// Returns whether a split among all gets the result of a split among two with its id, after the store is rolled back.
+fn is_partial_split_claimed_after_restore(mut network: Network) -> bool {
+    let store = network.devices[1].disk.store.create_copy();
+    let complete_split = |network: &mut Network, request| {
+        let id = network.devices[1].engine.submit(network.now, "taxi".parse().unwrap(), request).unwrap().id;
+        network.wait_until(1, |engine| engine.list_pending_submissions().is_empty());
+        network.devices[1].engine.get_submission(&id).unwrap().position
+    };
+    let participants =
+        (0..2).map(|index| Participant { account: derive_key(index).get_public_key(), weight: 1 }).collect();
+    let position =
+        complete_split(&mut network, Request::Split { total: 300, participants, reference: String::new() }).unwrap();
+    network.replace_device(1, Disk { store, counter: network.devices[1].disk.counter.create_copy() });
+    complete_split(&mut network, Request::SplitAmongAll { total: 300, reference: String::new() }) == Some(position)
+}
+
+#[test]
+#[should_panic(expected = "bug 532")]
+fn split_among_all_does_not_get_the_result_of_a_split_among_some_after_a_restore() {
+    assert!(!is_partial_split_claimed_after_restore(Network::form_group(4)), "the version-4 group must not claim it");
+    assert!(!is_partial_split_claimed_after_restore(open_version_3_group()), "bug 532: it got the earlier result");
 }

@@ -608,3 +608,30 @@ fn split_among_all_includes_exactly_the_earlier_unseen_join_whatever_its_clock_r
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 246")]
+fn split_among_all_excludes_an_unseen_join_directly_after_it_whichever_clock_is_wrong() {
+    let mut failed_cases = Vec::new();
+    // Device 1 submits the split, and any other may carry the join.
+    for (skewed_index, skew_ms) in [(1, 60_000), (0, -60_000), (2, -60_000), (3, -60_000), (4, -60_000)] {
+        // Event timestamps are rounded to a second.
+        for offset_ms in [0, 250, 500, 750] {
+            let mut network = Network::form_group(5);
+            let clock_ms = (1_800_000_000_000 + network.now.0 / 1000).saturating_add_signed(skew_ms);
+            network.devices[skewed_index].engine.set_wall_clock(network.now, clock_ms);
+            network.run_except(&[], 5000 + offset_ms);
+            network.start_request(1, "split", Request::SplitAmongAll { total: 1200, reference: String::new() });
+            network.run_except(&[1], 100);
+            network.start_member();
+            network.run_except(&[1], 5000);
+            assert_eq!(network.devices[0].engine.list_members().len(), 6);
+            let position = network.expect_applied(1, "split");
+            let shares = network.devices[1].engine.get_payment_request(position).unwrap().shares;
+            if shares.iter().any(|share| share.debtor.id == 5) {
+                failed_cases.push((skewed_index, offset_ms));
+            }
+        }
+    }
+    assert_eq!(failed_cases, [], "bug 246: account 5 joined after the split, and bears a share");
+}
