@@ -12,3 +12,11 @@
 - **Cost.** One more sync per flush, about every 64 commits, and one more per opening.
 - **Tests.** In `huddle-store/tests/store/faults.rs`: `rows_shown_after_any_failure_and_a_restart_survive_a_power_loss`,
   `rows_survive_any_failure_of_a_compaction_a_restart_and_a_power_loss` and `counter_value_read_after_a_failed_sync_survives_a_power_loss`.
+
+## Second fix
+
+- **Found by** the platform tester's script, which failed on every run under Linux 6.18.
+- **Cause, inferred from the fix.** The cached page of the failed write stays mapped to an extent that is marked as unwritten. Writing it again does not clear that mark.
+- **Fix.** Opening syncs the file and evicts its pages, so it reads what the disk holds. The script then passed 3 of 3 runs.
+- **Cost.** One more sync and a cold read per opening.
+- **Test.** `opening_reads_the_disk_instead_of_the_page_cache`. The fault itself needs a loop device, which no test has.

@@ -2,10 +2,11 @@
 
 - **Found by** the clients tester, a model. Ben joined with a new key while Cy slept. Right after `wake --no-wait`, Cy paid the old Ben.
 - **Cause.** A command waited for a barrier only if no member had the name.
-- **Fix.** A command waits for one barrier before it resolves a name, also on a node that believes it is current: one that has just
-  come back into range of an idle group does. It retries for up to 10 s while the node hears a quorum.
-- **Cost.** One round of ordering for each command with a name, and 3 s to 12 s out of range. `@id` and keys do not wait.
-- **Limit.** A node that sleeps or hears no quorum resolves the name among the members that it knows. A refusal there would break the
+- **Fix.** On a node that is joining, catching up or resuming, a command waits for one barrier before it resolves a name.
+  It retries for up to 10 s while the node hears a quorum.
+- **Dropped.** A barrier in every phase. Without a quorum it delayed the storing of each payment by 3 s, also with `--no-wait` or a shorter `--timeout`.
+- **Cost.** One round of ordering for such a command, and up to about 12 s if the node is out of range. `@id` and keys do not wait.
+- **Limit.** A node that sleeps, hears no quorum or has not yet noticed an outage resolves the name among the members that it knows. A refusal there would break the
   promise that a payment out of range stays pending.
 - **Test.** `a_name_is_ambiguous_right_after_a_wake_if_a_namesake_has_joined`.
 - **Still open.** `sleeping_node_does_not_pay_a_name_that_has_become_ambiguous` shows the limit, and is expected to fail.

@@ -92,14 +92,12 @@ impl GroupContext {
         self.currency.parse_amount(text).map_err(|error| build_error("invalid_amount", error))
     }
 
-    /// Waits until the node holds every join that is final at any member, because one may make a name ambiguous. It
-    /// gives up if the node sleeps or hears no quorum, so that a request can still be stored.
+    /// Waits until a returning node holds every join that is final at any member, because one may make a name ambiguous.
+    /// It gives up if the node hears no quorum, so that a request can still be stored.
     async fn refresh_names(&self) -> Result<()> {
         let deadline = Instant::now() + ACCOUNT_FETCH_TIMEOUT;
-        if !matches!(
-            self.status.phase,
-            Phase::Joining | Phase::CatchingUp | Phase::Resuming | Phase::Voting | Phase::Following
-        ) {
+        let is_returning = matches!(self.status.phase, Phase::Joining | Phase::CatchingUp | Phase::Resuming);
+        if !is_returning || self.status.needed_voter_count > 0 {
             return Ok(());
         }
         while self.client.list_accounts_after_barrier().await.is_err() && Instant::now() < deadline {

@@ -188,3 +188,30 @@ fn original_format_version_survives_an_interrupted_migration() {
         }
     }
 }
+
+/// Returns how many bytes `operation` has read from a block device.
+#[cfg(target_os = "linux")]
+fn count_disk_reads(operation: impl FnOnce()) -> u64 {
+    let read_count = || {
+        let Ok(text) = std::fs::read_to_string("/proc/thread-self/io") else { return 0 };
+        text.lines().find_map(|line| line.strip_prefix("read_bytes: ")).unwrap().parse::<u64>().unwrap()
+    };
+    let initial_count = read_count();
+    operation();
+    read_count() - initial_count
+}
+
+/// The cache may hold pages that a failed sync never wrote.
+#[cfg(target_os = "linux")]
+#[test]
+fn opening_reads_the_disk_instead_of_the_page_cache() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let path = directory.path().join("store");
+    // The first two openings also load the code.
+    let counts = [(); 3].map(|()| count_disk_reads(|| drop(huddle_store::Store::open_file(&path).unwrap())));
+    let file = std::fs::File::open(&path).unwrap();
+    file.sync_data().unwrap();
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    let is_on_block_device = count_disk_reads(|| drop(std::fs::read(&path).unwrap())) > 0;
+    assert_eq!(counts[2] > 0, is_on_block_device, "{counts:?}");
+}
