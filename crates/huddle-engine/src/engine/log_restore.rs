@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use huddle_catchup::Inventory;
 use huddle_link::{MemberId, Recipient, Sender};
+use huddle_store::LogPageQuery;
 use huddle_types::{Instant, Position, Voter};
 
 use super::Engine;
@@ -23,7 +24,7 @@ const QUERY_INTERVAL: (Duration, Duration) = (Duration::from_secs(3), Duration::
 
 #[derive(Default)]
 pub(super) struct LogRestore {
-    /// The log's length when this process was first current with a verified store. Later gaps are due to no restore or join.
+    /// The log's length when this process was first current with a verified store and an open account. Later gaps are due to no restore or join.
     verified_length: Option<Position>,
     /// The number of failed backfill queries before the gaps last changed.
     earlier_failure_count: u64,
@@ -52,7 +53,7 @@ impl Engine {
     }
 
     /// Returns whether this is one of the two oldest accounts of a small roster, which may hold the only copies.
-    fn is_senior_voter(&self) -> bool {
+    pub(super) fn is_senior_voter(&self) -> bool {
         let roster = self.ledger.roster();
         roster.voters.len() <= MAX_SMALL_VOTER_COUNT
             && (roster.find_voter_by_key(&self.key))
@@ -75,7 +76,9 @@ impl Engine {
     }
 
     pub(super) fn advance_log_restore(&mut self) {
-        if self.gaps.restore.verified_length.is_none() && self.signer.is_verified() && self.is_current() {
+        if self.is_account_closed() {
+            self.gaps.restore.verified_length = None;
+        } else if self.gaps.restore.verified_length.is_none() && self.signer.is_verified() && self.is_current() {
             self.gaps.restore.verified_length = Some(self.ledger.log().length());
         }
         if !self.is_backfill_stalled() || !self.is_restoring_log() || self.has_ended() {
@@ -94,6 +97,11 @@ impl Engine {
         if is_valid && self.ledger.roster().find_voter_by_key(&self.key).is_some() {
             let mut held = self.gaps.synced.select_held_ranges(gaps.clone());
             held.truncate(MAX_RANGE_COUNT);
+            // The sender would wait forever for records whose Merkle nodes are lost.
+            held.retain(|range| {
+                let query = LogPageQuery { range: range.start..range.start + 1, tree_length: self.report.head.length };
+                !matches!(self.store.read_page(&query), Ok(None))
+            });
             self.send_message(Recipient::All, &Message::GapReply { gaps, held });
         }
     }

@@ -435,7 +435,9 @@ impl Engine {
             return match phase {
                 Phase::Left if !is_finished => Phase::Leaving,
                 Phase::Dissolved
-                    if self.lifecycle.phase != phase && self.signer.is_restored && self.is_restoring_log() =>
+                    if self.lifecycle.phase != phase
+                        && (self.signer.is_restored || self.is_senior_voter())
+                        && self.is_restoring_log() =>
                 {
                     Phase::CatchingUp
                 }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use huddle_engine::{PageQuery, Phase, Request, SubmissionState, WaitReason};
 use huddle_store::MemoryDisk;
+use huddle_types::Admission;
 
-use crate::network::{Disk, Network};
+use crate::network::{Disk, Network, derive_key};
 
 const OUTAGE_DURATION: Duration = Duration::from_secs(120);
 
@@ -229,4 +230,65 @@ fn member_that_discarded_the_log_serves_its_payments_with_a_returning_member() {
     assert_eq!(network.devices[3].engine.get_phase(), Phase::Dissolved);
     assert!(network.devices[3].engine.find_log_gap().is_some());
     assert!(history.entries.iter().any(|entry| entry.amount == Some(7)), "{history:?}");
+}
+
+/// Lets device 1 leave, adds certified records that it misses, and lets it join again until it is in the roster.
+fn rejoin_after_missed_records(network: &mut Network) {
+    network.devices[1].engine.leave(network.now).unwrap();
+    network.wait_for_phase(1, Phase::Left);
+    for _ in 0..8 {
+        let visitor = network.add_member();
+        network.complete_transfers(visitor, 0, 25);
+        network.devices[visitor].engine.leave(network.now).unwrap();
+        network.wait_for_phase(visitor, Phase::Left);
+    }
+    network.run_for(Duration::from_secs(30));
+    let (invite, now) = (network.devices[0].engine.create_invite(network.now).unwrap(), network.now);
+    let (group, key) = (invite.genesis.compute_group_id(), derive_key(1).get_public_key());
+    network.devices[1].engine.rejoin(now, "", Admission::from_invite(&group, &key, &invite.secret.unwrap())).unwrap();
+    network.wait_until(0, |engine| engine.get_status(now).voter_count == 2);
+}
+
+#[test]
+fn second_voter_waits_for_the_log_again_after_a_rejoin() {
+    let mut network = create_group_with_past_epochs();
+    rejoin_after_missed_records(&mut network);
+    assert!(network.devices[1].engine.find_log_gap().is_some());
+    network.wait_for_phase(1, Phase::Voting);
+    assert_eq!(network.devices[1].engine.find_log_gap(), None);
+}
+
+#[test]
+fn wait_for_a_restored_log_ends_if_no_voter_can_prove_its_records() {
+    let mut network = create_group_with_past_epochs();
+    network.run_for(Duration::from_secs(10));
+    let backup = network.devices[0].disk.store.create_copy();
+    rejoin_after_missed_records(&mut network);
+    network.run_for(Duration::from_secs(1));
+    restore_backup(&mut network, 0, &backup);
+    network.run_for(Duration::from_secs(300));
+    for device in &network.devices[..2] {
+        assert!(device.engine.find_log_gap().is_some());
+        assert_eq!(device.engine.get_phase(), Phase::Voting);
+    }
+}
+
+#[test]
+fn second_voter_waits_for_the_log_of_a_dissolved_group() {
+    let mut network = create_group_with_one_holder();
+    let (newcomer, now) = (network.devices.len(), network.now);
+    network.start_member();
+    network.wait_until(newcomer, |engine| engine.get_status(now).voter_count == 2);
+    dissolve_group(&mut network, &[0, newcomer]);
+    assert_eq!(network.devices[newcomer].engine.find_log_gap(), None);
+}
+
+#[test]
+#[should_panic(expected = "bug 140")]
+fn one_of_many_simultaneous_joiners_waits_for_the_log() {
+    let mut network = create_group_with_one_holder();
+    let joiners = network.devices.len()..network.devices.len() + 9;
+    joiners.clone().for_each(|_| network.start_member());
+    joiners.clone().for_each(|index| network.wait_for_phase(index, Phase::Voting));
+    assert!(network.devices[joiners].iter().any(|device| device.engine.find_log_gap().is_none()), "bug 140");
 }
