@@ -19,6 +19,8 @@ use crate::{
 
 /// Version 1 lacks the events of a statement and the statement of a receipt.
 const VERSION: u32 = 2;
+/// The size of the largest proof file that is read.
+pub const MAX_FILE_BYTES: u64 = 256 << 20;
 
 /// The content of a proof file. `S` is [`Statement`] before verification and [`VerifiedStatement`] after it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +95,32 @@ impl Proof {
             if let Self::Statement(statement) = self { statement.member_payments.clone() } else { Vec::new() };
         serde_json::to_string(&Envelope { version: VERSION, proof: self, member_payments })
             .expect("every map key is a number")
+    }
+}
+
+fn count_json_bytes(value: &impl Serialize) -> u64 {
+    serde_json::to_vec(value).expect("every map key is a number").len() as u64
+}
+
+impl Statement {
+    /// Like [`Self::with_member_payments`], with the longest prefix of `payments` that keeps the file within
+    /// [`MAX_FILE_BYTES`]. That also bounds their verification, which hashes each record and each path once.
+    pub fn fill_member_payments<E>(self, payments: impl Iterator<Item = Result<ProvenRecord, E>>) -> Result<Self, E> {
+        let (mut included, mut file_bytes) = (Vec::new(), 0);
+        for payment in payments {
+            let payment = payment?;
+            file_bytes += if included.is_empty() {
+                let proof = Proof::Statement(Box::new(&self));
+                count_json_bytes(&Envelope { version: VERSION, proof, member_payments: vec![payment.clone()] })
+            } else {
+                ",".len() as u64 + count_json_bytes(&payment)
+            };
+            if file_bytes > MAX_FILE_BYTES {
+                break;
+            }
+            included.push(payment);
+        }
+        Ok(self.with_member_payments(included))
     }
 }
 
@@ -229,5 +257,37 @@ impl fmt::Display for VerifiedProof {
         };
         let groups: Vec<_> = self.list_groups().iter().map(|group| format!("group {group}")).collect();
         write!(formatter, "{kind} in {}: {claim}", groups.join(" and "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_types::{AccountId, DirectVerifier, Genesis, Operation, Transfer, TransferDetails};
+
+    use super::*;
+    use crate::tail::{REPLAY_TIMEOUT, read_thread_cpu_time};
+    use crate::testing::{FOUNDER, TestGroup, create_genesis};
+
+    #[test]
+    fn member_payments_fill_the_largest_file_and_verify_within_the_replay_timeout() {
+        let mut group = TestGroup::with_voters(Genesis { credit_limit: 1000, ..create_genesis(0) }, 2);
+        let position = group.log.len() as u64;
+        for _ in 0..1000 {
+            let transfer = Transfer::new(AccountId(1), 1, TransferDetails::default());
+            group.submit_operation(FOUNDER, Operation::Transfer(transfer)).unwrap();
+        }
+        group.certify_checkpoint();
+        let path = group.build_proof(position, group.ledger.get_checkpointed_length()).unwrap();
+        let payment = (position, group.log[position as usize].clone(), path);
+        let payment_bytes = count_json_bytes(&payment);
+        let statement = group.export_statement().fill_member_payments(std::iter::repeat(Ok::<_, ()>(payment))).unwrap();
+        let file = Proof::Statement(Box::new(statement)).to_json();
+        assert!((MAX_FILE_BYTES - payment_bytes..=MAX_FILE_BYTES).contains(&(file.len() as u64)), "{}", file.len());
+
+        let start_time = read_thread_cpu_time();
+        verify_proof_file(file.as_bytes(), None, &DirectVerifier).unwrap();
+        let cpu_time = read_thread_cpu_time() - start_time;
+        println!("payment_bytes: {payment_bytes}, cpu_time: {cpu_time:?}");
+        assert!(cpu_time < REPLAY_TIMEOUT);
     }
 }

@@ -19,7 +19,7 @@ use crate::{Ledger, ProofError};
 /// worse. A bound on counts that excluded those would also refuse an honest member's journal after an attack.
 pub(crate) const REPLAY_TIMEOUT: Duration = Duration::from_secs(30);
 
-fn read_thread_cpu_time() -> Duration {
+pub(crate) fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 

@@ -4,12 +4,9 @@ use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use huddle_ledger::{Proof, ProofError, VerifiedStatement, verify_proof_file};
+use huddle_ledger::{MAX_FILE_BYTES, Proof, ProofError, VerifiedStatement, verify_proof_file};
 use huddle_types::DirectVerifier;
 use rayon::iter::{Either, IntoParallelRefIterator, ParallelIterator};
-
-/// The size of the largest file that is read.
-pub const MAX_FILE_BYTES: u64 = 256 << 20;
 
 /// Why a file contributes no statement.
 #[derive(Debug, thiserror::Error)]

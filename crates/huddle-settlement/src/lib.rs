@@ -23,9 +23,9 @@ use crate::disputes::Claimant;
 use crate::selection::Selection;
 use crate::withholding::GroupPayouts;
 
-pub use files::{FileError, MAX_FILE_BYTES, RefusedFile, read_statements};
+pub use files::{FileError, RefusedFile, read_statements};
 pub use group::{AccountSettlement, GroupSettlement, UnpaidShare};
-pub use huddle_ledger::Payment;
+pub use huddle_ledger::{MAX_FILE_BYTES, Payment};
 pub use issuer::{IssuerSettlement, Payout, TicketAmounts, TicketSettlement, Totals};
 pub use remainder::{MissingEvidence, Remainder, compute_remainder};
 pub use selection::{WithheldGroup, WithholdingReason};

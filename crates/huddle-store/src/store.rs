@@ -99,6 +99,7 @@ impl Store {
         };
         store.check_genesis_chain()?;
         store.add_discarded_gaps()?;
+        store.complete_member_payment_index()?;
         store.database.finish_opening()?;
         Ok(store)
     }

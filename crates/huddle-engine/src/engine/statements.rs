@@ -5,13 +5,10 @@ mod durable_prefix;
 
 use huddle_ledger::{Clearing, Payment, Proof, Receipt, Statement, Tail, merkle};
 use huddle_store::{Direction, Result as StoreResult};
-use huddle_types::{AccountId, ArchivedAccount, InclusionProof, Instant, Item, LogRecord, Position, RecordBody};
+use huddle_types::{AccountId, ArchivedAccount, Instant, Item, LogRecord, Position, RecordBody};
 
 use super::Engine;
 use crate::{AccountBalance, AccountLabel, Error, PageQuery, PaymentView, Result, StatementView};
-
-/// Bounds the size of a statement, whatever its members pay each other. A receipt proves any later payment.
-const MAX_MEMBER_PAYMENT_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Certification {
@@ -30,7 +27,7 @@ impl Engine {
     pub fn export_statement(&mut self, now: Instant) -> Result<StatementView> {
         self.begin_call(now);
         self.request_checkpoint(self.ledger.log().length().saturating_sub(1));
-        let view = self.export_durable_state(Self::build_statement_view)?;
+        let view = self.export_durable_state(|engine| engine.build_statement_view(true))?;
         if self.is_caught_up() || view.log_length == self.report.head.length {
             return Ok(view);
         }
@@ -47,14 +44,21 @@ impl Engine {
     /// Keeps the statement of a returning node, before its first input can extend the ledger.
     pub(super) fn retain_reported_statement(&mut self) {
         if !self.is_caught_up() && self.report.retained_statement.is_none() {
-            self.report.retained_statement = Some(self.export_durable_state(Self::build_statement_view).ok());
+            // Only a stall has member payments, and its retained `file` is never exported.
+            let view = self.export_durable_state(|engine| engine.build_statement_view(false));
+            self.report.retained_statement = Some(view.ok());
         }
     }
 
-    fn build_statement_view(&mut self) -> Result<StatementView> {
+    fn build_statement_view(&mut self, has_member_payments: bool) -> Result<StatementView> {
         let log_length = self.ledger.log().length();
-        let statement = self.build_statement(&self.store.list_archived_accounts()?)?;
-        let statement = statement.with_member_payments(self.prove_member_payments()?);
+        let mut statement = self.build_statement(&self.store.list_archived_accounts()?)?;
+        // Settlement withholds a double draw from any payment that it cannot trace to its payer. The statement's events
+        // show those after the checkpoint.
+        if has_member_payments {
+            statement =
+                statement.fill_member_payments(self.store.prove_member_payments(self.get_certified_length())?)?;
+        }
         let (accounts, missing_account_count) = statement.list_accounts(&self.ledger);
         let clearing = Clearing::new(&accounts, Some(self.ledger.genesis().issuer));
         // Backfill brings them too, but it is slow under load, and stops at a discard.
@@ -94,16 +98,6 @@ impl Engine {
                 .collect::<Result<_>>()?,
             file: Proof::Statement(Box::new(statement)).to_json(),
         })
-    }
-
-    /// Returns the certified payments between a stall's members. Settlement withholds a double draw from any that it cannot
-    /// trace to its payer. The statement's events show the later ones.
-    fn prove_member_payments(&self) -> StoreResult<Vec<(Position, LogRecord, InclusionProof)>> {
-        let (length, mut payments) = (self.get_certified_length(), Vec::new());
-        for (position, record) in self.store.read_member_payments(length, MAX_MEMBER_PAYMENT_COUNT)? {
-            payments.extend(self.store.build_inclusion_proof(position, length)?.map(|proof| (position, record, proof)));
-        }
-        Ok(payments)
     }
 
     /// Returns the proof file that shows the entry at `position` to be final, and that settlement accepts as a

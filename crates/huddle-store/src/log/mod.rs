@@ -6,6 +6,7 @@
 mod chunk;
 mod discard;
 mod history;
+mod member_payments;
 mod packing;
 mod page;
 mod read;
@@ -34,8 +35,6 @@ const STATE: Table<(), State> = Table::new("store.log_state");
 const CHUNKS: Table<u64, Chunk> = Table::new("store.log_chunks");
 /// For each stored chunk with records that involve the own account, their number.
 const OWN_COUNTS: Table<u64, u64> = Table::new("store.log_own_counts");
-/// In a stall, the stored chunks that hold a [`LogRecord::as_member_payment`]. Releases up to 0.3.0 wrote no row.
-const MEMBER_PAYMENT_CHUNKS: Table<u64, ()> = Table::new("store.log_member_payment_chunks");
 /// The content of each account's latest [`RecordBody::Archived`].
 const ARCHIVE: Table<u32, ArchivedAccount> = Table::new("store.archived_accounts");
 /// The content of each [`RecordBody::TicketBlocked`], by ticket key.
@@ -176,8 +175,8 @@ impl Store {
             let merged = held.into_iter().merge_join_by(new_records, |left, right| left.0.cmp(&right.0));
             let chunk = Chunk(merged.map(|pair| pair.into_left()).collect());
             self.database.put_row(&CHUNKS, &index, &chunk);
-            if is_stall && chunk.0.iter().any(|(_, record)| record.as_member_payment().is_some()) {
-                self.database.put_row(&MEMBER_PAYMENT_CHUNKS, &index, &());
+            if is_stall {
+                self.index_member_payments(index, &chunk);
             }
             let own_count = chunk.0.iter().filter(|(_, record)| self.log.is_own_record(record)).count() as u64;
             if own_count > 0 {

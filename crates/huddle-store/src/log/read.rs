@@ -6,7 +6,7 @@ use huddle_types::{AccountId, LogRecord, Position};
 use itertools::Itertools;
 
 use super::chunk::{CHUNK_LENGTH, Chunk};
-use super::{CHUNKS, MEMBER_PAYMENT_CHUNKS, OWN_COUNTS};
+use super::{CHUNKS, OWN_COUNTS};
 use crate::{Direction, Result, Store};
 
 /// Returns the positions of `0..length` that a read from `cursor` in `direction` covers.
@@ -97,14 +97,6 @@ impl Store {
         records.filter_ok(|(_, record)| self.log.is_own_record(record)).take(limit).collect()
     }
 
-    /// Returns the first `limit` payments between a stall's members among the held records below `length`, which must not
-    /// exceed the certified log's.
-    pub fn read_member_payments(&self, length: u64, limit: usize) -> Result<Vec<(Position, LogRecord)>> {
-        let indices = self.read_rows(&MEMBER_PAYMENT_CHUNKS, .., Direction::Ascending, limit)?;
-        let records = self.scan_chunks(indices.into_iter().map(|(index, ())| index), 0..length, Direction::Ascending);
-        records.filter_ok(|(_, record)| record.as_member_payment().is_some()).take(limit).collect()
-    }
-
     /// Returns the records at `positions` up to the first that is not held.
     pub(super) fn scan_log(
         &self,
@@ -125,7 +117,7 @@ impl Store {
     }
 
     /// Returns the held records at `positions` in the chunks `indices`, which increase.
-    fn scan_chunks(
+    pub(super) fn scan_chunks(
         &self,
         indices: impl DoubleEndedIterator<Item = u64>,
         positions: Range<Position>,

@@ -6,4 +6,5 @@ mod epochs;
 mod faults;
 mod journal;
 mod log;
+mod member_payments;
 mod tables;
