@@ -16,8 +16,15 @@
   follows chains of payments: received money counts against a payer only if a double draw or an unproven payment can have reached it. Tests:
   `payment_between_honest_customers_bears_no_dispute_without_its_receipt`, `customer_that_no_double_drawn_value_can_reach_is_paid_in_full`,
   `tills_statement_exempts_a_payment_between_honest_customers_from_a_dispute`.
-- **Its limits.** A statement holds the first 1,024 such payments that its device has. Any other, one that 0.3.0 stored, and one that the vendor cuts
+- **Fourth fix.** A reviewing tester, a model, showed that a cheat could fill the limit of 1,024 such payments with 0.01 each, and that the records
+  of 0.3.0 lacked only an index. A statement now holds as many as fit in the largest file, 256 MiB. Verification is linear and took 1.8 s of CPU time
+  for such a file, against the 30 s that a replay may take, so it needs no limit of its own. Opening a stall's store indexes the chunks that an earlier
+  release can have written. Tests: `statement_proves_a_member_payment_after_thousands_of_small_ones`,
+  `member_payments_fill_the_largest_file_and_verify_within_the_replay_timeout`, `member_payments_stored_without_an_index_are_proven_after_reopening`.
+- **Its cost.** On real processes (dev profile, loaded machine), a till of 0.3.0 stored 260,000 such payments. Its first start after the upgrade took 0.23 s,
+  and the next 0.06 s. The statement held 182,918 of them; `huddle statement` took 16 s, and the node's memory peaked at 812 MB. Customers can cause that by
+  paying each other, and a phone may not have that much. With 3,000 payments the figures were 2.9 MB of file, 0.4 s and 34 MB.
+- **Its limits.** A payment beyond the file's limit, one that the device lacks, and one that the vendor cuts
   from the file, still needs the receipt, which `settle` asks for with status 3. The totals alone cannot replace the records: they are the same
   whether the cheat or the honest payer paid that customer.
-- **Still open.** `payment_that_the_statement_omits_bears_no_dispute_without_its_receipt` is expected to fail. A reviewing tester, a model, named two untried fixes:
-  a limit derived from the largest file, and a scan that indexes the records of 0.3.0. A stall with two histories proves no payments at all.
+- **Still open.** `payment_that_the_statement_omits_bears_no_dispute_without_its_receipt` is expected to fail. A stall with two histories proves no payments at all.
