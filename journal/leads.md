@@ -41,7 +41,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - On unicast, a LAN with only link-local IPv6 does not connect, and a customer beyond the 512th waits up to 30 s.
 - On `shared_unicast`, probe trains follow turns, so a group with a period of seconds keeps the initial estimate of 250 kbit/s for minutes (campaign seed 44840535
   with 4 members). Answers to one flooder's pulls took three times that estimate (44840820).
-- A carry request that all four carriers lose is repeated only after its size at 250 bytes/s, about 2 s for a busy customer. One busy stall overestimated its channel 3.7 times, and had a p99 of 11 s.
+- One busy stall overestimated its channel 3.7 times, and had a p99 of 11 s.
 
 ## Tests
 

@@ -12,8 +12,8 @@ const FULL_PAYLOAD_BYTES: usize = 1000;
 /// Each unanswered request lengthens the interval by this factor, which also spreads the requests of simultaneous joiners.
 const BACKOFF_FACTOR: f64 = 1.5;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
-/// A request that several voters hear is rarely lost, and a node that lags cannot tell. Such a request is repeated at no
-/// more than this rate, so that the retries of a full group leave a congested channel to the events that they wait for.
+/// A request that several voters hear is rarely lost twice, and a node that lags cannot tell. Its later retries keep to
+/// this rate, so that the retries of a full group leave a congested channel to the events that they wait for.
 const RETRY_BYTES_PER_S: f64 = 250.0;
 /// The headers of the message and of its frame.
 const REQUEST_OVERHEAD_BYTES: usize = 120;
@@ -250,7 +250,7 @@ impl CarrySchedule {
         }
         let airtime_timeout = Duration::from_secs_f64(self.sent_bytes as f64 / RETRY_BYTES_PER_S);
         let echo_timeout = match echo_timeout {
-            Some(timeout) if has_backups => timeout.max(airtime_timeout),
+            Some(timeout) if has_backups && self.attempt_count > 1 => timeout.max(airtime_timeout),
             Some(timeout) => timeout,
             None => airtime_timeout.max(MAX_RETRY_INTERVAL),
         };
@@ -389,6 +389,16 @@ mod tests {
         assert_eq!(schedule.get_first_nonce(&with_backups(1..9)), 1);
         schedule.record_carried(2);
         assert_eq!(schedule.get_first_nonce(&with_backups(1..9)), 5);
+    }
+
+    #[test]
+    fn first_retry_follows_the_missing_echo_and_later_ones_keep_to_the_byte_rate() {
+        let mut schedule = CarrySchedule::default();
+        let backlog = Backlog { has_backups: true, ..create_backlog(1..2, None) };
+        for expected in [DELAY, Duration::from_secs_f64(BACKOFF_FACTOR * 500.0 / RETRY_BYTES_PER_S)] {
+            schedule.record_sent(START, &(1..2), 500, 0.0);
+            assert_eq!(schedule.get_send_time(&backlog) - START, expected);
+        }
     }
 
     #[test]
