@@ -174,10 +174,15 @@ impl StateDirectory {
         write_private_file(&path, previous_group.map(|id| id.to_string()).unwrap_or_default().as_bytes())
     }
 
-    /// Reverts [`Self::record_stall`].
+    /// Omits `group_id` from [`Self::read_stalls`] while no returned stall replaces it. The record stays as a tombstone,
+    /// because it links such a stall to the earlier ones.
     pub fn remove_stall(&self, vendor: PublicKey, group_id: GroupId) -> Result<()> {
         let path = self.get_stall_path(vendor, group_id);
-        if check_existence(&path)? { fs::remove_file(&path).with_path(&path) } else { Ok(()) }
+        if check_existence(&path)? {
+            fs::rename(&path, path.with_extension("empty-stall")).with_path(&path)
+        } else {
+            Ok(())
+        }
     }
 
     /// Maps each recorded stall of `vendor` to its `previous_group`.
@@ -185,7 +190,16 @@ impl StateDirectory {
         let read_stall = |(group_id, path): (GroupId, PathBuf)| {
             Ok((group_id, String::from_utf8_lossy(&fs::read(&path).with_path(&path)?).parse().ok()))
         };
-        self.list_group_files(&format!("{vendor}."), ".stall")?.into_iter().map(read_stall).collect()
+        let read_records = |suffix| -> Result<BTreeMap<GroupId, Option<GroupId>>> {
+            self.list_group_files(&format!("{vendor}."), suffix)?.into_iter().map(read_stall).collect()
+        };
+        let (mut stalls, mut tombstones) = (read_records(".stall")?, read_records(".empty-stall")?);
+        while let Some((group_id, previous_group)) =
+            stalls.values().flatten().find_map(|id| tombstones.remove_entry(id))
+        {
+            stalls.insert(group_id, previous_group);
+        }
+        Ok(stalls)
     }
 
     fn get_submissions_path(&self, group_id: GroupId) -> PathBuf {

@@ -15,10 +15,12 @@ impl Node {
     /// Otherwise the new stall replaces one that has ended here, or whose store is lost.
     pub fn open_stall(&self, identity: &VendorIdentity) -> Result<Group> {
         let stalls = self.read_stalls(identity)?;
-        let (mut lost_group, mut ended_group) = (None, None);
+        // Several stalls have no successor if a record between them is missing. The greatest candidate is the latest: by
+        // a missing predecessor, then by a lost store, then by the creation time.
+        let mut candidates = Vec::new();
         for &group_id in stalls.keys().filter(|&&id| !stalls.values().any(|&previous| previous == Some(id))) {
             let Some(group) = self.find_intact_group(group_id)? else {
-                lost_group = Some(group_id);
+                candidates.push((has_unrecorded_predecessor(&stalls, group_id), u64::MAX, group_id));
                 continue;
             };
             let status = group.get_status()?;
@@ -28,10 +30,11 @@ impl Node {
             if is_till && (!has_ended || awaits_storage) {
                 return check_store_usable(status).map(|()| group);
             } else if has_ended {
-                ended_group = Some(group_id);
+                let created_ms = group.read(|engine, _| Ok(engine.get_creation_timestamp_ms()))?;
+                candidates.push((is_till && has_unrecorded_predecessor(&stalls, group_id), created_ms, group_id));
             }
         }
-        self.found_stall(identity, lost_group.or(ended_group))
+        self.found_stall(identity, candidates.into_iter().max().map(|(.., group_id)| group_id))
     }
 
     /// Opens a stall that replaces `group`, of whose staff this device is, with this device as its till. It needs no
@@ -94,6 +97,13 @@ impl Node {
             engine.save_vendor_seed(now, identity.seed).map(|()| engine)
         })
     }
+}
+
+/// Returns whether the predecessors of `group_id` in `stalls` lead to a stall without a record. Release 0.3.0 kept no
+/// record of a deleted stall.
+fn has_unrecorded_predecessor(stalls: &BTreeMap<GroupId, Option<GroupId>>, group_id: GroupId) -> bool {
+    let chain = std::iter::successors(Some(group_id), |id| stalls.get(id).copied().flatten());
+    chain.take(stalls.len() + 1).any(|id| !stalls.contains_key(&id))
 }
 
 /// Fails if the till with `status` takes no payments because of a storage fault or a restored store.

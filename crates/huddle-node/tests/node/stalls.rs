@@ -64,6 +64,53 @@ async fn new_stall_names_a_deleted_one_only_if_that_had_sales() {
 }
 
 #[tokio::test]
+async fn deleting_an_empty_stall_keeps_its_successor_the_latest() {
+    for should_delete_successor in [false, true] {
+        let (till, code, customer) = open_vendor_stall();
+        complete_purchase(&customer, &code, "order").await;
+        dissolve_and_delete_group(&till, &till.get_group()).await;
+        let empty = open_stall(&till);
+        let successor = till.node.reopen_stall(&empty).unwrap();
+        dissolve_and_delete_group(&till, &empty).await;
+        successor.submit("end".parse().unwrap(), Request::Dissolve {}).unwrap();
+        wait_for_phase(&successor, Phase::Dissolved).await;
+        let mut expected_id = successor.get_id();
+        if should_delete_successor {
+            till.node.delete_group(successor.get_id(), true).unwrap();
+            expected_id = code.genesis.compute_group_id();
+        }
+        assert_eq!(get_previous_group(&open_stall(&till)), Some(expected_id), "{should_delete_successor}");
+    }
+}
+
+/// Stalls 1 and 3 lose their store and their record, as after `delete` in release 0.3.0.
+#[tokio::test]
+async fn new_stall_names_the_latest_one_across_missing_records() {
+    for is_first_store_lost in [false, true] {
+        let (mut till, code, _) = open_vendor_stall();
+        let (mut stall, mut group_ids) = (till.get_group(), Vec::new());
+        for index in 0..5 {
+            if index > 0 {
+                stall = open_stall(&till);
+            }
+            stall.submit("end".parse().unwrap(), Request::Dissolve {}).unwrap();
+            wait_for_phase(&stall, Phase::Dissolved).await;
+            group_ids.push(stall.get_id());
+        }
+        drop(stall);
+        let (vendor, key) = (code.genesis.extension.vendor.as_ref().unwrap().key, till.node.get_public_key());
+        for group_id in [group_ids[1], group_ids[3]] {
+            replace_store(&mut till, group_id, None);
+            fs::remove_file(till.directory.path().join(format!("state/{key}/{vendor}.{group_id}.stall"))).unwrap();
+        }
+        if is_first_store_lost {
+            replace_store(&mut till, group_ids[0], None);
+        }
+        assert_eq!(get_previous_group(&open_stall(&till)), Some(group_ids[4]), "{is_first_store_lost}");
+    }
+}
+
+#[tokio::test]
 async fn stall_whose_store_is_temporarily_inaccessible_is_not_replaced() {
     let (mut till, code, _) = open_vendor_stall();
     till.node.close();
