@@ -1,5 +1,6 @@
 //! CSV files that spreadsheets save and open.
 
+mod hidden_rows;
 mod reader;
 mod writer;
 

@@ -5,6 +5,8 @@ use std::fmt::Display;
 use anyhow::{Result, anyhow, bail, ensure};
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
 
+use super::hidden_rows::has_hidden_rows;
+
 /// With one column nothing shows the delimiter, and the first one keeps `12,50` in one cell.
 const DELIMITERS: [u8; 4] = *b";\t,|";
 /// The header may follow this many title rows.
@@ -67,7 +69,7 @@ fn has_ditto_marks(row: &Row, column_count: usize, delimiter: u8) -> bool {
 }
 
 /// Returns whether `cell`, in any code page, has a digit and no more text than a currency's code or sign.
-fn resembles_amount(cell: &[u8]) -> bool {
+pub(super) fn resembles_amount(cell: &[u8]) -> bool {
     let text_bytes = cell.iter().filter(|byte| byte.is_ascii_alphabetic() || !byte.is_ascii()).count();
     text_bytes <= MAX_UNIT_BYTES && cell.iter().any(u8::is_ascii_digit)
 }
@@ -164,25 +166,15 @@ fn fit_row(mut row: Row, header: &Row, required_column: &str, delimiter: u8) -> 
     };
     let is_misaligned =
         delimiter == b',' && row.cells.len() != header.cells.len() && row.cells.windows(2).any(may_split_number);
-    // A second stray quote closes the first. Read without quotes, the text between them then gives whole rows with
-    // amounts. A delimiter before a space is punctuation, as in an address.
-    let required_index = header.cells.iter().position(|name| name == required_column).unwrap_or(0);
-    let separator = char::from(delimiter).to_string();
-    let is_whole_row = |line: &&str| {
-        let cells = Vec::from_iter(line.split(&separator));
-        cells.len() > last_named_index
-            && resembles_amount(cells[required_index].as_bytes())
-            && !cells[1..].iter().any(|cell| cell.starts_with(' '))
-    };
-    let holds_rows = Vec::from_iter(&row.untrimmed_cells).join(&separator).lines().filter(is_whole_row).count() > 1;
     let cause = if row.cells.iter().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
         "the text is not UTF-8; save the file as \"CSV UTF-8\""
     } else if has_ditto_marks(&row, last_named_index + 1, delimiter) {
         "a double quote that is a whole cell hides the following cells; close its double quote, or replace a ditto mark with its value"
     } else if has_surplus || is_misaligned {
         "the cells do not match the header's columns; put a value that contains the delimiter in double quotes"
-    } else if row.has_unclosed_quote || holds_rows {
-        "a quoted cell contains further rows; close its double quote"
+    } else if row.has_unclosed_quote || has_hidden_rows(&row.untrimmed_cells, &header.cells, required_column, delimiter)
+    {
+        "a quoted cell contains further rows; close its double quote, or remove its line breaks"
     } else {
         row.cells.resize(header.cells.len(), String::new());
         return Ok(row);
@@ -289,6 +281,42 @@ mod tests {
         }
         assert!(read_amounts("amount\n10\n\"\n\"\n").is_err());
         assert!(read_amounts("amount,name\n5,\"Ann\n6,Ben\"\n").is_err());
+    }
+
+    /// Every pair of rows, with an opening quote in the first and an inch mark in the second.
+    #[test]
+    fn two_stray_quotes_never_drop_a_row() {
+        let ticket = "t".repeat(64);
+        for (column, value) in [("amount", "10"), ("amount", " 10 € "), ("name", "Tacos"), ("ticket", &ticket)] {
+            for (delimiter, note) in
+                [",", ";", "\t"].map(|text| ["", "vip", " (same)", "vip, late"].map(|note| (text, note))).concat()
+            {
+                for (first, second) in [(0, 1), (0, 2), (1, 2)] {
+                    for (ending, extra_column) in [("", ""), ("12", ""), ("12", "|phone")] {
+                        let mut notes = ["x"; 3].map(str::to_owned);
+                        (notes[first], notes[second]) = (format!("\"{note}"), format!("{ending}\""));
+                        let rows = String::from_iter(notes.map(|note| format!("North|{value}|{note}\n")));
+                        let text = format!("field|{column}|note{extra_column}\n{rows}").replace('|', delimiter);
+                        let error = Sheet::parse(text.as_bytes(), column, &[]).err().expect(&text).to_string();
+                        assert!(error.starts_with(&format!("row {}: ", first + 2)), "{text}{error}");
+                    }
+                }
+            }
+        }
+        assert!(read_amounts("name,amount,note\nAnn,10,\"vip\nBen, 20,12\"\n").is_err());
+        for text in ["name,note\nTacos,\"best\nBeer,\"\n", "name\n\"Tacos\nPizza 12\"\n"] {
+            assert!(Sheet::parse(text.as_bytes(), "name", &[]).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn multiline_cell_of_an_order_is_accepted_in_the_issued_file() {
+        for cell in ["Flat 2,12 High St\nLeeds,LS1 4AB", "called\n12 May,14:00", "High St\nLondon, W1 4AB, UK"] {
+            let text = format!("name,amount,note,ticket\nAnn,5,\"{cell}\",{}\n", "t".repeat(64));
+            for column in ["amount", "ticket"] {
+                assert_eq!(Sheet::parse(text.as_bytes(), column, &[]).unwrap().rows[0].cells[2], cell);
+            }
+        }
     }
 
     #[test]
