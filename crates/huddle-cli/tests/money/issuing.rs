@@ -142,6 +142,17 @@ async fn deleting_the_rows_that_refusals_name_leaves_exactly_the_orders() {
 }
 
 #[tokio::test]
+async fn unlabeled_order_at_a_common_price_is_issued() {
+    let operator = Operator::create().await;
+    for sheet in ["Mo,Al,10|Mo,Bo,5|Mo,Cy,5|,,10|Tu,Di,20", "Mo,Al,20|,,10|Mo,Bo,5|Mo,Cy,5|Tu,Di,10"] {
+        assert_eq!(find_refusal(&operator, &Vec::from_iter(sheet.split('|'))).await, None, "{sheet}");
+    }
+    for sheet in ["Mo,Al,10|Tu,Bo,5|Tu,Cy,7|,,12|We,Di,20", "Mo,Al,5|Mo,Bo,5|,,10|Tu,Cy,10|Tu,Di,20"] {
+        assert!(find_refusal(&operator, &Vec::from_iter(sheet.split('|'))).await.is_some(), "{sheet}");
+    }
+}
+
+#[tokio::test]
 async fn orders_that_resemble_subtotals_are_issued() {
     let operator = Operator::create().await;
     for sheet in [

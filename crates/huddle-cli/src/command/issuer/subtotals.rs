@@ -34,6 +34,12 @@ fn sum_amounts<'a>(amounts: impl IntoIterator<Item = &'a Amount>) -> u128 {
     amounts.into_iter().copied().map(u128::from).sum()
 }
 
+fn count_amounts<'a>(amounts: impl IntoIterator<Item = &'a Amount>) -> BTreeMap<Amount, usize> {
+    let mut counts = BTreeMap::new();
+    amounts.into_iter().for_each(|&amount| *counts.entry(amount).or_default() += 1);
+    counts
+}
+
 /// A sheet's rows, in the direction in which a sum follows its summands.
 struct OrderedRows<'a> {
     rows: Vec<&'a Row>,
@@ -62,7 +68,10 @@ impl OrderedRows<'_> {
                     || word.len() > MAX_NAME_LIKE_WORD_BYTES
                         && indices.iter().any(|&index| self.repeats_previous(index))
             }
-            Marker::Unlabeled => has_several_summands,
+            // An order without a label often equals the sum of its neighbors, but then has the price of other orders.
+            Marker::Unlabeled => {
+                has_several_summands && (groups.len() == indices.len() || self.has_exclusive_amount(indices))
+            }
             // Orders have such markers too, so the sums must cover every row.
             _ => {
                 groups.len() == indices.len()
@@ -71,6 +80,12 @@ impl OrderedRows<'_> {
                     && has_several_prices(&groups)
             }
         }
+    }
+
+    /// Returns whether a row at `indices` has an amount that no row outside `indices` has.
+    fn has_exclusive_amount(&self, indices: &[usize]) -> bool {
+        let marked_counts = count_amounts(indices.iter().map(|&index| &self.amounts[index]));
+        marked_counts.iter().any(|(amount, &count)| self.amount_counts[amount] == count)
     }
 
     /// Returns whether row `index`, which has the amount of the previous row, has it for another reason than a common
@@ -121,8 +136,7 @@ fn has_several_prices(groups: &[&[Amount]]) -> bool {
 
 /// Returns the numbers of the rows that are sums above or below their summands, in increasing order.
 pub fn find_subtotal_rows(sheet: &Sheet, amounts: &[Amount]) -> Option<Vec<usize>> {
-    let mut amount_counts = BTreeMap::new();
-    amounts.iter().for_each(|&amount| *amount_counts.entry(amount).or_default() += 1);
+    let amount_counts = count_amounts(amounts);
     let (rows, total) = (sheet.rows.iter().collect(), sum_amounts(amounts));
     let mut ordered = OrderedRows { rows, amounts: amounts.to_vec(), total, amount_counts };
     let indices = ordered.find_unmarked_sums().or_else(|| ordered.find_marked_sums(&sheet.header)).or_else(|| {
