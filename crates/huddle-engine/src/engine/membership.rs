@@ -361,7 +361,7 @@ impl Engine {
         if self.await_ticket_blocks() {
             return;
         }
-        if self.ledger.genesis().is_v4() || self.check_quorum_after_leave() {
+        if !self.must_await_joiner() && (self.ledger.genesis().is_v4() || self.check_quorum_after_leave()) {
             return self.queue_operation(Operation::Leave);
         }
         self.lifecycle.outbox_retry_at = Some(self.now + self.gossip.get_period());

@@ -223,6 +223,7 @@ impl Engine {
         }
         let first_position = self.ledger.log().length() - records.len() as u64;
         for (position, record) in (first_position..).zip(records) {
+            self.track_joiner(&record);
             let accounts = record.get_involved_accounts();
             if self.order.own_account.is_some_and(|own| accounts.contains(&own)) {
                 self.process_own_record(position, record)?;

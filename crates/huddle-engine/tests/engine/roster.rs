@@ -41,6 +41,81 @@ fn joiner_that_departs_during_an_outage_of_a_group_of_two_gets_no_vote() {
     network.wait_for_phase(2, Phase::Voting);
 }
 
+/// Runs the result of `create_network` until its last device has sent an entry, disconnects that device, and asks all others
+/// to leave once the entry is final.
+fn leave_after_first_entry(create_network: impl Fn() -> Network) -> Network {
+    let get_log_length = |network: &Network| network.devices[0].engine.get_status(network.now).log_head.length;
+    for connected_ms in (0..1000).step_by(5) {
+        let mut network = create_network();
+        let (voter_count, log_length) = (network.devices.len() - 1, get_log_length(&network));
+        network.run_for(Duration::from_millis(connected_ms));
+        network.run_without_devices(&[voter_count], 1);
+        if get_log_length(&network) > log_length {
+            (0..voter_count).for_each(|index| network.devices[index].engine.leave(network.now).unwrap());
+            return network;
+        }
+    }
+    panic!("the last device sent no entry within 1 s");
+}
+
+fn leave_after_join(version: GroupVersion, voter_count: usize) -> Network {
+    leave_after_first_entry(|| {
+        let mut network = match version {
+            GroupVersion::V3 => create_version_3_group(GroupSettings::default()),
+            _ => Network::form_group(1),
+        };
+        (1..voter_count).for_each(|_| _ = network.add_member());
+        network.run_for(Duration::from_secs(5));
+        network.start_member();
+        network
+    })
+}
+
+/// Reconnects the last device after 2 s, and asserts that it becomes a voter and that all others leave.
+#[track_caller]
+fn assert_last_device_continues(network: &mut Network) {
+    let leaver_count = network.devices.len() - 1;
+    network.run_without_devices(&[leaver_count], 2);
+    network.run_for(Duration::from_secs(30));
+    let phases = Vec::from_iter(network.devices.iter().map(|device| device.engine.get_phase()));
+    assert_eq!(phases, [vec![Phase::Left; leaver_count], vec![Phase::Voting]].concat());
+}
+
+#[test]
+fn joiner_continues_the_group_if_every_voter_leaves_just_after_its_join() {
+    for (version, voter_count) in [(GroupVersion::V4, 2), (GroupVersion::V3, 2), (GroupVersion::V3, 3)] {
+        println!("version {version:?}, voter_count {voter_count}");
+        assert_last_device_continues(&mut leave_after_join(version, voter_count));
+    }
+}
+
+#[test]
+fn woken_member_continues_the_group_if_both_voters_leave_just_after_its_barrier() {
+    let mut network = leave_after_first_entry(|| {
+        let mut network = Network::default();
+        network.add_device(Disk::default(), |config, store, now| {
+            let group = NewGroup::new(&config, GroupSettings { min_voters: 2, ..Default::default() })?;
+            Engine::create(config, store, group, now)
+        });
+        (1..3).for_each(|_| _ = network.add_member());
+        network.devices[2].engine.sleep(network.now).unwrap();
+        network.run_for(Duration::from_secs(10));
+        network.devices[2].engine.wake(network.now).unwrap();
+        network
+    });
+    assert_last_device_continues(&mut network);
+}
+
+#[test]
+fn leaves_complete_if_a_joiner_stops_before_its_resume() {
+    let mut network = leave_after_join(GroupVersion::V4, 2);
+    network.run_without_devices(&[2], 15);
+    for device in &network.devices[..2] {
+        let phase = device.engine.get_phase();
+        assert!(matches!(phase, Phase::Left | Phase::Dissolved), "phase {phase:?}");
+    }
+}
+
 #[test]
 fn retained_leaver_is_not_current_after_a_pause_until_it_holds_the_missed_entries() {
     let mut network = Network::form_group(4);

@@ -2,10 +2,18 @@
 //!
 //! Voters count from the block that orders something new of this node, because an idle group leaves old events unordered.
 
-use huddle_types::{EventId, Height, Item, Operation};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_types::{AccountId, EntryRecord, EventId, Height, Instant, Item, LogRecord, Operation, RecordBody};
 use rand::RngExt;
 
 use crate::engine::Engine;
+
+/// A leaver waits for a joiner's `Resume` until both spans have passed. They equal the time and the
+/// blocks that the ledger allows a new voter for its first event.
+const JOINER_TIMEOUT: Duration = Duration::from_secs(10);
+const JOINER_TIMEOUT_PERIOD_COUNT: u32 = 20;
 
 #[derive(Default)]
 pub(super) struct PresenceCheck {
@@ -15,6 +23,8 @@ pub(super) struct PresenceCheck {
     /// Whether a `Join` or `Barrier` has been pending since the `Resume` became due, and the height at which it was final.
     has_addition_probe: bool,
     addition_height: Option<Height>,
+    /// The accounts with a recent `Join` or `Barrier` and no `Resume` since, and when this node stops waiting for each.
+    joiner_deadlines: BTreeMap<AccountId, Instant>,
 }
 
 impl PresenceCheck {
@@ -25,6 +35,44 @@ impl PresenceCheck {
 }
 
 impl Engine {
+    /// Tracks the accounts whose `Resume` [`Self::check_voters_before_addition`] may be postponing: a joiner after its `Join`,
+    /// and a returning member after its `Barrier`. An entry after the leave request does not extend the wait.
+    pub(in crate::engine) fn track_joiner(&mut self, record: &LogRecord) {
+        let RecordBody::Entry(EntryRecord { account, operation, rejection: None, .. }) = &record.body else { return };
+        let deadlines = &mut self.lifecycle.presence_check.joiner_deadlines;
+        match operation {
+            Operation::Join(_) | Operation::Barrier { .. }
+                if !self.local.is_leaving && !self.ledger.is_customer(*account) =>
+            {
+                let timeout = JOINER_TIMEOUT.max(self.gossip.get_period() * JOINER_TIMEOUT_PERIOD_COUNT);
+                deadlines.retain(|_, deadline| self.now < *deadline);
+                deadlines.insert(*account, self.now + timeout);
+            }
+            Operation::Resume { .. } | Operation::Suspend => _ = deadlines.remove(account),
+            _ => {}
+        }
+    }
+
+    /// Returns whether this voter must postpone its `Leave` for a joiner that is postponing its `Resume`. The ledger
+    /// dissolves the group if every voter leaves before that `Resume` is applied.
+    pub(super) fn must_await_joiner(&self) -> bool {
+        let is_expected = |(&id, &deadline): (&AccountId, &Instant)| {
+            let membership = self.ledger.get_membership(id);
+            self.now < deadline
+                && membership.voter.is_none()
+                && !membership.is_resuming
+                && (self.ledger.get_account(id))
+                    .is_some_and(|account| account.is_open() && !self.ledger.is_nonvoting_staff(&account.key))
+        };
+        !self.is_addition_checked_by_ledger()
+            && self.ledger.roster().find_voter_by_key(&self.key).is_some()
+            && self.lifecycle.presence_check.joiner_deadlines.iter().any(is_expected)
+    }
+
+    fn is_addition_checked_by_ledger(&self) -> bool {
+        self.ledger.roster().voters.len() > 2 && self.ledger.genesis().is_v4()
+    }
+
     /// Returns whether the group has a quorum without this node, and wakes it to find out.
     pub(super) fn check_quorum_after_leave(&mut self) -> bool {
         let Some((account, next_event)) = self.order.own_account.zip(self.create_barrier()) else { return true };
@@ -50,8 +98,7 @@ impl Engine {
     pub(super) fn check_voters_before_addition(&mut self) -> bool {
         let roster = self.ledger.roster();
         let voter_count = roster.voters.len();
-        let is_checked_by_ledger = voter_count > 2 && self.ledger.genesis().is_v4();
-        if is_checked_by_ledger || voter_count == 1 || roster.find_voter_by_key(&self.key).is_some() {
+        if self.is_addition_checked_by_ledger() || voter_count == 1 || roster.find_voter_by_key(&self.key).is_some() {
             return true;
         }
         let is_probe = |operation: &Operation| matches!(operation, Operation::Join(_) | Operation::Barrier { .. });
