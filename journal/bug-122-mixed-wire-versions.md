@@ -9,6 +9,6 @@
 **Fix.** The wire version is 4. Its two bits hold 1, which no release has used, so each build drops the other's datagrams and counts them as `unknown_version`.
 A new key derivation would have counted them as another group's, which tells an operator nothing.
 
-**Test.** `datagrams_of_release_0_2_0_and_of_this_build_are_not_interchangeable`.
+**Test.** `datagrams_of_earlier_releases_and_of_this_build_are_not_interchangeable`.
 
 **Cost.** All devices of a group must be upgraded together.

@@ -49,7 +49,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
   clock that is wrong at a restart.
 - Any change of the protocol draws the simulated runs again. `flood.rs`, `joiners_do_not_collapse_a_slow_shared_channel` (3 of 56 seeds) and the
   campaign's large groups have each failed on some builds.
-- A script that seals its own datagrams must use wire version 4, or it passes without reaching the node.
+- A script that seals its own datagrams must use wire version 5, or it passes without reaching the node.
 - The clients tester did not run the Rust, Kotlin and Swift interfaces, nor variants of 501, 510 and 525, such as the name "Бар 1".
 - No tester has tried variants of the fixes of 106 to 108, 111, 114, 115, 117, 118, 217 to 222, 303, 307, 314, 402, 408, 411, 418 to 421, 434, 436, 437, 501, 502 and 510, nor read the second
   fixes of 113, 114, 124, 204, 227, 240 to 243, 403, 441 and 525 to 528.

@@ -6,9 +6,10 @@
 use huddle_types::GroupKey;
 
 /// Covers every frame and message encoding and the ordering rules, so that builds which differ in one do not form a group.
-const WIRE_VERSION: u8 = 4;
-/// The two bits that a datagram has for it. They skip 0, and so tell three consecutive versions apart.
-const VERSION_FIELD: u8 = (WIRE_VERSION - 1) % 3 + 1;
+/// A new variant of an entry, item or message changes it too, since an older build cannot decode that.
+const WIRE_VERSION: usize = 5;
+/// The two bits that a datagram has for it, which tell four consecutive versions apart.
+const VERSION_FIELD: u8 = [1, 0, 2, 3][WIRE_VERSION % 4];
 const VERSION_SHIFT: u8 = 6;
 const PACKET_FLAG: u8 = 0b10_0000;
 const GROUP_HINT_MASK: u8 = 0b1_1111;

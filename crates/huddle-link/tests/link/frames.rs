@@ -93,11 +93,19 @@ proptest! {
 }
 
 #[test]
-fn datagrams_of_release_0_2_0_and_of_this_build_are_not_interchangeable() {
-    // The gossip frame "frame" of group 0 in wire version 3. That release drops any other value of the first two bits.
-    let released = vec![234, 144, 57, 227, 249, 58, 40, 21, 244, 185, 170, 17, 133, 70, 99, 84, 193];
+fn datagrams_of_earlier_releases_and_of_this_build_are_not_interchangeable() {
+    // The gossip frame "frame" of group 0 in wire versions 3 and 4. Each drops any other value of the first two bits.
+    let released = [
+        vec![234, 144, 57, 227, 249, 58, 40, 21, 244, 185, 170, 17, 133, 70, 99, 84, 193],
+        vec![
+            106, 88, 21, 219, 218, 36, 139, 128, 129, 2, 233, 245, 236, 237, 177, 26, 123, 235, 90, 132, 7, 120, 187,
+            54, 136,
+        ],
+    ];
     let (mut sender, mut receiver) = create_pair(1400);
-    assert_ne!(seal_frame(&mut sender, b"frame")[0][0] >> 6, released[0] >> 6);
-    assert_eq!(open_datagrams(&mut receiver, &[released]), []);
-    assert_eq!(receiver.get_statistics().drops.unknown_version, 1);
+    let version_field = seal_frame(&mut sender, b"frame")[0][0] >> 6;
+    // Wire version 2 sent 2.
+    assert!(![2, released[0][0] >> 6, released[1][0] >> 6].contains(&version_field));
+    assert_eq!(open_datagrams(&mut receiver, &released), []);
+    assert_eq!(receiver.get_statistics().drops.unknown_version, 2);
 }

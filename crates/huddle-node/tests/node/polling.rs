@@ -32,7 +32,7 @@ impl Transport for PausingTransport {
 
     fn receive_frames(&self, handle_frames: &mut FrameHandler) {
         let Ok(()) = self.started.lock().recv() else { return };
-        let frame = ReceivedFrame { source: PeerId(1), arrival_time: Instant::now(), payload: &[0; 20] };
+        let frame = ReceivedFrame { source: PeerId(1), arrival_time: Instant::now(), payload: &[0xff; 20] };
         let next_read = handle_frames(&[frame; 10]);
         std::thread::sleep(PAUSE);
         let _ = handle_frames(&[frame; 100]);
