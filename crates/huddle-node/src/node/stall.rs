@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use huddle_engine::{CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Status, parse_payment_code};
+use huddle_engine::{
+    CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Phase, Status, parse_payment_code,
+};
 use huddle_types::{GroupId, VendorIdentity};
 
 use super::Node;
@@ -11,7 +13,7 @@ use crate::group::Group;
 
 impl Node {
     /// Opens a stall under the operator-signed `identity`, with this device as its till. If this device is already the
-    /// till of an open stall of that vendor, this returns it, or fails if its store keeps it from taking payments.
+    /// till of an open stall of that vendor, this returns it, or fails if it cannot take payments now.
     /// Otherwise the new stall replaces one that has ended here, or whose store is lost.
     pub fn open_stall(&self, identity: &VendorIdentity) -> Result<Group> {
         let stalls = self.read_stalls(identity)?;
@@ -24,11 +26,10 @@ impl Node {
                 continue;
             };
             let status = group.get_status()?;
-            let (has_ended, awaits_storage) =
-                group.read(|engine, _| Ok((engine.has_ended(), engine.is_member_awaiting_storage())))?;
+            let has_ended = has_ended_permanently(&group)?;
             let is_till = status.stall.as_ref().is_some_and(|stall| stall.till == status.key);
-            if is_till && (!has_ended || awaits_storage) {
-                return check_store_usable(status).map(|()| group);
+            if is_till && !has_ended {
+                return check_accepts_payments(status).map(|()| group);
             } else if has_ended {
                 let created_ms = group.read(|engine, _| Ok(engine.get_creation_timestamp_ms()))?;
                 candidates.push((is_till && has_unrecorded_predecessor(&stalls, group_id), created_ms, group_id));
@@ -38,20 +39,24 @@ impl Node {
     }
 
     /// Opens a stall that replaces `group`, of whose staff this device is, with this device as its till. It needs no
-    /// quorum in `group`, and settlement pays both to the vendor. If a stall on this device already replaces `group`,
-    /// this returns it. If the store of that one is lost, the new stall replaces that one.
+    /// quorum in `group`, and settlement pays both to the vendor. If stalls on this device already replace `group`,
+    /// this returns the latest, or fails if that cannot take payments now. If the latest has ended or its store is lost,
+    /// the new stall replaces that one.
     pub fn reopen_stall(&self, group: &Group) -> Result<Group> {
         let identity = group.read(|engine, _| {
             engine.get_vendor_identity()?.ok_or(EngineError::PermissionDenied { role: "vendor's staff" })
         })?;
-        let (mut stalls, mut previous_group) = (self.read_stalls(&identity)?, Some(group.get_id()));
-        while let Some((group_id, _)) = stalls.extract_if(.., |_, previous| *previous == previous_group).next() {
-            if let Some(replacement) = self.find_intact_group(group_id)? {
-                return Ok(replacement);
-            }
-            previous_group = Some(group_id);
+        let (mut stalls, mut latest_id) = (self.read_stalls(&identity)?, group.get_id());
+        while let Some((group_id, _)) = stalls.extract_if(.., |_, previous| *previous == Some(latest_id)).next() {
+            latest_id = group_id;
         }
-        self.found_stall(&identity, previous_group)
+        if latest_id != group.get_id()
+            && let Some(replacement) = self.find_intact_group(latest_id)?
+            && !has_ended_permanently(&replacement)?
+        {
+            return check_accepts_payments(replacement.get_status()?).map(|()| replacement);
+        }
+        self.found_stall(&identity, Some(latest_id))
     }
 
     /// Describes an invite, a stall's code or a price code, without joining.
@@ -106,12 +111,30 @@ fn has_unrecorded_predecessor(stalls: &BTreeMap<GroupId, Option<GroupId>>, group
     chain.take(stalls.len() + 1).any(|id| !stalls.contains_key(&id))
 }
 
-/// Fails if the till with `status` takes no payments because of a storage fault or a restored store.
-fn check_store_usable(status: Status) -> Result<()> {
+/// Returns whether this device's part in `group` has ended for another cause than a storage fault.
+fn has_ended_permanently(group: &Group) -> Result<bool> {
+    group.read(|engine, _| Ok(engine.has_ended() && !engine.is_member_awaiting_storage()))
+}
+
+/// Fails if the stall with `status` takes no payments because of a storage fault, a restored store, sleep or a missing quorum.
+fn check_accepts_payments(status: Status) -> Result<()> {
     let notice = status.store_notice.filter(|notice| !status.is_current || notice.code == "too_few_intact_voters");
-    let reason = notice.map(|notice| format!("{} To replace the stall, reopen it.", notice.message));
-    match status.fault.map(|fault| fault.message).or(reason) {
-        Some(reason) => Err(Error::GroupUnavailable { group_id: status.group_id, reason }),
-        None => Ok(()),
-    }
+    let reason = if let Some(fault) = status.fault {
+        fault.message
+    } else if let Some(notice) = notice {
+        format!("{} To replace the stall, reopen it.", notice.message)
+    } else if matches!(status.phase, Phase::Suspending | Phase::Asleep) {
+        "this device is asleep; wake it".to_owned()
+    } else if status.needed_voter_count > 0 {
+        format!(
+            "the stall takes no payments until this device hears {} more of its voters. If they are lost, reopen it.",
+            status.needed_voter_count
+        )
+    } else if !status.is_current && status.voters != [status.key] {
+        // After a restart or a wake, the other voters count as present before they are heard.
+        "this device has not caught up with the stall's other voters; retry in their range".to_owned()
+    } else {
+        return Ok(());
+    };
+    Err(Error::GroupUnavailable { group_id: status.group_id, reason })
 }

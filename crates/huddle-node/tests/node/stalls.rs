@@ -135,3 +135,56 @@ async fn stall_of_a_restored_sole_till_is_not_reported_as_open() {
     let replacement = till.node.reopen_stall(&till.get_group()).unwrap();
     assert_eq!(open_stall(&till).get_id(), replacement.get_id());
 }
+
+#[tokio::test]
+async fn repeated_reopening_returns_no_restored_or_dissolved_replacement() {
+    let (mut till, ..) = open_vendor_stall();
+    let first_id = till.get_group().get_id();
+    let reopen_stall = |till: &Device, group_id| till.node.reopen_stall(&till.node.get_group(group_id).unwrap());
+    let restored_id = reopen_stall(&till, first_id).unwrap().get_id();
+    till.node.close();
+    let backup = fs::read(till.directory.path().join(format!("data/groups/{restored_id}.redb"))).unwrap();
+    till.restart_node(LOOPBACK_UNICAST);
+    dissolve_and_delete_group(&till, &reopen_stall(&till, first_id).unwrap()).await;
+    replace_store(&mut till, restored_id, Some(&backup));
+    let message = reopen_stall(&till, first_id).unwrap_err().to_string();
+    assert!(message.contains(&restored_id.to_string()) && message.contains("reopen it"), "{message}");
+
+    let third = reopen_stall(&till, restored_id).unwrap();
+    assert_eq!(reopen_stall(&till, first_id).unwrap().get_id(), third.get_id());
+    third.submit("end".parse().unwrap(), Request::Dissolve {}).unwrap();
+    wait_for_phase(&third, Phase::Dissolved).await;
+    let fourth = reopen_stall(&till, first_id).unwrap();
+    assert_eq!(get_previous_group(&fourth), Some(third.get_id()));
+    assert_eq!(reopen_stall(&till, first_id).unwrap().get_id(), fourth.get_id());
+}
+
+#[tokio::test]
+async fn stall_of_a_sleeping_till_is_not_reported_as_open() {
+    let (till, code, _) = open_vendor_stall();
+    till.node.enter_background().await;
+    let error = till.node.open_stall(&issue_vendor_identity()).unwrap_err();
+    assert!(error.to_string().contains("wake it"), "{error}");
+    till.node.enter_foreground();
+    assert_eq!(open_stall(&till).get_id(), code.genesis.compute_group_id());
+}
+
+#[tokio::test]
+async fn stall_without_a_quorum_is_not_reported_as_open() {
+    let (mut till, ..) = open_vendor_stall();
+    let staff = [(); 3].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
+    let create_invite = || till.get_group().create_invite().unwrap();
+    for group in staff.each_ref().map(|device| device.node.join_group(&create_invite(), "staff").unwrap()) {
+        wait_for_phase(&group, Phase::Voting).await;
+    }
+    await_with_timeout(async {
+        while till.get_group().get_status().unwrap().voter_count < 4 {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    staff.iter().for_each(|device| device.node.close());
+    till.restart_node(LOOPBACK_UNICAST);
+    let error = till.node.open_stall(&issue_vendor_identity()).unwrap_err();
+    assert!(error.to_string().contains("voters"), "{error}");
+}
