@@ -18,8 +18,11 @@ impl Node {
     /// Confirms that this member has used the groups that show `device_unconfirmed` on no other device since they last ran
     /// on this one. It has no effect on other groups. Confirming a replaced device can reverse payments.
     pub fn confirm_device(&self) -> Result<()> {
-        for group in self.list_groups().into_iter().filter(|group| group.get_status().is_ok()) {
-            group.update(Engine::confirm_device)?;
+        for group in self.list_groups() {
+            let _is_open = self.lock_open_node(group.get_id())?;
+            if group.get_status().is_ok() {
+                group.update(Engine::confirm_device)?;
+            }
         }
         Ok(())
     }

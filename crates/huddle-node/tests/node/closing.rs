@@ -39,6 +39,16 @@ fn closed_node_does_not_overwrite_the_ticket_file() {
 }
 
 #[test]
+fn closed_node_refuses_confirmations_and_retirement() {
+    let device = Device::open(open_transport(LOOPBACK_UNICAST));
+    device.node.create_group(GroupSettings::default()).unwrap();
+    device.node.confirm_device().unwrap();
+    device.node.close();
+    assert_eq!(device.node.confirm_device().unwrap_err().get_code(), "group_unavailable");
+    assert!(device.node.confirm_upgrade().is_err() && device.node.retire_device().is_err());
+}
+
+#[test]
 fn blocking_submit_returns_beyond_the_cooperative_budget_of_a_tokio_task() {
     let (sender, receiver) = mpsc::channel();
     let submit_deposits = async move {
