@@ -12,4 +12,4 @@ The detector gets the currency's country as its hint, and only the cells without
 
 ## Tests
 
-`a_currency_selects_the_code_page_only_of_text_that_has_several_readings`.
+`code_pages_give_the_original_text_and_ambiguous_text_needs_the_encoding`, since bug 554 removed the detector.

@@ -12,4 +12,4 @@ It hides only cells with at most three bytes of text.
 
 ## Tests
 
-`a_currency_selects_the_code_page_only_of_text_that_has_several_readings`.
+`code_pages_give_the_original_text_and_ambiguous_text_needs_the_encoding`, since bug 554 removed the detector.

@@ -2,6 +2,8 @@
 
 #![no_main]
 
+#[path = "../../crates/huddle-cli/src/spreadsheet/hidden_rows.rs"]
+mod hidden_rows;
 #[path = "../../crates/huddle-cli/src/spreadsheet/reader.rs"]
 mod reader;
 
@@ -16,6 +18,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
 fn check_input(input: &[u8]) {
     let result = reader::Sheet::parse(input, "amount", &Currency::default().list_units()).and_then(|sheet| {
         assert!(sheet.rows.iter().all(|row| row.cells.len() == sheet.header.cells.len()));
+        sheet.check_encoding(|_, cell| reader::is_unambiguous_text(cell, "€"))?;
         sheet.parse_column("amount", |cell| Currency::default().parse_amount(cell))
     });
     assert!(result.err().is_none_or(|error| error.to_string().starts_with("row ")));

@@ -4,7 +4,8 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
+use encoding_rs::{Encoding, UTF_8};
 use huddle_settlement::MAX_FILE_BYTES;
 use huddle_types::Hash;
 use tempfile::NamedTempFile;
@@ -30,18 +31,50 @@ pub fn read_secret_argument(argument: String) -> Result<String> {
 
 /// Reads the CSV file at `path`, whose header has `required_column`, and converts it with `parse_sheet`.
 pub fn read_sheet<T>(path: &Path, required_column: &str, parse_sheet: impl FnOnce(Sheet) -> Result<T>) -> Result<T> {
-    read_sheet_with_units(path, required_column, &[], parse_sheet)
+    EncodingOption::default().read_sheet(path, required_column, &[], parse_sheet)
 }
 
-/// Like [`read_sheet`], but the title of `required_column` may also name one of `units`.
-pub fn read_sheet_with_units<T>(
-    path: &Path,
-    required_column: &str,
-    units: &[String],
-    parse_sheet: impl FnOnce(Sheet) -> Result<T>,
-) -> Result<T> {
-    (Sheet::parse(&read_file(path)?, required_column, units).and_then(parse_sheet))
-        .map_err(|error| build_error("invalid_csv", format!("{}: {error}", path.display())))
+#[derive(clap::Args, Default)]
+pub struct EncodingOption {
+    /// The code page of a CSV file that is not UTF-8, such as windows-1252, windows-1251 or shift_jis
+    #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
+    encoding: Option<&'static Encoding>,
+}
+
+fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(label.as_bytes())
+        .ok_or("expected windows-1250 to windows-1258, windows-874, shift_jis, gbk, big5, euc-kr or macintosh")
+}
+
+impl EncodingOption {
+    /// Like [`read_sheet`], in this encoding. The title of `required_column` may also name one of `units`.
+    pub fn read_sheet<T>(
+        &self,
+        path: &Path,
+        required_column: &str,
+        units: &[String],
+        parse_sheet: impl FnOnce(Sheet) -> Result<T>,
+    ) -> Result<T> {
+        (self.convert_to_utf8(read_file(path)?))
+            .and_then(|bytes| parse_sheet(Sheet::parse(&bytes, required_column, units)?))
+            .map_err(|error| build_error("invalid_csv", format!("{}: {error}", path.display())))
+    }
+
+    /// Returns `bytes` unchanged without `--encoding`. A byte order mark takes precedence over it.
+    fn convert_to_utf8(&self, bytes: Vec<u8>) -> Result<Vec<u8>> {
+        let Some(encoding) = self.encoding else { return Ok(bytes) };
+        let (text, encoding, has_errors) = encoding.decode(&bytes);
+        ensure!(
+            encoding == UTF_8 || bytes.is_ascii() || str::from_utf8(&bytes).is_err(),
+            "the file is valid UTF-8; omit --encoding, or save the file as \"CSV UTF-8\""
+        );
+        ensure!(
+            !has_errors,
+            "the file is not {}; correct --encoding, or save the file as \"CSV UTF-8\"",
+            encoding.name()
+        );
+        Ok(text.into_owned().into_bytes())
+    }
 }
 
 /// Fails if `path` exists.

@@ -10,10 +10,10 @@ use huddle_types::{Amount, BearerTicket, Currency, GroupId, KeySeed, PublicKey, 
 use serde_json::json;
 
 use super::context::Context;
-use super::files::{check_absent, read_sheet_with_units, write_file};
+use super::files::{EncodingOption, check_absent, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
-use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text, is_column_title};
+use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text, is_column_title, is_unambiguous_text};
 
 const AMOUNT_COLUMN: &str = "amount";
 const TOTAL_LABELS: [&str; 9] =
@@ -80,6 +80,8 @@ pub struct IssueOptions {
     /// Issue one for each row of this file, which needs a column named "amount"
     #[arg(long, value_name = "FILE", requires = "output_file")]
     csv: Option<PathBuf>,
+    #[command(flatten)]
+    encoding: EncodingOption,
     /// With --csv, the file to create: the input's columns, and what was issued for each row
     #[arg(long = "output", value_name = "FILE", requires = "csv")]
     output_file: Option<PathBuf>,
@@ -184,7 +186,27 @@ impl<'a> Issuer<'a> {
     }
 
     fn read_sheet<T>(&self, path: &Path, parse_sheet: impl FnOnce(Sheet) -> Result<T>) -> Result<T> {
-        read_sheet_with_units(path, AMOUNT_COLUMN, &self.currency.list_units(), parse_sheet)
+        let units = self.currency.list_units();
+        let unit_characters = units.concat();
+        self.options.encoding.read_sheet(path, AMOUNT_COLUMN, &units, |sheet| {
+            let check_encoding = |extra_letters: &str| {
+                sheet.check_encoding(|column_name, cell| {
+                    is_unambiguous_text(
+                        cell,
+                        if column_name == AMOUNT_COLUMN { &unit_characters } else { extra_letters },
+                    )
+                })
+            };
+            // Only Windows-1257 has another Latin letter at this byte, and the text of an order is not signed.
+            check_encoding("ë")?;
+            if check_encoding("").is_err() {
+                eprintln!(
+                    "{} is not UTF-8, and is read with \"ë\". For \"ė\", pass --encoding windows-1257.",
+                    path.display()
+                );
+            }
+            parse_sheet(sheet)
+        })
     }
 
     fn parse_amount(&self, text: &str) -> Result<Amount> {

@@ -9,11 +9,11 @@ use rustix::fs::{FlockOperation, flock};
 use serde_json::json;
 
 use super::context::Context;
-use super::files::{read_sheet, write_file};
+use super::files::{EncodingOption, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
 use super::settle::{find_statement_files, read_stall_ids, read_vendors};
-use crate::spreadsheet::{Sheet, encode_sheet, escape_text};
+use crate::spreadsheet::{Sheet, encode_sheet, escape_text, is_unambiguous_text};
 
 #[derive(clap::Args)]
 struct LostTicket {
@@ -67,6 +67,8 @@ pub struct ReissueCommand {
     /// The file from `huddle issuer ticket --csv` that lists the ticket; it gets a row for the new one, for `huddle settle`
     #[arg(long = "tickets", value_name = "FILE")]
     tickets_file: PathBuf,
+    #[command(flatten)]
+    encoding: EncodingOption,
     /// Recent files from `huddle statement`, or directories with them, which show what the ticket has paid
     #[arg(long, value_name = "PATH", num_args = 1.., required = true)]
     statements: Vec<PathBuf>,
@@ -84,7 +86,8 @@ impl ReissueCommand {
         // Two commands at once would each write the file without the other's row.
         let lock_file = std::fs::File::open(&self.lost.key_file)?;
         flock(&lock_file, FlockOperation::LockExclusive)?;
-        let (sheet, tickets) = read_sheet(&self.tickets_file, "ticket", |sheet| {
+        let (sheet, tickets) = self.encoding.read_sheet(&self.tickets_file, "ticket", &[], |sheet| {
+            sheet.check_encoding(|_, cell| is_unambiguous_text(cell, ""))?;
             ensure!(
                 sheet.header.number == 1,
                 sheet.header.build_error("the file is rewritten, so remove the rows above this header")

@@ -9,11 +9,11 @@ use huddle_types::{KeySeed, Name, VendorIdentity, fold_name};
 use serde_json::json;
 
 use super::context::Context;
-use super::files::{check_absent, read_sheet, write_file};
+use super::files::{EncodingOption, check_absent, write_file};
 use super::issuer::{SigningOptions, is_total_label};
 use super::membership::render_qr_code;
 use super::output::build_error;
-use crate::spreadsheet::{Sheet, encode_sheet, escape_text};
+use crate::spreadsheet::{Sheet, encode_sheet, escape_text, is_unambiguous_text};
 
 const NAME_COLUMN: &str = "name";
 
@@ -30,6 +30,8 @@ pub struct VendorCommand {
     /// Issue one for each row of this file, which needs a column named "name"
     #[arg(long, value_name = "FILE", requires = "output_file")]
     csv: Option<PathBuf>,
+    #[command(flatten)]
+    encoding: EncodingOption,
     /// With --csv, the file to create, with the columns "name", "vendor_key" and "vendor"
     #[arg(long = "output", value_name = "FILE", requires = "csv")]
     output_file: Option<PathBuf>,
@@ -50,7 +52,8 @@ impl VendorCommand {
         let issue = |name| VendorIdentity::issue(name, currency.clone(), draw_limit, KeySeed(rand::random()), &key);
         if let Some((input_file, output_file)) = self.csv.as_ref().zip(self.output_file.as_ref()) {
             check_absent(output_file)?;
-            let identities: Vec<_> = read_sheet(input_file, NAME_COLUMN, parse_names)?.into_iter().map(issue).collect();
+            let names = self.encoding.read_sheet(input_file, NAME_COLUMN, &[], parse_names)?;
+            let identities: Vec<_> = names.into_iter().map(issue).collect();
             return write_identities(context, output_file, &identities);
         }
         let name = Name::parse_required(self.name.as_deref().unwrap_or_default());
@@ -64,6 +67,7 @@ impl VendorCommand {
 fn parse_names(sheet: Sheet) -> Result<Vec<Name>> {
     let cause = "it has a column named \"vendor_key\", so its rows are already issued";
     ensure!(sheet.find_column("vendor_key")?.is_none(), sheet.header.build_error(cause));
+    sheet.check_encoding(|column_name, cell| column_name != NAME_COLUMN || is_unambiguous_text(cell, ""))?;
     let (names, mut folded_names) = (sheet.parse_column(NAME_COLUMN, Name::parse_required)?, BTreeSet::new());
     for (row, name) in sheet.rows.iter().zip(&names) {
         ensure!(!is_total_label(name.as_str()), row.build_error("it looks like a total of other rows; delete it"));

@@ -2,10 +2,9 @@
 
 use csv::StringRecord;
 
-use super::reader::resembles_amount;
-
 /// A group id has this length, and a ticket or a vendor identity is longer.
 const MIN_IDENTIFIER_BYTES: usize = 64;
+const MAX_UNIT_BYTES: usize = 3;
 
 /// Returns whether `record`, read without quotes, gives several rows with a value in `required_column` of `columns`.
 pub fn has_hidden_rows(record: &StringRecord, columns: &[String], required_column: &str, delimiter: u8) -> bool {
@@ -26,6 +25,12 @@ pub fn has_hidden_rows(record: &StringRecord, columns: &[String], required_colum
 
 fn is_identifier(cell: &str) -> bool {
     cell.len() >= MIN_IDENTIFIER_BYTES && !cell.contains(char::is_whitespace)
+}
+
+/// Returns whether `cell` has a digit and no more text than a currency's code or sign.
+fn resembles_amount(cell: &[u8]) -> bool {
+    let text_bytes = cell.iter().filter(|byte| byte.is_ascii_alphabetic() || !byte.is_ascii()).count();
+    text_bytes <= MAX_UNIT_BYTES && cell.iter().any(u8::is_ascii_digit)
 }
 
 /// Returns whether `cell` is one number with at most a unit, unlike a postal code or a time.

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
+use encoding_rs::{UTF_8, WINDOWS_1252};
 
 use super::hidden_rows::has_hidden_rows;
 
@@ -11,7 +11,8 @@ use super::hidden_rows::has_hidden_rows;
 const DELIMITERS: [u8; 4] = *b";\t,|";
 /// The header may follow this many title rows.
 const MAX_TITLE_ROWS: usize = 50;
-const MAX_UNIT_BYTES: usize = 3;
+/// The letters that have the same byte in Windows-1250, -1252, -1254 and -1257, the Latin code pages of Europe.
+const INVARIANT_LETTERS: &str = "ÄÉÓÖÜßäéóöü";
 
 /// The cells of one row, without surrounding whitespace.
 pub struct Row {
@@ -34,6 +35,7 @@ pub struct Sheet {
     pub header: Row,
     /// The rows below the header that are not empty.
     pub rows: Vec<Row>,
+    is_encoding_assumed: bool,
 }
 
 /// Returns the rows of `text` that are not empty.
@@ -68,28 +70,26 @@ fn has_ditto_marks(row: &Row, column_count: usize, delimiter: u8) -> bool {
     })
 }
 
-/// Returns whether `cell`, in any code page, has a digit and no more text than a currency's code or sign.
-pub(super) fn resembles_amount(cell: &[u8]) -> bool {
-    let text_bytes = cell.iter().filter(|byte| byte.is_ascii_alphabetic() || !byte.is_ascii()).count();
-    text_bytes <= MAX_UNIT_BYTES && cell.iter().any(u8::is_ascii_digit)
+/// Returns whether `text`, decoded as Windows-1252, has no other plausible decoding. Apart from ASCII and spaces it may
+/// hold only [`INVARIANT_LETTERS`] and `extra_characters`. These must be a minority of their word, because their bytes
+/// are also letters of other scripts.
+pub fn is_unambiguous_text(text: &str, extra_characters: &str) -> bool {
+    text.split_whitespace().all(|word| {
+        let (ascii, others): (String, String) = word.chars().partition(char::is_ascii);
+        let count_letters = |part: &str| part.matches(char::is_alphabetic).count();
+        others.chars().all(|character| INVARIANT_LETTERS.contains(character) || extra_characters.contains(character))
+            && count_letters(&others) < count_letters(&ascii).max(1)
+    })
 }
 
-/// Spreadsheets on Windows save CSV in the system's code page. A byte order mark takes precedence. `country_code`
-/// favors that country's code page.
-fn decode_text(bytes: &[u8], country_code: Option<&str>) -> String {
+/// Decodes `bytes` by their byte order mark, as UTF-8 or else as Windows-1252. Returns whether it assumed Windows-1252.
+fn decode_text(bytes: &[u8]) -> (String, bool) {
     // Damaged UTF-8 is refused later, because as a code page its intact characters would be garbled.
     let invalid_count = bytes.utf8_chunks().filter(|chunk| !chunk.invalid().is_empty()).count();
     let valid_count =
         bytes.utf8_chunks().flat_map(|chunk| chunk.valid().chars()).filter(|character| !character.is_ascii()).count();
-    let mut encoding = encoding_rs::UTF_8;
-    if invalid_count > valid_count {
-        let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
-        // The currency sign of an amount is a letter in other code pages, and would mislead the detector.
-        let cells = bytes.split_inclusive(|byte| DELIMITERS.contains(byte) || byte.is_ascii_control());
-        detector.feed(&Vec::from_iter(cells.filter(|cell| !resembles_amount(cell))).concat(), true);
-        encoding = detector.guess(country_code.map(str::as_bytes), Utf8Detection::Deny);
-    }
-    encoding.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n")
+    let (text, encoding, _) = if invalid_count > valid_count { WINDOWS_1252 } else { UTF_8 }.decode(bytes);
+    (text.replace("\r\n", "\n").replace('\r', "\n"), encoding == WINDOWS_1252)
 }
 
 /// Returns whether `title` is `name`, alone or with one of `units`: `Amount (EUR)`, `Amount in €`, `amount_eur`.
@@ -109,12 +109,7 @@ impl Sheet {
     /// Parses `bytes`, in which the header is the first row with a cell named `required_column`.
     /// That cell may also name one of `units`, of which the first is the currency's code.
     pub fn parse(bytes: &[u8], required_column: &str, units: &[String]) -> Result<Self> {
-        // An ISO 4217 code starts with its country's. The detector accepts only lower-case letters.
-        let country_code = units.first().and_then(|code| code.get(..2)).map(str::to_ascii_lowercase);
-        let text = decode_text(
-            bytes,
-            country_code.as_deref().filter(|code| code.bytes().all(|byte| byte.is_ascii_lowercase())),
-        );
+        let (text, is_encoding_assumed) = decode_text(bytes);
         let is_required = |title: &str| is_column_title(title, required_column, units);
         let is_header = |row: &Row| row.cells.iter().any(|cell| is_required(cell));
         let find_header =
@@ -131,7 +126,23 @@ impl Sheet {
         let rows = split_rows(&text, delimiter).filter(|row| row.number > header.number);
         let rows: Vec<_> = rows.map(|row| fit_row(row, &header, required_column, delimiter)).collect::<Result<_>>()?;
         ensure!(!rows.is_empty(), header.build_error("no rows follow the header"));
-        Ok(Self { header, rows })
+        Ok(Self { header, rows, is_encoding_assumed })
+    }
+
+    /// Fails if the code page was assumed and `is_unambiguous(column_name, cell)` is false for a cell. A command must call
+    /// this before it signs or copies free text.
+    pub fn check_encoding(&self, is_unambiguous: impl Fn(&str, &str) -> bool) -> Result<()> {
+        for row in [&self.header].into_iter().chain(&self.rows).filter(|_| self.is_encoding_assumed) {
+            let mut cells = self.header.cells.iter().zip(&row.untrimmed_cells);
+            if let Some((_, cell)) = cells.find(|(column_name, cell)| !is_unambiguous(column_name, cell)) {
+                return Err(row.build_error(format!(
+                    "the file is not UTF-8, and a cell depends on the code page; in windows-1252 it reads {cell:?}. Pass \
+                     --encoding with the file's code page, such as windows-1252 (Western European), windows-1250 (Central \
+                     European) or windows-1251 (Cyrillic), or save the file as \"CSV UTF-8\""
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the index of the column `name`, which must not be repeated.
@@ -211,46 +222,6 @@ mod tests {
         }
         let utf16: Vec<u8> = "\u{feff}name\tamount\nZoë\t86,40\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
         assert_eq!(read_amounts(utf16).unwrap(), [8640]);
-    }
-
-    #[test]
-    fn code_pages_give_the_original_text() {
-        use encoding_rs::{SHIFT_JIS, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252};
-        for (encoding, name) in [
-            (WINDOWS_1252, "Zoë Müller"),
-            (WINDOWS_1252, "Søren Åberg"),
-            (WINDOWS_1250, "Łukasz Wałęsa"),
-            (WINDOWS_1251, "Иван Петров"),
-            (SHIFT_JIS, "山田さくら"),
-        ] {
-            let sheet =
-                Sheet::parse(&encoding.encode(&format!("name;amount\r\n{name};5\r\n")).0, "amount", &[]).unwrap();
-            assert_eq!(sheet.rows[0].cells[0], name);
-        }
-    }
-
-    #[test]
-    fn a_currency_selects_the_code_page_only_of_text_that_has_several_readings() {
-        use encoding_rs::{SHIFT_JIS, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252};
-        for (encoding, code, row) in [
-            (WINDOWS_1252, "GBP", "Ann;£12.50"),
-            (WINDOWS_1252, "EUR", "Ann;12,50\u{a0}€"),
-            (WINDOWS_1252, "EUR", "Søren Åberg;€12,50"),
-            (WINDOWS_1250, "PLN", "Ann;12,50 zł"),
-            (WINDOWS_1250, "EUR", "Łukasz Wałęsa;5"),
-            (WINDOWS_1251, "EUR", "Иван Петров;5"),
-            (WINDOWS_1251, "EUR", "Шашлычная 1;5"),
-            (SHIFT_JIS, "EUR", "山田さくら;5"),
-        ] {
-            for row_count in [1, 100] {
-                let text = "name;amount\r\n".to_owned() + &format!("{row}\r\n").repeat(row_count);
-                let units = Currency::from_code(code, None).unwrap().list_units();
-                assert_eq!(
-                    Sheet::parse(&encoding.encode(&text).0, "amount", &units).unwrap().rows[0].cells.join(";"),
-                    row
-                );
-            }
-        }
     }
 
     #[test]

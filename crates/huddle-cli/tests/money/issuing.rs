@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
+use encoding_rs::{Encoding, UTF_8, WINDOWS_1252, WINDOWS_1257};
 use huddle_types::{BearerTicket, DirectVerifier, TopUp};
 
 use crate::common::Network;
@@ -168,4 +169,83 @@ async fn orders_that_resemble_subtotals_are_issued() {
     ] {
         assert_eq!(find_refusal(&operator, &Vec::from_iter(sheet.split('|'))).await, None, "{sheet}");
     }
+}
+
+/// Runs `issuer COMMAND` on a file with the one `row` in `encoding`. Returns the issued name, or the error message.
+async fn issue_encoded_row(
+    operator: &Operator,
+    command: &str,
+    encoding: &'static Encoding,
+    row: &str,
+) -> Result<String, String> {
+    operator.write_file("input.csv", encoding.encode(&format!("name;amount\r\n{row}\r\n")).0);
+    let output =
+        operator.run_command(format!("issuer {command} --csv input.csv --output output.csv --key issuer.key")).await;
+    assert_eq!(operator.get_path("output.csv").exists(), output.exit_code == 0, "{output:?}");
+    if output.exit_code != 0 {
+        return Err(output.stderr);
+    }
+    let name = operator.read_csv("output.csv")[0]["name"].clone();
+    std::fs::remove_file(operator.get_path("output.csv")).unwrap();
+    Ok(name)
+}
+
+#[tokio::test]
+async fn code_pages_give_the_original_text_and_ambiguous_text_needs_the_encoding() {
+    let operator = Operator::create().await;
+    for (label, currency, row, is_ambiguous) in [
+        ("windows-1252", "GBP", "Ann;£12.50", false),
+        ("windows-1252", "EUR", "Café Größe 1;12,50\u{a0}€", false),
+        ("windows-1250", "EUR", "József Müller;5", false),
+        ("windows-1252", "EUR", "Søren Åberg;€12,50", true),
+        ("windows-1250", "PLN", "Łukasz Wałęsa;12,50 zł", true),
+        ("windows-1250", "GBP", "Łukasz;5", true),
+        ("windows-1250", "CZK", "Čaj 1;5", true),
+        ("windows-1251", "EUR", "Иван Петров;5", true),
+        ("windows-1251", "EUR", "Шашлычная 1;5", true),
+        ("windows-1251", "RUB", "Бар 1;5", true),
+        ("windows-1251", "EUR", "Pizza Дуду;5", true),
+        ("windows-1254", "TRY", "Şiş 1;5", true),
+        ("windows-1257", "EUR", "Tēja 1;5", true),
+        ("shift_jis", "EUR", "山田さくら;5", true),
+        ("shift_jis", "JPY", "餃;5", true),
+    ] {
+        let encoding = Encoding::for_label(label.as_bytes()).unwrap();
+        let expected = Ok(row.split_once(';').unwrap().0.to_owned());
+        for kind in ["ticket", "vendor"] {
+            let command = format!("{kind} --currency {currency}");
+            let result = issue_encoded_row(&operator, &command, encoding, row).await;
+            if is_ambiguous {
+                let message = result.expect_err(row);
+                assert!(["row 2: ", "--encoding", "CSV UTF-8"].iter().all(|part| message.contains(part)), "{message}");
+            } else {
+                assert_eq!(result, expected);
+            }
+            assert_eq!(
+                issue_encoded_row(&operator, &format!("{command} --encoding {label}"), encoding, row).await,
+                expected
+            );
+        }
+    }
+    assert_eq!(issue_encoded_row(&operator, "ticket", WINDOWS_1252, "Zoë Müller;5").await.unwrap(), "Zoë Müller");
+    assert!(issue_encoded_row(&operator, "vendor", WINDOWS_1257, "Eglė;5").await.is_err());
+    assert_eq!(issue_encoded_row(&operator, "vendor", WINDOWS_1257, "Tacos;Tēja").await.unwrap(), "Tacos");
+}
+
+#[tokio::test]
+async fn encoding_that_contradicts_the_file_is_refused() {
+    let operator = Operator::create().await;
+    for (label, encoding, expected_cause) in
+        [("windows-1252", UTF_8, "valid UTF-8"), ("utf-8", WINDOWS_1252, "not UTF-8")]
+    {
+        let result = issue_encoded_row(&operator, &format!("vendor --encoding {label}"), encoding, "Café;5").await;
+        assert!(result.unwrap_err().contains(expected_cause));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 554")]
+async fn lithuanian_order_without_an_encoding_is_unchanged_or_refused() {
+    let result = issue_encoded_row(&Operator::create().await, "ticket", WINDOWS_1257, "Eglė;5").await;
+    assert!(result.ok().is_none_or(|name| name == "Eglė"), "bug 554");
 }
