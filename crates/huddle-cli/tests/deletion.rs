@@ -145,6 +145,30 @@ async fn saved_statement_is_replaced_only_by_a_later_one_of_its_group() {
 }
 
 #[tokio::test]
+async fn saved_receipt_is_replaced_only_by_one_that_proves_as_much() {
+    let network = Network::start().await;
+    let ([ann], [ben]) = (network.form_group(["Ann"]).await, network.form_group(["Ben"]).await);
+    let position = ann.run_json(&["deposit", "5"]).await["position"].to_string();
+    ben.run_text(&["deposit", "5"]).await;
+    let path = network.directory.path().join("receipt.json");
+    let path = path.to_str().unwrap();
+    let arguments = ["receipt", &position, "--output", path];
+    let parties_only_arguments = [&arguments[..], &["--parties-only"]].concat();
+    ann.run_text(&parties_only_arguments).await;
+    ann.run_text(&arguments).await;
+    ann.run_text(&["deposit", "6"]).await;
+    ann.run_text(&arguments).await;
+
+    let expected = std::fs::read(path).unwrap();
+    ben.expect_error(&arguments, "file_exists").await;
+    ann.expect_error(&parties_only_arguments, "file_exists").await;
+    for command in [&["receipt", "0"][..], &["statement"], &["export"]] {
+        ann.expect_error(&[command, &["--output", path]].concat(), "file_exists").await;
+    }
+    assert_eq!(std::fs::read(path).unwrap(), expected);
+}
+
+#[tokio::test]
 async fn only_a_finished_group_is_deleted_and_only_with_consent() {
     let network = Network::start().await;
     let [mut ann] = network.form_group(["Ann"]).await;

@@ -1,6 +1,6 @@
 //! Commands that end a group or export its record.
 
-use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -8,8 +8,10 @@ use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use huddle_api::{ExportFormat, ExportQuery, IS_CURRENT_HEADER, Scope};
 use huddle_engine::{Request, StatementView};
-use huddle_ledger::{Proof, Receipt, VerifiedStatement, verify_proof_file};
-use huddle_types::DirectVerifier;
+use huddle_ledger::{
+    HistoryConflict, MAX_FILE_BYTES, Proof, ProofError, Receipt, VerifiedProof, VerifiedStatement, verify_proof_file,
+};
+use huddle_types::{DirectVerifier, Position};
 use serde_json::json;
 
 use super::context::{Context, GroupContext};
@@ -52,33 +54,57 @@ impl StatementCommand {
     }
 }
 
-fn verify_statement(content: &[u8]) -> Option<Box<VerifiedStatement>> {
-    match verify_proof_file(content, None, &DirectVerifier) {
-        Ok(Proof::Statement(statement)) => Some(statement),
-        _ => None,
+/// Returns the positions of the payments between a stall's members that `statement` proves. Settlement needs them in a dispute.
+fn collect_member_payments(statement: &VerifiedStatement) -> BTreeSet<Position> {
+    let is_stall = statement.genesis().get_takings_account().is_some();
+    let payments =
+        statement.iter_proven_records().filter(|(_, record)| is_stall && record.as_member_payment().is_some());
+    payments.map(|(position, _)| position).collect()
+}
+
+/// Returns whether `new` continues the history of `old`, and has all of its accounts and member payments.
+fn covers_statement(new: &VerifiedStatement, old: &VerifiedStatement) -> bool {
+    let collect_account_ids =
+        |statement: &VerifiedStatement| BTreeSet::from_iter(statement.list_accounts().iter().map(|account| account.id));
+    new.group() == old.group()
+        && (new.is_closed(), new.log().length()) >= (old.is_closed(), old.log().length())
+        && HistoryConflict::find(new, std::slice::from_ref(old)).is_none()
+        && collect_account_ids(new).is_superset(&collect_account_ids(old))
+        && collect_member_payments(new).is_superset(&collect_member_payments(old))
+}
+
+/// Returns whether `new` proves everything for which `old` was saved.
+fn covers_proof(new: &VerifiedProof, old: &VerifiedProof) -> bool {
+    match (new, old) {
+        (Proof::Statement(new), Proof::Statement(old)) => covers_statement(new, old),
+        (Proof::Receipt(new), Proof::Receipt(old)) => {
+            let is_covered = |old| new.statement.as_ref().is_some_and(|new| covers_statement(new, old));
+            (&new.genesis, new.position, &new.record) == (&old.genesis, old.position, &old.record)
+                && old.statement.as_ref().is_none_or(is_covered)
+        }
+        _ => false,
     }
 }
 
-/// Returns how much of the group's record `statement` proves, in the order of importance.
-fn get_coverage(statement: &VerifiedStatement) -> (bool, u64, Reverse<usize>) {
-    (statement.is_closed(), statement.log().length(), Reverse(statement.get_missing_account_count()))
+/// Fails if `path` holds a proof for which `is_covered` is false, or one that this build cannot evaluate. That may be its
+/// only copy, since the store can have been restored, damaged or deleted since.
+fn check_replaceable(path: &Path, is_covered: impl FnOnce(&VerifiedProof) -> bool) -> Result<()> {
+    if !path.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() <= MAX_FILE_BYTES) {
+        return Ok(());
+    }
+    let cause = match verify_proof_file(&read_file(path)?, None, &DirectVerifier) {
+        Ok(old) if !is_covered(&old) => format!("the new file does not cover ({old})"),
+        Err(error @ (ProofError::Version(_) | ProofError::ReplayTimeout(_))) => format!("cannot be compared ({error})"),
+        _ => return Ok(()),
+    };
+    Err(build_error("file_exists", format!("{} holds a proof that {cause}; choose another path", path.display())))
 }
 
-/// Writes the proof `content`, unless `path` holds a statement that proves more. That may be its only copy, since the
-/// store can have been restored, damaged or deleted since.
+/// Writes the proof `content`, unless `path` holds a proof that it does not cover.
 fn write_proof_file(path: &Path, content: &str) -> Result<()> {
-    if let Some(old) = path.is_file().then(|| read_file(path)).transpose()?.and_then(|bytes| verify_statement(&bytes))
-        && verify_statement(content.as_bytes())
-            .is_none_or(|new| new.group() != old.group() || get_coverage(&new) < get_coverage(&old))
-    {
-        let message = format!(
-            "{} holds a statement of group {} after {} entries, and this file would not replace all of it; choose another path",
-            path.display(),
-            old.group(),
-            old.log().length()
-        );
-        return Err(build_error("file_exists", message));
-    }
+    check_replaceable(path, |old| {
+        verify_proof_file(content.as_bytes(), None, &DirectVerifier).is_ok_and(|new| covers_proof(&new, old))
+    })?;
     write_file(path, content)
 }
 
@@ -181,6 +207,9 @@ impl ExportCommand {
             scope: if self.all { Scope::All } else { Scope::Own },
             format: self.format.unwrap_or(default_format),
         };
+        if let Some(path) = &self.output_file {
+            check_replaceable(path, |_| false)?;
+        }
         let mut response = context.connect_group().await?.client.export_entries(query).await?;
         let is_current = response.headers().get(IS_CURRENT_HEADER).is_none_or(|value| value == "true");
         let mut byte_count = 0;
@@ -208,5 +237,45 @@ impl ExportCommand {
             context.output.print_value(&json!({ "path": path.to_string_lossy(), "is_current": is_current }), "")?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_ledger::Statement;
+    use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key};
+    use huddle_types::{AccountId, Genesis, Operation, Transfer, TransferDetails};
+
+    use super::*;
+
+    /// Returns whether `new` replaces a file that holds `old`, and asserts that a refusal leaves the file unchanged.
+    fn try_replace(old: &Statement, new: &Statement) -> bool {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let [old, new] = [old, new].map(|statement| Proof::Statement(Box::new(statement.clone())).to_json());
+        write_proof_file(file.path(), &old).unwrap();
+        let is_replaced = write_proof_file(file.path(), &new).is_ok();
+        assert_eq!(std::fs::read_to_string(file.path()).unwrap(), if is_replaced { new } else { old });
+        is_replaced
+    }
+
+    #[test]
+    fn statement_is_not_replaced_by_another_history_or_by_one_without_its_member_payments() {
+        let issuer = derive_key(AccountId(9)).get_public_key();
+        let stall = TestGroup::with_voters(Genesis { issuer, credit_limit: 10, ..create_genesis(0) }, 2);
+        let position = stall.log.len() as u64;
+        let [first, second] = [1, 2].map(|amount| {
+            let mut group = stall.clone();
+            let transfer = Transfer::new(AccountId(1), amount, TransferDetails::default());
+            group.submit_operation(FOUNDER, Operation::Transfer(transfer)).unwrap();
+            group.certify_checkpoint();
+            group
+        });
+        let proof = first.build_proof(position, first.ledger.get_checkpointed_length()).unwrap();
+        let partial = first.export_statement();
+        let complete =
+            partial.clone().with_member_payments(vec![(position, first.log[position as usize].clone(), proof)]);
+        assert!(try_replace(&stall.export_statement(), &partial) && try_replace(&partial, &complete));
+        assert!(!try_replace(&complete, &partial));
+        assert!(!try_replace(&partial, &second.export_statement()));
     }
 }
