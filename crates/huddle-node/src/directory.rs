@@ -191,7 +191,7 @@ impl StateDirectory {
             Ok((group_id, String::from_utf8_lossy(&fs::read(&path).with_path(&path)?).parse().ok()))
         };
         let read_records = |suffix| -> Result<BTreeMap<GroupId, Option<GroupId>>> {
-            self.list_group_files(&format!("{vendor}."), suffix)?.into_iter().map(read_stall).collect()
+            list_group_files(&self.0, &format!("{vendor}."), suffix)?.into_iter().map(read_stall).collect()
         };
         let (mut stalls, mut tombstones) = (read_records(".stall")?, read_records(".empty-stall")?);
         while let Some((group_id, previous_group)) =
@@ -201,16 +201,32 @@ impl StateDirectory {
         }
         Ok(stalls)
     }
+}
 
-    fn get_submissions_path(&self, group_id: GroupId) -> PathBuf {
-        self.0.join(format!("{group_id}{SUBMISSIONS_SUFFIX}"))
+/// The fingerprints of each group's submissions, which outlast its store. The state directory has a copy, which survives
+/// a restore, and so has the data directory, which survives a move to another device.
+pub(crate) struct SubmissionFiles {
+    directories: [PathBuf; 2],
+}
+
+impl SubmissionFiles {
+    pub fn new(data_directory: &Path, state_directory: &StateDirectory) -> Self {
+        Self { directories: [state_directory.0.clone(), data_directory.to_owned()] }
+    }
+
+    /// Calls `write_copy` with the path of both copies for `group_id`, even if the first call fails.
+    fn write_copies(&self, group_id: GroupId, write_copy: impl Fn(&Path) -> Result<()>) -> Result<()> {
+        let file_name = format!("{group_id}{SUBMISSIONS_SUFFIX}");
+        let [first, second] = self.directories.each_ref().map(|directory| write_copy(&directory.join(&file_name)));
+        first.and(second)
     }
 
     /// Like [`Self::record_submissions`] for one `fingerprint`, without a sync.
     pub fn append_submission(&self, group_id: GroupId, fingerprint: [u8; 6]) -> Result<()> {
-        let path = self.get_submissions_path(group_id);
-        let file = OpenOptions::new().append(true).create(true).mode(0o600).open(&path);
-        file.and_then(|mut file| file.write_all(&fingerprint)).with_path(&path)
+        self.write_copies(group_id, |path| {
+            let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path);
+            file.and_then(|mut file| file.write_all(&fingerprint)).with_path(path)
+        })
     }
 
     /// Durably adds `fingerprints` to those of the submissions in `group_id`.
@@ -218,30 +234,38 @@ impl StateDirectory {
         if fingerprints.is_empty() {
             return Ok(());
         }
-        let path = self.get_submissions_path(group_id);
-        let mut bytes = if check_existence(&path)? { fs::read(&path).with_path(&path)? } else { Vec::new() };
-        bytes.splice(..0, fingerprints.iter().flatten().copied());
-        write_private_file(&path, &bytes)
+        self.write_copies(group_id, |path| {
+            let mut bytes = if check_existence(path)? { fs::read(path).with_path(path)? } else { Vec::new() };
+            let mut missing = fingerprints.clone();
+            bytes.windows(6).for_each(|window| _ = missing.remove(window));
+            if missing.is_empty() {
+                let sync_path = |path: &Path| File::open(path).and_then(|file| file.sync_all()).with_path(path);
+                return sync_path(path).and_then(|()| sync_path(&path.with_file_name(".")));
+            }
+            bytes.splice(..0, missing.into_iter().flatten());
+            write_private_file(path, &bytes)
+        })
     }
 
     /// Returns a group other than `excluded_id` for which one of `fingerprints` is recorded.
     pub fn find_submission_group(&self, excluded_id: GroupId, fingerprints: &[[u8; 6]]) -> Result<Option<GroupId>> {
         // A partial append shifts the later ones.
         let is_match = |window: &[u8]| fingerprints.iter().any(|fingerprint| fingerprint == window);
-        for (group_id, path) in self.list_group_files("", SUBMISSIONS_SUFFIX)? {
-            if group_id != excluded_id && fs::read(&path).with_path(&path)?.windows(6).any(is_match) {
-                return Ok(Some(group_id));
+        for directory in &self.directories {
+            for (group_id, path) in list_group_files(directory, "", SUBMISSIONS_SUFFIX)? {
+                if group_id != excluded_id && fs::read(&path).with_path(&path)?.windows(6).any(is_match) {
+                    return Ok(Some(group_id));
+                }
             }
         }
         Ok(None)
     }
+}
 
-    /// Lists the files whose name is `prefix`, a group's id and `suffix`.
-    fn list_group_files(&self, prefix: &str, suffix: &str) -> Result<Vec<(GroupId, PathBuf)>> {
-        let parse_name =
-            |path: &Path| path.file_name()?.to_str()?.strip_prefix(prefix)?.strip_suffix(suffix)?.parse().ok();
-        Ok(list_paths(&self.0)?.into_iter().filter_map(|path| Some((parse_name(&path)?, path))).collect())
-    }
+/// Lists the files in `directory` whose name is `prefix`, a group's id and `suffix`.
+fn list_group_files(directory: &Path, prefix: &str, suffix: &str) -> Result<Vec<(GroupId, PathBuf)>> {
+    let parse_name = |path: &Path| path.file_name()?.to_str()?.strip_prefix(prefix)?.strip_suffix(suffix)?.parse().ok();
+    Ok(list_paths(directory)?.into_iter().filter_map(|path| Some((parse_name(&path)?, path))).collect())
 }
 
 fn list_paths(directory: &Path) -> Result<Vec<PathBuf>> {

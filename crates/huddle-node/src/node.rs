@@ -24,7 +24,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use self::stores::{OpenError, add_counter};
 use crate::clock::Clock;
 use crate::directory::{
-    DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, create_private_file, load_or_create_key,
+    DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, SubmissionFiles, create_private_file, load_or_create_key,
 };
 use crate::error::{Error, PathContext, Result};
 use crate::group::{Group, MIN_PAUSE};
@@ -107,6 +107,7 @@ impl Node {
         let runtime = Arc::new(Runtime {
             secret_key,
             directory,
+            submission_files: SubmissionFiles::new(&config.data_directory, &state_directory),
             state_directory,
             tickets,
             stalls: Default::default(),

@@ -7,7 +7,7 @@ use huddle_engine::{Config, Metrics};
 use huddle_types::{DirectVerifier, GroupId, SecretKey, Transmit};
 
 use crate::clock::Clock;
-use crate::directory::{DataDirectory, StateDirectory};
+use crate::directory::{DataDirectory, StateDirectory, SubmissionFiles};
 use crate::group::Stalls;
 use crate::ticket_file::TicketFile;
 use crate::timer::Timer;
@@ -45,6 +45,7 @@ pub(crate) struct Runtime {
     pub secret_key: SecretKey,
     pub directory: DataDirectory,
     pub state_directory: StateDirectory,
+    pub submission_files: SubmissionFiles,
     pub tickets: Arc<TicketFile>,
     pub stalls: Stalls,
     pub transport: Arc<dyn Transport>,

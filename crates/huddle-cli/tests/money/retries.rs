@@ -57,6 +57,15 @@ async fn an_id_from_a_deleted_group_needs_the_id_of_a_group() {
     assert_eq!(ann.run_line("balance").await["final"], 2100);
 }
 
+/// Damages and deletes the store of the stopped `ann`, and asserts that the next group refuses the id `cash`.
+async fn expect_refusal_after_store_damage(network: &Network, ann: &Phone, group_id: huddle_types::GroupId) {
+    std::fs::write(ann.data_directory.join(format!("groups/{group_id}.redb")), [1; 4096]).unwrap();
+    let ann = network.start_phone("Ann").await;
+    ann.run_line(format!("delete --discard-records --group {group_id}")).await;
+    ann.run_line("create Ride").await;
+    assert_eq!(ann.expect_rejection("deposit 20 --id cash").await, "ambiguous_group");
+}
+
 #[tokio::test]
 async fn an_id_from_a_damaged_and_deleted_store_is_refused_in_the_next_group() {
     let network = Network::start().await;
@@ -64,11 +73,56 @@ async fn an_id_from_a_damaged_and_deleted_store_is_refused_in_the_next_group() {
     ann.run_line("deposit 20 --id cash").await;
     let group_id = ann.wait_for_status(|_| true).await.group_id;
     ann.process.kill().await.unwrap();
-    std::fs::write(ann.data_directory.join(format!("groups/{group_id}.redb")), [1; 4096]).unwrap();
-    let ann = network.start_phone("Ann").await;
-    ann.run_line(format!("delete --discard-records --group {group_id}")).await;
-    ann.run_line("create Ride").await;
-    assert_eq!(ann.expect_rejection("deposit 20 --id cash").await, "ambiguous_group");
+    expect_refusal_after_store_damage(&network, &ann, group_id).await;
+}
+
+/// Deletes a group that executed an id, and repeats the id in a new group on another device. Returns the JSON output.
+async fn repeat_deleted_id_after_move(has_only_key: bool) -> String {
+    let network = Network::start().await;
+    let [mut ann] = network.form_group(["Ann"]).await;
+    ann.run_line("dissolve --id end").await;
+    ann.wait_for_status(|status| status.phase == Phase::Dissolved).await;
+    ann.run_line("delete --discard-records").await;
+    ann.process.kill().await.unwrap();
+    let new_directory = network.directory.path().join("Replacement");
+    if has_only_key {
+        std::fs::create_dir(&new_directory).unwrap();
+        let [source, target] = [&ann.data_directory, &new_directory].map(|path| path.join(huddle_node::KEY_FILE_NAME));
+        std::fs::rename(source, target).unwrap();
+    } else {
+        std::fs::rename(&ann.data_directory, new_directory).unwrap();
+    }
+    let replacement = network.start_phone("Replacement").await;
+    replacement.run_line("create Ride").await;
+    replacement.run_command(&["dissolve", "--id", "end", "--json"]).await.stdout
+}
+
+#[tokio::test]
+async fn an_id_from_a_deleted_group_is_refused_after_a_move_of_the_data_directory() {
+    assert!(repeat_deleted_id_after_move(false).await.contains("ambiguous_group"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 271")]
+async fn an_id_from_a_deleted_group_is_refused_after_a_move_of_only_the_key() {
+    let output = repeat_deleted_id_after_move(true).await;
+    assert!(output.contains("ambiguous_group"), "bug 271: {output}");
+}
+
+#[tokio::test]
+async fn an_id_that_only_the_store_held_is_refused_after_the_store_is_damaged_and_deleted() {
+    let network = Network::start().await;
+    let [mut ann] = network.form_group(["Ann"]).await;
+    ann.run_line("deposit 20 --id cash").await;
+    let status = ann.wait_for_status(|_| true).await;
+    let group_id = status.group_id;
+    ann.process.kill().await.unwrap();
+    // Release 0.3.0 wrote neither file.
+    let file_name = format!("{group_id}.submissions");
+    std::fs::remove_file(network.directory.path().join(format!("Ann.state/{}/{file_name}", status.key))).unwrap();
+    let _ = std::fs::remove_file(ann.data_directory.join(file_name));
+    network.start_phone("Ann").await.process.kill().await.unwrap();
+    expect_refusal_after_store_damage(&network, &ann, group_id).await;
 }
 
 #[tokio::test]

@@ -11,14 +11,14 @@ use crate::error::{Error, PathContext, Result};
 impl Node {
     /// Deletes the files of a group that this node has left or asked to leave, or that has ended, halted for good or failed
     /// to open. The other members are not told. It refuses a leaver whose vote the group may need, and a store that
-    /// a storage fault keeps from opening.
+    /// does not open, unless it is damaged or has an unknown format.
     ///
     /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
     /// but a cancelled join needs `should_discard_records`.
     pub fn delete_group(&self, group_id: GroupId, should_discard_records: bool) -> Result<()> {
         let _is_open = self.lock_open_node(group_id)?;
         let group = self.get_group(group_id)?;
-        self.device.retry_opening(&group)?;
+        self.device.retry_opening_for_deletion(&group)?;
         let status = group.get_status().ok();
         // A storage fault hides the phase, and ends with free space or a restart.
         let is_deletable = group.read(|engine, _| {
@@ -42,7 +42,7 @@ impl Node {
             self.device.runtime.state_directory.remove_stall(vendor, group_id)?;
         }
         let fingerprints = group.read(|engine, _| engine.list_submission_fingerprints()).unwrap_or_default();
-        let record_submissions = || self.device.runtime.state_directory.record_submissions(group_id, &fingerprints);
+        let record_submissions = || self.device.runtime.submission_files.record_submissions(group_id, &fingerprints);
         // On a full disk this succeeds only after the removal has freed space.
         let is_recorded = match record_submissions() {
             Err(Error::File { cause, .. })
@@ -64,10 +64,10 @@ impl Node {
     }
 
     /// Notes outside the store that `group_id` has accepted `request` under `id`, for [`Self::find_deleted_submission`].
-    /// Without that, the id is noted only if the store is still readable when it is deleted.
+    /// Without that, the id is noted only when a readable store is opened or deleted.
     pub fn record_submission(&self, group_id: GroupId, id: SubmissionId, request: Request) {
         let [id_hash, ..] = Engine::compute_submission_fingerprints(id, request);
-        if let Err(error) = self.device.runtime.state_directory.append_submission(group_id, id_hash) {
+        if let Err(error) = self.device.runtime.submission_files.append_submission(group_id, id_hash) {
             tracing::debug!(%error, "failed to record a submission's id");
         }
     }
@@ -80,7 +80,7 @@ impl Node {
         request: Request,
     ) -> Result<Option<GroupId>> {
         let fingerprints = Engine::compute_submission_fingerprints(id, request);
-        self.device.runtime.state_directory.find_submission_group(group_id, &fingerprints)
+        self.device.runtime.submission_files.find_submission_group(group_id, &fingerprints)
     }
 }
 

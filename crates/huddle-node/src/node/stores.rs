@@ -29,7 +29,10 @@ pub(super) enum OpenError {
     /// The disk or a lock is at fault, and the store may be intact.
     #[error("{0}; the store is kept, so remove the cause and restart the node")]
     Inaccessible(String),
-    /// This build cannot run the store, but another one may.
+    /// A newer release wrote the store.
+    #[error("{0}; the store is kept, so remove the cause and restart the node")]
+    UnknownVersion(StoreError),
+    /// This key or this build cannot run the store, but another one may.
     #[error("{0}; the store is kept, so remove the cause and restart the node")]
     Other(String),
 }
@@ -38,7 +41,7 @@ impl From<StoreError> for OpenError {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Corrupt(_) | StoreError::Uninitialized => Self::Damaged(error),
-            StoreError::UnknownVersion(_) => Self::Other(error.to_string()),
+            StoreError::UnknownVersion(_) => Self::UnknownVersion(error),
             _ => EngineError::from(error).into(),
         }
     }
@@ -70,7 +73,13 @@ fn open_engine(runtime: &Runtime, group_id: GroupId) -> Result<Engine, OpenError
     let store = Store::open_file(&runtime.directory.get_path(group_id, GroupFile::Store))?;
     store.get_identity().ok_or(StoreError::Uninitialized)?;
     let store = add_counter(runtime, group_id, store)?;
-    Ok(Engine::open(runtime.create_engine_config(), store, runtime.clock.read_monotonic())?)
+    let engine = Engine::open(runtime.create_engine_config(), store, runtime.clock.read_monotonic())?;
+    // An earlier release or another device may have accepted these submissions.
+    let fingerprints = engine.list_submission_fingerprints().map_err(Error::from);
+    if let Err(error) = fingerprints.and_then(|each| runtime.submission_files.record_submissions(group_id, &each)) {
+        tracing::warn!(%error, %group_id, "failed to record the store's submission ids");
+    }
+    Ok(engine)
 }
 
 impl Device {
@@ -89,8 +98,18 @@ impl Device {
 
     /// Starts `group` if it is not running. Fails if a storage fault prevents that, because the store may be intact.
     pub(super) fn retry_opening(&self, group: &Group) -> Result<(), Error> {
+        self.start_stopped_group(group, |error| !matches!(error, OpenError::DiskFull | OpenError::Inaccessible(_)))
+    }
+
+    /// Like [`Self::retry_opening`], but fails for every cause except a damaged store and an unknown format.
+    pub(super) fn retry_opening_for_deletion(&self, group: &Group) -> Result<(), Error> {
+        self.start_stopped_group(group, |error| matches!(error, OpenError::Damaged(_) | OpenError::UnknownVersion(_)))
+    }
+
+    fn start_stopped_group(&self, group: &Group, is_ignored: fn(&OpenError) -> bool) -> Result<(), Error> {
         if group.get_status().is_err()
-            && let Err(error @ (OpenError::DiskFull | OpenError::Inaccessible(_))) = self.restart_group(group)
+            && let Err(error) = self.restart_group(group)
+            && !is_ignored(&error)
         {
             return Err(Error::GroupUnavailable { group_id: group.get_id(), reason: error.to_string() });
         }

@@ -50,6 +50,22 @@ async fn active_group_is_not_deleted_during_or_after_a_transient_error() {
 }
 
 #[tokio::test]
+async fn active_group_is_not_deleted_while_the_key_file_is_missing() {
+    let (mut device, _, _) = create_closed_device().await;
+    let key_path = device.directory.path().join("data").join(huddle_node::KEY_FILE_NAME);
+    let backup_path = key_path.with_extension("backup");
+    fs::rename(&key_path, &backup_path).unwrap();
+    device.restart_node(LOOPBACK_UNICAST);
+    assert_eq!(
+        device.node.delete_group(device.get_group().get_id(), true).unwrap_err().get_code(),
+        "group_unavailable"
+    );
+    fs::rename(backup_path, key_path).unwrap();
+    device.restart_node(LOOPBACK_UNICAST);
+    wait_for_phase(&device.get_group(), Phase::Voting).await;
+}
+
+#[tokio::test]
 async fn joining_again_keeps_the_store_of_a_newer_release() {
     let (mut device, invite, store_path) = create_closed_device().await;
     let mut bytes = fs::read(&store_path).unwrap();
