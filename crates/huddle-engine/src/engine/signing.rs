@@ -37,6 +37,12 @@ pub(super) struct Watermark {
     /// except in the counters of release 0.3.0.
     #[serde(skip)]
     has_vouched: bool,
+    /// The last voter id that the device has owned, while it has signed no event. This follows `has_vouched` if it is set.
+    #[serde(skip)]
+    unused_voter: Option<VoterId>,
+    /// Whether [`Engine::verify_store`] has compared the store with the counter.
+    #[serde(skip)]
+    is_loaded: bool,
 }
 
 /// What follows the [`CounterValue`], except in a counter of format version 3.
@@ -52,12 +58,15 @@ struct CounterExtension {
 fn decode_counter(mut bytes: &[u8]) -> Option<(CounterValue, CounterExtension)> {
     let value = codec::decode_prefix(&mut bytes).ok()?;
     let mut extension: CounterExtension = codec::decode_prefix(&mut bytes).unwrap_or_default();
-    extension.watermark.has_vouched = codec::decode(bytes).unwrap_or_default();
+    extension.watermark.has_vouched = codec::decode_prefix(&mut bytes).unwrap_or_default();
+    extension.watermark.unused_voter = codec::decode(bytes).ok();
     Some((value, extension))
 }
 
 fn encode_counter(value: &CounterValue, extension: &CounterExtension) -> Vec<u8> {
-    codec::encode(&(value, extension, extension.watermark.has_vouched))
+    let mut bytes = codec::encode(&(value, extension, extension.watermark.has_vouched));
+    bytes.extend(extension.watermark.unused_voter.iter().flat_map(codec::encode));
+    bytes
 }
 
 impl Engine {
@@ -85,6 +94,7 @@ impl Engine {
                 self.apply_roster();
             }
         }
+        self.watermark.is_loaded = true;
         if self.signer.has_changes() { self.sync_store() } else { Ok(()) }
     }
 
@@ -110,10 +120,27 @@ impl Engine {
         self.commits.unsynced_event = Some(event.clone());
     }
 
+    /// Adds the own voter id to the watermark of a device that has signed no event. Returns whether the watermark changed.
+    fn record_unused_voter(&mut self) -> bool {
+        let Watermark { end_voter, unused_voter, is_loaded, .. } = self.watermark;
+        let is_intact = is_loaded && !self.signer.is_counter_foreign();
+        let voter = self.get_signing_voter().filter(|&voter| is_intact && self.signer.owns_voter_id(voter));
+        let is_new = end_voter == VoterId::default() && voter > unused_voter;
+        if is_new {
+            (self.watermark.unused_voter, self.watermark.log_head) = (voter, Some(self.compute_log_head()));
+        }
+        is_new
+    }
+
+    fn compute_log_head(&self) -> (u64, Hash) {
+        (self.ledger.log().length(), self.ledger.log().compute_root())
+    }
+
     /// Adds the signer's changes to the commit that is starting.
     pub(super) fn save_signer(&mut self) {
         let own_event = self.commits.unsynced_event.take();
-        let Some(mark) = self.signer.start_commit(self.rng.random()) else { return };
+        let unchanged_mark = self.record_unused_voter().then(|| self.signer.get_mark());
+        let Some(mark) = self.signer.start_commit(self.rng.random()).or(unchanged_mark) else { return };
         self.store.put_row(&SIGNER, &(), &self.signer);
         if mark.redo_from.is_none() {
             self.store.put_row(&SIGNER_EXTENSION, &(), &self.signer.extension);
@@ -126,9 +153,10 @@ impl Engine {
             return self.store.set_counter(encode_counter(&value, &extension), CounterOrder::AfterStore);
         }
         if let Some(event) = &own_event {
-            let log_head = Some((self.ledger.log().length(), self.ledger.log().compute_root()));
+            let log_head = Some(self.compute_log_head());
             let end_voter = VoterId(event.id().voter.0.saturating_add(1));
-            self.watermark = Watermark { log_head, end_voter, has_vouched: false };
+            self.watermark =
+                Watermark { log_head, end_voter, has_vouched: false, unused_voter: None, ..self.watermark };
         }
         self.watermark.has_vouched |=
             self.signer.get_signed_agreement().is_some_and(|(_, signed)| !signed.cut.resumes.contains_key(&self.key));
@@ -246,7 +274,8 @@ impl Engine {
     pub(super) fn is_known_device(&self) -> StoreResult<bool> {
         let Some(voter) = self.ledger.roster().find_voter_by_key(&self.key) else { return Ok(false) };
         let has_voted = self.watermark.end_voter.0.checked_sub(1).is_some_and(|last_id| last_id <= voter.id.0);
-        Ok(has_voted && !self.watermark.has_vouched || self.store.get_row(&RETIRED_VOTER, &())? == Some(voter.id))
+        let is_holder = has_voted || self.watermark.unused_voter == Some(voter.id);
+        Ok(is_holder && !self.watermark.has_vouched || self.store.get_row(&RETIRED_VOTER, &())? == Some(voter.id))
     }
 
     /// Gives up this device's voter ids and halts, because its member moves to another device. If it starts again, it

@@ -99,7 +99,8 @@ pub(crate) fn hash_endorsement(ballot: Ballot, cut_hash: Hash) -> Hash {
 }
 
 /// Returns the salt of a lost voter's `Resume`, with 48 bits of `random_bytes`. `is_known_device` states that its device
-/// has voted in this group and has vouched in no renewal since, or that its store was retired under its id in the roster.
+/// has voted in this group or owned its id in the roster, and has vouched in no renewal since, or that its store was
+/// retired under that id.
 pub(crate) fn build_resume_salt(mut random_bytes: [u8; 8], is_known_device: bool) -> [u8; 8] {
     random_bytes[6..].copy_from_slice(&if is_known_device { KNOWN_DEVICE_SUFFIX } else { [0; 2] });
     random_bytes

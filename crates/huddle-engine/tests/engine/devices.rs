@@ -312,6 +312,47 @@ fn restarted_voters_vouch_unasked_for_a_restore_on_the_same_device_or_a_move_aft
     }
 }
 
+/// Returns a group of two whose second voter has signed no event.
+fn form_group_without_newcomer_event() -> Network {
+    let mut network = Network::form_group(2);
+    network.run_for(Duration::from_secs(3));
+    assert_eq!(network.devices[1].engine.get_metrics().counters.get("gossip_sent_events").copied().unwrap_or(0), 0);
+    network
+}
+
+impl Network {
+    /// Starts device `index` on an empty store with its own counter, and joins with `invite`.
+    fn wipe_store(&mut self, index: usize, invite: &Invite) {
+        let later_devices = self.devices.split_off(index + 1);
+        let disk = Disk { store: MemoryDisk::new(), counter: self.devices.pop().unwrap().disk.counter };
+        self.now += STEP;
+        self.add_device(disk, |config, store, now| Engine::join(config, store, invite, "", now));
+        self.devices.extend(later_devices);
+    }
+}
+
+#[test]
+fn restarted_voter_vouches_unasked_for_a_wipe_on_a_device_that_has_signed_no_event() {
+    let mut network = form_group_without_newcomer_event();
+    let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+    network.wipe_store(1, &invite);
+    network.restart_device(0);
+    network.complete_transfer(0, "first", 1, 1);
+}
+
+#[test]
+fn counter_without_an_event_does_not_let_the_old_device_vouch_for_a_later_voter_id() {
+    let mut network = form_group_without_newcomer_event();
+    let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+    let newcomer_device = network.replace_device(1, network.copy_store(1));
+    network.complete_transfer(1, "after-move", 0, 1);
+    network.run_for(Duration::from_secs(3));
+    pay_on_second_device(&mut network, false);
+    network.devices[1].disk.counter = newcomer_device.counter;
+    network.wipe_store(1, &invite);
+    network.assert_device_unconfirmed(0);
+}
+
 /// Without the retirement, only the user can tell that case from a plain move of the second member.
 #[test]
 fn unretired_device_and_a_backup_on_a_new_device_hold_the_same_bytes_as_after_a_plain_move() {
