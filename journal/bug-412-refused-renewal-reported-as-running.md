@@ -9,4 +9,6 @@ Found by the ordering tester, a model. The notice said "All have answered" for g
 **Test.** `store_loss_at_any_time_of_a_leave_ends_in_a_recovery_or_its_refusal` and `restored_voters_at_different_heights_report_that_too_few_are_intact`.
 
 The tester's script for two restored voters now often fails for a correct result. One of its backups is a single payment old, and the group recovers instead of
-reporting a refusal: in 56 of 90 runs both voted again with all 81 payments, and the other 34 reported `too_few_intact_voters`. Presumably the counter repairs that store.
+reporting a refusal: in 56 of 90 runs both voted again with all 81 payments, and the other 34 reported `too_few_intact_voters`. The counter repairs that store
+if the payment took only one event of its voter: in ten further runs, the five that recovered had `engine_redone_commits` 1, and the five that refused had none.
+With three payments after the backup, both voters reported the refusal in ten of ten runs.
