@@ -31,7 +31,8 @@ async fn open_stall(State(node): State<Node>, Json(request): Json<NewStall>) -> 
 
 /// Open a stall that replaces this one, as one of its staff
 ///
-/// It needs no quorum. Settlement pays both stalls to the vendor. Repeating the request returns the same stall.
+/// It needs no quorum. Settlement pays both stalls to the vendor. Repeating the request returns the latest
+/// replacement, or replaces that if it has ended.
 #[utoipa::path(post, path = "/v1/groups/{group_id}/reopen", tag = "stalls", params(GroupPath),
     responses((status = OK, body = Status)))]
 async fn reopen_stall(State(node): State<Node>, SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Status>> {
