@@ -5,12 +5,14 @@ use std::fmt::Display;
 use anyhow::{Result, anyhow, bail, ensure};
 use encoding_rs::{UTF_8, WINDOWS_1252};
 
-use super::hidden_rows::has_hidden_rows;
+use super::hidden_rows::RowFormat;
 
 /// With one column nothing shows the delimiter, and the first one keeps `12,50` in one cell.
 const DELIMITERS: [u8; 4] = *b";\t,|";
 /// The header may follow this many title rows.
 const MAX_TITLE_ROWS: usize = 50;
+const HIDDEN_ROWS_CAUSE: &str =
+    "a quoted cell contains further rows; close its double quote, or remove its line breaks";
 /// The letters that have the same byte in Windows-1250, -1252, -1254 and -1257, the Latin code pages of Europe.
 const INVARIANT_LETTERS: &str = "ÄÉÓÖÜßäéóöü";
 
@@ -123,8 +125,11 @@ impl Sheet {
         for cell in &mut header.cells {
             *cell = if is_required(cell) { required_column.to_owned() } else { cell.to_lowercase() };
         }
+        let format = RowFormat { columns: &header.cells, required_column, units, delimiter };
+        let has_hidden_rows = header.has_unclosed_quote || format.has_hidden_rows(&header.untrimmed_cells, true);
+        ensure!(!has_hidden_rows, header.build_error(HIDDEN_ROWS_CAUSE));
         let rows = split_rows(&text, delimiter).filter(|row| row.number > header.number);
-        let rows: Vec<_> = rows.map(|row| fit_row(row, &header, required_column, delimiter)).collect::<Result<_>>()?;
+        let rows: Vec<_> = rows.map(|row| fit_row(row, &format)).collect::<Result<_>>()?;
         ensure!(!rows.is_empty(), header.build_error("no rows follow the header"));
         Ok(Self { header, rows, is_encoding_assumed })
     }
@@ -165,10 +170,11 @@ impl Sheet {
     }
 }
 
-/// Pads or trims `row` to the width of `header`.
-fn fit_row(mut row: Row, header: &Row, required_column: &str, delimiter: u8) -> Result<Row> {
-    let is_unnamed = |index| header.cells.get(index).is_none_or(String::is_empty);
-    let last_named_index = header.cells.iter().rposition(|name| !name.is_empty()).unwrap_or(0);
+/// Pads or trims `row` to the width of `format`.
+fn fit_row(mut row: Row, format: &RowFormat) -> Result<Row> {
+    let RowFormat { columns, delimiter, .. } = *format;
+    let is_unnamed = |index| columns.get(index).is_none_or(String::is_empty);
+    let last_named_index = columns.iter().rposition(|name| !name.is_empty()).unwrap_or(0);
     let has_surplus =
         (last_named_index..row.cells.len()).any(|index| is_unnamed(index) && !row.cells[index].is_empty());
     let may_split_number = |pair: &[String]| {
@@ -176,18 +182,19 @@ fn fit_row(mut row: Row, header: &Row, required_column: &str, delimiter: u8) -> 
             && pair[1].starts_with(|character: char| character.is_ascii_digit())
     };
     let is_misaligned =
-        delimiter == b',' && row.cells.len() != header.cells.len() && row.cells.windows(2).any(may_split_number);
+        delimiter == b',' && row.cells.len() != columns.len() && row.cells.windows(2).any(may_split_number);
     let cause = if row.cells.iter().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
         "the text is not UTF-8; save the file as \"CSV UTF-8\""
     } else if has_ditto_marks(&row, last_named_index + 1, delimiter) {
         "a double quote that is a whole cell hides the following cells; close its double quote, or replace a ditto mark with its value"
     } else if has_surplus || is_misaligned {
         "the cells do not match the header's columns; put a value that contains the delimiter in double quotes"
-    } else if row.has_unclosed_quote || has_hidden_rows(&row.untrimmed_cells, &header.cells, required_column, delimiter)
-    {
-        "a quoted cell contains further rows; close its double quote, or remove its line breaks"
+    } else if row.has_unclosed_quote || format.has_hidden_rows(&row.untrimmed_cells, false) {
+        HIDDEN_ROWS_CAUSE
+    } else if format.has_shifted_amount(&row.untrimmed_cells) {
+        "the row has fewer cells than the header, and another amount without its double quotes; remove stray quotes, or add the missing cells"
     } else {
-        row.cells.resize(header.cells.len(), String::new());
+        row.cells.resize(columns.len(), String::new());
         return Ok(row);
     };
     Err(row.build_error(cause))
@@ -277,6 +284,67 @@ mod tests {
         assert!(read_amounts("name,amount,note\nAnn,10,\"vip\nBen, 20,12\"\n").is_err());
         for text in ["name,note\nTacos,\"best\nBeer,\"\n", "name\n\"Tacos\nPizza 12\"\n"] {
             assert!(Sheet::parse(text.as_bytes(), "name", &[]).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn stray_quotes_are_refused_for_every_notation_of_an_amount() {
+        for (code, amount) in [
+            ("EUR", "10,00\u{a0}€"),
+            ("EUR", "1\u{202f}250,00 EUR"),
+            ("EUR", "\u{200f}١٢"),
+            ("CHF", "CHF 1’250.00"),
+            ("JPY", "５００"),
+            ("TOKENS", "10 Tokens"),
+        ] {
+            let currency = Currency::from_code(code, None).unwrap();
+            currency.parse_amount(amount).unwrap();
+            let text = format!("name;size;amount\nAl;\"large;{amount}\nBo;12\";{amount}\n");
+            let error = Sheet::parse(text.as_bytes(), "amount", &currency.list_units()).err().expect(amount);
+            assert_eq!(error.to_string(), format!("row 2: {HIDDEN_ROWS_CAUSE}"));
+        }
+    }
+
+    /// Every pair of cells, including the header's, with the required column at every index.
+    #[test]
+    fn stray_quotes_in_any_two_cells_never_change_the_required_column() {
+        for (column, prefix) in [("amount", String::new()), ("ticket", "t".repeat(64))] {
+            let expected = ["10", "20", "40"].map(|number| format!("{prefix}{number}"));
+            for (delimiter, column_index) in
+                [",", ";"].into_iter().flat_map(|text| [0, 1, 2, 3].map(|index| (text, index)))
+            {
+                for (first, second) in (0..16).flat_map(|second| (0..second).map(move |first| (first, second))) {
+                    let mut cells = Vec::new();
+                    for value in [column, &expected[0], &expected[1], &expected[2]] {
+                        let mut row =
+                            if value == column { vec!["name", "size", "count"] } else { vec!["Al", "large", "2"] };
+                        row.insert(column_index, value);
+                        cells.extend(row.into_iter().map(str::to_owned));
+                    }
+                    cells[first].insert(0, '"');
+                    cells[second].push('"');
+                    let text = String::from_iter(cells.chunks(4).map(|row| row.join(delimiter) + "\n"));
+                    let parse_value = |cell: &str| {
+                        let number = cell.strip_prefix(&prefix).and_then(|number| number.parse::<u64>().ok());
+                        number.map(|_| cell.to_owned()).ok_or("invalid value")
+                    };
+                    let result = Sheet::parse(text.as_bytes(), column, &[])
+                        .and_then(|sheet| sheet.parse_column(column, parse_value));
+                    assert!(result.ok().is_none_or(|values| values == expected), "{text}");
+                }
+            }
+        }
+        assert!(Sheet::parse(b"name,\"note\nTacos,tent 12\"\nBeer,\n", "name", &[]).is_err());
+    }
+
+    #[test]
+    fn wrapped_titles_and_short_rows_with_quoted_cells_are_accepted() {
+        for text in [
+            "\"Name\n(last, first)\",\"Amount\n(EUR)\",\"Day\n1\"\nAl,5,x\n",
+            "name,amount,note\n\"Smith, Al\",5\n",
+            "name,amount,note\nAl,\"5,00\"\n",
+        ] {
+            assert_eq!(read_amounts(text).expect(text), [500]);
         }
     }
 
