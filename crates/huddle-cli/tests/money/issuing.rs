@@ -131,6 +131,10 @@ async fn deleting_the_rows_that_refusals_name_leaves_exactly_the_orders() {
         "Mo,Al,5|Mo,Bo,5|Tu,Cy,5| Tu,Cy Total,5|Tu,Ed,8",
         "Mo,Al,5|Tu,Cy,9|Tu,Ed,4| Tu,Tagessumme,13|We,Bo,8",
         "Mo,Al,5|Mo,Bo,7|Tu,Cy,9| Total (EUR):,,12",
+        "Mo,Al,5|Mo,Bo,5| ,,10|Tu,Cy,9|,,4|Tu,Di,7",
+        "Mo,Al,5|,,5|Mo,Bo,7| ,,17|Tu,Cy,9|,,3|Tu,Ed,4| ,,16",
+        " ,,12|Mo,Al,5|Mo,Bo,7| ,,16|Tu,Cy,9|,,3|Tu,Ed,4",
+        "Mo,Al,5|Mo,Bo,7| Mo,,12|Tu,Cy,9|Tu,,3|Tu,Ed,4| Tu,,16",
     ] {
         let mut rows = Vec::from_iter(sheet.split('|'));
         while let Some(message) = find_refusal(&operator, &rows).await {
@@ -164,7 +168,6 @@ async fn orders_that_resemble_subtotals_are_issued() {
         "Tageskarte,Al,5|Tageskarte,Bo,5|Gesamtkarte,Cy,10|Tageskarte,Di,5",
         "Mo,Bo,7|Mo,Al,5|Mo,Suma Rao,5|Tu,Cy,9",
         "day,Al,5|day,Bo,5|vip,Cy,10|day,Di,5|day,Ed,5|vip,Fay,10",
-        "Mo,Al,5|Mo,Bo,5|,,10|Tu,Cy,9|,,4|Tu,Di,7",
         "Mo,Al,5|Mo,Bo,5|,Cy,10|Tu,Di,9",
     ] {
         assert_eq!(find_refusal(&operator, &Vec::from_iter(sheet.split('|'))).await, None, "{sheet}");

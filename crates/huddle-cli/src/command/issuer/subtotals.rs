@@ -49,7 +49,7 @@ struct OrderedRows<'a> {
 }
 
 impl OrderedRows<'_> {
-    /// Returns whether the rows at `indices`, which are all that have `marker`, are sums of the others.
+    /// Returns whether the rows at `indices`, which have `marker`, are sums of the others.
     fn are_sums(&self, marker: &Marker, indices: &[usize]) -> bool {
         let (amounts, row_count) = (&self.amounts, self.amounts.len());
         let unmarked_total = self.total - sum_amounts(indices.iter().map(|&index| &amounts[index]));
@@ -105,7 +105,28 @@ impl OrderedRows<'_> {
                 marked_indices.entry(marker).or_default().push(index);
             }
         }
-        marked_indices.into_iter().find(|(marker, indices)| self.are_sums(marker, indices)).map(|(_, indices)| indices)
+        if let Some((_, indices)) = marked_indices.iter().find(|(marker, indices)| self.are_sums(marker, indices)) {
+            return Some(indices.clone());
+        }
+        // An order can lack the same cell as the sums.
+        (marked_indices.iter().filter(|(marker, _)| !matches!(marker, Marker::Word(_))))
+            .find_map(|(marker, indices)| self.exclude_orders(indices).filter(|sums| self.are_sums(marker, sums)))
+    }
+
+    /// Returns the marked `indices` without those of orders, which sum no rows above them or are summands of a later sum.
+    /// Returns `None` if at least half of the orders have the marker, because it then does not distinguish a sum.
+    fn exclude_orders(&self, indices: &[usize]) -> Option<Vec<usize>> {
+        let (mut sums, mut end) = (Vec::new(), self.amounts.len());
+        for &index in indices.iter().rev() {
+            if index < end
+                && let Some(count) = count_summands(self.amounts[..index].iter().rev(), self.amounts[index])
+            {
+                sums.push(index);
+                end = index - count;
+            }
+        }
+        sums.reverse();
+        (indices.len() - sums.len() < self.amounts.len() - indices.len()).then_some(sums)
     }
 
     /// Returns the subtotals and the grand total if every other row is in a group that its sum follows, and the last row
