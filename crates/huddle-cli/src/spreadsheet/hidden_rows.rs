@@ -56,9 +56,10 @@ impl RowFormat<'_> {
         let remove_unit = |text: String, unit: &String| text.replacen(&unit.to_ascii_uppercase(), "", 1);
         let text = self.units.iter().fold(cell.trim().to_ascii_uppercase(), remove_unit);
         let number = text.trim_matches(|character: char| !character.is_numeric());
+        let has_letters_at_both_ends = text.starts_with(char::is_alphabetic) && text.ends_with(char::is_alphabetic);
         !number.is_empty()
             && text.matches(char::is_alphabetic).count() <= MAX_UNIT_LETTERS
-            && !(text.starts_with(char::is_alphabetic) && text.ends_with(char::is_alphabetic))
+            && !has_letters_at_both_ends
             && !number.contains(|character: char| character.is_alphabetic() || character == ':')
     }
 
