@@ -15,6 +15,8 @@ mod labels;
 mod layout;
 mod log;
 mod memory_disk;
+#[cfg(any(target_os = "linux", target_os = "android"))]
+mod page_cache;
 mod store;
 mod table;
 #[cfg(feature = "testing")]

@@ -64,13 +64,8 @@ fn open_locked_file(path: &Path) -> Result<Arc<dyn StorageBackend>> {
     // Syncing a new file does not make its directory entry durable.
     #[cfg(unix)]
     File::open(path.with_file_name("."))?.sync_all()?;
-    // After a failed sync ext4 keeps clean pages whose extents are still marked as unwritten. Writing such a page again
-    // does not change that mark, so it would read as zeros after a reboot. Only clean pages can be evicted.
     #[cfg(any(target_os = "linux", target_os = "android"))]
-    {
-        file.sync_data()?;
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).map_err(std::io::Error::from)?;
-    }
+    crate::page_cache::reload_file(&file)?;
     Ok(Arc::new(FileBackend::new(file)))
 }
 
