@@ -154,3 +154,20 @@ async fn openapi_document_defines_every_schema_that_it_references() {
         assert!(document["components"]["schemas"][name].is_object(), "schema {name} is missing");
     }
 }
+
+#[tokio::test]
+async fn waiting_submission_is_answered_as_pending_when_the_node_stops() {
+    let network = Network::start().await;
+    let [mut ann, mut ben] = network.form_group(["Ann", "Ben"]).await;
+    ben.process.kill().await.unwrap();
+    let group = ann.connect_group().await;
+    let deposit = json!({ "deposit": { "account": group.get_status().await.unwrap().key, "amount": 1 } });
+    let request = group.build_request(Method::PUT, "/submissions/first?wait_ms=20000").json(&deposit);
+    let stop_node = async {
+        common::wait_until(async || !group.list_pending_submissions().await.unwrap().is_empty()).await;
+        ann.process.stop().await.unwrap();
+    };
+    let (response, ()) = tokio::join!(request.send(), stop_node);
+    let body = response.unwrap().json::<Value>().await.unwrap();
+    assert_eq!(body["state"], "pending", "{body}");
+}

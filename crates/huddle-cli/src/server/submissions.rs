@@ -131,6 +131,8 @@ async fn wait_for_outcome(
 ) -> ApiResult<Json<SubmissionView>> {
     if !timeout.is_zero()
         && let Ok(outcome) = tokio::time::timeout(timeout, group.wait_for_submission(&submission.id)).await
+        // A stored submission stays pending when the node stops.
+        && !matches!(outcome, Err(huddle_node::Error::GroupUnavailable { .. }))
     {
         return Ok(Json(outcome?));
     }
