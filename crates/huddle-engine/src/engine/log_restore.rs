@@ -40,6 +40,8 @@ impl Engine {
         let is_lost = |position| {
             (self.signer.is_restored || self.is_senior_voter())
                 && restore.verified_length.is_none_or(|length| position < length)
+                // In a large roster under load, later gaps may never end.
+                || self.is_senior_voter() && roster.voters.len() <= MAX_SMALL_VOTER_COUNT
                 || position < self.local.unknown_entries_end
         };
         let lacks_records =
@@ -52,12 +54,11 @@ impl Engine {
                 || !self.ledger.is_closed() && roster.voters.iter().filter(lacks_records).count() < roster.get_quorum())
     }
 
-    /// Returns whether this is one of the two oldest accounts of a small roster, which may hold the only copies.
+    /// Returns whether this is one of the two oldest accounts of the roster, which may hold the only copies.
     pub(super) fn is_senior_voter(&self) -> bool {
         let roster = self.ledger.roster();
-        roster.voters.len() <= MAX_SMALL_VOTER_COUNT
-            && (roster.find_voter_by_key(&self.key))
-                .is_some_and(|own| roster.voters.iter().filter(|voter| voter.account < own.account).count() < 2)
+        (roster.find_voter_by_key(&self.key))
+            .is_some_and(|own| roster.voters.iter().filter(|voter| voter.account < own.account).count() < 2)
     }
 
     fn is_backfill_stalled(&self) -> bool {

@@ -259,6 +259,21 @@ fn second_voter_waits_for_the_log_again_after_a_rejoin() {
 }
 
 #[test]
+fn second_voter_waits_for_the_records_that_it_missed_while_asleep() {
+    let mut network = create_group_with_past_epochs();
+    let visitors = [(); 3].map(|()| network.add_member());
+    network.devices[1].engine.sleep(network.now).unwrap();
+    for visitor in visitors {
+        network.complete_transfers(visitor, 0, 200);
+        network.run_for(OUTAGE_DURATION);
+    }
+    network.devices[1].engine.wake(network.now).unwrap();
+    network.wait_until(1, |engine| engine.find_log_gap().is_some());
+    network.wait_for_phase(1, Phase::Voting);
+    assert_eq!(network.devices[1].engine.find_log_gap(), None);
+}
+
+#[test]
 fn wait_for_a_restored_log_ends_if_no_voter_can_prove_its_records() {
     let mut network = create_group_with_past_epochs();
     network.run_for(Duration::from_secs(10));
@@ -284,11 +299,10 @@ fn second_voter_waits_for_the_log_of_a_dissolved_group() {
 }
 
 #[test]
-#[should_panic(expected = "bug 140")]
 fn one_of_many_simultaneous_joiners_waits_for_the_log() {
     let mut network = create_group_with_one_holder();
     let joiners = network.devices.len()..network.devices.len() + 9;
     joiners.clone().for_each(|_| network.start_member());
     joiners.clone().for_each(|index| network.wait_for_phase(index, Phase::Voting));
-    assert!(network.devices[joiners].iter().any(|device| device.engine.find_log_gap().is_none()), "bug 140");
+    assert!(network.devices[joiners].iter().any(|device| device.engine.find_log_gap().is_none()));
 }
