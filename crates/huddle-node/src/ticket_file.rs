@@ -1,7 +1,7 @@
 //! The file that holds the device's prepaid tickets and how far each is spent.
 //!
 //! A counter in the state directory repeats each ticket's usage and prevails over the file, so that a restored file signs no
-//! offset twice and loses no returned value.
+//! offset twice and loses no returned value. The evidence of each return is in both directories too.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -9,6 +9,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use huddle_engine::{Error as EngineError, HeldTicket, TicketStore, TicketUsage};
+use huddle_ledger::{Proof, verify_proof_file};
 use huddle_types::{Amount, BearerTicket, DirectVerifier, GroupId, Hash, PublicKey, TicketRevocation, codec};
 use parking_lot::Mutex;
 use rustix::fs::{FlockOperation, flock};
@@ -144,6 +145,18 @@ fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
     }
 }
 
+fn build_evidence_path(directory: &Path, group: &GroupId) -> PathBuf {
+    directory.join(format!("{group}.json"))
+}
+
+/// Returns the log length that the proof file `statement` proves, or `None` if it does not verify.
+fn verify_log_length(statement: &str) -> Option<u64> {
+    match verify_proof_file(statement.as_bytes(), None, &DirectVerifier) {
+        Ok(Proof::Statement(statement)) => Some(statement.log().length()),
+        _ => None,
+    }
+}
+
 impl TicketFile {
     /// Tickets that cannot be loaded are unavailable, and their files stay as they are. The device's groups still run.
     pub fn open(data_directory: &Path, counter_path: PathBuf) -> Self {
@@ -192,6 +205,9 @@ impl TicketFile {
 
     fn load_state(&self) -> Result<State> {
         let mut state = State { lock_file: self.lock_counters()?, tickets: Vec::new(), counters: BTreeMap::new() };
+        if let Err(error) = self.replicate_evidence() {
+            tracing::warn!(%error, "failed to replicate the ticket evidence");
+        }
         if let Some(bytes) = read_if_present(&self.counter_path)? {
             state.counters = decode_counters(&bytes).with_path(&self.counter_path)?;
         }
@@ -243,21 +259,50 @@ impl TicketFile {
         Ok(())
     }
 
-    /// Returns the group and the text of each saved statement, by group id.
+    /// Returns the directories that hold evidence. The first outlasts a restore, and the second a move to another device.
+    fn get_evidence_directories(&self) -> [PathBuf; 2] {
+        [self.counter_path.with_file_name(""), self.path.with_file_name(EVIDENCE_DIRECTORY_NAME)]
+    }
+
+    /// Returns the text of each group's latest saved statement.
     pub fn list_evidence(&self) -> Result<BTreeMap<GroupId, String>> {
-        let directory = self.path.with_file_name(EVIDENCE_DIRECTORY_NAME);
-        let mut statements = BTreeMap::new();
-        if directory.exists() {
-            for entry in std::fs::read_dir(&directory).with_path(&directory)? {
-                let path = entry.with_path(&directory)?.path();
+        let mut statements = BTreeMap::<GroupId, String>::new();
+        for directory in self.get_evidence_directories().iter().filter(|directory| directory.exists()) {
+            for entry in std::fs::read_dir(directory).with_path(directory)? {
+                let path = entry.with_path(directory)?.path();
                 if let Some(group) =
                     path.file_name().and_then(|name| name.to_str()?.strip_suffix(".json")?.parse().ok())
                 {
-                    statements.insert(group, std::fs::read_to_string(&path).with_path(&path)?);
+                    let text = String::from_utf8_lossy(&std::fs::read(&path).with_path(&path)?).into_owned();
+                    let is_older = |kept: &String| *kept != text && verify_log_length(kept) < verify_log_length(&text);
+                    if statements.get(&group).is_none_or(is_older) {
+                        statements.insert(group, text);
+                    }
                 }
             }
         }
         Ok(statements)
+    }
+
+    /// Makes `statement` the evidence of `group` in both directories.
+    fn write_evidence(&self, group: &GroupId, statement: &str) -> Result<()> {
+        for directory in self.get_evidence_directories() {
+            std::fs::create_dir_all(&directory).with_path(&directory)?;
+            write_private_file(&build_evidence_path(&directory, group), statement.as_bytes())?;
+        }
+        Ok(())
+    }
+
+    /// Rewrites the evidence whose two copies differ: after a restore, a move, or an upgrade from a release with one copy.
+    fn replicate_evidence(&self) -> Result<()> {
+        for (group, statement) in self.list_evidence()? {
+            let read_copy = |directory: PathBuf| read_if_present(&build_evidence_path(&directory, &group));
+            let [state_copy, data_copy] = self.get_evidence_directories().map(read_copy);
+            if state_copy? != data_copy? {
+                self.write_evidence(&group, &statement)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -285,10 +330,7 @@ impl TicketStore for TicketFile {
 
     /// The write to the ticket file that follows syncs the new directory's entry.
     fn save_evidence(&self, group: &GroupId, statement: &str) -> huddle_engine::Result<()> {
-        let directory = self.path.with_file_name(EVIDENCE_DIRECTORY_NAME);
-        (std::fs::create_dir_all(&directory).with_path(&directory))
-            .and_then(|()| write_private_file(&directory.join(format!("{group}.json")), statement.as_bytes()))
-            .map_err(|error| EngineError::Storage(error.to_string()))
+        self.write_evidence(group, statement).map_err(|error| EngineError::Storage(error.to_string()))
     }
 }
 

@@ -1,3 +1,4 @@
+use huddle_ledger::testing::{TestGroup, create_genesis};
 use huddle_types::{Currency, KeySeed, SecretKey};
 
 use super::*;
@@ -158,5 +159,33 @@ fn damaged_file_makes_only_the_tickets_unavailable_and_is_kept() {
         assert!(file.check_available().unwrap_err().to_string().contains(&format!("{name}: the file is corrupt")));
         assert_eq!(add_ticket(&file, &issue_ticket(4, 100)).unwrap_err().get_code(), "tickets_unavailable");
         assert_eq!(std::fs::read(&path).unwrap(), bytes);
+    }
+}
+
+/// Returns two statement files of one group, the older first.
+fn export_statements() -> [String; 2] {
+    let mut group = TestGroup::new(create_genesis(0));
+    [(); 2].map(|()| {
+        group.join_by_invite();
+        group.certify_checkpoint();
+        Proof::Statement(Box::new(group.export_statement())).to_json()
+    })
+}
+
+#[test]
+fn latest_evidence_outlasts_a_missing_stale_or_corrupt_copy_in_either_directory() {
+    let [stale, latest] = export_statements();
+    for replacement in [None, Some(stale.as_bytes()), Some(&[0xff][..])] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut file = open_file(&directory);
+        file.save_evidence(&GROUP, &latest).unwrap();
+        // Each iteration after the first depends on the copy that the previous one repaired.
+        for evidence_directory in file.get_evidence_directories().iter().rev().cycle().take(3) {
+            file.close();
+            let path = build_evidence_path(evidence_directory, &GROUP);
+            replacement.map_or_else(|| std::fs::remove_file(&path), |bytes| std::fs::write(&path, bytes)).unwrap();
+            file = open_file(&directory);
+            assert_eq!(file.list_evidence().unwrap(), BTreeMap::from([(GROUP, latest.clone())]));
+        }
     }
 }
