@@ -81,12 +81,17 @@ pub(crate) struct Selection {
     pub proven_payments: ProvenPayments,
 }
 
-/// Sums the transfers whose records `copies` of one history show. A refund is exempt from withholding already.
-fn sum_proven_payments<'a>(copies: impl Iterator<Item = &'a VerifiedStatement>) -> ProvenPayments {
-    let records = BTreeMap::from_iter(copies.flat_map(VerifiedStatement::iter_proven_records));
+/// Sums the transfers whose records `latest` and its earlier `copies` show, less the refunds that `latest` lists.
+fn sum_proven_payments(latest: &VerifiedStatement, copies: &[VerifiedStatement]) -> ProvenPayments {
+    let records = BTreeMap::from_iter(copies.iter().chain([latest]).flat_map(VerifiedStatement::iter_proven_records));
+    let refunds = BTreeMap::from_iter(latest.list_accounts().into_iter().map(|account| (account.id, &account.refunds)));
     let mut payments = ProvenPayments::new();
-    for (payer, transfer) in records.values().filter_map(|record| record.as_member_payment()) {
-        *payments.entry(transfer.payee).or_default().entry(payer).or_default() += i128::from(transfer.amount);
+    for (position, record) in records {
+        if let Some((payer, transfer)) = record.as_member_payment() {
+            let refunded = refunds.get(&payer).and_then(|refunds| refunds.get(&position)).copied().unwrap_or(0);
+            *payments.entry((payer, transfer.payee)).or_default() +=
+                i128::from(transfer.amount.saturating_sub(refunded));
+        }
     }
     payments
 }
@@ -127,7 +132,7 @@ impl Selection {
         let latest = pop_latest(&mut copies, &mut reasons);
         let Some(conflict) = HistoryConflict::find(&latest, &copies).map(Box::new) else {
             let missing_credentials = report_missing_accounts(std::slice::from_ref(&latest), &mut reasons);
-            let proven_payments = sum_proven_payments(copies.iter().chain([&latest]));
+            let proven_payments = sum_proven_payments(&latest, &copies);
             let statement = latest.add_earlier_accounts(&copies);
             return Self { statement, reasons, missing_credentials, proven_payments };
         };

@@ -3,15 +3,19 @@
 //! A state holds each account's totals, and not who paid whom. So the payouts are divided into layers, which bear a
 //! refusal in turn. Nobody's own unspent funds are withheld for another's draw.
 
+mod flow;
+
 use std::collections::BTreeMap;
 
+use huddle_ledger::get_refunded_total;
 use huddle_types::{Account, AccountId, Amount};
 
+use self::flow::{Capacities, Vertex, compute_residual_capacities};
 use crate::disputes::Finding;
 use crate::{GroupSettlement, WithheldGroup, WithholdingReason};
 
-/// The sums of the payments whose records the files show, by payee and then payer. Sales and refunds are excluded.
-pub(crate) type ProvenPayments = BTreeMap<AccountId, BTreeMap<AccountId, i128>>;
+/// The sums of the payments whose records the files show, less their refunds, by payer and payee. Sales are excluded.
+pub(crate) type ProvenPayments = BTreeMap<(AccountId, AccountId), i128>;
 
 type AccountStates<'a> = BTreeMap<AccountId, (&'a Account, Finding)>;
 
@@ -25,7 +29,7 @@ enum Layer {
     Members,
     /// What account 0 received.
     Takings,
-    /// The result of [`compute_valid_credit`], which `Members` excludes.
+    /// What [`exempt_valid_credit`] excludes from `Members`.
     ValidCredit,
 }
 
@@ -34,43 +38,39 @@ fn get_valid_funds(account: &Account, finding: &Finding) -> i128 {
     account.get_deposited_total() + finding.valid - finding.disputable
 }
 
-/// Returns the most refused value that each account can have held: its own refused draws, what it received without a
-/// record in `payments`, and the payments from any account for which the result is not zero.
-fn compute_tainted_totals(accounts: &AccountStates, payments: &ProvenPayments) -> BTreeMap<AccountId, i128> {
-    let (mut totals, mut payees_by_payer) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-    for (&id, (account, finding)) in accounts {
-        let mut untraced = account.get_received_total() - account.get_returned_total();
-        for (payer, &amount) in
-            payments.get(&id).into_iter().flatten().filter(|(payer, _)| accounts.contains_key(payer))
-        {
-            payees_by_payer.entry(*payer).or_default().push((id, amount));
-            untraced -= amount;
-        }
-        totals.insert(id, account.get_drawn_total() - finding.valid + finding.disputable + untraced.max(0));
-    }
-    let mut queue = Vec::from_iter(totals.iter().filter(|(_, total)| **total > 0).map(|(&id, _)| id));
-    while let Some(payer) = queue.pop() {
-        for (payee, amount) in payees_by_payer.remove(&payer).unwrap_or_default() {
-            *totals.entry(payee).or_default() += amount;
-            queue.push(payee);
+/// Moves the part of the `payments` that holds no refused value to the `valid_credit` of the `exposures` of `accounts`.
+///
+/// Refused draws, and credits that no record explains, flow along the net payments to the nearest accounts that still
+/// hold received funds. So an account passes on no more of them than it got, and no detour through others hides any.
+fn exempt_valid_credit(exposures: &mut [Exposure], accounts: &AccountStates, payments: &ProvenPayments) {
+    let mut capacities = Capacities::new();
+    let (mut paid_totals, mut received_totals) = (BTreeMap::<_, i128>::new(), BTreeMap::<_, i128>::new());
+    for (&(payer, payee), amount) in payments {
+        if accounts.contains_key(&payer) && accounts.contains_key(&payee) {
+            let net_amount = amount - payments.get(&(payee, payer)).unwrap_or(&0);
+            capacities.insert((Vertex::Account(payer), Vertex::Account(payee)), net_amount.max(0));
+            *paid_totals.entry(payer).or_default() += amount;
+            *received_totals.entry(payee).or_default() += amount;
         }
     }
-    totals
-}
-
-/// Returns how much `payee` still holds of the `payments` that exceed their payers' [`compute_tainted_totals`].
-fn compute_valid_credit(
-    payee: AccountId,
-    accounts: &AccountStates,
-    payments: &ProvenPayments,
-    tainted_totals: &BTreeMap<AccountId, i128>,
-) -> i128 {
-    let received = payments.get(&payee).into_iter().flatten();
-    let valid_amounts = received.filter_map(|(payer, amount)| Some((amount - tainted_totals.get(payer)?).max(0)));
-    let (account, finding) = &accounts[&payee];
-    let spent_credit =
-        i128::from(account.spent_total) - account.get_returned_total() - get_valid_funds(account, finding);
-    valid_amounts.sum::<i128>() - spent_credit.max(0)
+    let get_proven_credit = |id| received_totals.get(&id).copied().unwrap_or(0);
+    for ((&id, (account, _)), exposure) in accounts.iter().zip(&*exposures) {
+        // Each refund that an account receives, or signs for the takings, has an equal debit among these.
+        let untraced_debit = i128::from(account.spent_total) - paid_totals.get(&id).unwrap_or(&0);
+        let untraced_credit =
+            account.get_received_total() - get_proven_credit(id) - untraced_debit.max(account.get_returned_total());
+        let spent_refused = exposure.refused.iter().sum::<i128>() - exposure.unspent;
+        capacities.insert((Vertex::Source, Vertex::Account(id)), spent_refused.max(0) + untraced_credit.max(0));
+        capacities.insert((Vertex::Account(id), Vertex::Sink), exposure.received);
+    }
+    let residual_capacities = compute_residual_capacities(capacities);
+    for ((&id, (account, _)), exposure) in accounts.iter().zip(exposures) {
+        // `received` includes the refunds that the account no longer lists.
+        let has_evicted_refunds = get_refunded_total(account, 0).is_err();
+        let limit = if has_evicted_refunds { i128::MAX } else { get_proven_credit(id) };
+        exposure.valid_credit = residual_capacities[&(Vertex::Account(id), Vertex::Sink)].min(limit);
+        exposure.received -= exposure.valid_credit;
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -104,25 +104,20 @@ pub(crate) struct GroupPayouts {
 impl GroupPayouts {
     /// Withholds the charge-backs of `group`. `accounts` has the state and the finding of each of `group.accounts`.
     pub fn new(group: GroupSettlement, accounts: &AccountStates, proven_payments: &ProvenPayments) -> Self {
-        let (mut unpaid_own_funds, tainted_totals) = (0, compute_tainted_totals(accounts, proven_payments));
-        let exposures = Vec::from_iter(accounts.values().zip(&group.accounts).map(|((account, finding), payout)| {
-            let (owed, deposited) = (i128::from(payout.owed_by_issuer), account.get_deposited_total());
-            let refunded = account.refunds.values().copied().map(i128::from).sum::<i128>();
-            let received = (account.get_received_total() - refunded.max(account.get_returned_total()))
-                .max(owed - deposited - account.get_drawn_total())
-                .clamp(0, owed);
-            let refused = [account.get_drawn_total() - finding.valid, finding.disputable];
-            let own_funds = get_valid_funds(account, finding).min(account.balance.into());
-            unpaid_own_funds += (own_funds - owed).max(0);
-            let valid_credit =
-                compute_valid_credit(account.id, accounts, proven_payments, &tainted_totals).clamp(0, received);
-            Exposure {
-                unspent: (owed - received - deposited).max(0),
-                received: received - valid_credit,
-                valid_credit,
-                refused,
-            }
-        }));
+        let mut unpaid_own_funds = 0;
+        let mut exposures =
+            Vec::from_iter(accounts.values().zip(&group.accounts).map(|((account, finding), payout)| {
+                let (owed, deposited) = (i128::from(payout.owed_by_issuer), account.get_deposited_total());
+                let refunded = account.refunds.values().copied().map(i128::from).sum::<i128>();
+                let received = (account.get_received_total() - refunded.max(account.get_returned_total()))
+                    .max(owed - deposited - account.get_drawn_total())
+                    .clamp(0, owed);
+                let refused = [account.get_drawn_total() - finding.valid, finding.disputable];
+                let own_funds = get_valid_funds(account, finding).min(account.balance.into());
+                unpaid_own_funds += (own_funds - owed).max(0);
+                Exposure { unspent: (owed - received - deposited).max(0), received, valid_credit: 0, refused }
+            }));
+        exempt_valid_credit(&mut exposures, accounts, proven_payments);
         let limits = [0, 1].map(|index| exposures.iter().map(|exposure| exposure.refused[index]).sum());
         let mut payouts = Self { group, exposures, limits, unpaid_own_funds, disputed_credit: 0 };
         // Only the vendor's voters can claim what they gave back.

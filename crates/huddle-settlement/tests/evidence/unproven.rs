@@ -268,3 +268,76 @@ fn customer_that_no_double_drawn_value_can_reach_is_paid_in_full() {
     }
     assert!(exempt_total > 0);
 }
+
+/// Has a cheat pay a ticket of 30, which an earlier stall has drawn, to the last of five customers with top-ups of 100.
+/// Then runs `add_payments`, and returns what each customer bears. The takings must bear nothing.
+fn list_disputed_amounts(add_payments: impl Fn(&mut TestGroup, [AccountId; 5])) -> [Amount; 5] {
+    let (mut stalls, bearer) = ([0, 1].map(open_stall), issue_ticket(0, 30));
+    spend_ticket(&mut stalls[0], &bearer, FOUNDER);
+    let customers = [1, 2, 3, 4, 5].map(|index| join_with_top_up(&mut stalls[1], &issue_ticket(index, 1), 100));
+    spend_ticket(&mut stalls[1], &issue_ticket(6, 50), FOUNDER);
+    spend_ticket(&mut stalls[1], &bearer, customers[4]);
+    add_payments(&mut stalls[1], customers);
+    let settlement = settle_checked(&stalls.each_mut().map(close_with_member_payments));
+    assert_eq!(settlement.currencies[0].totals.disputed, 30);
+    let group = settlement.groups.iter().find(|group| group.group == *stalls[1].ledger.group()).unwrap();
+    assert_eq!(group.accounts[0].disputed, 0);
+    customers.map(|id| group.find_account(id).unwrap().disputed)
+}
+
+#[test]
+fn refunds_to_a_balance_expose_no_later_payment_to_a_dispute() {
+    // An account lists only its latest 32 refunds.
+    for refund_count in [1, 34] {
+        let amounts = list_disputed_amounts(|stall, [payee, payer, ..]| {
+            for _ in 0..refund_count {
+                let position = stall.log.len() as Position;
+                transfer_amount(stall, [payer, FOUNDER], 30);
+                refund_sale(stall, position);
+            }
+            transfer_amount(stall, [payer, payee], 30);
+        });
+        assert_eq!(amounts, [0, 0, 0, 0, 30], "refund_count {refund_count}");
+    }
+}
+
+#[test]
+fn customers_bear_no_more_than_an_accomplice_paid_them_despite_parallel_paths_and_cycles() {
+    let amounts = list_disputed_amounts(|stall, [payee, left, right, payer, accomplice]| {
+        transfer_amount(stall, [accomplice, payer], 1);
+        transfer_amount(stall, [payee, payer], 99);
+        for intermediary in [left, right] {
+            transfer_amount(stall, [payer, intermediary], 100);
+            transfer_amount(stall, [intermediary, payee], 200);
+        }
+    });
+    assert_eq!(amounts, [0, 0, 0, 0, 30]);
+    let amounts = list_disputed_amounts(|stall, [payee, intermediary, payer, holder, accomplice]| {
+        transfer_amount(stall, [accomplice, payer], 1);
+        transfer_amount(stall, [accomplice, holder], 29);
+        transfer_amount(stall, [accomplice, FOUNDER], 100);
+        transfer_amount(stall, [payee, payer], 99);
+        transfer_amount(stall, [payer, intermediary], 200);
+        transfer_amount(stall, [intermediary, payee], 300);
+    });
+    assert_eq!(amounts, [1, 0, 0, 29, 0]);
+}
+
+#[test]
+fn payment_that_is_refunded_or_paid_back_exposes_no_other_to_a_dispute() {
+    for is_refund in [false, true] {
+        let amounts = list_disputed_amounts(|stall, [payee, payer, holder, intermediary, accomplice]| {
+            let position = stall.log.len() as Position;
+            transfer_amount(stall, [accomplice, payer], 30);
+            if is_refund {
+                refund_sale(stall, position);
+            } else {
+                transfer_amount(stall, [payer, accomplice], 30);
+            }
+            transfer_amount(stall, [payer, payee], 100);
+            transfer_amount(stall, [accomplice, intermediary], 130);
+            transfer_amount(stall, [intermediary, holder], 230);
+        });
+        assert_eq!(amounts, [0, 0, 30, 0, 0], "is_refund {is_refund}");
+    }
+}
