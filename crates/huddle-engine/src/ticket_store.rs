@@ -56,6 +56,11 @@ impl HeldTicket {
         Self { bearer, revocation: None, is_unverified: false, is_unconfirmed: false, is_blocked: false, usage }
     }
 
+    /// Returns whether the ticket may have draws that its `usage` does not record.
+    pub fn has_unknown_usage(&self) -> bool {
+        self.is_unverified || self.is_unconfirmed
+    }
+
     /// Returns the value that any group can still receive.
     pub fn get_remaining_value(&self) -> Amount {
         self.get_spendable_end().saturating_sub(self.usage.signed_end)

@@ -89,5 +89,6 @@ async fn join_group(State(node): State<Node>, Json(request): Json<JoinRequest>) 
 }
 
 pub fn parse_invite(text: &str) -> huddle_node::Result<Invite> {
-    text.parse::<Invite>().map_err(|error| huddle_engine::Error::InvalidInvite(error.to_string()).into())
+    let invite = text.parse::<huddle_types::PaymentCode>().map(|code| code.invite);
+    invite.map_err(|error| huddle_engine::Error::InvalidInvite(error.to_string()).into())
 }

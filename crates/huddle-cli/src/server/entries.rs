@@ -1,10 +1,11 @@
 //! Routes that read final entries, by page or as a stream.
 
 use axum::body::Body;
+use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use futures_util::{Stream, StreamExt, stream};
-use huddle_api::{EntryQuery, HeadQuery, Order, Scope, StreamQuery, Update};
+use huddle_api::{EntryQuery, HeadQuery, Order, SalesQuery, Scope, StreamQuery, Update};
 use huddle_engine::{EntryPage, LogHead, PageQuery, Status};
 use huddle_node::{Feed, Group, Node, Subscription};
 use tokio::sync::watch;
@@ -12,12 +13,16 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::{ApiError, ApiResult};
-use super::extract::{GroupPath, Json, Query, SelectedGroup};
+use super::extract::{GroupPath, Json, Path, Query, SelectedGroup};
 
 const DEFAULT_PAGE_LIMIT: usize = 100;
 
 pub fn build_routes() -> OpenApiRouter<Node> {
-    OpenApiRouter::new().routes(routes!(read_entries)).routes(routes!(stream_updates)).routes(routes!(get_log_head))
+    OpenApiRouter::new()
+        .routes(routes!(read_entries))
+        .routes(routes!(read_submitted_entries))
+        .routes(routes!(stream_updates))
+        .routes(routes!(get_log_head))
 }
 
 pub fn build_page_query(order: Order, cursor: Option<u64>, limit: Option<usize>) -> PageQuery {
@@ -38,6 +43,21 @@ async fn read_entries(
         Scope::Own => engine.read_history(page_query),
         Scope::All => engine.read_log(page_query),
     })?))
+}
+
+/// Read a page of the final entries that this account submitted
+///
+/// With the pending submissions, read first, they are all that can have had an effect. It fails with `log_unavailable`
+/// while those of a lost store may be missing, also if the node has to join the group again to fetch them. A page may be
+/// short or empty. There is no more once `next_cursor` stops changing.
+#[utoipa::path(get, path = "/v1/groups/{group_id}/submitted-entries", tag = "log", params(GroupPath, SalesQuery),
+    responses((status = OK, body = EntryPage)))]
+async fn read_submitted_entries(
+    State(node): State<Node>,
+    Path(GroupPath { group_id }): Path<GroupPath>,
+    Query(query): Query<SalesQuery>,
+) -> ApiResult<Json<EntryPage>> {
+    Ok(Json(node.read_submitted_entries(group_id, build_page_query(query.order, query.cursor, query.limit))?))
 }
 
 /// Get the Merkle root of the log or of a prefix

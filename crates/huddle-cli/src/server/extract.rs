@@ -36,7 +36,7 @@ pub struct Path<T>(pub T);
 pub struct GroupPath {
     /// The group's id, in hexadecimal.
     #[param(value_type = String)]
-    group_id: GroupId,
+    pub group_id: GroupId,
 }
 
 /// The group that the path's `{group_id}` names.

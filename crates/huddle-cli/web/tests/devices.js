@@ -88,14 +88,25 @@ export class Device {
    * @returns {Promise<void>}
    */
   async setClockOffset(offsetMs) {
+    await this.callApi("PUT", "/v1/node/clock-offset", { offset_ms: offsetMs });
+  }
+
+  /**
+   * @param {"GET" | "PUT"} method
+   * @param {string} path
+   * @param {unknown} [body]
+   * @returns {Promise<Response>} A response with a status of 2xx.
+   */
+  async callApi(method, path, body) {
     /** @type {(name: string) => Promise<string>} */
     const readValue = async (name) => (await readFile(join(this.dataDirectory, name), "utf8")).trim();
-    const response = await fetch(`${await readValue("api-url")}/v1/node/clock-offset`, {
-      method: "PUT",
+    const response = await fetch(`${await readValue("api-url")}${path}`, {
+      method,
       headers: { authorization: `Bearer ${await readValue("api-token")}`, "content-type": "application/json" },
-      body: JSON.stringify({ offset_ms: offsetMs }),
+      body: JSON.stringify(body),
     });
-    if (!response.ok) throw new Error(`clock-offset failed with status ${response.status}`);
+    if (!response.ok) throw new Error(`${method} ${path} failed with status ${response.status}`);
+    return response;
   }
 
   /** @returns {Promise<void>} */

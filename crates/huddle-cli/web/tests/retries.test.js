@@ -1,6 +1,7 @@
 // A user who tries again pays once, and sees the true outcome.
 
 import assert from "node:assert/strict";
+import { rm } from "node:fs/promises";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import {
@@ -12,9 +13,21 @@ import {
   waitForDialogText,
   waitForText,
 } from "./devices.js";
-import { clickButton, pasteCode, readOrder, saveScreenshot, sendPayment, submitForm, waitForItem } from "./harness.js";
+import {
+  clickButton,
+  pasteCode,
+  readOrder,
+  saveScreenshot,
+  sendPayment,
+  submitForm,
+  TIMEOUT_MS,
+  waitForItem,
+} from "./harness.js";
 
 /** @import { Page } from "playwright-core" */
+/** @import { Device } from "./devices.js" */
+
+const DAY_MS = 86_400_000;
 
 /**
  * @param {Page} page
@@ -218,7 +231,12 @@ test("a price code that a deleted store paid is not paid again, and its order is
   const page = await customer.openWallet();
   await pasteCode(page, "Pay a stall", priceCode);
   await waitForDialogText(page, "left to spend");
+  till.isIsolated = true;
   await submitForm(page);
+  await page.getByLabel("I have not sent this before").check();
+  await submitForm(page);
+  await waitForText(page, "Not paid yet");
+  till.isIsolated = false;
   await readOrder(page, "8.00 EUR");
   await waitForText(page, "Left on your ticket40.00 EUR");
   assert.equal((await till.runJson("balance")).final, 1000);
@@ -246,3 +264,129 @@ for (const offsetMs of [120_000, -120_000]) {
     await readOrder(await openStallScreen(), "7.00 EUR");
   });
 }
+
+/**
+ * Pays 9.00 from a page that gets no response, and waits until the purchase is final.
+ * @param {Device} customer
+ * @param {string} code
+ * @returns {Promise<void>}
+ */
+async function payWithLostResponse(customer, code) {
+  const page = await customer.openWallet();
+  await dropNextResponse(page, "**/stall-payments");
+  await payCode(page, code, "9");
+  await waitForDialogText(page, "may still complete");
+  await customer.waitForStatus((status) => status.pending_count === 0);
+}
+
+for (const hasPrice of [true, false]) {
+  test(`after a restore from before the first visit, a ${hasPrice ? "price" : "stall"} code's form names the lost purchase`, async (context) => {
+    const { till, customer, code } = await openStall(context);
+    await customer.createBackup();
+    await payWithLostResponse(customer, code);
+    await customer.restoreBackup();
+    const page = await customer.openWallet();
+    await pasteCode(page, "Pay a stall", hasPrice ? await till.runLine("stall price 9") : code);
+    await waitForDialogText(page, "left to spend");
+    await submitForm(page, hasPrice ? {} : { Amount: "9" });
+    await page.getByRole("dialog").getByRole("checkbox").waitFor();
+    await customer.waitForStatus((status) => status.is_current);
+    await submitForm(page);
+    await waitForDialogText(page, "You already paid this as order");
+    assert.equal((await till.runJson("balance")).final, 900);
+    await page.getByLabel("I want a second one").check();
+    await submitForm(page);
+    await waitForText(page, "Left on your ticket32.00 EUR");
+  });
+}
+
+test("a wiped store asks while the stall is out of range, before and after it starts joining", async (context) => {
+  const { till, customer, code } = await openStall(context);
+  await payWithLostResponse(customer, code);
+  await customer.killNode();
+  await rm(`${customer.dataDirectory}/groups`, { recursive: true });
+  till.isIsolated = true;
+  await customer.startNode();
+  for (let formIndex = 0; formIndex < 2; formIndex++) {
+    const page = await customer.openWallet();
+    await payCode(page, code, "9");
+    await waitForDialogText(page, "cannot tell whether you already sent this");
+    const { phase, pending_count: pendingCount } = await customer.runJson("status");
+    assert.deepEqual([phase, pendingCount], ["joining", 0]);
+  }
+});
+
+test("a restored device's first purchase at a stall gets no question, in or out of range", async (context) => {
+  const { customer, code, addDevice, issueCode } = await openStall(context);
+  await customer.createBackup();
+  await customer.runLine(`buy ${code} 9`);
+  await customer.restoreBackup();
+  for (const isIsolated of [false, true]) {
+    const till = await addDevice();
+    await till.runLine(`stall open ${await issueCode("vendor", isIsolated ? "Wine" : "Beer")}`);
+    const [page, otherCode] = [await customer.openWallet(), await till.runLine("invite --stall")];
+    till.isIsolated = isIsolated;
+    await payCode(page, otherCode, "9");
+    if (isIsolated) await waitForText(page, "Not paid yet");
+    till.isIsolated = false;
+    await readOrder(page, "9.00 EUR");
+  }
+});
+
+for (const clockOwner of ["till", "browser"]) {
+  test(`a lost purchase is named if the ${clockOwner}'s clock is off by a day`, async (context) => {
+    const { customer, addDevice, issueCode } = await openStall(context);
+    const till = await addDevice();
+    if (clockOwner === "till") await till.setClockOffset(-DAY_MS);
+    await till.runLine(`stall open ${await issueCode("vendor", "Beer")}`);
+    const code = await till.runLine("invite --stall");
+    await payWithLostResponse(customer, code);
+    const page = await customer.openWallet();
+    if (clockOwner === "browser") await page.clock.setSystemTime(Date.now() + DAY_MS);
+    await payCode(page, code, "9");
+    await waitForDialogText(page, "You already paid this as order");
+    assert.equal((await till.runJson("balance")).final, 900);
+  });
+}
+
+test("only the newest like payment is asked about", async (context) => {
+  const { Ann } = await formGroup(context, ["Ann", "Ben"]);
+  for (const id of ["first", "second"]) await Ann.runLine(`pay Ben 3 --id=${id}`);
+  const [page, payment] = [await Ann.openWallet(), { payee: "Ben", amount: "3", memo: "" }];
+  await sendPayment(page, payment);
+  await page.getByLabel("I want a second one").check();
+  await submitForm(page);
+  await waitForText(page, "Final balance−9.00");
+  await sendPayment(page, payment);
+  await waitForText(page, "Final balance−12.00");
+});
+
+test("a payment is named behind a gap in the history, and behind more than a page of later entries", async (context) => {
+  const { Ann, Di } = await formGroup(context, ["Ann", "Ben", "Cy", "Di", "Ed"]);
+  const { group_id: groupId, key } = await Di.runJson("status");
+  const groupPath = `/v1/groups/${groupId}`;
+  await Di.runLine("pay Ann 60");
+  await Di.runLine("sleep");
+  const creditCount = 1100;
+  for (let index = 0; index < creditCount; index++) {
+    await Ann.callApi("PUT", `${groupPath}/submissions/credit-${index}`, { transfer: { payee: key, amount: 1 } });
+    if (index % 100 === 99) await Ann.waitForStatus((status) => status.pending_count === 0);
+  }
+  await Di.runLine("wake --no-wait");
+  const signal = AbortSignal.timeout(TIMEOUT_MS);
+  const hasReportedGap = async () => {
+    const status = await (await Di.callApi("GET", groupPath)).json();
+    return status.missing_entry_count > 0 && status.log_head.length > creditCount;
+  };
+  while (!(await hasReportedGap())) signal.throwIfAborted();
+  Di.isIsolated = true;
+  const [page, payment] = [await Di.openWallet(), { payee: "Ann", amount: "60", memo: "" }];
+  await sendPayment(page, payment);
+  await waitForDialogText(page, "The first attempt went through");
+  assert.notEqual((await Di.runJson("status")).missing_entry_count, 0);
+  Di.isIsolated = false;
+  await Di.waitForStatus((status) => status.missing_entry_count === 0);
+  await page.reload();
+  await sendPayment(page, payment);
+  await waitForDialogText(page, "The first attempt went through");
+});

@@ -2,16 +2,16 @@
 
 import { createElement } from "../common/dom.js";
 import { formatTime } from "../common/format.js";
-import { ApiError, fetchJson, fetchOptionalJson } from "../common/http.js";
-import { waitForCurrentBalance } from "./tickets.js";
+import { ApiError, fetchJson, fetchOptionalJson, waitForDelay } from "../common/http.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @typedef {{submission: Schemas["SubmissionView"], entry?: Schemas["EntryView"]}} Attempt Pending if it has no entry. */
 
 const ACKNOWLEDGED_KEY = "huddle-acknowledged";
 const MAX_ACKNOWLEDGED_COUNT = 200;
-const RETRY_WINDOW_MS = 3_600_000;
-const RECENT_ENTRY_COUNT = 100;
+const PAGE_SIZE = 1000;
+const HISTORY_TIMEOUT_MS = 5000;
+const HISTORY_POLL_INTERVAL_MS = 200;
 const INCOMPLETE_HISTORY_ID = "incomplete-history";
 
 /** @returns {string[]} The ids of the latest submissions whose outcome this browser has shown. */
@@ -30,7 +30,7 @@ export function acknowledgeSubmissions(ids) {
 
 /**
  * @param {Schemas["Request"]} request
- * @returns {string | undefined} What a retry has in common with `request`. Nothing if a repeat is harmless.
+ * @returns {string | undefined} What a retry has in common with `request`, ending in the amount. Nothing if a repeat is harmless.
  */
 function getRepeatKey(request) {
   if ("transfer" in request) return `transfer ${request.transfer.payee} ${request.transfer.amount}`;
@@ -50,13 +50,22 @@ export function getAttemptId(entry) {
 }
 
 /**
- * Finds a submission like `request` that is pending, or was recently applied and is not acknowledged. It asks the node,
- * because a restart moves the wallet to an origin with empty storage.
+ * @param {unknown} error
+ * @returns {boolean} Whether `error` says that the node may lack an entry that this account submitted.
+ */
+export function isIncompleteHistoryError(error) {
+  return error instanceof ApiError && error.code === "log_unavailable";
+}
+
+/**
+ * Finds the newest submission like `request`, if it is pending, or applied and not acknowledged. Its age is ignored,
+ * because an entry's time comes from other devices' clocks. It asks the node, because a restart moves the wallet to an
+ * origin with empty storage.
  * @param {string} groupPath
  * @param {Schemas["Request"]} request
  * @returns {Promise<Attempt | undefined>}
  */
-export async function findEarlierAttempt(groupPath, request) {
+async function fetchEarlierAttempt(groupPath, request) {
   const key = getRepeatKey(request);
   if (!key) return undefined;
   // The pending list is read first, so that a submission which becomes final in between is among the entries.
@@ -64,50 +73,51 @@ export async function findEarlierAttempt(groupPath, request) {
   const submissions = await fetchOptionalJson(`${groupPath}/submissions`);
   const pending = submissions?.findLast((each) => getRepeatKey(each.request) === key);
   if (pending) return { submission: pending };
-  const acknowledgedIds = listAcknowledgedIds();
-  return findAppliedAttempt(
-    groupPath,
-    request,
-    (entry) => Date.now() - entry.unix_time_ms < RETRY_WINDOW_MS && !acknowledgedIds.includes(getAttemptId(entry)),
-  );
+  const applied = await findAppliedAttempt(groupPath, request);
+  return applied && !listAcknowledgedIds().includes(applied.submission.id) ? applied : undefined;
 }
 
 /**
+ * Throws `log_unavailable` if the node may lack an entry of a lost store.
+ * @param {string} groupPath
+ * @returns {AsyncGenerator<Schemas["EntryView"]>} The entries that this account submitted, newest first.
+ */
+async function* iterateSubmittedEntries(groupPath) {
+  for (let cursor = Number.MAX_SAFE_INTEGER; cursor > 0;) {
+    const path = `${groupPath}/submitted-entries?order=descending&limit=${PAGE_SIZE}&cursor=${cursor}`;
+    /** @type {Schemas["EntryPage"] | undefined} */
+    const page = await fetchJson("GET", path).catch((error) => {
+      if (!(error instanceof ApiError && error.code === "unknown_group")) throw error;
+    });
+    if (!page || page.next_cursor === cursor) return;
+    yield* page.entries;
+    cursor = page.next_cursor;
+  }
+}
+
+/**
+ * Throws like `iterateSubmittedEntries`.
  * @param {string} groupPath
  * @param {Schemas["Request"]} request
  * @param {(entry: Schemas["EntryView"]) => boolean} isCandidate
  * @returns {Promise<Attempt | undefined>} The newest applied submission like `request` whose entry is a candidate.
  */
-export async function findAppliedAttempt(groupPath, request, isCandidate) {
-  /** @type {Schemas["EntryPage"] | undefined} */
-  const page = await fetchOptionalJson(`${groupPath}/entries?order=descending&limit=${RECENT_ENTRY_COUNT}`);
-  for (const entry of page?.entries ?? []) {
-    if (entry.result !== "applied" || !isCandidate(entry)) continue;
-    if (!entry.submission_id) {
-      // A restored store knows the submissions of the lost one only by their entries.
-      if (await isEntryOfRequest(groupPath, entry, request))
-        return { submission: { id: getAttemptId(entry), request, state: "applied" }, entry };
-      continue;
-    }
+export async function findAppliedAttempt(groupPath, request, isCandidate = () => true) {
+  const key = getRepeatKey(request);
+  const isPaymentRequest = "split" in request || "request_payment" in request;
+  for await (const entry of iterateSubmittedEntries(groupPath)) {
+    const isComparable = isPaymentRequest ? entry.kind === "request" : key?.endsWith(` ${entry.amount}`);
+    if (entry.result !== "applied" || !isComparable || !isCandidate(entry)) continue;
     /** @type {Schemas["SubmissionView"] | undefined} */
-    const submission = await fetchOptionalJson(`${groupPath}/submissions/${entry.submission_id}`);
-    if (submission && getRepeatKey(submission.request) === getRepeatKey(request)) return { submission, entry };
+    const submission = entry.submission_id
+      ? await fetchOptionalJson(`${groupPath}/submissions/${entry.submission_id}`)
+      : undefined;
+    // A restored store knows the submissions of the lost one only by their entries.
+    const requests = submission ? [submission.request] : await listPossibleRequests(groupPath, entry);
+    if (requests.some((each) => getRepeatKey(each) === key))
+      return { submission: submission ?? { id: getAttemptId(entry), request, state: "applied" }, entry };
   }
   return undefined;
-}
-
-/**
- * @param {string} groupPath
- * @param {Schemas["EntryView"]} entry An applied entry with no submission.
- * @param {Schemas["Request"]} request
- * @returns {Promise<boolean>} Whether this account submitted `entry` with the repeat key of `request`.
- */
-async function isEntryOfRequest(groupPath, entry, request) {
-  const key = getRepeatKey(request);
-  if (!(await listPossibleRequests(groupPath, entry)).some((each) => getRepeatKey(each) === key)) return false;
-  /** @type {Schemas["Status"]} */
-  const status = await fetchJson("GET", groupPath);
-  return entry.account?.key === status.key;
 }
 
 /**
@@ -129,16 +139,6 @@ async function listPossibleRequests(groupPath, entry) {
   const payer = shares.length === 1 ? shares[0]?.debtor.key : undefined;
   const split = { split: { total: total ?? amount, participants: [] } };
   return payer ? [split, { request_payment: { payer, amount } }] : [split];
-}
-
-/**
- * @param {string} groupPath
- * @returns {Promise<boolean>} Whether the store was lost or restored, and the node has yet to fetch the log.
- */
-async function isHistoryIncomplete(groupPath) {
-  /** @type {Schemas["Status"] | undefined} */
-  const status = await fetchOptionalJson(groupPath);
-  return status?.is_current ? status.phase === "catching_up" : Boolean(status?.store_notice);
 }
 
 /** The attempts of one form, of which at most one takes effect. */
@@ -185,16 +185,26 @@ export class FormAttempts {
   }
 
   /**
-   * Throws if the node may lack an earlier attempt like `request`, unless the user has accepted that.
+   * Finds an earlier attempt like `request`. If the node may lack one, this waits up to `HISTORY_TIMEOUT_MS` for its
+   * history, and then throws, unless the user has accepted that.
    * @param {Schemas["Request"]} request
-   * @returns {Promise<void>}
+   * @param {() => Promise<void>} [startCatchUp] Makes the node fetch the history.
+   * @returns {Promise<Attempt | undefined>}
    */
-  async checkHistory(request) {
-    if (!getRepeatKey(request) || !(await isHistoryIncomplete(this.#groupPath))) return;
-    await waitForCurrentBalance(this.#groupPath);
-    if (!(await isHistoryIncomplete(this.#groupPath))) return;
-    if (this.#requestConfirmation(INCOMPLETE_HISTORY_ID, "I have not sent this before")) return;
-    throw new Error("This device was restored and has not caught up, so it cannot tell whether you already sent this.");
+  async findEarlierAttempt(request, startCatchUp) {
+    for (let elapsedMs = 0; elapsedMs < HISTORY_TIMEOUT_MS; elapsedMs += HISTORY_POLL_INTERVAL_MS) {
+      try {
+        return await fetchEarlierAttempt(this.#groupPath, request);
+      } catch (error) {
+        if (!isIncompleteHistoryError(error)) throw error;
+      }
+      if (elapsedMs === 0) await startCatchUp?.();
+      await waitForDelay(HISTORY_POLL_INTERVAL_MS);
+    }
+    if (this.#requestConfirmation(INCOMPLETE_HISTORY_ID, "I have not sent this before")) return undefined;
+    throw new Error(
+      "This device has yet to fetch its earlier payments, so it cannot tell whether you already sent this.",
+    );
   }
 
   /**

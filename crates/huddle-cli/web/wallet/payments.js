@@ -3,7 +3,7 @@
 import { createElement } from "../common/dom.js";
 import { formatMoney } from "../common/format.js";
 import { fetchJson } from "../common/http.js";
-import { acknowledgeSubmissions, findEarlierAttempt, FormAttempts } from "./attempts.js";
+import { acknowledgeSubmissions, FormAttempts } from "./attempts.js";
 import { createField, openForm } from "./dialog.js";
 import { checkFunds, fetchTickets, waitForCurrentBalance } from "./tickets.js";
 
@@ -68,8 +68,7 @@ export function openSubmissionForm(group, form, buildRequest, getDebit) {
     const request = await buildRequest();
     if (!(await attempts.resolveLastAttempt())) {
       await form.checkRequest?.(request);
-      await attempts.checkHistory(request);
-      attempts.checkRepeat(await findEarlierAttempt(group.path, request));
+      attempts.checkRepeat(await attempts.findEarlierAttempt(request));
       const { settings } = group.status;
       const checkDebit = async () => {
         const balance = await fetchJson("GET", `${group.path}/balance`);

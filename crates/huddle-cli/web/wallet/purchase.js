@@ -6,9 +6,9 @@ import { ApiError, fetchJson, fetchOptionalJson, waitForDelay } from "../common/
 import {
   acknowledgeSubmissions,
   findAppliedAttempt,
-  findEarlierAttempt,
   FormAttempts,
   getAttemptId,
+  isIncompleteHistoryError,
   listAcknowledgedIds,
 } from "./attempts.js";
 import { createBadge, createNotice } from "./components.js";
@@ -47,8 +47,20 @@ export async function openPurchaseForm(code, preview, ticket) {
   const groupPath = `/v1/groups/${preview.group_id}`;
   /** @type {(amount: number) => Schemas["Request"]} The stall is the only payee, so a comparison ignores its key. */
   const buildRequest = (amount) => ({ purchase: { payee: "", amount } });
-  const findPaidCode = async () =>
-    price ? findAppliedAttempt(groupPath, buildRequest(price), (entry) => entry.reference === reference) : undefined;
+  const findPaidCode = async () => {
+    if (!price) return undefined;
+    return findAppliedAttempt(groupPath, buildRequest(price), (entry) => entry.reference === reference).catch(
+      (error) => {
+        // `findEarlierAttempt` asks about an incomplete history.
+        if (isIncompleteHistoryError(error)) return undefined;
+        throw error;
+      },
+    );
+  };
+  const joinStall = async () => {
+    await fetchJson("POST", "/v1/join", { invite: code });
+    await fetchJson("POST", `${groupPath}/wake`);
+  };
   const fetchFunds = async () => {
     /** @type {Schemas["Balance"] | undefined} */
     const account = await fetchOptionalJson(`${groupPath}/balance`);
@@ -98,8 +110,7 @@ export async function openPurchaseForm(code, preview, ticket) {
   /** @type {(amount: number) => Promise<Schemas["SubmissionView"]>} */
   const submitPurchase = async (amount) => {
     if (!(await attempts.resolveLastAttempt())) {
-      await attempts.checkHistory(buildRequest(amount));
-      const earlier = (await findEarlierAttempt(groupPath, buildRequest(amount))) ?? (await findPaidCode());
+      const earlier = (await attempts.findEarlierAttempt(buildRequest(amount), joinStall)) ?? (await findPaidCode());
       // A new submission would also be paid if the pending one became final just before the node got it.
       if (earlier && !earlier.entry && getPayment(earlier.submission.request)?.reference === (reference ?? "")) {
         await fetchJson("POST", `${groupPath}/wake`);

@@ -7,7 +7,8 @@ use huddle_types::{Epoch, Position};
 
 use super::Engine;
 use super::log_restore::LogRestore;
-use crate::{Error, Notification, PageQuery, Phase, Result};
+use super::queries::get_direction;
+use crate::{EntryPage, Error, Notification, PageQuery, Phase, Result};
 
 /// What a store lacks at one moment.
 #[derive(PartialEq, Eq)]
@@ -97,6 +98,22 @@ impl Engine {
             _ if query.is_descending => Ok(below.last().map_or(0, |gap| gap.end)..cursor),
             next_gap => Ok(cursor..next_gap.map_or(length, |gap| gap.start.min(length))),
         }
+    }
+
+    /// Like [`Self::read_history`], for the entries that this account submitted. It skips gaps, because a submission of
+    /// this store is pending until its entry is fetched, and fails with [`Error::LogUnavailable`] while an entry of a
+    /// lost store may be missing. A page may be short or empty: there is no more once `next_cursor` stops changing.
+    pub fn read_submitted_entries(&self, query: PageQuery) -> Result<EntryPage> {
+        let positions = self.select_positions(query, &[])?;
+        if self.may_hide_submitted_entries() {
+            return Err(Error::LogUnavailable { position: self.find_history_gap().unwrap_or(self.report.head.length) });
+        }
+        let records = self.store.read_own_records(positions, get_direction(query), query.limit)?;
+        let mut page = self.build_page(query, records)?;
+        page.entries.retain(|entry| {
+            entry.submission_id.is_some() || entry.account.as_ref().is_some_and(|account| account.key == Some(self.key))
+        });
+        Ok(page)
     }
 
     /// Returns why the entry at `position`, which lies in a gap, cannot be read.

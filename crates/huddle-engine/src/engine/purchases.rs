@@ -21,7 +21,7 @@ use crate::carry::HeldItem;
 use crate::message::Message;
 use crate::outbox::{Cancellation, Expiry, SubmissionIndex};
 use crate::stall_clock::{ClockQuery, ClockReply, PRESENCE_TIMEOUT, StallClock};
-use crate::{Error, Request, Result, SubmissionState};
+use crate::{Error, HeldTicket, Request, Result, SubmissionState};
 
 /// For how long a voter's frame shows that it is present, in a busy group of several. A purchase that is signed
 /// after the quorum is lost stays pending until it returns, so this is short, and an idle group is always asked.
@@ -262,14 +262,33 @@ impl Engine {
 
     /// Returns whether every entry that a store of this key has executed, or can execute, is known to this store.
     pub(super) fn has_complete_history(&self) -> bool {
-        let is_first_visit = || {
-            self.local.unknown_entries_end == 0
-                && self.list_accepted_tickets().iter().all(|held| !held.is_unverified && !held.is_unconfirmed)
-        };
-        self.purchases.step_count > 1
-            && !self.has_unknown_entries()
-            && !self.may_lack_signed_entries()
-            && (self.recovery.is_fresh || self.signer.is_verified() || is_first_visit())
+        self.purchases.step_count > 1 && !self.may_lack_own_entries()
+    }
+
+    fn may_lack_own_entries(&self) -> bool {
+        let is_first_visit = || self.local.unknown_entries_end == 0 && !self.has_ticket_with_unknown_usage();
+        self.has_unknown_entries()
+            || self.may_lack_signed_entries()
+            || !(self.recovery.is_fresh || self.signer.is_verified() || is_first_visit())
+    }
+
+    fn has_ticket_with_unknown_usage(&self) -> bool {
+        self.list_accepted_tickets().iter().any(HeldTicket::has_unknown_usage)
+    }
+
+    /// Returns whether another store of this key may have submitted an entry that clients cannot read from this one.
+    pub(super) fn may_hide_submitted_entries(&self) -> bool {
+        // An archived customer also has unknown entries, but its intact store holds all that it has submitted.
+        let is_suspect =
+            self.signer.is_restored || self.signer.is_unconfirmed() || self.has_ticket_with_unknown_usage();
+        if self.is_customer() && !is_suspect {
+            return false;
+        }
+        let unknown_end = self.local.unknown_entries_end;
+        let is_unreported = (is_suspect || unknown_end > 0) && self.report.head.length < self.ledger.log().length();
+        self.may_lack_own_entries()
+            || self.find_history_gap().unwrap_or(self.report.head.length) < unknown_end
+            || !self.is_current() && (is_unreported || self.signer.is_unconfirmed() || self.signer.is_replaced())
     }
 
     /// Returns why submission `index`, which has no nonce, must not get one.

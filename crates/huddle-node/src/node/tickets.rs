@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use huddle_engine::{
-    Error as EngineError, HeldTicket, Phase, Request, SubmissionId, SubmissionState, SubmissionView, TicketStore,
+    EntryPage, Error as EngineError, HeldTicket, PageQuery, Phase, Request, SubmissionId, SubmissionState,
+    SubmissionView, TicketStore,
 };
 use huddle_types::{
     Admission, BearerTicket, DirectVerifier, DoubleDrawProof, GroupId, Invite, PublicKey, TicketRevocation,
@@ -11,7 +12,7 @@ use huddle_types::{
 };
 
 use super::Node;
-use crate::error::Result;
+use crate::error::{PathContext, Result};
 use crate::group::{Group, block_on};
 
 /// The optional terms of [`Node::pay_stall_with_options`].
@@ -90,6 +91,20 @@ impl Node {
     pub fn list_double_draw_proofs(&self) -> Vec<DoubleDrawProof> {
         let groups = self.list_groups();
         self.device.proof_carrier.lock().list_proofs(&groups)
+    }
+
+    /// Calls [`huddle_engine::Engine::read_submitted_entries`]. If `group_id` has no store, it fails with `log_unavailable`
+    /// if a lost or deleted store may have paid there, and otherwise with `unknown_group`.
+    pub fn read_submitted_entries(&self, group_id: GroupId, query: PageQuery) -> Result<EntryPage> {
+        let group = self.get_group(group_id);
+        let counter_path = self.device.runtime.state_directory.get_counter_path(group_id);
+        if group.is_err()
+            && (counter_path.try_exists().with_path(&counter_path)?
+                || self.list_tickets().iter().any(HeldTicket::has_unknown_usage))
+        {
+            return Err(EngineError::LogUnavailable { position: 0 }.into());
+        }
+        group?.read(|engine, _| engine.read_submitted_entries(query))
     }
 
     /// Joins or wakes the group of the stall's `code` and submits a payment to its founder. It waits for the group only
