@@ -62,6 +62,10 @@ pub enum Error {
     )]
     StoreRestored,
     #[error(
+        "the node cannot tell whether {0} joined or left before or after the split was requested, so nobody was asked to pay; submit it with a new id to split among the present members, or list the participants"
+    )]
+    AmbiguousParticipants(String),
+    #[error(
         "this device's tickets are from release 0.1 and may be a backup's; run `huddle confirm-upgrade` if they are not, or have the issuer replace them"
     )]
     TicketUnconfirmed,
@@ -167,6 +171,7 @@ impl Error {
             Self::PurchasePending(_) => ("purchase_pending", ErrorClass::Conflict),
             Self::AlreadyPaid => ("already_paid", ErrorClass::Conflict),
             Self::Superseded => ("superseded", ErrorClass::Conflict),
+            Self::AmbiguousParticipants(_) => ("ambiguous_participants", ErrorClass::Conflict),
             Self::StoreRestored => ("store_restored", ErrorClass::Conflict),
             Self::TicketUnconfirmed => ("ticket_unconfirmed", ErrorClass::Conflict),
             Self::TicketsUnavailable(_) => ("tickets_unavailable", ErrorClass::Internal),

@@ -158,7 +158,8 @@ pub enum Request {
         #[serde(default)]
         timeout_s: Option<u32>,
     },
-    /// A split in equal shares among every open account, including archived ones and all that joined before this request.
+    /// A split in equal shares among every open account, including archived ones. It fails as `ambiguous_participants`
+    /// if, before it is signed, the node learns of a join or leave that it had not seen when this request arrived.
     SplitAmongAll {
         /// The expense. Leftover minor units go to the accounts that joined first.
         total: u64,

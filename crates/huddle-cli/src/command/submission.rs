@@ -274,6 +274,7 @@ fn describe_reason(submission: &SubmissionView) -> String {
     .find(|error| error.get_code() == code);
     (serde_plain::from_str::<Rejection>(code).ok().map(|reason| reason.to_string()))
         .or(error.map(|error| error.to_string()))
+        .or_else(|| submission.failure_message.clone())
         .unwrap_or_else(|| format_code(&code))
 }
 

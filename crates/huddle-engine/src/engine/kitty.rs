@@ -1,20 +1,22 @@
 //! Payment requests, split expenses and refunds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::{PrepareError, split_expense};
-use huddle_types::{
-    AccountId, Amount, EventBody, MAX_VOTERS, Memo, Operation, Position, Purpose, RecordBody, Rejection, Split,
-    TimestampMs,
-};
+use huddle_types::{AccountId, Amount, Join, MAX_VOTERS, Memo, Nonce, Operation, Position, Purpose, RecordBody, Split};
 
 use super::Engine;
 use super::requests::Unprepared;
-use crate::tables::SPLIT_TIMES;
+use crate::outbox::SubmissionIndex;
+use crate::tables::{SPLIT_PENDING_JOINS, SPLIT_TIMES};
 use crate::{Error, Participant, Request, Result, SubmissionId};
 
-/// While the group orders, a voter creates an event in each period, and one that was lost arrives in a later period.
-const MAX_EVENT_AGE_PERIODS: u32 = 4;
+/// A log record that opens or closes `account`.
+struct MembershipChange {
+    account: AccountId,
+    /// The entry that opens the account, or `None` if the record closes it.
+    join: Option<(Nonce, Join)>,
+}
 
 impl Engine {
     /// Returns this account's id. Before the join is final it returns an id that no account has.
@@ -22,93 +24,82 @@ impl Engine {
         self.order.own_account.unwrap_or(AccountId(u32::MAX))
     }
 
-    /// Returns the accounts that joined or closed from position `start` on and after `cutoff_ms`, each with whether it
-    /// was open before.
-    fn read_membership_changes(
-        &self,
-        start: Position,
-        cutoff_ms: TimestampMs,
-    ) -> Result<BTreeMap<AccountId, bool>, Unprepared> {
-        let mut changes = BTreeMap::new();
+    /// Returns the changes from position `start` on, newest first. Waits while the log has a gap there.
+    fn read_membership_changes(&self, start: Position) -> Result<Vec<MembershipChange>, Unprepared> {
+        let mut changes = Vec::new();
         for position in (start..self.ledger.log().length()).rev() {
-            let record = self.store.get_record(position).map_err(Error::from)?.ok_or(Unprepared::Waiting)?;
-            if record.get_time_ms(self.ledger.genesis()) <= cutoff_ms {
-                break;
-            }
-            changes.extend(match record.body {
-                RecordBody::Entry(entry)
-                    if entry.rejection.is_none() && matches!(entry.operation, Operation::Join(_)) =>
-                {
-                    Some((entry.account, false))
+            match self.store.get_record(position).map_err(Error::from)?.ok_or(Unprepared::Waiting)?.body {
+                RecordBody::Entry(entry) if entry.rejection.is_none() => {
+                    if let Operation::Join(join) = entry.operation {
+                        changes.push(MembershipChange { account: entry.account, join: Some((entry.nonce, *join)) });
+                    }
                 }
-                RecordBody::Left { account, .. } | RecordBody::Expelled { account, .. } => Some((account, true)),
-                _ => None,
-            });
+                RecordBody::Left { account, .. } | RecordBody::Expelled { account, .. } => {
+                    changes.push(MembershipChange { account, join: None });
+                }
+                _ => {}
+            }
         }
-        // A joiner can submit a split before its own join is final.
-        changes.remove(&self.get_own_id());
         Ok(changes)
     }
 
-    /// Returns what the other voters' wall clocks read when this device's read `time_ms`. A barrier must have passed
-    /// since, so that a quorum has created events shortly before the last one was ordered.
-    fn convert_to_group_time(&self, time_ms: TimestampMs) -> TimestampMs {
-        let mut latest_ms = BTreeMap::new();
-        for event in self.order.recently_ordered.iter().chain(self.consensus.iter_live_events()) {
-            let voter = self.ledger.roster().find_voter(event.id().voter).filter(|voter| voter.key != self.key);
-            if let Some(voter) = voter {
-                let timestamp_ms = latest_ms.entry(voter.id).or_default();
-                *timestamp_ms = event.body().timestamp_ms.max(*timestamp_ms);
+    /// Fails if submission `index` is a split among all, and the accounts that are open now may differ from those that
+    /// were open on its arrival. The order does not show whether a change that this node learned of later preceded the
+    /// request, and wall clocks cannot prove it. The submission's barrier must have passed.
+    pub(super) fn check_split_participants(&self, index: SubmissionIndex) -> Result<(), Unprepared> {
+        let client = self.outbox.get_request(index);
+        let Some(client) = client.filter(|client| matches!(client.request, Request::SplitAmongAll { .. })) else {
+            return Ok(());
+        };
+        // Whether a listed split has executed this request must be known before it is signed or fails.
+        if let Some((position, listed)) = self.find_listed_split(client).map_err(Error::from)? {
+            self.is_split_among_all(None, &listed, Some(position))?;
+        }
+        let id = client.id.to_string();
+        let Some((_, start)) = self.store.get_row(&SPLIT_TIMES, &id).map_err(Error::from)? else { return Ok(()) };
+        let earlier_joins = self.store.get_row(&SPLIT_PENDING_JOINS, &id).map_err(Error::from)?.unwrap_or_default();
+        let mut changes = match self.read_membership_changes(start) {
+            Err(Unprepared::Waiting) if self.is_customer() || self.is_backfill_stalled() => {
+                return Err(Error::AmbiguousParticipants("accounts in entries that this node lacks".to_owned()).into());
             }
+            result => result?,
+        };
+        // A joiner can submit a split before its own join is final.
+        changes.retain(|change| {
+            change.account != self.get_own_id() && change.join.as_ref().is_none_or(|join| !earlier_joins.contains(join))
+        });
+        let mut names = Vec::new();
+        for account in BTreeSet::from_iter(changes.iter().map(|change| change.account)) {
+            let label = self.get_account_label(account).map_err(Error::from)?;
+            names.push(format!("{} @{}", label.name, label.id).trim_start().to_owned());
         }
-        let mut timestamps_ms = Vec::from_iter(latest_ms.into_values());
-        timestamps_ms.sort_unstable();
-        let Some(&group_ms) = timestamps_ms.get(timestamps_ms.len() / 2) else { return time_ms };
-        let idle_time = self.now - self.progress.ordered_at.unwrap_or(self.now);
-        let own_ms = self.get_wall_time_ms().saturating_sub(idle_time.as_millis() as u64);
-        // A smaller difference may be the age of the events. A larger one is rounded up, which omits no earlier join.
-        let max_age_ms =
-            (MAX_EVENT_AGE_PERIODS * self.gossip.get_period()).as_millis() as u64 + EventBody::TIMESTAMP_STEP_MS;
-        if (group_ms..=group_ms.saturating_add(max_age_ms)).contains(&own_ms) {
-            return time_ms;
-        }
-        time_ms.saturating_add(group_ms).saturating_add(max_age_ms).saturating_sub(own_ms)
+        if names.is_empty() { Ok(()) } else { Err(Error::AmbiguousParticipants(names.join(", ")).into()) }
     }
 
-    /// Returns the accounts that were open when the split among all `request` was submitted. Fails if one has closed
-    /// since, because the others would bear its share.
-    pub(super) fn list_open_participants(&self, request: &Request) -> Result<Vec<Participant>, Unprepared> {
-        let mut changes = BTreeMap::new();
-        // Equal requests get their nonces in the order of submission.
-        if let Some((_, client)) = self.outbox.iter_unassigned().find(|(_, client)| client.request == *request)
-            && let Some((submitted_ms, start)) =
-                self.store.get_row(&SPLIT_TIMES, &client.id.to_string()).map_err(Error::from)?
-        {
-            changes = self.read_membership_changes(start, self.convert_to_group_time(submitted_ms))?;
-        }
-        let participants = self.list_participants_before(&changes)?;
-        for (&id, _) in changes.iter().filter(|(_, was_open)| **was_open) {
-            if self.find_account_state(id).map_err(Error::from)?.is_some_and(|account| !account.is_open()) {
-                return Err(PrepareError::from(Rejection::RecipientClosed).into());
-            }
-        }
-        Ok(participants)
-    }
-
-    /// Returns whether `request` is a split that omits an account which is known to have been open at `position`, or
-    /// now. Only a split among all that release 0.2 listed, in a group before version 4, may do so. `id` is `None` for
-    /// a request that this store does not hold.
-    pub(super) fn is_partial_split(
+    /// Returns whether the listed split `request` counts as a split among all: it omits no account that was open at
+    /// `position`, or now, or release 0.2 may have listed it, in a group before version 4. `id` is `None` for a request
+    /// that this store does not hold. Fails while the node lacks the records or accounts that decide it.
+    pub(super) fn is_split_among_all(
         &self,
         id: Option<&SubmissionId>,
         request: &Request,
         position: Option<Position>,
-    ) -> bool {
-        let Request::Split { participants, .. } = request else { return false };
-        (self.ledger.genesis().is_v4() || id.is_some_and(|id| self.is_recorded_split(id)))
-            && (self.read_membership_changes(position.unwrap_or(Position::MAX), 0))
-                .and_then(|changes| self.list_participants_before(&changes))
-                .is_ok_and(|open| open.iter().any(|participant| !participants.contains(participant)))
+    ) -> Result<bool, Unprepared> {
+        let Request::Split { participants, .. } = request else { return Ok(false) };
+        if !self.ledger.genesis().is_v4() && !id.is_some_and(|id| self.is_recorded_split(id)) {
+            return Ok(true);
+        }
+        let changes = self.read_membership_changes(position.unwrap_or(Position::MAX))?;
+        let mut was_open = BTreeMap::new();
+        // An account's oldest change is inserted last.
+        was_open.extend(changes.iter().map(|change| (change.account, change.join.is_none())));
+        was_open.remove(&self.get_own_id());
+        Ok(self.list_participants_before(&was_open)?.iter().all(|participant| participants.contains(participant)))
+    }
+
+    /// Returns every open account, active or archived, with equal weights.
+    pub(super) fn list_open_participants(&self) -> Result<Vec<Participant>, Unprepared> {
+        self.list_participants_before(&BTreeMap::new())
     }
 
     /// Returns whether this release stored the split `id`.

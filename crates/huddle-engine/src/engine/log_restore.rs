@@ -61,7 +61,7 @@ impl Engine {
             .is_some_and(|own| roster.voters.iter().filter(|voter| voter.account < own.account).count() < 2)
     }
 
-    fn is_backfill_stalled(&self) -> bool {
+    pub(super) fn is_backfill_stalled(&self) -> bool {
         self.catch_up.get_statistics().failed_backfill_count
             >= self.gaps.restore.earlier_failure_count + MAX_FAILURE_COUNT
     }

@@ -9,7 +9,7 @@ use huddle_types::{EntryRecord, EntryTag, LogRecord, Position, Price};
 
 use super::Engine;
 use crate::outbox::{Cancellation, ChainHead, ClientRequest, SubmissionIndex, is_outdated_attempt};
-use crate::tables::{SPLIT_TIMES, UNCLAIMED_ENTRIES};
+use crate::tables::{SPLIT_PENDING_JOINS, SPLIT_TIMES, UNCLAIMED_ENTRIES};
 use crate::{Error, PageQuery, Participant, Request, Result, SubmissionId};
 
 impl Engine {
@@ -64,7 +64,9 @@ impl Engine {
             None if client.request.is_purchase() => {
                 self.store.get_row(&UNCLAIMED_ENTRIES, &client.compute_exact_tag().0)?
             }
-            None => self.find_listed_split(client)?,
+            None => self.find_listed_split(client)?.and_then(|(position, listed)| {
+                self.is_split_among_all(None, &listed, Some(position)).unwrap_or(false).then_some(position)
+            }),
             position => position,
         };
         let Some(position) = position else { return Ok(None) };
@@ -76,9 +78,9 @@ impl Engine {
         Ok((!is_collision).then(|| (position, entry.clone())))
     }
 
-    /// Returns the position of the unclaimed entry of `client`, if that is a [`Request::SplitAmongAll`] which the command
-    /// line of release 0.2 submitted with a list of the open accounts.
-    fn find_listed_split(&self, client: &ClientRequest) -> StoreResult<Option<Position>> {
+    /// If `client` is a [`Request::SplitAmongAll`], returns the position and the request of an unclaimed split that differs
+    /// only in listing its participants, as the command line of release 0.2 did.
+    pub(super) fn find_listed_split(&self, client: &ClientRequest) -> StoreResult<Option<(Position, Request)>> {
         let Request::SplitAmongAll { total, reference } = &client.request else { return Ok(None) };
         if self.store.read_rows(&UNCLAIMED_ENTRIES, .., Direction::Ascending, 1)?.is_empty() {
             return Ok(None);
@@ -101,7 +103,7 @@ impl Engine {
                 let listed = ClientRequest { id: client.id.clone(), request };
                 if listed.compute_tag() == entry.tag {
                     let position = self.store.get_row(&UNCLAIMED_ENTRIES, &entry.tag.0)?;
-                    return Ok(position.filter(|_| !self.is_partial_split(None, &listed.request, position)));
+                    return Ok(position.zip(Some(listed.request)));
                 }
             }
         }
@@ -118,7 +120,7 @@ impl Engine {
         }
     }
 
-    /// Stores the present time for `client`, if it is a split that has none. A listed split from before an upgrade gets none.
+    /// Stores what this node knows on the arrival of `client`, if it is a split. A listed one from before an upgrade gets no row.
     fn record_split_time(&mut self, client: &ClientRequest) -> StoreResult<()> {
         let is_new_list = matches!(client.request, Request::Split { .. }) && self.commits.queued.contains(&client.id);
         if (is_new_list || matches!(client.request, Request::SplitAmongAll { .. }))
@@ -126,12 +128,16 @@ impl Engine {
         {
             let row = (self.get_wall_time_ms(), self.ledger.log().length());
             self.store.put_row(&SPLIT_TIMES, &client.id.to_string(), &row);
+            let joins = Vec::from_iter(self.iter_carried_joins().map(|(_, nonce, join)| (nonce, join.clone())));
+            if !joins.is_empty() && !is_new_list {
+                self.store.put_row(&SPLIT_PENDING_JOINS, &client.id.to_string(), &joins);
+            }
         }
         Ok(())
     }
 
     /// Completes submission `index` and returns true if a lost store executed its request. The first call for a split
-    /// among all, on its arrival, fixes the time at which its participants are counted.
+    /// among all, on its arrival, fixes its participants.
     pub(super) fn claim_entry(&mut self, index: SubmissionIndex) -> StoreResult<bool> {
         let Some(client) = self.outbox.get_request(index).cloned() else { return Ok(false) };
         self.record_split_time(&client)?;

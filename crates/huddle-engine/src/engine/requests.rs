@@ -179,7 +179,7 @@ impl Engine {
                 self.prepare_split(*total, participants, parse_memo(reference)?)?
             }
             Request::SplitAmongAll { total, reference } => {
-                self.prepare_split(*total, &self.list_open_participants(request)?, parse_memo(reference)?)?
+                self.prepare_split(*total, &self.list_open_participants()?, parse_memo(reference)?)?
             }
             Request::PayRequest { position } => {
                 Operation::Transfer(self.ledger.prepare_share_payment(*position, self.get_own_id())?)

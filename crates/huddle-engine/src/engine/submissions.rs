@@ -10,7 +10,7 @@ use huddle_types::{EntryRecord, Instant, LogRecord, Nonce, Position, Rejection};
 use super::Engine;
 use super::requests::Unprepared;
 use crate::outbox::{ChainHead, ClientRequest, SubmissionIndex};
-use crate::tables::{OUTCOMES, Outcome};
+use crate::tables::{FAILURE_MESSAGES, OUTCOMES, Outcome};
 use crate::{Error, Phase, Request, Result, SubmissionId, SubmissionState, SubmissionView};
 
 impl ClientRequest {
@@ -24,6 +24,7 @@ impl ClientRequest {
             reason,
             failed_at_ms: None,
             failed_at_log_length: None,
+            failure_message: None,
             waiting_for: None,
         }
     }
@@ -104,7 +105,9 @@ impl Engine {
             Some(existing)
                 if !request.is_repetition_of(&existing.request)
                     || *request != existing.request
-                        && self.is_partial_split(Some(id), &existing.request, existing.position) =>
+                        && !self
+                            .is_split_among_all(Some(id), &existing.request, existing.position)
+                            .unwrap_or(false) =>
             {
                 Err(Error::SubmissionIdConflict(id.clone()))
             }
@@ -229,7 +232,10 @@ impl Engine {
             Ok(Some(match self.find_unclaimed_entry(&client)? {
                 Some((position, entry)) => to_final_view(client, position, &entry),
                 None if self.commits.failed.contains(id) => client.to_pending_view(),
-                None => client.into_failed_view(&reason, failed_at_ms, log_length),
+                None => SubmissionView {
+                    failure_message: self.store.get_row(&FAILURE_MESSAGES, &id.to_string())?,
+                    ..client.into_failed_view(&reason, failed_at_ms, log_length)
+                },
             }))
         };
         let request = match self.store.get_row(&OUTCOMES, &id.to_string())? {
@@ -369,7 +375,11 @@ impl Engine {
         // An earlier copy of the store could execute the request, so it must not pass for intact.
         self.signer.record_purchase();
         self.commits.failed.insert(client.id.clone());
-        self.report.add_submission(self.now, client.into_failed_view(reason, Some(unix_time_ms), Some(log_length)));
+        let mut view = client.into_failed_view(reason, Some(unix_time_ms), Some(log_length));
+        if matches!(error, Error::AmbiguousParticipants(_)) {
+            self.store.put_row(&FAILURE_MESSAGES, &view.id.to_string(), view.failure_message.insert(error.to_string()));
+        }
+        self.report.add_submission(self.now, view);
     }
 
     /// Stores that `entry` at `position` is the result of `client`.

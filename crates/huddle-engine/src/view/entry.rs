@@ -203,6 +203,9 @@ pub struct SubmissionView {
     /// The length of this node's log at that time. It orders the failure among the entries, whose times are from other clocks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failed_at_log_length: Option<u64>,
+    /// For the `reason` `ambiguous_participants`, a text that names the accounts concerned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failure_message: Option<String>,
     /// What a pending submission needs before the node can send it to be ordered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<WaitReason>,

@@ -16,12 +16,16 @@ fn form_group_with_sleeper() -> Network {
 }
 
 #[test]
-fn split_among_all_right_after_a_wake_includes_a_newcomer() {
+fn split_among_all_right_after_a_wake_does_not_omit_a_newcomer() {
     let mut network = form_group_with_sleeper();
     network.add_member();
     let (engine, request) =
         (&mut network.devices[SLEEPER].engine, Request::SplitAmongAll { total: 600, reference: String::new() });
     engine.wake(network.now).unwrap();
+    let id = engine.submit(network.now, "stale".parse().unwrap(), request.clone()).unwrap().id;
+    network.wait_until(SLEEPER, |engine| engine.list_pending_submissions().is_empty());
+    let engine = &mut network.devices[SLEEPER].engine;
+    assert_eq!(engine.get_submission(&id).unwrap().reason.as_deref(), Some("ambiguous_participants"));
     let id = engine.submit(network.now, "split".parse().unwrap(), request).unwrap().id;
     network.wait_until(SLEEPER, |engine| engine.list_pending_submissions().is_empty());
     let engine = &network.devices[SLEEPER].engine;

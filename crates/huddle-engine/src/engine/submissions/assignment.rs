@@ -98,7 +98,8 @@ impl Engine {
         if matches!(request, Request::SplitAmongAll { .. }) && !self.check_submission_barrier(index) {
             return Ok(Attempt::Deferred(WaitReason::GroupResponse));
         }
-        match self.prepare_operation(request).and_then(|operation| self.attach_terms(index, operation)) {
+        let prepared = self.check_split_participants(index).and_then(|()| self.prepare_operation(request));
+        match prepared.and_then(|operation| self.attach_terms(index, operation)) {
             Ok(operation) => self.outbox.assign_nonce(index, self.get_chain_head(), operation),
             Err(Unprepared::Waiting) => {
                 deferred.has_waiting_payment = true;

@@ -87,6 +87,16 @@ impl Network {
         view.position.unwrap()
     }
 
+    /// Waits until the split `id` of device 1 fails, and checks that its message names exactly `accounts`.
+    #[track_caller]
+    fn expect_ambiguous_split(&mut self, id: &str, accounts: &str) {
+        self.wait_until(1, |engine| engine.list_pending_submissions().is_empty());
+        let view = self.read_submission(1, id);
+        assert_eq!((view.state, view.reason.as_deref()), (SubmissionState::Failed, Some("ambiguous_participants")));
+        let message = view.failure_message.unwrap();
+        assert!(message.contains(&format!("whether {accounts} joined")), "{message}");
+    }
+
     fn suspend_device(&mut self, index: usize) {
         self.devices[index].engine.sleep(self.now).unwrap();
         self.wait_for_phase(index, Phase::Asleep);
@@ -210,6 +220,8 @@ fn split_among_all_includes_archived_accounts_and_joins_that_its_node_missed() {
     network.add_member();
     network.devices[1].engine.wake(network.now).unwrap();
     let split = Request::SplitAmongAll { total: 700, reference: String::new() };
+    network.start_request(1, "stale", split.clone());
+    network.expect_ambiguous_split("stale", &format!("@{}", list.accounts.len()));
     network.start_request(1, "split", split.clone());
     let position = network.expect_applied(1, "split");
     let shares = network.devices[1].engine.get_payment_request(position).unwrap().shares;
@@ -484,16 +496,36 @@ fn start_split_out_of_range() -> Network {
 }
 
 #[test]
-fn split_among_all_omits_a_later_joiner() {
+fn split_among_all_does_not_charge_a_later_joiner() {
     let mut network = start_split_out_of_range();
     network.start_member();
     network.run_except(&[1], 10_000);
     assert_eq!(network.devices[0].engine.list_members().len(), 6);
     network.devices[1].engine.wake(network.now).unwrap();
+    network.expect_ambiguous_split("split", "@5");
+    network.reopen_device(1);
+    network.start_request(1, "split", Request::SplitAmongAll { total: 1200, reference: String::new() });
+    network.expect_ambiguous_split("split", "@5");
+}
+
+#[test]
+fn split_among_all_is_applied_after_a_log_gap_without_membership_changes() {
+    let mut network = start_split_out_of_range();
+    network.complete_transfers(2, 3, 200);
+    network.devices[1].engine.wake(network.now).unwrap();
+    network.wait_until(1, |engine| engine.find_log_gap().is_some());
+    network.expect_applied(1, "split");
+}
+
+#[test]
+fn split_among_all_includes_a_join_that_its_node_has_received_but_not_ordered() {
+    let mut network = Network::form_group(5);
+    network.start_member();
+    network.wait_until(1, |engine| !engine.list_pending_joins().is_empty());
+    network.start_request(1, "split", Request::SplitAmongAll { total: 1200, reference: String::new() });
     let position = network.expect_applied(1, "split");
     let shares = network.devices[1].engine.get_payment_request(position).unwrap().shares;
-    let expected = [0, 2, 3, 4].map(|index| (Some(get_key(index)), 240));
-    assert_eq!(Vec::from_iter(shares.iter().map(|share| (share.debtor.key, share.amount))), expected);
+    assert_eq!(Vec::from_iter(shares.iter().map(|share| share.debtor.id)), [0, 2, 3, 4, 5]);
 }
 
 #[test]
@@ -502,9 +534,31 @@ fn split_among_all_fails_if_a_participant_leaves_while_it_waits() {
     network.devices[4].engine.leave(network.now).unwrap();
     network.run_except(&[1], 10_000);
     network.devices[1].engine.wake(network.now).unwrap();
-    network.wait_until(1, |engine| engine.list_pending_submissions().is_empty());
-    let view = network.devices[1].engine.get_submission(&"split".parse().unwrap()).unwrap();
-    assert_eq!((view.state, view.reason.as_deref()), (SubmissionState::Failed, Some("recipient_closed")));
+    network.expect_ambiguous_split("split", "@4");
+}
+
+#[test]
+fn split_among_all_does_not_get_the_result_of_a_split_among_some_during_backfill() {
+    for is_restored in [false, true] {
+        let mut network = Network::form_group(5);
+        let store = network.devices[1].disk.store.create_copy();
+        let participants = (0..2).map(|index| Participant { account: get_key(index), weight: 1 }).collect();
+        network.start_request(1, "taxi", Request::Split { total: 300, participants, reference: String::new() });
+        let position = network.expect_applied(1, "taxi");
+        network.suspend_device(1);
+        network.complete_transfers(2, 3, 200);
+        let request = Request::SplitAmongAll { total: 300, reference: String::new() };
+        if is_restored {
+            network.replace_device(1, Disk { store, counter: network.devices[1].disk.counter.create_copy() });
+            network.start_request(1, "taxi", request);
+            assert_ne!(network.expect_applied(1, "taxi"), position);
+        } else {
+            network.devices[1].engine.wake(network.now).unwrap();
+            network.wait_until(1, |engine| engine.find_log_gap().is_some());
+            let result = network.devices[1].engine.submit(network.now, "taxi".parse().unwrap(), request);
+            assert_eq!(result.err().map(|error| error.get_code()), Some("submission_id_conflict"));
+        }
+    }
 }
 
 #[test]
@@ -580,7 +634,7 @@ fn sales_omit_the_refund_of_a_payment_to_a_staff_account() {
 }
 
 #[test]
-fn split_among_all_includes_exactly_the_earlier_unseen_join_whatever_its_clock_reads() {
+fn split_among_all_fails_after_unseen_joins_whatever_its_clock_reads() {
     for skew_ms in [0, 5000, -5000, 60_000, -60_000, TWO_HOURS_MS, -TWO_HOURS_MS] {
         for (is_asleep, outage_ms) in [(false, 5000), (false, 100_000), (true, 5000), (true, 100_000)] {
             let mut network = Network::form_group(5);
@@ -601,18 +655,13 @@ fn split_among_all_includes_exactly_the_earlier_unseen_join_whatever_its_clock_r
                 network.run_except(&[1], if is_earlier { 4000 } else { outage_ms });
             }
             network.devices[1].engine.wake(network.now).unwrap();
-            let position = network.expect_applied(1, "split");
-            let shares = network.devices[1].engine.get_payment_request(position).unwrap().shares;
-            let debtors = Vec::from_iter(shares.iter().map(|share| share.debtor.id));
-            assert_eq!(debtors, [0, 2, 3, 4, 5], "{skew_ms} {is_asleep} {outage_ms}");
+            network.expect_ambiguous_split("split", "@5, @6");
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "bug 246")]
-fn split_among_all_excludes_an_unseen_join_directly_after_it_whichever_clock_is_wrong() {
-    let mut failed_cases = Vec::new();
+fn split_among_all_does_not_charge_an_unseen_join_directly_after_it_whichever_clock_is_wrong() {
     // Device 1 submits the split, and any other may carry the join.
     for (skewed_index, skew_ms) in [(1, 60_000), (0, -60_000), (2, -60_000), (3, -60_000), (4, -60_000)] {
         // Event timestamps are rounded to a second.
@@ -626,12 +675,7 @@ fn split_among_all_excludes_an_unseen_join_directly_after_it_whichever_clock_is_
             network.start_member();
             network.run_except(&[1], 5000);
             assert_eq!(network.devices[0].engine.list_members().len(), 6);
-            let position = network.expect_applied(1, "split");
-            let shares = network.devices[1].engine.get_payment_request(position).unwrap().shares;
-            if shares.iter().any(|share| share.debtor.id == 5) {
-                failed_cases.push((skewed_index, offset_ms));
-            }
+            network.expect_ambiguous_split("split", "@5");
         }
     }
-    assert_eq!(failed_cases, [], "bug 246: account 5 joined after the split, and bears a share");
 }
