@@ -92,12 +92,16 @@ impl GroupContext {
         self.currency.parse_amount(text).map_err(|error| build_error("invalid_amount", error))
     }
 
-    /// Waits until a returning node holds every join that is final at any member, because one may make a name ambiguous.
-    /// It gives up if the node hears no quorum, so that a request can still be stored.
+    /// Fetches the joins that may make a name ambiguous. It does not delay a payment on a node that hears no quorum.
     async fn refresh_names(&self) -> Result<()> {
+        if self.status.needed_voter_count > 0 { Ok(()) } else { self.fetch_latest_joins().await }
+    }
+
+    /// Waits until a returning node holds every join that is final at any member. It gives up after a barrier's timeout if
+    /// the node hears no quorum, so that a request can still be stored.
+    pub async fn fetch_latest_joins(&self) -> Result<()> {
         let deadline = Instant::now() + ACCOUNT_FETCH_TIMEOUT;
-        let is_returning = matches!(self.status.phase, Phase::Joining | Phase::CatchingUp | Phase::Resuming);
-        if !is_returning || self.status.needed_voter_count > 0 {
+        if !matches!(self.status.phase, Phase::Joining | Phase::CatchingUp | Phase::Resuming) {
             return Ok(());
         }
         while self.client.list_accounts_after_barrier().await.is_err() && Instant::now() < deadline {

@@ -64,6 +64,9 @@ impl SplitCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
         let (total, participants) = (group.parse_amount(&self.total)?, self.resolve_participants(&group).await?);
+        if participants.is_empty() {
+            group.fetch_latest_joins().await?;
+        }
         let (request, among) = match (participants.len(), self.options.memo) {
             (0, reference) => (Request::SplitAmongAll { total, reference }, "every open account".to_owned()),
             (count, reference) => (Request::Split { total, participants, reference }, count.to_string()),

@@ -654,6 +654,9 @@ fn split_among_all_fails_after_unseen_joins_whatever_its_clock_reads() {
                 }
                 network.run_except(&[1], if is_earlier { 4000 } else { outage_ms });
             }
+            if outage_ms == 5000 {
+                network.devices[1].engine.set_wall_clock(network.now, 1_800_000_000_000 + network.now.0 / 1000);
+            }
             network.devices[1].engine.wake(network.now).unwrap();
             network.expect_ambiguous_split("split", "@5, @6");
         }
