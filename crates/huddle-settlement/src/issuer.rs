@@ -67,7 +67,7 @@ pub struct TicketAmounts {
     pub drawn: i128,
     /// The value that the holder signed over in uncertified records or withheld groups, or whose refund is contested.
     pub reserved: i128,
-    /// The value of the ticket that replaced this one.
+    /// The value of the tickets that replaced this one.
     pub reissued: i128,
     /// The value to return to the holder.
     pub leftover: i128,
@@ -76,8 +76,8 @@ pub struct TicketAmounts {
 }
 
 impl TicketAmounts {
-    fn new(value: Amount, drawn: i128, signed: i128, reissued: Amount) -> Self {
-        let (value, reissued) = (i128::from(value), i128::from(reissued));
+    fn new(value: Amount, drawn: i128, signed: i128, reissued: i128) -> Self {
+        let value = i128::from(value);
         let undrawn = value - drawn - reissued;
         let reserved = undrawn.min(signed - drawn).max(0);
         Self { value, drawn, reserved, reissued, leftover: undrawn.max(0) - reserved, overdraft: (-undrawn).max(0) }
@@ -102,7 +102,7 @@ pub struct TicketSettlement {
     pub key: PublicKey,
     /// The use of its value.
     pub amounts: TicketAmounts,
-    /// The key of the ticket that replaced this one.
+    /// The key of the first of its [`Terms::replacements`].
     pub replaced_by: Option<PublicKey>,
     /// Present if the holder signed any offset twice. A replaced ticket has none, because anyone may have found it.
     pub proof: Option<Box<DoubleDrawProof>>,
@@ -194,8 +194,9 @@ impl IssuerBooks {
         signed.extend(self.sum_claims(&self.signed_draws));
         for (ticket, signed) in signed {
             let signed = signed + self.contested_refunds.get(&ticket.key).unwrap_or(&0);
-            let replacement = terms.replacements.get(&ticket.key);
-            let reissued = replacement.map_or(0, |replacement| replacement.value);
+            let replacements = terms.replacements.get(&ticket.key);
+            let reissued = replacements.into_iter().flatten().map(|each| i128::from(each.value)).sum();
+            let replacement = replacements.and_then(|tickets| tickets.first());
             let amounts = TicketAmounts::new(ticket.value, drawn.get(ticket).copied().unwrap_or(0), signed, reissued);
             let (replaced_by, proof) =
                 (replacement.map(|each| each.key), proofs.remove(ticket).filter(|_| replacement.is_none()));

@@ -45,8 +45,8 @@ pub struct Terms {
     pub vendors: Vec<Vendor>,
     /// Tickets that may appear in no statement, so that their whole value is listed as leftover.
     pub issued_tickets: Vec<Ticket>,
-    /// The ticket that replaced each lost one, by the lost ticket's key.
-    pub replacements: BTreeMap<PublicKey, Ticket>,
+    /// The tickets that replaced each lost one, by the lost ticket's key. Each of them is valid.
+    pub replacements: BTreeMap<PublicKey, BTreeSet<Ticket>>,
 }
 
 /// The outcome of all groups.

@@ -168,6 +168,35 @@ async fn lost_ticket_is_reissued_once_and_blocked_without_a_proof() {
 }
 
 #[tokio::test]
+async fn settlement_counts_and_names_every_replacement_of_a_ticket() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    operator.write_file("orders.csv", "amount\n50\n");
+    operator.run_text("issuer ticket --csv orders.csv --output first.csv --key issuer.key").await;
+    std::fs::copy(operator.get_path("first.csv"), operator.get_path("second.csv")).unwrap();
+    let stall = operator.open_stall(&network, "Tacos", "Tia").await;
+    stall.vendor.run_line(format!("statement --output {}", operator.get_path("Tacos.json").display())).await;
+    let lost_key = &operator.read_csv("first.csv")[0]["ticket_key"];
+    let reissue_line = format!("issuer reissue {lost_key} --key issuer.key --statements Tacos.json --tickets");
+    for file_name in ["first.csv", "second.csv"] {
+        operator.run_text(format!("{reissue_line} {file_name}")).await;
+    }
+
+    let settle_line = format!("settle Tacos.json --issuer {} --tickets first.csv --tickets", operator.issuer);
+    for (file_name, exit_code, expected_amounts) in
+        [("first.csv", 0, [5000, 5000, 0]), ("second.csv", 3, [10_000, 10_000, 5000])]
+    {
+        let report = operator.run_command(format!("{settle_line} {file_name} --json")).await.expect_json(exit_code);
+        let totals = &report["currencies"][0]["totals"]["tickets"];
+        assert_eq!(["reissued", "leftover", "overdraft"].map(|name| totals[name].as_u64().unwrap()), expected_amounts);
+        assert_eq!(report["repeated_replacements"][lost_key].is_array(), exit_code == 3);
+    }
+    let text = operator.run_command(format!("{settle_line} second.csv")).await.stdout;
+    for file_name in ["first.csv", "second.csv"] {
+        assert!(text.contains(&operator.read_csv(file_name)[1]["ticket_key"]), "{text}");
+    }
+}
+
+#[tokio::test]
 async fn each_file_settles_its_sale_after_the_stall_has_lost_its_quorum() {
     let (operator, network) = (Operator::create().await, Network::start().await);
     let stall = operator.open_stall(&network, "Tacos", "Tia").await;

@@ -2,7 +2,7 @@
 
 mod sheets;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -30,7 +30,8 @@ const MAX_PRINTED_PAYMENTS: usize = 80;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  huddle settle kitty.json\n  \
     huddle settle statements/ --issuer KEY --vendors vendors.csv --tickets tickets.csv --output settlement\n\n\
-    The exit status is 3 if a file was refused, a group withheld or a vendor missing; everything else is still settled.")]
+    The exit status is 3 if a file was refused, a group withheld, a vendor missing or a ticket reissued twice; \
+    everything else is still settled.")]
 pub struct SettleCommand {
     /// Files from `huddle statement` or `huddle receipt`, or directories to search for *.json
     #[arg(required = true)]
@@ -58,6 +59,8 @@ struct Report {
     #[serde(flatten)]
     settlement: Settlement,
     refused_files: Vec<RefusedFile>,
+    /// The keys of the replacements of each ticket that has several.
+    repeated_replacements: BTreeMap<PublicKey, Vec<PublicKey>>,
 }
 
 #[derive(Serialize)]
@@ -76,7 +79,10 @@ impl SettleCommand {
         let refused_files = (unreadable.into_iter().chain(refused))
             .map(|file| RefusedFile { path: file.path.display().to_string(), reason: file.error.to_string() })
             .collect();
-        let report = Report { settlement: settle(statements, &terms), refused_files };
+        let repeated_replacements = (terms.replacements.iter().filter(|(_, tickets)| tickets.len() > 1))
+            .map(|(&lost_key, tickets)| (lost_key, tickets.iter().map(|ticket| ticket.key).collect()))
+            .collect();
+        let report = Report { settlement: settle(statements, &terms), refused_files, repeated_replacements };
         if let Some(directory) = &self.output_directory {
             report.write_directory(directory).with_context(|| format!("cannot write {}", directory.display()))?;
         }
@@ -84,7 +90,7 @@ impl SettleCommand {
         context.output.print_value(&report, report.describe())?;
         let Settlement { withheld_groups, missing_vendors, .. } = &report.settlement;
         let is_complete = report.refused_files.is_empty() && withheld_groups.is_empty() && missing_vendors.is_empty();
-        if is_complete { Ok(()) } else { Err(Unsuccessful::Rejected.into()) }
+        if is_complete && report.repeated_replacements.is_empty() { Ok(()) } else { Err(Unsuccessful::Rejected.into()) }
     }
 
     fn read_terms(&self) -> Result<Terms> {
@@ -101,7 +107,9 @@ impl SettleCommand {
         for path in &self.tickets {
             for (ticket, revocation) in read_sheet(path, "ticket", |sheet| sheet.parse_column("ticket", parse_ticket))?
             {
-                terms.replacements.extend(revocation.map(|revocation| (revocation.key, ticket.clone())));
+                if let Some(revocation) = revocation {
+                    terms.replacements.entry(revocation.key).or_default().insert(ticket.clone());
+                }
                 terms.issued_tickets.push(ticket);
             }
         }
@@ -210,7 +218,12 @@ impl Report {
             .map(|group| format!("WITHHELD \"{}\" ({}): {}", group.name, group.group, group.reason));
         let missing =
             missing_vendors.iter().map(|vendor| format!("MISSING \"{}\": no statement of this vendor", vendor.name));
-        sections.extend(refusals.chain(withheld).chain(missing).reduce(|lines, line| lines + "\n" + &line));
+        let repeated = self.repeated_replacements.iter().map(|(lost_key, keys)| {
+            let keys = Vec::from_iter(keys.iter().map(PublicKey::to_string)).join(", ");
+            format!("REISSUED MORE THAN ONCE: ticket {lost_key} has the replacements {keys}; deduct its overdraft from their leftovers")
+        });
+        sections
+            .extend(refusals.chain(withheld).chain(missing).chain(repeated).reduce(|lines, line| lines + "\n" + &line));
         sections.join("\n\n")
     }
 }
