@@ -174,32 +174,12 @@ impl StateDirectory {
         write_private_file(&path, previous_group.map(|id| id.to_string()).unwrap_or_default().as_bytes())
     }
 
-    /// Omits `group_id` from [`Self::read_stalls`] while no returned stall replaces it. The record stays as a tombstone,
-    /// because it links such a stall to the earlier ones.
-    pub fn remove_stall(&self, vendor: PublicKey, group_id: GroupId) -> Result<()> {
-        let path = self.get_stall_path(vendor, group_id);
-        if check_existence(&path)? {
-            fs::rename(&path, path.with_extension("empty-stall")).with_path(&path)
-        } else {
-            Ok(())
-        }
-    }
-
     /// Maps each recorded stall of `vendor` to its `previous_group`.
     pub fn read_stalls(&self, vendor: PublicKey) -> Result<BTreeMap<GroupId, Option<GroupId>>> {
         let read_stall = |(group_id, path): (GroupId, PathBuf)| {
             Ok((group_id, String::from_utf8_lossy(&fs::read(&path).with_path(&path)?).parse().ok()))
         };
-        let read_records = |suffix| -> Result<BTreeMap<GroupId, Option<GroupId>>> {
-            list_group_files(&self.0, &format!("{vendor}."), suffix)?.into_iter().map(read_stall).collect()
-        };
-        let (mut stalls, mut tombstones) = (read_records(".stall")?, read_records(".empty-stall")?);
-        while let Some((group_id, previous_group)) =
-            stalls.values().flatten().find_map(|id| tombstones.remove_entry(id))
-        {
-            stalls.insert(group_id, previous_group);
-        }
-        Ok(stalls)
+        list_group_files(&self.0, &format!("{vendor}."), ".stall")?.into_iter().map(read_stall).collect()
     }
 }
 

@@ -82,6 +82,8 @@ struct Device {
     proof_carrier: Mutex<ProofCarrier>,
     /// Locked during a change to the set of running groups.
     is_open: Mutex<bool>,
+    /// Held from the choice of a new stall's `previous_group` until it runs, so that no two stalls name the same one.
+    stall_opening_lock: Mutex<()>,
     /// The groups whose stores did not open because the disk was full.
     groups_awaiting_space: Mutex<BTreeSet<GroupId>>,
     /// `None` while the maintenance runs.
@@ -124,6 +126,7 @@ impl Node {
             quota_bytes: config.quota_bytes,
             proof_carrier: Mutex::default(),
             is_open: Mutex::new(true),
+            stall_opening_lock: Mutex::default(),
             groups_awaiting_space: Mutex::default(),
             next_maintenance: Mutex::new(Some(Instant::default())),
         });

@@ -34,7 +34,8 @@ pub enum TicketCommand {
         output_directory: Option<PathBuf>,
     },
     /// Save the statements which prove that stalls gave value back to this device's tickets, for `huddle settle`
-    #[command(after_help = "Example:\n  huddle ticket evidence --output ./statements")]
+    #[command(after_help = "Example:\n  huddle ticket evidence --output ./statements\n\n\
+                            On a staff device it also saves the statement of each deleted stall that had no sale.")]
     Evidence {
         /// The directory for the files, which are named returned-GROUP_ID-HASH.json
         #[arg(long = "output", value_name = "DIRECTORY")]

@@ -129,7 +129,8 @@ async function saveEvidence(groupId, file) {
 /** @returns {Promise<void>} */
 function openEvidenceDialog() {
   const text =
-    "These files prove that stalls gave money back to your tickets. Give them to the operator if it doubts that.";
+    "These files prove that stalls gave money back to your tickets, or that a stall that you deleted had no sale. " +
+    "Give them to the operator if it doubts that.";
   return loadDialog("Proofs of refunds", async () => {
     /** @type {Schemas["TicketEvidence"][]} */
     const evidence = await fetchJson("GET", "/v1/ticket-evidence");

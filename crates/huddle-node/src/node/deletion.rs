@@ -2,8 +2,8 @@
 
 use std::io::ErrorKind;
 
-use huddle_engine::{Engine, PageQuery, Phase, Request, SubmissionId};
-use huddle_types::{GroupId, PublicKey};
+use huddle_engine::{Engine, PageQuery, Phase, Request, SubmissionId, TicketStore};
+use huddle_types::{GroupId, Instant};
 
 use super::Node;
 use crate::error::{Error, PathContext, Result};
@@ -14,7 +14,8 @@ impl Node {
     /// does not open, unless it is damaged or has an unknown format.
     ///
     /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
-    /// but a cancelled join needs `should_discard_records`.
+    /// but a cancelled join needs `should_discard_records`. Staff keep the statement of a vendor's stall that dissolved
+    /// without a sale: see [`Self::list_ticket_evidence`].
     pub fn delete_group(&self, group_id: GroupId, should_discard_records: bool) -> Result<()> {
         let _is_open = self.lock_open_node(group_id)?;
         let group = self.get_group(group_id)?;
@@ -37,13 +38,17 @@ impl Node {
             return Err(Error::GroupHasRecords);
         }
         let is_cancelled_join = group.read(|engine, _| Ok(engine.is_cancelled_join())).unwrap_or(false);
-        // Settlement needs no statement of a stall that sold nothing, so the next stall must not name it.
-        if let Ok(Some(vendor)) = group.read(|engine, _| find_vendor_without_sales(engine)) {
-            self.device.runtime.state_directory.remove_stall(vendor, group_id)?;
-        }
+        // Settlement requires a statement of each stall that a later one names, and staff seldom save one without a sale.
+        let statement = match group.read(is_own_stall_without_sales) {
+            Ok(true) => group.update(Engine::export_statement).ok(),
+            _ => None,
+        };
         let fingerprints = group.read(|engine, _| engine.list_submission_fingerprints()).unwrap_or_default();
+        let save_statement =
+            || statement.iter().try_for_each(|view| self.device.runtime.tickets.save_evidence(&group_id, &view.file));
         let record_submissions = || self.device.runtime.submission_files.record_submissions(group_id, &fingerprints);
-        // On a full disk this succeeds only after the removal has freed space.
+        // On a full disk these succeed only after the removal has freed space.
+        let is_statement_saved = save_statement().is_ok();
         let is_recorded = match record_submissions() {
             Err(Error::File { cause, .. })
                 if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
@@ -60,7 +65,10 @@ impl Node {
         }
         self.device.runtime.directory.remove_group_files(group_id)?;
         self.device.groups.write().remove(&group_id);
-        if is_recorded { Ok(()) } else { record_submissions() }
+        if !is_recorded {
+            record_submissions()?;
+        }
+        if is_statement_saved { Ok(()) } else { Ok(save_statement()?) }
     }
 
     /// Notes outside the store that `group_id` has accepted `request` under `id`, for [`Self::find_deleted_submission`].
@@ -84,18 +92,19 @@ impl Node {
     }
 }
 
-/// Returns the vendor's key if `engine` is that of a dissolved stall whose log has no sale.
-fn find_vendor_without_sales(engine: &Engine) -> huddle_engine::Result<Option<PublicKey>> {
-    let Some(vendor) = engine.get_vendor_key().filter(|_| engine.get_phase() == Phase::Dissolved) else {
-        return Ok(None);
-    };
+/// Returns whether `engine` is that of staff of a vendor's dissolved stall whose log has no sale.
+fn is_own_stall_without_sales(engine: &Engine, now: Instant) -> huddle_engine::Result<bool> {
+    if engine.get_vendor_key().is_none() || engine.get_phase() != Phase::Dissolved || engine.get_status(now).is_customer
+    {
+        return Ok(false);
+    }
     let mut cursor = 0;
     loop {
         let page = engine.read_sales(PageQuery { cursor, limit: PageQuery::MAX_LIMIT, is_descending: false })?;
         if !page.entries.is_empty() || !page.is_current {
-            return Ok(None);
+            return Ok(false);
         } else if std::mem::replace(&mut cursor, page.next_cursor) == page.next_cursor {
-            return Ok(Some(vendor));
+            return Ok(true);
         }
     }
 }

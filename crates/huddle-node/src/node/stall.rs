@@ -16,13 +16,17 @@ impl Node {
     /// till of an open stall of that vendor, this returns it, or fails if it cannot take payments now.
     /// Otherwise the new stall replaces one that has ended here, or whose store is lost.
     pub fn open_stall(&self, identity: &VendorIdentity) -> Result<Group> {
+        let _guard = self.device.stall_opening_lock.lock();
         let stalls = self.read_stalls(identity)?;
         // Several stalls have no successor if a record between them is missing. The greatest candidate is the latest: by
         // a missing predecessor, then by a lost store, then by the creation time.
         let mut candidates = Vec::new();
-        for &group_id in stalls.keys().filter(|&&id| !stalls.values().any(|&previous| previous == Some(id))) {
+        for group_id in iter_chain_heads(&stalls) {
             let Some(group) = self.find_intact_group(group_id)? else {
-                candidates.push((has_unrecorded_predecessor(&stalls, group_id), u64::MAX, group_id));
+                candidates.push(match self.is_discarded_branch(&stalls, group_id) {
+                    true => (false, 0, group_id),
+                    false => (has_unrecorded_predecessor(&stalls, group_id), u64::MAX, group_id),
+                });
                 continue;
             };
             let status = group.get_status()?;
@@ -43,13 +47,15 @@ impl Node {
     /// this returns the latest, or fails if that cannot take payments now. If the latest has ended or its store is lost,
     /// the new stall replaces that one.
     pub fn reopen_stall(&self, group: &Group) -> Result<Group> {
+        let _guard = self.device.stall_opening_lock.lock();
         let identity = group.read(|engine, _| {
             engine.get_vendor_identity()?.ok_or(EngineError::PermissionDenied { role: "vendor's staff" })
         })?;
-        let (mut stalls, mut latest_id) = (self.read_stalls(&identity)?, group.get_id());
-        while let Some((group_id, _)) = stalls.extract_if(.., |_, previous| *previous == Some(latest_id)).next() {
-            latest_id = group_id;
-        }
+        let stalls = self.read_stalls(&identity)?;
+        let latest_id = iter_chain_heads(&stalls)
+            .filter(|&head_id| iter_chain(&stalls, head_id).any(|id| id == group.get_id()))
+            .min_by_key(|&head_id| self.is_discarded_branch(&stalls, head_id))
+            .unwrap_or(group.get_id());
         if latest_id != group.get_id()
             && let Some(replacement) = self.find_intact_group(latest_id)?
             && !has_ended_permanently(&replacement)?
@@ -86,6 +92,14 @@ impl Node {
         self.device.runtime.state_directory.read_stalls(identity.get_key())
     }
 
+    /// Returns whether `head_id` ends one of several branches of `stalls`, and each stall of that branch was deleted
+    /// without a sale. A new stall can name only one branch, and prefers any other.
+    fn is_discarded_branch(&self, stalls: &BTreeMap<GroupId, Option<GroupId>>, head_id: GroupId) -> bool {
+        let statements = self.list_ticket_evidence().unwrap_or_default();
+        let has_sibling = |id| stalls.values().filter(|&previous| Some(previous) == stalls.get(&id)).count() > 1;
+        iter_chain(stalls, head_id).take_while(|id| statements.contains_key(id)).any(has_sibling)
+    }
+
     /// Returns the running group `group_id`, or `None` if its store is absent or does not open for good.
     fn find_intact_group(&self, group_id: GroupId) -> Result<Option<Group>> {
         let _is_open = self.lock_open_node(group_id)?;
@@ -104,11 +118,20 @@ impl Node {
     }
 }
 
+/// Iterates over the `stalls` that have no successor.
+fn iter_chain_heads(stalls: &BTreeMap<GroupId, Option<GroupId>>) -> impl Iterator<Item = GroupId> {
+    stalls.keys().copied().filter(|&id| !stalls.values().any(|&previous| previous == Some(id)))
+}
+
+/// Iterates over `group_id` and its predecessors in `stalls`.
+fn iter_chain(stalls: &BTreeMap<GroupId, Option<GroupId>>, group_id: GroupId) -> impl Iterator<Item = GroupId> {
+    std::iter::successors(Some(group_id), |id| stalls.get(id).copied().flatten()).take(stalls.len() + 1)
+}
+
 /// Returns whether the predecessors of `group_id` in `stalls` lead to a stall without a record. Release 0.3.0 kept no
 /// record of a deleted stall.
 fn has_unrecorded_predecessor(stalls: &BTreeMap<GroupId, Option<GroupId>>, group_id: GroupId) -> bool {
-    let chain = std::iter::successors(Some(group_id), |id| stalls.get(id).copied().flatten());
-    chain.take(stalls.len() + 1).any(|id| !stalls.contains_key(&id))
+    iter_chain(stalls, group_id).any(|id| !stalls.contains_key(&id))
 }
 
 /// Returns whether this device's part in `group` has ended for another cause than a storage fault.

@@ -5,6 +5,7 @@ mod directory;
 mod failed_ids;
 mod groups;
 mod polling;
+mod stall_chain;
 mod stalls;
 mod store_files;
 mod support;

@@ -18,7 +18,7 @@ fn open_stall(till: &Device) -> Group {
 }
 
 /// Restarts `device` with `content` as the store of `group_id`, or without that store.
-fn replace_store(device: &mut Device, group_id: GroupId, content: Option<&[u8]>) {
+pub fn replace_store(device: &mut Device, group_id: GroupId, content: Option<&[u8]>) {
     device.node.close();
     let path = device.directory.path().join(format!("data/groups/{group_id}.redb"));
     content.map_or_else(|| fs::remove_file(&path), |content| fs::write(&path, content)).unwrap();
@@ -52,14 +52,16 @@ async fn new_stall_names_the_latest_one_whose_store_is_damaged_or_absent() {
 }
 
 #[tokio::test]
-async fn new_stall_names_a_deleted_one_only_if_that_had_sales() {
+async fn new_stall_names_a_deleted_one_whose_statement_is_kept_if_it_had_no_sale() {
     let (till, code, customer) = open_vendor_stall();
     complete_purchase(&customer, &code, "order").await;
     let mut stall = till.get_group();
-    for _ in 0..2 {
+    for has_sale in [true, false] {
+        let deleted_id = stall.get_id();
         dissolve_and_delete_group(&till, &stall).await;
         stall = open_stall(&till);
-        assert_eq!(get_previous_group(&stall), Some(code.genesis.compute_group_id()));
+        assert_eq!(get_previous_group(&stall), Some(deleted_id));
+        assert_eq!(till.node.list_ticket_evidence().unwrap().contains_key(&deleted_id), !has_sale);
     }
 }
 
@@ -74,10 +76,9 @@ async fn deleting_an_empty_stall_keeps_its_successor_the_latest() {
         dissolve_and_delete_group(&till, &empty).await;
         successor.submit("end".parse().unwrap(), Request::Dissolve {}).unwrap();
         wait_for_phase(&successor, Phase::Dissolved).await;
-        let mut expected_id = successor.get_id();
+        let expected_id = successor.get_id();
         if should_delete_successor {
             till.node.delete_group(successor.get_id(), true).unwrap();
-            expected_id = code.genesis.compute_group_id();
         }
         assert_eq!(get_previous_group(&open_stall(&till)), Some(expected_id), "{should_delete_successor}");
     }
@@ -187,4 +188,15 @@ async fn stall_without_a_quorum_is_not_reported_as_open() {
     till.restart_node(LOOPBACK_UNICAST);
     let error = till.node.open_stall(&issue_vendor_identity()).unwrap_err();
     assert!(error.to_string().contains("voters"), "{error}");
+}
+
+#[tokio::test]
+async fn new_stall_prefers_another_branch_to_one_that_was_deleted_without_a_sale() {
+    let (till, code, staff) = open_vendor_stall();
+    dissolve_and_delete_group(&staff, &open_stall(&staff)).await;
+    let joined = staff.node.join_group(&till.get_group().create_invite().unwrap(), "staff").unwrap();
+    wait_for_phase(&joined, Phase::Following).await;
+    till.get_group().submit("end".parse().unwrap(), Request::Dissolve {}).unwrap();
+    wait_for_phase(&joined, Phase::Dissolved).await;
+    assert_eq!(get_previous_group(&open_stall(&staff)), Some(code.genesis.compute_group_id()));
 }

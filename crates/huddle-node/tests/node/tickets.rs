@@ -12,7 +12,7 @@ fn get_issuer() -> SecretKey {
     SecretKey::from_seed([1; 32])
 }
 
-fn issue_ticket(index: u8) -> BearerTicket {
+pub fn issue_ticket(index: u8) -> BearerTicket {
     BearerTicket::issue(Currency::default(), 100, KeySeed([100 + index; 32]), &get_issuer())
 }
 
