@@ -78,6 +78,7 @@ impl Scenario {
         let stall = stall_id.and_then(|&id| self.till.node.get_group(id).ok());
         let status = stall.as_ref().and_then(|stall| stall.get_status().ok());
         let is_active = status.is_some_and(|status| status.phase == Phase::Voting && status.store_notice.is_none());
+        println!("{action:?}, is_active {is_active}, {stall_id:?}");
         match (action, stall) {
             (Action::Open, _) => self.check_opening(self.till.node.open_stall(&issue_vendor_identity())),
             (Action::Reopen, Some(stall)) => self.check_opening(self.till.node.reopen_stall(&stall)),
@@ -123,10 +124,10 @@ async fn every_new_stall_names_the_latest_one_in_random_sequences() {
     use Action::*;
     let actions = [Open, Open, Reopen, Reopen, Draw, Sell, Dissolve, Delete, RemoveStore, CorruptStore, Restore];
     for seed in 0..16 {
+        println!("seed {seed}");
         let mut scenario = Scenario::new(seed);
         for _ in 0..40 {
             let action = *actions.choose(&mut scenario.rng).unwrap();
-            println!("seed {seed}: {action:?}");
             scenario.apply_action(action).await;
         }
     }
