@@ -223,7 +223,12 @@ test("a restored device that has not caught up asks before it pays", async (cont
   await waitForText(page, "Final balance−67.00");
 });
 
-test("a price code that a deleted store paid is not paid again, and its order is shown", async (context) => {
+/**
+ * Pays a price code of 8.00 and then 2.00, deletes the customer's store, and opens the form of that price code.
+ * @param {import("node:test").TestContext} context
+ * @returns {Promise<{till: Device, customer: Device, priceCode: string, page: Page}>}
+ */
+async function openPaidCodeAfterDeletion(context) {
   const { till, customer, code } = await openStall(context);
   const priceCode = await till.runLine("stall price 8");
   for (const line of [`buy ${priceCode} 8`, `buy ${code} 2`, "leave", "delete --discard-records"])
@@ -231,6 +236,23 @@ test("a price code that a deleted store paid is not paid again, and its order is
   const page = await customer.openWallet();
   await pasteCode(page, "Pay a stall", priceCode);
   await waitForDialogText(page, "left to spend");
+  return { till, customer, priceCode, page };
+}
+
+test("in range, the form names the order of a price code that a deleted store paid", async (context) => {
+  const { till, customer, page } = await openPaidCodeAfterDeletion(context);
+  await submitForm(page);
+  // The history can arrive after the form's timeout, and the first question then names no order.
+  await page.getByRole("dialog").getByRole("checkbox").waitFor();
+  await customer.waitForStatus((status) => status.is_current);
+  await submitForm(page);
+  await waitForDialogText(page, "You already paid this as order");
+  assert.equal((await customer.runJson("status")).pending_count, 0);
+  assert.equal((await till.runJson("balance")).final, 1000);
+});
+
+test("a price code that a deleted store paid is not paid again, and its order is shown", async (context) => {
+  const { till, customer, priceCode, page } = await openPaidCodeAfterDeletion(context);
   till.isIsolated = true;
   await submitForm(page);
   await page.getByLabel("I have not sent this before").check();
