@@ -39,3 +39,42 @@ Every number has a journal file, and every expected failure has a row. 452 has n
 
 These open cases have neither a row nor an expected failure: the limits of 217, the last two cases of 103 above, the price codes that 210 does not track, and the
 clock jumps that 421 still allows in an older stall. Three passing tests keep a message that starts with `bug 210`, `bug 229` or `bug 510`.
+
+## Second review: the changes after a124aa3
+
+By another reviewing tester, a model, that wrote none of them. Its runs used a build of d011786. It read the Rust tests and did not run them.
+
+### Weaker, and not restored
+
+| Test | Verdict |
+| --- | --- |
+| `old_devices_of_two_members_that_have_both_moved_do_not_renew` | It passed, and is now an expected failure. 978fedd reopened this case of bug 103, which can reverse final payments, so that one member's return to an old device needs no `confirm-device` (bugs 104 and 460). That trades safety for availability. Only a change of the engine restores it. The README lists the case. |
+| `group_forms_over_three_broadcast_hops` | It failed, and was changed instead of the system. Its seed takes 83.5 s, against 23.8 s in 0.3.0 and a limit of 45 s. The median of five lets two seeds exceed the limit; seeds 2 to 5 take 22 to 39 s. One seed was a poor test, but runs over the limit rose from 4 to 10 of 120 (bug 427), so a regression is not ruled out. The expected failure stops at seed 1, so no test bounds the tail. |
+
+### Other changes
+
+| Test | Verdict |
+| --- | --- |
+| "a price code that a deleted store paid" | Justified by bug 264, and every assertion remains. It lost the case in range, which "in range, the form names the order…" now restores. Both passed three of three runs. |
+| Four `split_among_all_…` tests | Justified by bug 263, and as strict about who is charged. Three no longer require the first request to succeed: they require `ambiguous_participants`, and two then check the shares under a new id. The fourth has only another reason. Both reproductions of bug 225 pass. |
+| The two code-page tests | Justified by bug 554, and stricter about wrong text, since the new test runs both commands. Most names that were read unaided must now be refused without `--encoding`. Files of 100 rows and `Ann;12,50 zł` are no longer tested; in a run, each was read correctly or refused. |
+| `orders_that_resemble_subtotals_are_issued` | Justified. One sheet moved to the refused ones: its unlabeled row is the sum of all rows above it (bug 556). |
+| The ledger's former expected failures of 227, 405 and 421 | Justified, since logs of version 3 must replay. They assert that version's exact result, and each bug's open case has an expected failure. |
+| `lag.rs` | As strict. The precondition requires newly decided slots instead of synced events, which is closer to the case under test. |
+| `updates.test.js` | As strict. One customer pays twice, because a second one is now rejected, which a new test checks. |
+| `cheat.test.js` | As strict. Only the triggering payment may fail, and only as "no longer a member". The expulsion and the proof are still required. |
+| `frames_from_before_a_pause_are_skipped` | As strict. Zero bytes now have the current wire version, so the payload changed. The count is still exactly 10. |
+| `festival_settles_to_the_amounts_paid` | As strict. It removes a receipt that may no longer be replaced (bug 141). |
+| Two tests of deleted stalls in huddle-node's `stalls.rs` | As strict, for the new rule that a deleted stall stays in the chain. |
+| The two tests of 413 | Stricter: no longer expected failures. One gained a deposit, without which an idle sole voter signs no `Suspend`. |
+| `scenario_7200394_converges`, the test of 441, `purchase_that_no_quorum_saw_…`, the test of wire versions, `audit/checker.py` | Stricter. The negotiation's random check keeps its assertions. |
+
+The other new expected failures (103, 134, 210, 217, 249, 271, 421, 452, 532 and 554) are new cases, and replace no passing test.
+
+### The reproduction of bug 412
+
+The claim in [its journal](bug-412-refused-renewal-reported-as-running.md) holds: `ordering/restored_voters_report_each_other_missing` rejects a correct recovery. A store that
+is one event behind its counter is repaired, so only one of two stores is lost, which a renewal must survive. With the script's workload, seven of eight runs recovered.
+In each, both members held all 81 payments at their positions, and a new payment by each applied. The eighth reported the refusal.
+
+The copy with three payments after the backup is stricter, since both voters must report the refusal. It passed four of four runs, and showed the original symptom in two of two on 167e1a3.
