@@ -9,4 +9,4 @@
 - **Failed attempt.** With every transfer waiting, 50 transfers of one customer took 20 s instead of 0.8 s.
 - **Tests.** `covered_payment_applies_once_after_rejected_entries_restarts_and_restores`, `payment_applies_after_an_earlier_draw_lapses`, `overlapping_transfers_apply_once_after_the_draw_that_they_extend_lapses`.
 - **Cost.** A payment's timeout runs while it waits. One that a restored store would have to sign fails as `store_restored`, because the lost store may have reported it as lapsed.
-  A transfer that must be signed again after its device's leave fails as `not_member`. An id that 0.3.0 reported as `draw_overlap` executes if it is repeated after a wipe.
+  A leave or dissolve waits for the device's transfers from tickets. An id that 0.3.0 reported as `draw_overlap` executes if it is repeated after a wipe.

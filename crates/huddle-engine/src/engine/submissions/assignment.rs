@@ -155,12 +155,15 @@ impl Engine {
         }
     }
 
-    /// Returns whether a refund precedes submission `index`. Its proof can expire, and it then needs another nonce.
+    /// Returns whether a request that may need another nonce precedes submission `index`: a refund, whose proof can
+    /// expire, or a transfer from tickets, which may extend a draw that is then rejected.
     pub(in crate::engine) fn has_pending_refund_before(&self, index: SubmissionIndex) -> bool {
         let earlier = self.outbox.list_indices().into_iter().take_while(|&earlier| earlier < index);
         earlier
-            .filter_map(|earlier| self.outbox.get_request(earlier))
-            .any(|client| matches!(client.request, Request::Refund { .. }))
+            .filter_map(|earlier| Some((&self.outbox.get_request(earlier)?.request, self.outbox.has_expiry(earlier))))
+            .any(|(request, has_expiry)| {
+                matches!(request, Request::Refund { .. }) || has_expiry && !request.is_purchase()
+            })
     }
 
     fn schedule_outbox_retry(&mut self, delay: Duration) {

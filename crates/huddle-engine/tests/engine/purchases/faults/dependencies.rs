@@ -136,6 +136,7 @@ fn payment_applies_after_an_earlier_draw_lapses() {
         let wallet = stall.wallet.clone();
         stall.network.wait_until(stall.customer, |_| wallet.list_remaining() == [1900]);
         stall.submit_request(stall.customer, "covered", build_transfer(0, amount));
+        stall.network.devices[stall.customer].engine.leave(stall.network.now).unwrap();
         stall.run_without(&[stall.customer], 25);
         assert_eq!(["lapsing", "covered"].map(|id| stall.wait_for_result(id)), ["Rejected: lapsed", "applied"]);
         assert_eq!((stall.get_takings(), wallet.list_remaining()), (100 + amount.cast_signed(), vec![4900 - amount]));
