@@ -234,8 +234,13 @@ impl Engine {
             && !self.has_heard_quorum_since(held.received_at)
     }
 
+    /// Frames alone do not count, because a voter that receives nothing still sends them. A quorum must also have received
+    /// a recent event of this voter: one carrier delay allows for its turn, and one for their answers.
     fn has_heard_quorum_since(&self, start: Instant) -> bool {
-        self.purchases.clock.has_quorum_answered_since(start) || self.has_frames_of_quorum(|time| time > start)
+        self.ledger.roster().get_quorum() == 1
+            || self.purchases.clock.has_quorum_answered_since(start)
+            || self.has_frames_of_quorum(|time| time > start)
+                && self.has_quorum_received_since(start.saturating_sub(2 * self.get_carrier_delay()))
     }
 
     /// Lets this voter's own payments be signed once it has heard a quorum since their submission.
