@@ -5,7 +5,6 @@
 - **Cause.** The fix of bug 131 protected only statements, and compared only their lengths and counts of missing accounts. So a statement without the old
   one's member payments, one of another history, and any `export --output` also replaced a proof.
 - **Fix.** No verified proof is replaced, except a statement by one that continues its history and has its accounts and a stall's member payments, and a
-  receipt by one of the same record with such a statement.
-- **Tests.** `saved_receipt_is_replaced_only_by_one_that_proves_as_much` and `statement_is_not_replaced_by_another_history_or_by_one_without_its_member_payments`.
-  `festival_settles_to_the_amounts_paid` wrote a `--parties-only` receipt over one that can be settled, and now removes the file first.
-- **Cost.** A script that reuses one name for several receipts must move the file first.
+  receipt by one of the same record with such a statement. Any other receipt replaces it after a copy is made beside it, named by its hash.
+- **Tests.** `saved_receipt_is_kept_unless_its_replacement_proves_as_much` and `statement_is_not_replaced_by_another_history_or_by_one_without_its_member_payments`.
+- **Failed attempt.** Refusing those receipts too caused [bug 560](bug-560-repeated-receipt-refused.md).

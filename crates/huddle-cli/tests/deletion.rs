@@ -145,7 +145,7 @@ async fn saved_statement_is_replaced_only_by_a_later_one_of_its_group() {
 }
 
 #[tokio::test]
-async fn saved_receipt_is_replaced_only_by_one_that_proves_as_much() {
+async fn saved_receipt_is_kept_unless_its_replacement_proves_as_much() {
     let network = Network::start().await;
     let ([ann], [ben]) = (network.form_group(["Ann"]).await, network.form_group(["Ben"]).await);
     let position = ann.run_json(&["deposit", "5"]).await["position"].to_string();
@@ -160,12 +160,19 @@ async fn saved_receipt_is_replaced_only_by_one_that_proves_as_much() {
     ann.run_text(&arguments).await;
 
     let expected = std::fs::read(path).unwrap();
-    ben.expect_error(&arguments, "file_exists").await;
-    ann.expect_error(&parties_only_arguments, "file_exists").await;
-    for command in [&["receipt", "0"][..], &["statement"], &["export"]] {
-        ann.expect_error(&[command, &["--output", path]].concat(), "file_exists").await;
+    for command in ["statement", "export"] {
+        ann.expect_error(&[command, "--output", path], "file_exists").await;
     }
     assert_eq!(std::fs::read(path).unwrap(), expected);
+    for (phone, arguments) in
+        [(&ann, &parties_only_arguments[..]), (&ben, &arguments), (&ben, &["receipt", "0", "--output", path])]
+    {
+        let expected = std::fs::read(path).unwrap();
+        let text = phone.run_text(arguments).await;
+        let copy_path = text.split_once("is now ").expect(&text).1.trim_end().trim_end_matches('.');
+        assert_eq!(std::fs::read(copy_path).unwrap(), expected);
+        assert_ne!(std::fs::read(path).unwrap(), expected);
+    }
 }
 
 #[tokio::test]

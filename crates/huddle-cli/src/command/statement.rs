@@ -11,7 +11,7 @@ use huddle_engine::{Request, StatementView};
 use huddle_ledger::{
     HistoryConflict, MAX_FILE_BYTES, Proof, ProofError, Receipt, VerifiedProof, VerifiedStatement, verify_proof_file,
 };
-use huddle_types::{DirectVerifier, Position};
+use huddle_types::{DirectVerifier, Hash, Position};
 use serde_json::json;
 
 use super::context::{Context, GroupContext};
@@ -100,12 +100,23 @@ fn check_replaceable(path: &Path, is_covered: impl FnOnce(&VerifiedProof) -> boo
     Err(build_error("file_exists", format!("{} holds a proof that {cause}; choose another path", path.display())))
 }
 
-/// Writes the proof `content`, unless `path` holds a proof that it does not cover.
-fn write_proof_file(path: &Path, content: &str) -> Result<()> {
+/// Writes the proof `content`, unless `path` holds a proof that it does not cover. A receipt replaces any receipt, which
+/// is then kept at the returned path if it is not covered.
+fn write_proof_file(path: &Path, content: &str) -> Result<Option<PathBuf>> {
+    let mut needs_copy = false;
     check_replaceable(path, |old| {
-        verify_proof_file(content.as_bytes(), None, &DirectVerifier).is_ok_and(|new| covers_proof(&new, old))
+        let Ok(new) = verify_proof_file(content.as_bytes(), None, &DirectVerifier) else { return false };
+        needs_copy = !covers_proof(&new, old);
+        !needs_copy || matches!((&new, old), (Proof::Receipt(_), Proof::Receipt(_)))
     })?;
-    write_file(path, content)
+    let mut copy_path = None;
+    if needs_copy {
+        let old_content = read_file(path)?;
+        let suffix = hex::encode(&Hash::compute("huddle/replaced-receipt", &old_content).0[..8]);
+        write_file(copy_path.insert(path.with_extension(format!("{suffix}.json"))), old_content)?;
+    }
+    write_file(path, content)?;
+    Ok(copy_path)
 }
 
 fn describe_statement(group: &GroupContext, view: &StatementView) -> String {
@@ -175,9 +186,12 @@ impl ReceiptCommand {
                 "no checkpoint covers the entry yet; export it on a device that votes, or omit --parties-only",
             )
         })?;
-        write_proof_file(&self.output_file, &receipt)?;
+        let copy_path = write_proof_file(&self.output_file, &receipt)?;
         let (path, group_id) = (self.output_file.display(), group.status.group_id);
-        let text = format!("Saved. Check it with `huddle verify {path} --group {group_id}`.");
+        let mut text = format!("Saved. Check it with `huddle verify {path} --group {group_id}`.");
+        text.extend(
+            copy_path.map(|copy_path| format!("\nThe receipt that it replaced is now {}.", copy_path.display())),
+        );
         context.output.print_value(&json!({ "group_id": group_id, "position": self.position }), text)
     }
 }

@@ -121,7 +121,6 @@ async fn check_receipt(operator: &Operator, stall: &Stall, customer: &Phone, pos
         async || operator.run_command(format!("settle receipt.json --issuer {} --json", operator.issuer)).await;
     assert_eq!(settle_receipt().await.expect_json(0)["currencies"][0]["totals"]["owed"], paid::ADA_TACOS);
 
-    std::fs::remove_file(&path).unwrap();
     stall.vendor.run_line(format!("receipt {position} --parties-only --output {}", path.display())).await;
     assert_eq!(operator.run_text("verify receipt.json").await, finding);
     assert!(!std::fs::read_to_string(path).unwrap().contains("balance"));
