@@ -10,10 +10,9 @@ use std::time::Duration;
 use huddle_catchup::Inventory;
 use huddle_link::{MemberId, Recipient, Sender};
 use huddle_store::LogPageQuery;
-use huddle_types::{Instant, Position, Voter};
+use huddle_types::{Genesis, Instant, Position, Voter};
 
 use super::Engine;
-use super::handover::MAX_SMALL_VOTER_COUNT;
 use super::log_handover::MAX_RANGE_COUNT;
 use crate::message::Message;
 
@@ -40,8 +39,8 @@ impl Engine {
         let is_lost = |position| {
             (self.signer.is_restored || self.is_senior_voter())
                 && restore.verified_length.is_none_or(|length| position < length)
-                // In a large roster under load, later gaps may never end.
-                || self.is_senior_voter() && roster.voters.len() <= MAX_SMALL_VOTER_COUNT
+                // In a larger roster, every sleep under load leaves a gap that other voters hold.
+                || self.is_senior_voter() && roster.voters.len() < Genesis::DEFAULT_MIN_VOTERS.into()
                 || position < self.local.unknown_entries_end
         };
         let lacks_records =

@@ -258,8 +258,8 @@ fn second_voter_waits_for_the_log_again_after_a_rejoin() {
     assert_eq!(network.devices[1].engine.find_log_gap(), None);
 }
 
-#[test]
-fn second_voter_waits_for_the_records_that_it_missed_while_asleep() {
+/// Returns whether device 1 has a gap when it shows `voting` after a sleep, in which `leaver_count` of five voters left.
+fn has_gap_after_wake(leaver_count: usize) -> bool {
     let mut network = create_group_with_past_epochs();
     let visitors = [(); 3].map(|()| network.add_member());
     network.devices[1].engine.sleep(network.now).unwrap();
@@ -267,10 +267,24 @@ fn second_voter_waits_for_the_records_that_it_missed_while_asleep() {
         network.complete_transfers(visitor, 0, 200);
         network.run_for(OUTAGE_DURATION);
     }
+    for &visitor in &visitors[..leaver_count] {
+        network.devices[visitor].engine.leave(network.now).unwrap();
+        network.wait_for_phase(visitor, Phase::Left);
+    }
     network.devices[1].engine.wake(network.now).unwrap();
     network.wait_until(1, |engine| engine.find_log_gap().is_some());
     network.wait_for_phase(1, Phase::Voting);
-    assert_eq!(network.devices[1].engine.find_log_gap(), None);
+    network.devices[1].engine.find_log_gap().is_some()
+}
+
+#[test]
+fn second_voter_waits_for_the_records_that_it_missed_while_asleep() {
+    assert_eq!([2, 3].map(has_gap_after_wake), [false; 2]);
+}
+
+#[test]
+fn second_of_four_or_more_voters_wakes_without_waiting_for_backfill() {
+    assert_eq!([0, 1].map(has_gap_after_wake), [true; 2]);
 }
 
 #[test]
