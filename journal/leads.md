@@ -13,15 +13,18 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - An id that release 0.2.0 rejected as `account_archived` or `stale_refund` executes if it is repeated after a store loss.
 - The check of an id in other groups cannot see one that has not caught up.
 - `pay NAME` on a node that sleeps or hears no quorum misses a namesake who joined meanwhile.
-- A waiting split may charge a member that joined in the same second (242), or misdate a join whose carrier's clock is wrong (246).
 - Two orders without a price code count as one on the purchase card (241). Bug 527 may remain on a node that lacks part of the log.
 - `requests` and `members` print empty tables with no notice on a store that is not current.
-- The wallet's one-hour window for a repeat, and the order of failures in **Activity**, compare the device's clock with the entries' times.
 - After a restore from before its leave, a member's `join INVITE` may do nothing until it has caught up. Bug 534's fix covers only customers.
 - In older groups a parties-only receipt shows an archived party's whole account.
 - A `wake` of a member that left showed `dissolved` before the commit, with an old balance marked not current, 3 times on an overloaded disk.
 - A member that had left was once `is_current` in `left` after a `wake`, without a final refund. Only its balance said that it was not current.
 - In an idle group, a voter that has moved from direct range to two hops may be listed as missing.
+- For about 0.4 s after a restart, `refresh_names` skips its barrier, so `pay NAME` may miss a new namesake.
+- Phase `asleep` may hide a missing second copy of the log.
+- A voter with only its key reads an empty `submitted-entries` while it joins.
+- An id that release 0.3.0 rejected as `draw_overlap` executes if it is repeated after a store loss.
+- A sole till that crashes after it stored the event of a purchase applies that purchase at its restart, however late.
 
 ## Hangs and refusals
 
@@ -42,16 +45,17 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - On `shared_unicast`, probe trains follow turns, so a group with a period of seconds keeps the initial estimate of 250 kbit/s for minutes (campaign seed 44840535
   with 4 members). Answers to one flooder's pulls took three times that estimate (44840820).
 - One busy stall overestimated its channel 3.7 times, and had a p99 of 11 s.
+- The wallet's ticket block skips a stall that is `catching_up`, and says that none is open.
+- In a dissolved group whose founder is gone, a second voter with a gap shows `catching_up` for 14 s after each restart.
 
 ## Tests
 
+- No tester has tried Swift, `--output` through a dangling link, concurrent `reissue` with two copies of the key, or disputes with over 32 refunds.
+- No tester has tried the fixes of 263, 266 to 268, 273 to 276, 463, 552, 555, 557, 558 and 560 to 564, nor variants of 111, 219, 220, 222, 316 and 322.
 - Not tried: bug 442 for a stall's customer and its ticket value, a handover that only a replaced device confirms, revival in parts under faults, and a
   clock that is wrong at a restart.
 - Any change of the protocol draws the simulated runs again. `flood.rs`, `joiners_do_not_collapse_a_slow_shared_channel` (3 of 56 seeds) and the
   campaign's large groups have each failed on some builds.
 - A script that seals its own datagrams must use wire version 5, or it passes without reaching the node.
-- The clients tester did not run the Rust, Kotlin and Swift interfaces, nor variants of 501, 510 and 525, such as the name "Бар 1".
-- No tester has tried variants of the fixes of 106 to 108, 111, 114, 115, 117, 118, 217 to 222, 303, 307, 314, 402, 408, 411, 418 to 421, 434, 436, 437, 501, 502 and 510, nor read the second
-  fixes of 113, 114, 124, 204, 227, 240 to 243, 403, 441 and 525 to 528.
 - On unicast with 180-byte frames, the last of 16 joiners can lag for 3 to 7 s: it syncs late, and changes its server when one offer is lost.
   `small_frames_get_coded_repair` therefore misses its latency limit on 2 or 3 of 16 seeds, on 0.3.0 too.
