@@ -89,8 +89,9 @@ fn sum_proven_payments(latest: &VerifiedStatement, copies: &[VerifiedStatement])
     for (position, record) in records {
         if let Some((payer, transfer)) = record.as_member_payment() {
             let refunded = refunds.get(&payer).and_then(|refunds| refunds.get(&position)).copied().unwrap_or(0);
-            *payments.entry((payer, transfer.payee)).or_default() +=
-                i128::from(transfer.amount.saturating_sub(refunded));
+            let totals = payments.entry((payer, transfer.payee)).or_default();
+            totals.paid += i128::from(transfer.amount.saturating_sub(refunded));
+            totals.refunded += i128::from(refunded.min(transfer.amount));
         }
     }
     payments

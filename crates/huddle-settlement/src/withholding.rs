@@ -14,8 +14,17 @@ use self::flow::{Capacities, Vertex, compute_residual_capacities};
 use crate::disputes::Finding;
 use crate::{GroupSettlement, WithheldGroup, WithholdingReason};
 
-/// The sums of the payments whose records the files show, less their refunds, by payer and payee. Sales are excluded.
-pub(crate) type ProvenPayments = BTreeMap<(AccountId, AccountId), i128>;
+/// The sums of the payments whose records the files show, by payer and payee. Sales are excluded.
+pub(crate) type ProvenPayments = BTreeMap<(AccountId, AccountId), PaymentTotals>;
+
+/// The sums of one payer's payments to one payee.
+#[derive(Default)]
+pub(crate) struct PaymentTotals {
+    /// The amounts, less `refunded`.
+    pub paid: i128,
+    /// The refunds that the payer's account lists.
+    pub refunded: i128,
+}
 
 type AccountStates<'a> = BTreeMap<AccountId, (&'a Account, Finding)>;
 
@@ -45,12 +54,12 @@ fn get_valid_funds(account: &Account, finding: &Finding) -> i128 {
 fn exempt_valid_credit(exposures: &mut [Exposure], accounts: &AccountStates, payments: &ProvenPayments) {
     let mut capacities = Capacities::new();
     let (mut paid_totals, mut received_totals) = (BTreeMap::<_, i128>::new(), BTreeMap::<_, i128>::new());
-    for (&(payer, payee), amount) in payments {
+    for (&(payer, payee), totals) in payments {
         if accounts.contains_key(&payer) && accounts.contains_key(&payee) {
-            let net_amount = amount - payments.get(&(payee, payer)).unwrap_or(&0);
+            let net_amount = totals.paid - payments.get(&(payee, payer)).map_or(0, |opposite| opposite.paid);
             capacities.insert((Vertex::Account(payer), Vertex::Account(payee)), net_amount.max(0));
-            *paid_totals.entry(payer).or_default() += amount;
-            *received_totals.entry(payee).or_default() += amount;
+            *paid_totals.entry(payer).or_default() += totals.paid;
+            *received_totals.entry(payee).or_default() += totals.paid;
         }
     }
     let get_proven_credit = |id| received_totals.get(&id).copied().unwrap_or(0);
@@ -105,11 +114,16 @@ impl GroupPayouts {
     /// Withholds the charge-backs of `group`. `accounts` has the state and the finding of each of `group.accounts`.
     pub fn new(group: GroupSettlement, accounts: &AccountStates, proven_payments: &ProvenPayments) -> Self {
         let mut unpaid_own_funds = 0;
+        let mut issued_refunds = BTreeMap::<_, i128>::new();
+        for (&(_, payee), totals) in proven_payments {
+            *issued_refunds.entry(payee).or_default() += totals.refunded;
+        }
         let mut exposures =
             Vec::from_iter(accounts.values().zip(&group.accounts).map(|((account, finding), payout)| {
                 let (owed, deposited) = (i128::from(payout.owed_by_issuer), account.get_deposited_total());
                 let refunded = account.refunds.values().copied().map(i128::from).sum::<i128>();
-                let received = (account.get_received_total() - refunded.max(account.get_returned_total()))
+                let retained_credit = account.get_received_total() - issued_refunds.get(&account.id).unwrap_or(&0);
+                let received = (retained_credit - refunded.max(account.get_returned_total()))
                     .max(owed - deposited - account.get_drawn_total())
                     .clamp(0, owed);
                 let refused = [account.get_drawn_total() - finding.valid, finding.disputable];

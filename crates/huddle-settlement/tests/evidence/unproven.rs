@@ -341,3 +341,14 @@ fn payment_that_is_refunded_or_paid_back_exposes_no_other_to_a_dispute() {
         assert_eq!(amounts, [0, 0, 30, 0, 0], "is_refund {is_refund}");
     }
 }
+
+#[test]
+fn top_up_of_a_customer_that_refunded_a_payment_bears_no_dispute() {
+    let amounts = list_disputed_amounts(|stall, [refunder, payer, ..]| {
+        let position = stall.log.len() as Position;
+        transfer_amount(stall, [payer, refunder], 20);
+        refund_sale(stall, position);
+        transfer_amount(stall, [payer, refunder], 5);
+    });
+    assert_eq!(amounts, [0, 0, 0, 0, 30]);
+}
