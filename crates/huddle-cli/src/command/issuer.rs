@@ -235,7 +235,7 @@ impl<'a> Issuer<'a> {
             sheet.parse_column("currency", check_code)?;
         }
         let amounts = sheet.parse_column(AMOUNT_COLUMN, |cell| self.parse_amount(cell))?;
-        let advice = "delete it, or if it is an order, rename it or move it to the top";
+        let advice = "if it is an order, give it another name or move it to the top, and otherwise delete it";
         if let Some(numbers) = subtotals::find_subtotal_rows(sheet, &amounts) {
             let others = Vec::from_iter(numbers[1..].iter().map(usize::to_string)).join(", ");
             let ending = if others.is_empty() { others } else { format!("; the same applies to row {others}") };

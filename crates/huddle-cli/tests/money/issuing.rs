@@ -157,6 +157,27 @@ async fn unlabeled_order_at_a_common_price_is_issued() {
     }
 }
 
+/// Returns whether 120 orders, 30 of them unlabeled, are refused with an unlabeled sum of `summand_count` rows among them.
+async fn is_inserted_sum_refused(summand_count: usize) -> bool {
+    let build_orders = |custom_amount| [("Mo,Al", 20), ("Mo,Bo", 20), (",", 25), ("Mo,Cy", custom_amount)];
+    let mut orders = Vec::from_iter((51..81).flat_map(build_orders));
+    orders.insert(60, (",", orders[60 - summand_count..60].iter().map(|(_, amount)| amount).sum::<u32>()));
+    let rows = Vec::from_iter(orders.iter().map(|(label, amount)| format!("{label},{amount}")));
+    find_refusal(&Operator::create().await, &[&rows.join("\n")]).await.is_some()
+}
+
+#[tokio::test]
+async fn coincidental_sum_among_many_unlabeled_orders_is_issued_and_a_large_subtotal_is_refused() {
+    assert!(!is_inserted_sum_refused(2).await);
+    assert!(is_inserted_sum_refused(8).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 561")]
+async fn small_subtotal_among_many_unlabeled_orders_is_refused() {
+    assert!(is_inserted_sum_refused(4).await, "bug 561");
+}
+
 #[tokio::test]
 async fn orders_that_resemble_subtotals_are_issued() {
     let operator = Operator::create().await;

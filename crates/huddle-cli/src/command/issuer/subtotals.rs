@@ -9,6 +9,10 @@ use crate::spreadsheet::{Row, Sheet};
 
 /// Words for a total up to this length, such as "Sum" and "Suma", are also names.
 const MAX_NAME_LIKE_WORD_BYTES: usize = 4;
+/// A sum with an exclusive amount is evidence only if a list of such orders is expected to have fewer by chance.
+const MAX_EXPECTED_COINCIDENCE_COUNT: f64 = 0.05;
+/// With fewer marked orders a coincidence is rare, and its estimated probability is unreliable.
+const MIN_COINCIDENCE_ORDER_COUNT: usize = 10;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Marker {
@@ -49,17 +53,20 @@ struct OrderedRows<'a> {
 }
 
 impl OrderedRows<'_> {
-    /// Returns whether the rows at `indices`, which have `marker`, are sums of the others.
-    fn are_sums(&self, marker: &Marker, indices: &[usize]) -> bool {
+    /// Returns whether the rows at `indices`, which have `marker`, are sums of the others. A further
+    /// `marked_order_count` rows have `marker` and are orders.
+    fn are_sums(&self, marker: &Marker, indices: &[usize], marked_order_count: usize) -> bool {
         let (amounts, row_count) = (&self.amounts, self.amounts.len());
         let unmarked_total = self.total - sum_amounts(indices.iter().map(|&index| &amounts[index]));
         let (mut start, mut has_several_summands, mut groups) = (0, false, Vec::new());
+        let mut covered_count = indices.len();
         for &index in indices {
             let group = &amounts[std::mem::replace(&mut start, index + 1)..index];
             let is_grand_total = index + 1 == row_count && u128::from(amounts[index]) == unmarked_total;
             let grand_count = is_grand_total.then_some(row_count - indices.len());
             let Some(count) = count_summands(group.iter().rev(), amounts[index]).or(grand_count) else { return false };
             has_several_summands |= count > 1;
+            covered_count += count;
             groups.extend((count == group.len()).then_some(group));
         }
         match marker {
@@ -70,7 +77,10 @@ impl OrderedRows<'_> {
             }
             // An order without a label often equals the sum of its neighbors, but then has the price of other orders.
             Marker::Unlabeled => {
-                has_several_summands && (groups.len() == indices.len() || self.has_exclusive_amount(indices))
+                let is_significant =
+                    || 2 * covered_count >= row_count || !self.may_be_coincidence(indices, marked_order_count);
+                has_several_summands
+                    && (groups.len() == indices.len() || self.has_exclusive_amount(indices) && is_significant())
             }
             // Orders have such markers too, so the sums must cover every row.
             _ => {
@@ -86,6 +96,23 @@ impl OrderedRows<'_> {
     fn has_exclusive_amount(&self, indices: &[usize]) -> bool {
         let marked_counts = count_amounts(indices.iter().map(|&index| &self.amounts[index]));
         marked_counts.iter().any(|(amount, &count)| self.amount_counts[amount] == count)
+    }
+
+    /// Returns whether chance explains a sum with an exclusive amount at `indices`, given `marked_order_count` orders with
+    /// the same marker. The other rows show how often an order is a sum, and how often its amount is unique.
+    fn may_be_coincidence(&self, indices: &[usize], marked_order_count: usize) -> bool {
+        let (mut sum_count, mut unique_count, mut max_amount) = (0.0, 0.0, 0);
+        for (index, &amount) in
+            self.amounts.iter().enumerate().filter(|(index, _)| indices.binary_search(index).is_err())
+        {
+            sum_count += f64::from(count_summands(self.amounts[..index].iter().rev(), amount).is_some());
+            unique_count += f64::from(self.amount_counts[&amount] == 1);
+            max_amount = max_amount.max(amount);
+        }
+        let probability = sum_count * unique_count / ((self.amounts.len() - indices.len()) as f64).powi(2);
+        marked_order_count >= MIN_COINCIDENCE_ORDER_COUNT
+            && indices.iter().all(|&index| self.amounts[index] / 2 <= max_amount)
+            && probability * marked_order_count as f64 >= MAX_EXPECTED_COINCIDENCE_COUNT
     }
 
     /// Returns whether row `index`, which has the amount of the previous row, has it for another reason than a common
@@ -105,12 +132,15 @@ impl OrderedRows<'_> {
                 marked_indices.entry(marker).or_default().push(index);
             }
         }
-        if let Some((_, indices)) = marked_indices.iter().find(|(marker, indices)| self.are_sums(marker, indices)) {
+        if let Some((_, indices)) = marked_indices.iter().find(|(marker, indices)| self.are_sums(marker, indices, 0)) {
             return Some(indices.clone());
         }
         // An order can lack the same cell as the sums.
-        (marked_indices.iter().filter(|(marker, _)| !matches!(marker, Marker::Word(_))))
-            .find_map(|(marker, indices)| self.exclude_orders(indices).filter(|sums| self.are_sums(marker, sums)))
+        (marked_indices.iter().filter(|(marker, _)| !matches!(marker, Marker::Word(_)))).find_map(
+            |(marker, indices)| {
+                self.exclude_orders(indices).filter(|sums| self.are_sums(marker, sums, indices.len() - sums.len()))
+            },
+        )
     }
 
     /// Returns the marked `indices` without those of orders, which sum no rows above them or are summands of a later sum.
