@@ -71,10 +71,16 @@ fn parse_names(sheet: Sheet) -> Result<Vec<Name>> {
     let (names, mut folded_names) = (sheet.parse_column(NAME_COLUMN, Name::parse_required)?, BTreeSet::new());
     for (row, name) in sheet.rows.iter().zip(&names) {
         ensure!(!is_total_label(name.as_str()), row.build_error("it looks like a total of other rows; delete it"));
+        ensure!(!is_code_fence(name.as_str()), row.build_error("it is a Markdown code fence, not a name; delete it"));
         let cause = format!("an earlier row also has the name \"{name}\"; customers could not tell the stalls apart");
         ensure!(folded_names.insert(fold_name(name.as_str())), row.build_error(cause));
     }
     Ok(names)
+}
+
+/// Tildes around text, as in "~~~ Tacos ~~~", are part of a name.
+fn is_code_fence(text: &str) -> bool {
+    text.starts_with("```") || text.starts_with("~~~") && text.trim_start_matches('~').is_empty()
 }
 
 fn write_identities(context: &Context, output_file: &Path, identities: &[VendorIdentity]) -> Result<()> {

@@ -76,6 +76,22 @@ async fn a_list_with_a_repeated_name_or_a_total_issues_nothing() {
 }
 
 #[tokio::test]
+async fn closing_markdown_fence_is_refused_with_its_row() {
+    let operator = Operator::create().await;
+    let line = "issuer vendor --csv applications.csv --output out.csv --key issuer.key";
+    for fence in ["```", "````", "~~~"] {
+        for header in ["name", "name,fee"] {
+            operator.write_file("applications.csv", format!("{fence}csv\n{header}\nTacos\n{fence}\n"));
+            let output = operator.run_command(line).await;
+            assert!(output.stderr.contains("row 4: it is a Markdown code fence"), "{output:?}");
+            assert!(!operator.get_path("out.csv").exists());
+        }
+    }
+    operator.write_file("applications.csv", "name\n~~~ Tacos ~~~\nJoe`s\n");
+    assert_eq!(operator.run_text(line).await, "Issued 2 vendor identities to out.csv.");
+}
+
+#[tokio::test]
 async fn unsigned_purchase_holds_back_one_at_the_reopened_stall_and_is_superseded_after_a_leave() {
     let (operator, network) = (Operator::create().await, Network::start().await);
     let customer = start_customer(&network, "Ada", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
