@@ -10,3 +10,15 @@
   file with no other ambiguous letter is copied with `ë`. The command says so. Such a vendor name is refused.
 - **Tests.** `code_pages_give_the_original_text_and_ambiguous_text_needs_the_encoding`, which replaces the detector's two tests, and
   `encoding_that_contradicts_the_file_is_refused`. `lithuanian_order_without_an_encoding_is_unchanged_or_refused` is expected to fail.
+
+## Further cases
+
+The tester of the CSV fixes, a model, found two more.
+
+- **CP850.** `Tomás` was signed with a no-break space, which has the byte of `á`. A no-break space next to a letter is now ambiguous, unless it is also next
+  to a digit, as in `10 EUR`. A file in Windows-1252 with such a space needs `--encoding`. Test: `no_break_space_that_may_be_a_letter_needs_the_encoding`.
+- **GBK.** `小谢` is also valid UTF-8. The error advised omitting the correct `--encoding gbk`, which signed `Сл`. It now shows the text as UTF-8, and advises
+  saving the file as UTF-8 if that text is wrong. Test: `refusal_of_a_code_page_that_is_also_valid_utf8_shows_the_utf8_text`.
+- **Still open.** Such a GBK file is read as UTF-8 without `--encoding`, and refused with it, because its bytes equal those of a correct UTF-8 file.
+  `gbk_name_that_is_also_valid_utf8_is_unchanged_or_refused` is expected to fail. `--encoding` does not support CP850, whose `á` still reads as a space
+  next to a digit or with no adjacent letter.

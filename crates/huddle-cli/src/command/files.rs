@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use encoding_rs::{Encoding, UTF_8};
 use huddle_settlement::MAX_FILE_BYTES;
 use huddle_types::Hash;
@@ -64,10 +64,18 @@ impl EncodingOption {
     fn convert_to_utf8(&self, bytes: Vec<u8>) -> Result<Vec<u8>> {
         let Some(encoding) = self.encoding else { return Ok(bytes) };
         let (text, encoding, has_errors) = encoding.decode(&bytes);
-        ensure!(
-            encoding == UTF_8 || bytes.is_ascii() || str::from_utf8(&bytes).is_err(),
-            "the file is valid UTF-8; omit --encoding, or save the file as \"CSV UTF-8\""
-        );
+        // Short text in a multibyte code page can be valid UTF-8 too, so only the user can select the decoding.
+        let is_separator = |character: char| character.is_ascii() && !character.is_alphabetic();
+        if encoding != UTF_8
+            && let Some(word) =
+                str::from_utf8(&bytes).unwrap_or_default().split(is_separator).find(|word| !word.is_ascii())
+        {
+            bail!(
+                "--encoding is {}, but the file is valid UTF-8, in which it contains {word:?}. If that text is wrong, first \
+                 save the file as \"CSV UTF-8\". A file in UTF-8 needs no --encoding",
+                encoding.name()
+            );
+        }
         ensure!(
             !has_errors,
             "the file is not {}; correct --encoding, or save the file as \"CSV UTF-8\"",

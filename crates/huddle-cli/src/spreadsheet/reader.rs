@@ -76,11 +76,24 @@ fn has_ditto_marks(row: &Row, column_count: usize, delimiter: u8) -> bool {
 /// hold only [`INVARIANT_LETTERS`] and `extra_characters`. These must be a minority of their word, because their bytes
 /// are also letters of other scripts.
 pub fn is_unambiguous_text(text: &str, extra_characters: &str) -> bool {
-    text.split_whitespace().all(|word| {
-        let (ascii, others): (String, String) = word.chars().partition(char::is_ascii);
-        let count_letters = |part: &str| part.matches(char::is_alphabetic).count();
-        others.chars().all(|character| INVARIANT_LETTERS.contains(character) || extra_characters.contains(character))
-            && count_letters(&others) < count_letters(&ascii).max(1)
+    !has_ambiguous_no_break_space(text)
+        && text.split_whitespace().all(|word| {
+            let (ascii, others): (String, String) = word.chars().partition(char::is_ascii);
+            let count_letters = |part: &str| part.matches(char::is_alphabetic).count();
+            others
+                .chars()
+                .all(|character| INVARIANT_LETTERS.contains(character) || extra_characters.contains(character))
+                && count_letters(&others) < count_letters(&ascii).max(1)
+        })
+}
+
+/// Returns whether `text` has a no-break space next to a letter and not next to a digit. Its byte is "á" in CP850.
+fn has_ambiguous_no_break_space(text: &str) -> bool {
+    text.match_indices('\u{a0}').any(|(index, space)| {
+        let has_neighbor = |predicate: fn(char) -> bool| {
+            text[..index].ends_with(predicate) || text[index + space.len()..].starts_with(predicate)
+        };
+        has_neighbor(char::is_alphabetic) && !has_neighbor(char::is_numeric)
     })
 }
 

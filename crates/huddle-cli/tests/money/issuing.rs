@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use encoding_rs::{Encoding, UTF_8, WINDOWS_1252, WINDOWS_1257};
+use encoding_rs::{Encoding, GBK, UTF_8, WINDOWS_1252, WINDOWS_1257};
 use huddle_types::{BearerTicket, DirectVerifier, TopUp};
 
 use crate::common::Network;
@@ -265,6 +265,32 @@ async fn encoding_that_contradicts_the_file_is_refused() {
         let result = issue_encoded_row(&operator, &format!("vendor --encoding {label}"), encoding, "Café;5").await;
         assert!(result.unwrap_err().contains(expected_cause));
     }
+}
+
+#[tokio::test]
+async fn no_break_space_that_may_be_a_letter_needs_the_encoding() {
+    let operator = Operator::create().await;
+    for kind in ["ticket", "vendor"] {
+        for row in ["M\u{a0}laga;5", "Bogot\u{a0};5", "El \u{a0}rbol;5"] {
+            let message = issue_encoded_row(&operator, kind, WINDOWS_1252, row).await.expect_err(row);
+            assert!(message.contains("row 2: the file is not UTF-8"), "{message}");
+        }
+        issue_encoded_row(&operator, kind, WINDOWS_1252, "Bar\u{a0}1;1\u{a0}250\u{a0}EUR").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn refusal_of_a_code_page_that_is_also_valid_utf8_shows_the_utf8_text() {
+    let message =
+        issue_encoded_row(&Operator::create().await, "vendor --encoding gbk", GBK, "小谢;5").await.unwrap_err();
+    assert!(message.contains("\"Сл\". If that text is wrong, first save"), "{message}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 554")]
+async fn gbk_name_that_is_also_valid_utf8_is_unchanged_or_refused() {
+    let result = issue_encoded_row(&Operator::create().await, "vendor", GBK, "小谢;5").await;
+    assert!(result.ok().is_none_or(|name| name == "小谢"), "bug 554");
 }
 
 #[tokio::test]
