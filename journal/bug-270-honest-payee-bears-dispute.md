@@ -13,5 +13,6 @@
   second accomplice, so exempting it would let a cheat move any amount to the vendor's honest sales through more accounts (bug 217). The flow ignores the order of payments.
 - **Cost.** What the cheat itself received is now suspect first. On random graphs of 180,000 edges, the most that a statement holds, the flow took 0.3 s
   with 600 accounts and 1.8 s with 50,000 (test profile, loaded machine).
+- **Regressions.** The fix caused bugs 276 and 277.
 - **Tests.** `refunds_to_a_balance_expose_no_later_payment_to_a_dispute`, `payment_that_is_refunded_or_paid_back_exposes_no_other_to_a_dispute`,
   `customers_bear_no_more_than_an_accomplice_paid_them_despite_parallel_paths_and_cycles`, `flow_equals_the_minimum_cut`.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::{HistoryConflict, VerifiedStatement};
-use huddle_types::{AccountId, Certificate, Fingerprint, GroupId, Name, codec};
+use huddle_types::{AccountId, Amount, Certificate, Fingerprint, GroupId, Name, codec};
 use serde::{Serialize, Serializer};
 
 use crate::Terms;
@@ -90,8 +90,15 @@ fn sum_proven_payments(latest: &VerifiedStatement, copies: &[VerifiedStatement])
         if let Some((payer, transfer)) = record.as_member_payment() {
             let refunded = refunds.get(&payer).and_then(|refunds| refunds.get(&position)).copied().unwrap_or(0);
             let totals = payments.entry((payer, transfer.payee)).or_default();
-            totals.paid += i128::from(transfer.amount.saturating_sub(refunded));
+            let paid = i128::from(transfer.amount.saturating_sub(refunded));
+            totals.paid += paid;
             totals.refunded += i128::from(refunded.min(transfer.amount));
+            let draws = record.as_entry().into_iter().flat_map(|entry| entry.operation.get_draws());
+            let drawn = draws.map(|draw| draw.range.get_amount()).fold(0, Amount::saturating_add).min(transfer.amount);
+            totals.unreturned_draws += i128::from(drawn.saturating_sub(refunded));
+            if let Some(opposite) = payments.get_mut(&(transfer.payee, payer)) {
+                opposite.unreturned_draws = (opposite.unreturned_draws - paid).max(0);
+            }
         }
     }
     payments

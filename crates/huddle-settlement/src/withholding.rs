@@ -24,6 +24,8 @@ pub(crate) struct PaymentTotals {
     pub paid: i128,
     /// The refunds that the payer's account lists.
     pub refunded: i128,
+    /// The most that these payments drew from tickets, less their refunds and the payee's later payments to the payer.
+    pub unreturned_draws: i128,
 }
 
 type AccountStates<'a> = BTreeMap<AccountId, (&'a Account, Finding)>;
@@ -71,6 +73,12 @@ fn exempt_valid_credit(exposures: &mut [Exposure], accounts: &AccountStates, pay
         let spent_refused = exposure.refused.iter().sum::<i128>() - exposure.unspent;
         capacities.insert((Vertex::Source, Vertex::Account(id)), spent_refused.max(0) + untraced_credit.max(0));
         capacities.insert((Vertex::Account(id), Vertex::Sink), exposure.received);
+        // A refused draw reaches the payee of its payment, whatever that payee paid the account before.
+        for (&(_, payee), totals) in payments.range((id, AccountId(0))..=(id, AccountId(u32::MAX))) {
+            if let Some(capacity) = capacities.get_mut(&(Vertex::Account(id), Vertex::Account(payee))) {
+                *capacity = totals.unreturned_draws.min(spent_refused).max(*capacity);
+            }
+        }
     }
     let residual_capacities = compute_residual_capacities(capacities);
     for ((&id, (account, _)), exposure) in accounts.iter().zip(exposures) {

@@ -2,7 +2,7 @@
 
 use huddle_ledger::{Proof, verify_proof_file};
 use huddle_settlement::Payment;
-use huddle_types::Hash;
+use huddle_types::{Hash, Purchase, PurchaseTerms};
 
 use super::*;
 
@@ -351,4 +351,31 @@ fn top_up_of_a_customer_that_refunded_a_payment_bears_no_dispute() {
         transfer_amount(stall, [payer, refunder], 5);
     });
     assert_eq!(amounts, [0, 0, 0, 0, 30]);
+}
+
+/// Settles a stall in which a cheat pays a customer 30 from a ticket that an earlier stall has drawn, and the customer pays
+/// the cheat 30, which the cheat spends. Returns the result of [`summarize_settlement`].
+fn settle_opposite_payments(is_draw_first: bool) -> (i128, i128, i128, bool) {
+    let (mut stalls, bearer) = ([0, 1].map(open_stall), issue_ticket(0, 30));
+    spend_ticket(&mut stalls[0], &bearer, FOUNDER);
+    let stall = &mut stalls[1];
+    let (cheat, customer) = (stall.join_by_ticket(&bearer).unwrap(), join_with_top_up(stall, &issue_ticket(1, 1), 100));
+    for is_draw in [is_draw_first, !is_draw_first] {
+        if is_draw {
+            let draws = vec![bearer.sign_draw(stall.ledger.group(), &stall.get_account(cheat).key, 0..30)];
+            let terms = PurchaseTerms { draws, deadline_s: PurchaseTerms::MAX_TIMEOUT_S };
+            let transfer = Transfer::new(customer, 30, TransferDetails::default());
+            stall.submit_operation(cheat, Operation::Purchase(Box::new(Purchase { transfer, terms }))).unwrap();
+        } else {
+            transfer_amount(stall, [customer, cheat], 30);
+            transfer_amount(stall, [cheat, FOUNDER], 30);
+        }
+    }
+    summarize_settlement(&stalls.each_mut().map(close_with_member_payments))
+}
+
+#[test]
+fn only_a_later_opposite_payment_cancels_a_payment_with_a_double_draw() {
+    assert_eq!(settle_opposite_payments(true), (30, 100, 30, false));
+    assert_eq!(settle_opposite_payments(false), (60, 70, 30, true));
 }
