@@ -31,6 +31,11 @@ pub enum Error {
     UnknownGroup(GroupId),
     #[error("group {group_id} is not running: {reason}")]
     GroupUnavailable { group_id: GroupId, reason: String },
+    #[error(
+        "no quorum of the voters of stall {0} answered before the timeout, and it takes no payments without one; retry \
+         in their range. If their devices are permanently lost, reopen the stall."
+    )]
+    StallQuorumTimeout(GroupId),
     #[error("this device is still a member of the group; delete it once a leave or a dissolution is complete")]
     GroupActive,
     #[error(
@@ -57,6 +62,7 @@ impl Error {
             Self::Thread(_) => "thread_failed",
             Self::UnknownGroup(_) => "unknown_group",
             Self::GroupUnavailable { .. } => "group_unavailable",
+            Self::StallQuorumTimeout(_) => huddle_engine::Error::NotCaughtUp.get_code(),
             Self::GroupActive => "group_active",
             Self::GroupHasRecords => "group_has_records",
             Self::QuotaExceeded { .. } => "quota_exceeded",
@@ -68,6 +74,7 @@ impl Error {
         match self {
             Self::Engine(error) => error.get_class(),
             Self::UnknownGroup(_) => ErrorClass::NotFound,
+            Self::StallQuorumTimeout(_) => ErrorClass::Retryable,
             Self::DirectoryInUse(_) | Self::GroupActive | Self::GroupHasRecords | Self::QuotaExceeded { .. } => {
                 ErrorClass::Conflict
             }

@@ -3,7 +3,7 @@
 use axum::extract::State;
 use huddle_api::{NewPrice, NewStall, SalesQuery, ScannedCode};
 use huddle_engine::{CodePreview, EntryPage, PriceCodeView, Status};
-use huddle_node::Node;
+use huddle_node::{Group, Node};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -26,7 +26,8 @@ pub fn build_routes() -> OpenApiRouter<Node> {
 #[utoipa::path(post, path = "/v1/stalls", tag = "stalls", request_body = NewStall,
     responses((status = OK, body = Status)))]
 async fn open_stall(State(node): State<Node>, Json(request): Json<NewStall>) -> ApiResult<Json<Status>> {
-    Ok(Json(node.open_stall(&request.vendor.parse().map_err(ApiError::from_invalid_argument)?)?.get_status()?))
+    let identity = request.vendor.parse().map_err(ApiError::from_invalid_argument)?;
+    run_opening(move || node.open_stall(&identity)).await
 }
 
 /// Open a stall that replaces this one, as one of its staff
@@ -36,7 +37,15 @@ async fn open_stall(State(node): State<Node>, Json(request): Json<NewStall>) -> 
 #[utoipa::path(post, path = "/v1/groups/{group_id}/reopen", tag = "stalls", params(GroupPath),
     responses((status = OK, body = Status)))]
 async fn reopen_stall(State(node): State<Node>, SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Status>> {
-    Ok(Json(node.reopen_stall(&group)?.get_status()?))
+    run_opening(move || node.reopen_stall(&group)).await
+}
+
+/// Runs `open_group` on the blocking pool, because it can wait for a quorum, and returns the stall's status.
+async fn run_opening(
+    open_group: impl FnOnce() -> huddle_node::Result<Group> + Send + 'static,
+) -> ApiResult<Json<Status>> {
+    let group = tokio::task::spawn_blocking(open_group).await.expect("opening a stall does not panic")?;
+    Ok(Json(group.get_status()?))
 }
 
 /// Get the stall's code with the price of one order, as a host

@@ -9,14 +9,14 @@ use huddle_types::{GroupId, VendorIdentity};
 
 use super::Node;
 use crate::error::{Error, Result};
-use crate::group::Group;
+use crate::group::{Group, block_on};
 
 impl Node {
     /// Opens a stall under the operator-signed `identity`, with this device as its till. If this device is already the
-    /// till of an open stall of that vendor, this returns it, or fails if it cannot take payments now.
-    /// Otherwise the new stall replaces one that has ended here, or whose store is lost.
+    /// till of an open stall of that vendor, this returns it, or fails if it cannot take payments now. It waits up to
+    /// 3 s for a quorum of several voters. Otherwise the new stall replaces one that has ended here, or whose store is lost.
     pub fn open_stall(&self, identity: &VendorIdentity) -> Result<Group> {
-        let _guard = self.device.stall_opening_lock.lock();
+        let guard = self.device.stall_opening_lock.lock();
         let stalls = self.read_stalls(identity)?;
         // Several stalls have no successor if a record between them is missing. The greatest candidate is the latest: by
         // a missing predecessor, then by a lost store, then by the creation time.
@@ -33,7 +33,8 @@ impl Node {
             let has_ended = has_ended_permanently(&group)?;
             let is_till = status.stall.as_ref().is_some_and(|stall| stall.till == status.key);
             if is_till && !has_ended {
-                return check_accepts_payments(status).map(|()| group);
+                drop(guard);
+                return check_accepts_payments(&group).map(|()| group);
             } else if has_ended {
                 let created_ms = group.read(|engine, _| Ok(engine.get_creation_timestamp_ms()))?;
                 candidates.push((is_till && has_unrecorded_predecessor(&stalls, group_id), created_ms, group_id));
@@ -47,7 +48,7 @@ impl Node {
     /// this returns the latest, or fails if that cannot take payments now. If the latest has ended or its store is lost,
     /// the new stall replaces that one.
     pub fn reopen_stall(&self, group: &Group) -> Result<Group> {
-        let _guard = self.device.stall_opening_lock.lock();
+        let guard = self.device.stall_opening_lock.lock();
         let identity = group.read(|engine, _| {
             engine.get_vendor_identity()?.ok_or(EngineError::PermissionDenied { role: "vendor's staff" })
         })?;
@@ -60,7 +61,8 @@ impl Node {
             && let Some(replacement) = self.find_intact_group(latest_id)?
             && !has_ended_permanently(&replacement)?
         {
-            return check_accepts_payments(replacement.get_status()?).map(|()| replacement);
+            drop(guard);
+            return check_accepts_payments(&replacement).map(|()| replacement);
         }
         self.found_stall(&identity, Some(latest_id))
     }
@@ -139,25 +141,41 @@ fn has_ended_permanently(group: &Group) -> Result<bool> {
     group.read(|engine, _| Ok(engine.has_ended() && !engine.is_member_awaiting_storage()))
 }
 
-/// Fails if the stall with `status` takes no payments because of a storage fault, a restored store, sleep or a missing quorum.
-fn check_accepts_payments(status: Status) -> Result<()> {
-    let notice = status.store_notice.filter(|notice| !status.is_current || notice.code == "too_few_intact_voters");
+/// Fails if the stall `group` takes no payments now. With other voters, this waits up to 3 s for a barrier, because the
+/// presence of voters in the status lags behind both the loss and the return of a quorum.
+fn check_accepts_payments(group: &Group) -> Result<()> {
+    let status = group.get_status()?;
+    let is_sole_voter = status.voters == [status.key] && status.needed_voter_count == 0;
+    if is_sole_voter || status.fault.is_some() || is_sleeping(&status) {
+        return check_device_state(group);
+    }
+    let barrier_result = block_on(group.wait_for_barrier());
+    check_device_state(group)?;
+    match barrier_result {
+        Err(Error::Engine(EngineError::NotCaughtUp)) => Err(Error::StallQuorumTimeout(group.get_id())),
+        result => result,
+    }
+}
+
+/// Fails if the stall `group` takes no payments because of a storage fault, its end, a restored store or sleep.
+fn check_device_state(group: &Group) -> Result<()> {
+    let status = group.get_status()?;
+    let notice =
+        status.store_notice.as_ref().filter(|notice| !status.is_current || notice.code == "too_few_intact_voters");
     let reason = if let Some(fault) = status.fault {
         fault.message
+    } else if has_ended_permanently(group)? {
+        "the stall has ended on this device; repeat the request to replace it".to_owned()
     } else if let Some(notice) = notice {
         format!("{} To replace the stall, reopen it.", notice.message)
-    } else if matches!(status.phase, Phase::Suspending | Phase::Asleep) {
+    } else if is_sleeping(&status) {
         "this device is asleep; wake it".to_owned()
-    } else if status.needed_voter_count > 0 {
-        format!(
-            "the stall takes no payments until this device hears {} more of its voters. If they are lost, reopen it.",
-            status.needed_voter_count
-        )
-    } else if !status.is_current && status.voters != [status.key] {
-        // After a restart or a wake, the other voters count as present before they are heard.
-        "this device has not caught up with the stall's other voters; retry in their range".to_owned()
     } else {
         return Ok(());
     };
     Err(Error::GroupUnavailable { group_id: status.group_id, reason })
+}
+
+fn is_sleeping(status: &Status) -> bool {
+    matches!(status.phase, Phase::Suspending | Phase::Asleep)
 }

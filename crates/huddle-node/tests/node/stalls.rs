@@ -3,7 +3,7 @@
 use std::fs;
 
 use huddle_node::Group;
-use huddle_node::engine::{Phase, Request};
+use huddle_node::engine::{ErrorClass, Phase, Request};
 use huddle_node::types::GroupId;
 
 use crate::support::*;
@@ -170,9 +170,9 @@ async fn stall_of_a_sleeping_till_is_not_reported_as_open() {
     assert_eq!(open_stall(&till).get_id(), code.genesis.compute_group_id());
 }
 
-#[tokio::test]
-async fn stall_without_a_quorum_is_not_reported_as_open() {
-    let (mut till, ..) = open_vendor_stall();
+/// Returns the till and the other staff of a stall without a sale.
+async fn open_stall_with_four_voters() -> (Device, [Device; 3]) {
+    let (till, ..) = open_vendor_stall();
     let staff = [(); 3].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
     let create_invite = || till.get_group().create_invite().unwrap();
     for group in staff.each_ref().map(|device| device.node.join_group(&create_invite(), "staff").unwrap()) {
@@ -184,6 +184,30 @@ async fn stall_without_a_quorum_is_not_reported_as_open() {
         }
     })
     .await;
+    (till, staff)
+}
+
+#[tokio::test]
+async fn stall_with_a_quorum_is_reported_as_open_immediately_after_a_wake() {
+    let (till, _staff) = open_stall_with_four_voters().await;
+    till.node.enter_background().await;
+    till.node.enter_foreground();
+    assert_eq!(open_stall(&till).get_id(), till.get_group().get_id());
+}
+
+#[tokio::test]
+async fn idle_stall_is_not_reported_as_open_immediately_after_losing_its_quorum() {
+    let (till, staff) = open_stall_with_four_voters().await;
+    let stall = open_stall(&till);
+    staff[..2].iter().for_each(|device| device.node.close());
+    let error = till.node.open_stall(&issue_vendor_identity()).unwrap_err();
+    assert_eq!((error.get_code(), error.get_class()), ("not_caught_up", ErrorClass::Retryable));
+    assert_eq!(get_previous_group(&till.node.reopen_stall(&stall).unwrap()), Some(stall.get_id()));
+}
+
+#[tokio::test]
+async fn stall_without_a_quorum_is_not_reported_as_open() {
+    let (mut till, staff) = open_stall_with_four_voters().await;
     staff.iter().for_each(|device| device.node.close());
     till.restart_node(LOOPBACK_UNICAST);
     let error = till.node.open_stall(&issue_vendor_identity()).unwrap_err();
