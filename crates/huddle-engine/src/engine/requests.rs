@@ -158,11 +158,12 @@ impl Engine {
             }
             Request::Deposit { account, amount } => {
                 self.resolve_account(account)?;
-                // The group rejects a total that includes a rejected deposit.
-                if self.outbox.has_issuer_deposit(self.get_final_nonce(), account) {
+                // The group rejects a total that includes a rejected deposit. Only another payee can close between two entries.
+                if *account != self.key && self.outbox.has_issuer_deposit(self.get_final_nonce(), account) {
                     return Err(Unprepared::EarlierEntry);
                 }
-                self.ledger.prepare_deposit(&self.secret_key, *account, *amount, [])?
+                let pending = self.outbox.iter_operations(self.get_final_nonce());
+                self.ledger.prepare_deposit(&self.secret_key, *account, *amount, pending)?
             }
             Request::TopUp { top_up } => {
                 // A joiner's own account opens earlier in the same run of entries.

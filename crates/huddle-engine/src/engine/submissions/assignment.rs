@@ -32,8 +32,6 @@ struct DeferredRequests {
     refunded_positions: BTreeSet<Position>,
     /// Whether one of them is [`Unprepared::Waiting`]. Draws on tickets keep their order.
     has_waiting_payment: bool,
-    /// Whether one of them is a deposit to this account, which may fund a later payment.
-    has_own_deposit: bool,
 }
 
 impl Engine {
@@ -55,8 +53,6 @@ impl Engine {
                 Attempt::Deferred(reason) => {
                     deferred.request_count += 1;
                     deferred.total_debit = deferred.total_debit.saturating_add(self.estimate_debit(&client.request));
-                    deferred.has_own_deposit |=
-                        matches!(client.request, Request::Deposit { account, .. } if account == self.key);
                     if let Request::Refund { position, .. } = client.request {
                         deferred.refunded_positions.insert(position);
                     }
@@ -144,7 +140,7 @@ impl Engine {
             _ if deferred.request_count == 0 => false,
             Request::Dissolve {} => true,
             Request::Refund { position, .. } if deferred.refunded_positions.contains(position) => true,
-            _ if (deferred.has_waiting_payment || deferred.has_own_deposit) && self.estimate_debit(request) > 0 => true,
+            _ if deferred.has_waiting_payment && self.estimate_debit(request) > 0 => true,
             _ => {
                 let balance =
                     self.ledger.predict_balance(&self.key, self.outbox.iter_operations(self.get_final_nonce()));

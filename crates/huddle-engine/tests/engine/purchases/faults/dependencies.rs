@@ -144,13 +144,28 @@ fn payment_applies_after_an_earlier_draw_lapses() {
 }
 
 #[test]
-fn transfer_does_not_pass_the_waiting_deposit_that_funds_it() {
+fn transfer_does_not_pass_the_deposit_that_funds_it() {
     let mut network = Network::form_group(3);
     for id in ["first", "second"] {
         let request = Request::Deposit { account: get_key(0), amount: 2_000_000 };
         network.devices[0].engine.submit(network.now, id.parse().unwrap(), request).unwrap();
     }
     network.complete_transfer(0, "transfer", 1, 4_000_000);
+}
+
+#[test]
+fn deposits_to_the_own_account_overlap() {
+    let [short, long] = [1, 50].map(|count| {
+        let mut network = Network::form_group(3);
+        let start = network.now;
+        for index in 0..count {
+            let request = Request::Deposit { account: get_key(0), amount: 2_000_000 };
+            network.devices[0].engine.submit(start, format!("own-{index}").parse().unwrap(), request).unwrap();
+        }
+        network.complete_transfer(0, "transfer", 1, count * 2_000_000);
+        network.now - start
+    });
+    assert!(long < 10 * short, "50 deposits took {long:?}, and one took {short:?}");
 }
 
 #[test]
