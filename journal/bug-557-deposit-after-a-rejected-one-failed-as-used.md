@@ -9,4 +9,4 @@
 - **Failed attempt.** The issuer's deposits to itself waited too, and 4,000 of them then took over 60 s in a script of bug 113. `deposits_to_the_own_account_overlap` covers that.
 - **Not chosen.** Signing a `deposit_used` entry again would leave false rejections in the history, and after a wipe would execute ids that 0.3.0 reported as rejected.
 - **Tests.** `deposit_applies_once_after_rejected_deposits_restarts_and_restores`, `transfer_does_not_pass_the_deposit_that_funds_it`, `partial_refund_applies_after_a_rejected_full_refund`.
-- **Cost.** Deposits to one other account take one ordering delay each. A refund that exceeds what a pending one leaves fails after that one, instead of being refused at once.
+- **Cost.** Deposits to one other account take one ordering delay each, and those that still wait when the issuer sleeps or stops apply only on its return. A refund that exceeds what a pending one leaves fails after that one, instead of being refused at once.

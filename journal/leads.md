@@ -21,6 +21,8 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - A member that had left was once `is_current` in `left` after a `wake`, without a final refund. Only its balance said that it was not current.
 - In an idle group, a voter that has moved from direct range to two hops may be listed as missing.
 - For about 0.4 s after a restart, `refresh_names` skips its barrier, so `pay NAME` may miss a new namesake.
+- A purchase that got `not_synced` on a full disk failed as `store_restored` after a restart, with no restore.
+- In a dispute, the oldest of an account's over 32 refunds may count as unexplained credit.
 - Phase `asleep` may hide a missing second copy of the log.
 - A voter with only its key reads an empty `submitted-entries` while it joins.
 - An id that release 0.3.0 rejected as `draw_overlap` executes if it is repeated after a store loss.
@@ -51,7 +53,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 ## Tests
 
 - No tester has tried Swift, `--output` through a dangling link, concurrent `reissue` with two copies of the key, or disputes with over 32 refunds.
-- No tester has tried the fixes of 263, 266 to 268, 273 to 276, 463, 552, 555, 557, 558 and 560 to 564, nor variants of 111, 219, 220, 222, 316 and 322.
+- No tester has tried the fixes of 263, 266 to 268, 273, 276, 277, 463, 552, 555 and 560 to 564, nor variants of 111, 219, 220, 222, 316 and 322.
 - Not tried: bug 442 for a stall's customer and its ticket value, a handover that only a replaced device confirms, revival in parts under faults, and a
   clock that is wrong at a restart.
 - Any change of the protocol draws the simulated runs again. `flood.rs`, `joiners_do_not_collapse_a_slow_shared_channel` (3 of 56 seeds) and the
