@@ -16,3 +16,7 @@
   restarts, however late. It cannot know that the event was not sent.
 - **Tests.** `purchase_at_a_till_with_a_full_disk_applies_only_if_space_returns_in_time` and
   `commit_that_finds_the_disk_full_leaves_the_previous_value_until_it_is_repeated`. Only the tester's script, on real nodes, covers the node's reopening.
+
+## Undone, so the bug is open
+
+The fix and its tests are in commit `c0692e8`. [Bug 558](bug-558-purchase-after-a-rejected-payment-failed-as-overlap.md) has the reason.

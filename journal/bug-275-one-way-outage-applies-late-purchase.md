@@ -14,3 +14,7 @@
   simulated radio. The argument of bug 229 does not cover this: the attempt above closes it, at that cost.
 - **Tests.** `purchase_lapses_while_voters_of_its_quorum_send_but_do_not_receive`.
   `purchase_lapses_if_a_one_way_outage_of_a_busy_stall_has_just_started` is expected to fail.
+
+## Undone, so the bug is open
+
+The fix and its tests are in commit `c0692e8`. [Bug 558](bug-558-purchase-after-a-rejected-payment-failed-as-overlap.md) has the reason.

@@ -10,3 +10,7 @@
 - **Not chosen.** Signing a `deposit_used` entry again would leave false rejections in the history, and after a wipe would execute ids that 0.3.0 reported as rejected.
 - **Tests.** `deposit_applies_once_after_rejected_deposits_restarts_and_restores`, `transfer_does_not_pass_the_deposit_that_funds_it`, `partial_refund_applies_after_a_rejected_full_refund`.
 - **Cost.** Deposits to one other account take one ordering delay each, and those that still wait when the issuer sleeps or stops apply only on its return. A refund that exceeds what a pending one leaves fails after that one, instead of being refused at once.
+
+## Undone, so the bug is open
+
+The fix and its tests are in commit `5e09184`. [Bug 558](bug-558-purchase-after-a-rejected-payment-failed-as-overlap.md) has the reason.

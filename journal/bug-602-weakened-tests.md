@@ -22,6 +22,3 @@ two of the link's. **The restored tests that fail are still open**, and no fix w
 each runs up to 16 and stops at the first miss.
 
 **Not restored.** `chain_flood.rs` keeps 8,000 events instead of 70,000. Tests that went with their mechanism stay deleted.
-
-`a_purchase_at_four_tills_takes_at_most_11_kb` measures 11,115 bytes, and is expected to fail. It first failed on the build that added the stricter quorum check of bug 275, which is kept.
-That cause was not isolated.

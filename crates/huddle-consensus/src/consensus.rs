@@ -414,15 +414,6 @@ impl Consensus {
         citable.filter(|&&id| self.dag.get_vertex(id).has_payload).map(|id| self.dag.scope().voter_ids[id.voter])
     }
 
-    /// Returns whether events of a quorum see the live event `id`.
-    pub fn is_event_certified(&self, id: EventId) -> bool {
-        self.dag.scope().find_voter(id.voter).is_some_and(|voter| {
-            self.dag
-                .iter_voter(voter)
-                .any(|vertex| self.dag.get_vertex(vertex).event.id() == id && self.dag.is_certified(vertex))
-        })
-    }
-
     /// Returns whether so many other voters have seen a live event of `creator` that one of them is honest.
     pub fn is_chain_cited(&self, creator: VoterId) -> bool {
         let scope = self.dag.scope();

@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::container::{Container, sync_disk};
-use crate::layout::{EXTENTS_OFFSET, MappedDisk, WAL_OFFSET, rewrite_range};
+use crate::layout::{EXTENTS_OFFSET, MappedDisk, rewrite_range};
 use crate::wal::{Cursor, MAX_PAYLOAD_BYTES};
 use crate::{Commit, Direction, Key, Result, StoreError, Table};
 
@@ -249,11 +249,6 @@ impl Database {
         (self.running, self.new_writes) = (Some((commit.clone(), flushed)), Some(Vec::new()));
         self.is_last_commit_unsealed = true;
         Ok(Some(commit))
-    }
-
-    pub fn reserve_space(&self) -> Result<()> {
-        self.container.reserve_space()?;
-        Ok(rewrite_range(&*self.file, WAL_OFFSET..EXTENTS_OFFSET)?)
     }
 
     /// Returns redb to its durable state. The buffer still holds the writes of the failed flush, or what replaced them.

@@ -167,11 +167,6 @@ impl Store {
         self.database.finish_commit().and(counter_result)
     }
 
-    /// Allocates the space that the last commit lacked, and commits nothing. Fails while the disk is full.
-    pub fn reserve_space(&self) -> Result<()> {
-        self.database.reserve_space()
-    }
-
     /// Returns whether [`Self::commit`] has anything to write.
     pub fn has_uncommitted_writes(&self) -> bool {
         self.journal.has_unflushed_events() || self.database.has_uncommitted_writes()

@@ -35,13 +35,12 @@ fn a_lone_payment_among_30_voters_takes_at_most_52_kb() {
 }
 
 #[test]
-#[should_panic(expected = "bug 602")]
 fn a_purchase_at_four_tills_takes_at_most_11_kb() {
     let mut group = TestGroup::form_stall(4, 8, 0.0, 1);
-    let byte_count = group.measure_mean_bytes(64, |group, index| group.assert_payment_within(3.0, 4 + index % 8));
-    // A larger miss is a new regression.
-    assert_at_most(byte_count, 12_000);
-    assert!(byte_count <= 11_000, "bug 602: a purchase takes {byte_count} bytes");
+    assert_at_most(
+        group.measure_mean_bytes(64, |group, index| group.assert_payment_within(3.0, 4 + index % 8)),
+        11_000,
+    );
 }
 
 #[test]

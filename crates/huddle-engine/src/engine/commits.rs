@@ -57,9 +57,6 @@ pub(super) struct Commits {
     pub last_synced_event: Option<EventRef>,
     /// The own event that no commit covers yet.
     pub unsynced_event: Option<Arc<Event>>,
-    /// Whether the own event of the running or failed commit holds a purchase.
-    has_unsynced_purchase: bool,
-    needs_reopening: bool,
     is_delegated: bool,
     /// When the running commit started.
     started_at: Option<Instant>,
@@ -113,12 +110,6 @@ impl Engine {
             && !(self.ledger.is_closed() || self.local.is_leaving || self.is_account_closed())
     }
 
-    /// Returns whether the caller must drop this engine and [`open`](Self::open) its store. That discards an event with a
-    /// purchase, which a full disk has kept from being stored or sent. It is false until the disk has space.
-    pub fn needs_reopening(&self) -> bool {
-        self.commits.needs_reopening
-    }
-
     pub(super) fn sync_if_due(&mut self) -> StoreResult<()> {
         if self.commits.is_running() || !self.check_timer(self.report.sync_at) || self.should_wait_for_event() {
             return Ok(());
@@ -140,13 +131,6 @@ impl Engine {
     }
 
     fn start_sync(&mut self) -> StoreResult<Option<Commit>> {
-        let mut items = self.commits.unsynced_event.iter().flat_map(|event| &event.body().payload.items);
-        self.commits.has_unsynced_purchase |= items.any(|item| !item.list_purchases().is_empty());
-        if self.commits.has_unsynced_purchase && self.commits.error == Some(StoreError::DiskFull) {
-            // The event's timestamp would make the purchase apply, however long ago its deadline has passed.
-            self.commits.needs_reopening = self.store.reserve_space().is_ok();
-            return Err(StoreError::DiskFull);
-        }
         self.outbox.save_changes(&mut self.store);
         self.save_signer();
         self.save_report();
@@ -172,7 +156,7 @@ impl Engine {
             self.commits.last_duration = self.now - started_at;
         }
         self.store.finish_commit().inspect_err(|error| self.withdraw_queued_submissions(error))?;
-        (self.commits.last_synced_event, self.commits.has_unsynced_purchase) = (self.local.last_event, false);
+        self.commits.last_synced_event = self.local.last_event;
         if self.commits.queued.remove_covered() | self.commits.failed.remove_covered() {
             self.notifications.push_back(Notification::SubmissionsSynced);
         }

@@ -1,6 +1,5 @@
 //! When this voter creates an event, and what the event holds.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,8 +36,6 @@ pub(super) struct Creator {
     awaited_since: Option<(Height, Instant)>,
     /// The first nonce that no event of `voter` holds, as far as this run knows.
     unsent_nonce: Nonce,
-    /// The sequence and creation time of this run's events, from the last ordered one on.
-    event_times: VecDeque<(Sequence, Instant)>,
     pub budget: EntryBudget,
     signed_checkpoint: Option<Height>,
     /// The height at which this customer has something unordered, and since when.
@@ -82,7 +79,11 @@ impl Engine {
             .get_signing_voter()
             .filter(|_| !self.ledger.is_closed() && !self.is_returning() && !self.contact.is_yielding)
             .filter(|_| !is_chain_limited)
-            .filter(|&voter| self.needs_event(voter, has_payload) || self.is_lagging_behind_quorum(voter));
+            .filter(|&voter| {
+                self.consensus.should_create_event(voter, has_payload)
+                    || self.order.needs_blocks && self.consensus.can_advance_agreement(voter)
+                    || self.is_lagging_behind_quorum(voter)
+            });
         (self.creator.is_active, self.creator.is_rule_stale) = (voter.is_some(), false);
         let is_waiting = voter.is_some() || has_payload || !self.recovery.is_ready || self.should_await_blocks();
         self.progress.set_waiting(self.now, is_waiting);
@@ -93,12 +94,6 @@ impl Engine {
             Some(voter) if self.gossip.is_turn_due(self.now) => self.create_event(voter),
             _ => Ok(()),
         }
-    }
-
-    /// Returns whether the events that this node holds call for another event of `voter`.
-    pub(super) fn needs_event(&self, voter: VoterId, has_payload: bool) -> bool {
-        self.consensus.should_create_event(voter, has_payload)
-            || self.order.needs_blocks && self.consensus.can_advance_agreement(voter)
     }
 
     /// Returns whether this voter must not extend its chain, because that fills the others' window and they do not cite it.
@@ -149,9 +144,6 @@ impl Engine {
         self.call_hook(|hook, context| hook.edit_event(context, &mut body));
         let event = Arc::new(Event::sign(self.ledger.group(), body, &self.secret_key));
         self.record_own_event(&event);
-        let ordered_sequence = self.get_ordered_sequence(voter);
-        self.creator.event_times.retain(|&(sequence, _)| sequence >= ordered_sequence);
-        self.creator.event_times.push_back((event.id().sequence, self.now));
         self.contact.last_turn_at = self.now;
         self.store.append_event(&event);
         self.items.record_event(self.now, &event, None);
@@ -164,15 +156,6 @@ impl Engine {
         // The event may have finished a block, whose roster lets gossip read more events.
         self.order_received_events()?;
         self.update_outbox()
-    }
-
-    /// Returns whether a quorum has provably received an event that this voter created at `start` or later.
-    pub(super) fn has_quorum_received_since(&self, start: Instant) -> bool {
-        let first = self.creator.event_times.iter().find(|&&(_, time)| time >= start);
-        self.creator.voter.zip(first).is_some_and(|(voter, &(sequence, _))| {
-            self.get_ordered_sequence(voter) >= sequence
-                || self.consensus.is_event_certified(EventId { voter, sequence })
-        })
     }
 
     fn get_last_event(&self, voter: VoterId) -> Option<EventRef> {

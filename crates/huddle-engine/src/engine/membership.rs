@@ -402,7 +402,7 @@ impl Engine {
         self.detect_foreign_rejoin();
         let phase = self.compute_phase();
         let is_stalled = !self.ledger.is_closed() && self.check_timer(self.progress.get_stall_time());
-        let missing_count = is_stalled.then(|| self.list_unavailable_voters(self.now).len());
+        let missing_count = is_stalled.then(|| self.list_missing_voters(self.now).len());
         if phase == Phase::Asleep && self.lifecycle.phase != Phase::Asleep {
             self.lifecycle.was_ready = std::mem::take(&mut self.recovery.is_ready);
         }

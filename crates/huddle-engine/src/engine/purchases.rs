@@ -137,7 +137,6 @@ impl Engine {
         if let Some(transfer) = operation.as_transfer().filter(|transfer| transfer.get_original().is_none())
             && !self.is_second_attempt(request)
             && !self.is_return_pending()
-            && !self.are_draws_undetermined(transfer.amount)
         {
             self.draw_shortfall(transfer, request.get_chosen_ticket(), &mut self.list_accepted_tickets())?;
         }
@@ -151,19 +150,17 @@ impl Engine {
         operation: Operation,
     ) -> Result<Operation, Unprepared> {
         let mut transfer = match operation {
-            Operation::Transfer(transfer) if transfer.get_original().is_none() => transfer,
+            Operation::Transfer(transfer)
+                if transfer.get_original().is_none()
+                    && (self.outbox.has_expiry(index) || self.needs_draw(transfer.amount)) =>
+            {
+                transfer
+            }
             operation => return Ok(operation),
         };
-        let may_lack_tickets = self.ticket_store.is_none() && self.purchases.step_count <= 1;
-        let is_undetermined = self.are_draws_undetermined(transfer.amount);
-        let is_purchase = self.outbox.get_request(index).is_some_and(|client| client.request.is_purchase());
-        let must_wait = may_lack_tickets || is_undetermined && (is_purchase || !self.can_extend_pending_draws());
-        if !self.outbox.has_expiry(index) && !self.needs_draw(transfer.amount) {
-            return if must_wait { Err(Unprepared::Waiting) } else { Ok(Operation::Transfer(transfer)) };
-        }
         let remaining = self.get_or_insert_expiry(index, None).get_remaining_time(self.get_wall_time_ms());
         let request = &self.outbox.get_request(index).ok_or(Unprepared::Waiting)?.request;
-        let can_sign = !must_wait && !self.is_second_attempt(request) && !self.may_lack_signed_entries();
+        let can_sign = !self.is_second_attempt(request) && !self.may_lack_signed_entries();
         let is_confirmed = !self.purchases.unconfirmed_submissions.contains_key(&index);
         let clock_s = self.read_group_clock_s().filter(|_| can_sign && is_confirmed);
         let deadline_s = clock_s.ok_or(Unprepared::Waiting)?.saturating_add(remaining.as_secs() as u32);
@@ -172,9 +169,7 @@ impl Engine {
             return Err(Unprepared::Waiting);
         }
         let mut draws = match self.sign_draws(&transfer, chosen_ticket) {
-            Err(error) if error.is_shortfall() && (is_undetermined || self.is_return_pending()) => {
-                return Err(Unprepared::Waiting);
-            }
+            Err(error) if error.is_shortfall() && self.is_return_pending() => return Err(Unprepared::Waiting),
             result => result?,
         };
         self.signer.record_purchase();
@@ -234,13 +229,8 @@ impl Engine {
             && !self.has_heard_quorum_since(held.received_at)
     }
 
-    /// Frames alone do not count, because a voter that receives nothing still sends them. A quorum must also have received
-    /// a recent event of this voter: one carrier delay allows for its turn, and one for their answers.
     fn has_heard_quorum_since(&self, start: Instant) -> bool {
-        self.ledger.roster().get_quorum() == 1
-            || self.purchases.clock.has_quorum_answered_since(start)
-            || self.has_frames_of_quorum(|time| time > start)
-                && self.has_quorum_received_since(start.saturating_sub(2 * self.get_carrier_delay()))
+        self.purchases.clock.has_quorum_answered_since(start) || self.has_frames_of_quorum(|time| time > start)
     }
 
     /// Lets this voter's own payments be signed once it has heard a quorum since their submission.
@@ -339,7 +329,6 @@ impl Engine {
         self.confirm_submissions();
         self.purchases.step_count += 1;
         self.has_input |= is_waiting && self.purchases.step_count == 1;
-        self.lifecycle.is_outbox_stale |= is_waiting && self.purchases.step_count == 2;
         let is_clock_known = is_waiting && self.read_group_clock_s().is_some();
         self.lifecycle.is_outbox_stale |=
             !std::mem::replace(&mut self.purchases.was_clock_known, is_clock_known) && is_clock_known;

@@ -21,9 +21,9 @@ pub(super) enum Unprepared {
     Unfetched(Vec<AccountId>),
     /// The refunded payment at this position is missing, or has no proof in a checkpoint yet.
     Unproven(Position),
-    /// The amount depends on the result of an earlier refund, or the signed total on that of an earlier deposit.
-    EarlierEntry,
-    /// A payment waits for the group's clock, the result of an earlier entry or returned ticket value.
+    /// The amount depends on the result of an earlier refund.
+    EarlierRefund,
+    /// A payment waits for the group's clock, an earlier purchase or returned ticket value.
     Waiting,
     /// The request is invalid in the ledger's present state.
     Invalid(Error),
@@ -158,10 +158,6 @@ impl Engine {
             }
             Request::Deposit { account, amount } => {
                 self.resolve_account(account)?;
-                // The group rejects a total that includes a rejected deposit. Only another payee can close between two entries.
-                if *account != self.key && self.outbox.has_issuer_deposit(self.get_final_nonce(), account) {
-                    return Err(Unprepared::EarlierEntry);
-                }
                 let pending = self.outbox.iter_operations(self.get_final_nonce());
                 self.ledger.prepare_deposit(&self.secret_key, *account, *amount, pending)?
             }

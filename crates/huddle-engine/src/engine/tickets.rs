@@ -2,7 +2,7 @@
 //! with the device's other groups.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,38 +50,9 @@ impl Engine {
         self.ledger.predict_balance(&self.key, self.outbox.iter_operations(self.get_final_nonce()))
     }
 
-    /// Iterates over the pending operations that change the account's balance.
-    fn iter_pending_balance_changes(&self) -> impl Iterator<Item = &Operation> {
-        self.outbox.iter_operations(self.get_final_nonce()).filter(|operation| match operation {
-            Operation::Deposit(deposit) => deposit.payee == self.key,
-            _ => operation.get_debit() > 0,
-        })
-    }
-
-    /// Returns whether the draws for a payment of `amount` depend on the result of a pending entry.
-    pub(super) fn are_draws_undetermined(&self, amount: Amount) -> bool {
-        let debit = self.iter_pending_balance_changes().map(Operation::get_debit).reduce(Amount::saturating_add);
-        let final_balance = i128::from(self.get_own_account().map_or(0, |account| account.balance));
-        debit.is_some_and(|debit| final_balance < debit.saturating_add(amount).into())
-            && !self.list_accepted_tickets().is_empty()
-    }
-
-    /// Returns whether every pending change of the balance is a payment whose draws can still apply. Its rejection cannot
-    /// lower the balance, and a payment that extends its draw is then signed again as an outdated attempt.
-    pub(super) fn can_extend_pending_draws(&self) -> bool {
-        let mut checked_tickets = BTreeSet::new();
-        let mut can_apply = |draw: &Draw| {
-            !checked_tickets.insert(draw.ticket.key) || self.ledger.check_next_draw(&self.key, draw).is_ok()
-        };
-        let mut draw_lists = self.iter_pending_balance_changes().map(Operation::get_draws);
-        self.ledger.genesis().is_v3() && draw_lists.all(|draws| !draws.is_empty() && draws.iter().all(&mut can_apply))
-    }
-
     /// Signs the draws that `transfer` needs, and durably records them in the ticket store.
     pub(super) fn sign_draws(&mut self, transfer: &Transfer, chosen: Option<PublicKey>) -> Result<Vec<Draw>> {
         let mut result = Ok(Vec::new());
-        // An own event may have just ordered the rejection of the entry that `transfer` waited for.
-        self.return_ticket_value();
         self.track_sent_draws();
         if let Some(ticket_store) =
             self.ticket_store.as_ref().filter(|_| self.predict_own_balance() < transfer.amount.into())

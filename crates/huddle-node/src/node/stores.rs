@@ -82,10 +82,6 @@ fn open_engine(runtime: &Runtime, group_id: GroupId) -> Result<Engine, OpenError
     Ok(engine)
 }
 
-fn needs_reopening(group: &Group) -> bool {
-    group.read(|engine, _| Ok(engine.needs_reopening())).unwrap_or(false)
-}
-
 impl Device {
     /// Starts `group`, which is not running, from its store.
     pub(super) fn restart_group(&self, group: &Group) -> Result<(), OpenError> {
@@ -123,8 +119,7 @@ impl Device {
     /// Starts the maintenance if it is due and not running.
     pub(super) fn start_maintenance(self: &Arc<Self>) {
         let now = self.runtime.clock.read_monotonic();
-        let is_urgent = self.list_responsive_groups().iter().any(needs_reopening);
-        if self.next_maintenance.lock().take_if(|deadline| is_urgent || *deadline <= now).is_none() {
+        if self.next_maintenance.lock().take_if(|deadline| *deadline <= now).is_none() {
             return self.schedule_reopening();
         }
         let device = self.clone();
@@ -139,11 +134,7 @@ impl Device {
         for group in self.list_groups() {
             let is_open = self.is_open.lock();
             let awaits_space = self.groups_awaiting_space.lock().contains(&group.get_id());
-            let is_outdated = *is_open && needs_reopening(&group);
-            if is_outdated {
-                group.stop("it is starting");
-            }
-            if is_outdated || *is_open && awaits_space {
+            if *is_open && awaits_space {
                 // The group's calls report a failure.
                 let _ = self.restart_group(&group);
             }

@@ -56,25 +56,6 @@ fn commit_after_a_full_disk_writes_the_counter() {
 }
 
 #[test]
-fn commit_that_finds_the_disk_full_leaves_the_previous_value_until_it_is_repeated() {
-    for (is_repeated, expected) in [(false, [1, 1]), (true, [2, 2])] {
-        let disks = Default::default();
-        let mut store = open_store(&disks);
-        commit_value(&mut store, 1, CounterOrder::Concurrent).unwrap();
-        disks[0].set_full(true);
-        assert_eq!(commit_value(&mut store, 2, CounterOrder::Concurrent), Err(StoreError::DiskFull));
-        assert_eq!(store.reserve_space(), Err(StoreError::DiskFull));
-        disks[0].set_full(false);
-        store.reserve_space().unwrap();
-        if is_repeated {
-            store.commit().unwrap();
-        }
-        drop(store);
-        assert_eq!(read_values(&open_store(&disks)), expected);
-    }
-}
-
-#[test]
 fn counter_file_is_locked_and_keeps_its_value() {
     let directory = tempfile::tempdir().unwrap();
     let open_file =

@@ -86,7 +86,7 @@ impl Engine {
             }
             return self.fail_cancelled_requests().map(|()| Attempt::Finished);
         }
-        if self.must_follow_deferred(request, deferred) {
+        if self.must_follow_deferred(index, request, deferred) {
             return Ok(Attempt::Deferred(WaitReason::EarlierRequest));
         }
         if matches!(request, Request::Dissolve {}) && self.has_pending_refund_before(index) {
@@ -105,7 +105,7 @@ impl Engine {
                 deferred.has_waiting_payment = true;
                 return Ok(Attempt::Deferred(WaitReason::GroupResponse));
             }
-            Err(Unprepared::EarlierEntry) => return Ok(Attempt::Deferred(WaitReason::EarlierRequest)),
+            Err(Unprepared::EarlierRefund) => return Ok(Attempt::Deferred(WaitReason::EarlierRequest)),
             Err(Unprepared::Archived(accounts)) => {
                 accounts.into_iter().try_for_each(|account| self.request_revival(account))?;
                 return Ok(Attempt::Deferred(WaitReason::ArchivedAccount));
@@ -135,12 +135,12 @@ impl Engine {
     }
 
     /// Returns whether `request` could change the result of a `deferred` one by passing it.
-    fn must_follow_deferred(&self, request: &Request, deferred: &DeferredRequests) -> bool {
+    fn must_follow_deferred(&self, index: SubmissionIndex, request: &Request, deferred: &DeferredRequests) -> bool {
         match request {
             _ if deferred.request_count == 0 => false,
             Request::Dissolve {} => true,
             Request::Refund { position, .. } if deferred.refunded_positions.contains(position) => true,
-            _ if deferred.has_waiting_payment && self.estimate_debit(request) > 0 => true,
+            _ if deferred.has_waiting_payment && self.outbox.has_expiry(index) => true,
             _ => {
                 let balance =
                     self.ledger.predict_balance(&self.key, self.outbox.iter_operations(self.get_final_nonce()));
@@ -151,15 +151,12 @@ impl Engine {
         }
     }
 
-    /// Returns whether a request that may need another nonce precedes submission `index`: a refund, whose proof can
-    /// expire, or a transfer from tickets, which may extend a draw that is then rejected.
+    /// Returns whether a refund precedes submission `index`. Its proof can expire, and it then needs another nonce.
     pub(in crate::engine) fn has_pending_refund_before(&self, index: SubmissionIndex) -> bool {
         let earlier = self.outbox.list_indices().into_iter().take_while(|&earlier| earlier < index);
         earlier
-            .filter_map(|earlier| Some((&self.outbox.get_request(earlier)?.request, self.outbox.has_expiry(earlier))))
-            .any(|(request, has_expiry)| {
-                matches!(request, Request::Refund { .. }) || has_expiry && !request.is_purchase()
-            })
+            .filter_map(|earlier| self.outbox.get_request(earlier))
+            .any(|client| matches!(client.request, Request::Refund { .. }))
     }
 
     fn schedule_outbox_retry(&mut self, delay: Duration) {

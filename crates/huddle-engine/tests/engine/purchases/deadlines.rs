@@ -178,69 +178,6 @@ fn own_purchase_of_a_voter_that_has_just_lost_its_quorum_lapses() {
 }
 
 #[test]
-fn purchase_at_a_till_with_a_full_disk_applies_only_if_space_returns_in_time() {
-    for (outage_s, expected) in [(10, "applied"), (90, "Rejected: lapsed")] {
-        for (staff_count, is_restarted) in [(1, false), (1, true), (2, false), (2, true)] {
-            let case = format!("outage_s = {outage_s}, staff_count = {staff_count}, is_restarted = {is_restarted}");
-            let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
-            stall.complete_purchase("first", 500);
-            stall.network.run_for(Duration::from_secs(30));
-            let (disk, customer) = (stall.network.devices[0].disk.clone(), stall.customer);
-            disk.store.set_full(true);
-            stall.sign_purchase("lunch", 2000);
-            // Only the till can carry the purchase.
-            let is_delivered = |source, destination| source != customer || destination == 0;
-            stall.network.run_with_filter(Duration::from_secs(outage_s), is_delivered);
-            let till = &stall.network.devices[0].engine;
-            assert_eq!((till.get_phase(), till.needs_reopening()), (Phase::Halted, false), "{case}");
-
-            disk.store.set_full(false);
-            if !is_restarted {
-                stall.run_without(&[customer], 5);
-            }
-            if is_restarted || stall.network.devices[0].engine.needs_reopening() {
-                stall.restart_till(disk, 0);
-            }
-            assert_eq!(stall.wait_for_result("lunch"), expected, "{case}");
-            stall.network.run_for(Duration::from_secs(5));
-            stall.complete_purchase("dinner", 100);
-            assert_eq!(stall.get_takings() + stall.wallet.list_remaining()[0] as i64, 5000, "{case}");
-            assert!(stall.network.devices.iter().all(|device| device.engine.list_fork_proofs().is_empty()), "{case}");
-        }
-    }
-}
-
-/// Starts a one-way outage as a purchase is signed, `idle_ms` after the previous one. The purchase must lapse.
-fn check_one_way_outage(staff_count: usize, idle_ms: u64) {
-    let case = format!("staff_count = {staff_count}, idle_ms = {idle_ms}");
-    let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
-    stall.complete_purchase("first", 500);
-    stall.network.run_for(Duration::from_millis(idle_ms));
-    stall.sign_purchase("lunch", 2000);
-    let unreachable = staff_count * 2 / 3..staff_count;
-    stall.network.run_with_filter(Duration::from_secs(90), |_, destination| !unreachable.contains(&destination));
-    let status = stall.network.devices[0].engine.get_status(stall.network.now);
-    assert_eq!(stall.wait_for_result("lunch"), "Rejected: lapsed", "bug 275: {case}");
-    let missing = Vec::from_iter(status.missing_voters.iter().map(|voter| voter.id as usize));
-    assert_eq!((status.needed_voter_count, missing), (1, Vec::from_iter(unreachable)), "{case}");
-}
-
-#[test]
-fn purchase_lapses_while_voters_of_its_quorum_send_but_do_not_receive() {
-    for (staff_count, idle_ms) in [(4, 1000), (4, 30_000), (7, 1000), (7, 30_000)] {
-        check_one_way_outage(staff_count, idle_ms);
-    }
-}
-
-#[test]
-#[should_panic(expected = "bug 275")]
-fn purchase_lapses_if_a_one_way_outage_of_a_busy_stall_has_just_started() {
-    for (staff_count, idle_ms) in [(4, 0), (4, 100), (4, 300), (7, 0), (7, 100), (7, 300)] {
-        check_one_way_outage(staff_count, idle_ms);
-    }
-}
-
-#[test]
 #[should_panic(expected = "bug 229")]
 fn purchase_whose_ordering_an_outage_interrupts_is_final_by_its_deadline_or_lapses() {
     for delay_ms in (0..1000).step_by(50) {
