@@ -85,3 +85,13 @@ test("a valid link works in a tab that had an invalid one", async (context) => {
   await page.goto(url);
   await waitForText(page, "Final balance");
 });
+
+test("dialogs that open within one rendered frame leave only the last", async (context) => {
+  const page = await (await formGroup(context, ["Ann"])).Ann.openWallet();
+  const titles = await page.evaluate(async (path) => {
+    const { openDialog } = await import(path);
+    for (const title of ["First", "Second", "Third"]) openDialog(title);
+    return [...document.querySelectorAll("dialog")].map((dialog) => dialog.ariaLabel);
+  }, "/wallet/dialog.js");
+  assert.deepEqual(titles, ["Third"]);
+});

@@ -22,7 +22,7 @@ function suspendPointerEvents() {
  * @returns {HTMLDialogElement}
  */
 export function openDialog(title, ...children) {
-  document.querySelector("dialog")?.close();
+  document.querySelectorAll("dialog").forEach(closeDialog);
   const dialog = createElement("dialog", { "aria-label": title });
   const closeButton = createButton("Close", () => closeDialog(dialog), "compact");
   const header = createElement("header", {}, createElement("h2", {}, title), closeButton);
@@ -41,6 +41,8 @@ export function openDialog(title, ...children) {
 function closeDialog(dialog) {
   suspendPointerEvents();
   dialog.close();
+  // The `close` event waits for the next rendered frame.
+  dialog.remove();
 }
 
 /**
