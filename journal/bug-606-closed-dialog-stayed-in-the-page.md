@@ -9,3 +9,7 @@
 - **Failed attempts to reproduce it.** 48 runs on a loaded machine, and 90 with nine browsers on three cores, all passed.
 - **Measured.** With random processes of the test paused for up to 3 s, two at a time, 9 of 90 runs failed before the fix, all with this error, and none of 90 after it.
 - **Test.** In `taps.test.js`: "dialogs that open within one rendered frame leave only the last".
+
+Five runs of all browser tests under the same pauses had 4 failures in 530. One test checked "I want a second one" while a submission was still running, and now waits
+for its end. The other three came from two tests that need a peer's answer within the node's own timeout of a few seconds (bug 604): "a vote to dissolve outlasts its
+member's restart and suspension" and, by reading, "a ticket that its replacement blocks counts for nothing".

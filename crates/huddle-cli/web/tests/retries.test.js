@@ -38,6 +38,16 @@ async function dropNextResponse(page, pattern) {
   await page.route(pattern, (route) => route.fetch().then(() => route.abort()), { times: 1 });
 }
 
+/**
+ * Waits for the end of a running submission first, because that would accept the confirmation and close the form.
+ * @param {Page} page
+ * @returns {Promise<void>}
+ */
+async function confirmRepeat(page) {
+  await page.locator("dialog form button.primary:enabled").waitFor();
+  await page.getByLabel("I want a second one").check();
+}
+
 for (const hasPrice of [true, false]) {
   test(`a ${hasPrice ? "price" : "stall"} code that becomes paid while its form is open is not paid again`, async (context) => {
     const { till, customer, code: stallCode } = await openStall(context);
@@ -55,7 +65,7 @@ for (const hasPrice of [true, false]) {
     await readOrder(page, "8.00 EUR");
     for (let index = 0; index < 2; index++) await submitForm(page, values);
     await waitForDialogText(page, "You already paid this as order");
-    await page.getByLabel("I want a second one").check();
+    await confirmRepeat(page);
     await waitForText(page, "Left on your ticket42.00 EUR");
     await submitForm(page);
     await waitForText(page, "Left on your ticket34.00 EUR");
@@ -316,7 +326,7 @@ for (const hasPrice of [true, false]) {
     await submitForm(page);
     await waitForDialogText(page, "You already paid this as order");
     assert.equal((await till.runJson("balance")).final, 900);
-    await page.getByLabel("I want a second one").check();
+    await confirmRepeat(page);
     await submitForm(page);
     await waitForText(page, "Left on your ticket32.00 EUR");
   });
@@ -376,7 +386,7 @@ test("only the newest like payment is asked about", async (context) => {
   for (const id of ["first", "second"]) await Ann.runLine(`pay Ben 3 --id=${id}`);
   const [page, payment] = [await Ann.openWallet(), { payee: "Ben", amount: "3", memo: "" }];
   await sendPayment(page, payment);
-  await page.getByLabel("I want a second one").check();
+  await confirmRepeat(page);
   await submitForm(page);
   await waitForText(page, "Final balance−9.00");
   await sendPayment(page, payment);
