@@ -227,13 +227,17 @@ impl SubmissionFiles {
         })
     }
 
-    /// Returns a group other than `excluded_id` for which one of `fingerprints` is recorded.
-    pub fn find_submission_group(&self, excluded_id: GroupId, fingerprints: &[[u8; 6]]) -> Result<Option<GroupId>> {
+    /// Returns a group that satisfies `is_candidate` and for which one of `fingerprints` is recorded.
+    pub fn find_submission_group(
+        &self,
+        is_candidate: impl Fn(GroupId) -> bool,
+        fingerprints: &[[u8; 6]],
+    ) -> Result<Option<GroupId>> {
         // A partial append shifts the later ones.
         let is_match = |window: &[u8]| fingerprints.iter().any(|fingerprint| fingerprint == window);
         for directory in &self.directories {
             for (group_id, path) in list_group_files(directory, "", SUBMISSIONS_SUFFIX)? {
-                if group_id != excluded_id && fs::read(&path).with_path(&path)?.windows(6).any(is_match) {
+                if is_candidate(group_id) && fs::read(&path).with_path(&path)?.windows(6).any(is_match) {
                     return Ok(Some(group_id));
                 }
             }

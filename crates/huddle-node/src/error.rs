@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use huddle_engine::ErrorClass;
+use huddle_engine::{ErrorClass, SubmissionId};
 use huddle_types::GroupId;
 
 /// Result of a call to the embedding API.
@@ -36,6 +36,11 @@ pub enum Error {
          in their range. If their devices are permanently lost, reopen the stall."
     )]
     StallQuorumTimeout(GroupId),
+    #[error(
+        "submission {id} was made in group {group_id}, where it is or may be paid; read its result there, or use a new \
+         id to pay again"
+    )]
+    PurchaseAtOtherStall { id: SubmissionId, group_id: GroupId },
     #[error("this device is still a member of the group; delete it once a leave or a dissolution is complete")]
     GroupActive,
     #[error(
@@ -63,6 +68,7 @@ impl Error {
             Self::UnknownGroup(_) => "unknown_group",
             Self::GroupUnavailable { .. } => "group_unavailable",
             Self::StallQuorumTimeout(_) => huddle_engine::Error::NotCaughtUp.get_code(),
+            Self::PurchaseAtOtherStall { .. } => "ambiguous_group",
             Self::GroupActive => "group_active",
             Self::GroupHasRecords => "group_has_records",
             Self::QuotaExceeded { .. } => "quota_exceeded",
@@ -75,9 +81,11 @@ impl Error {
             Self::Engine(error) => error.get_class(),
             Self::UnknownGroup(_) => ErrorClass::NotFound,
             Self::StallQuorumTimeout(_) => ErrorClass::Retryable,
-            Self::DirectoryInUse(_) | Self::GroupActive | Self::GroupHasRecords | Self::QuotaExceeded { .. } => {
-                ErrorClass::Conflict
-            }
+            Self::DirectoryInUse(_)
+            | Self::PurchaseAtOtherStall { .. }
+            | Self::GroupActive
+            | Self::GroupHasRecords
+            | Self::QuotaExceeded { .. } => ErrorClass::Conflict,
             _ => ErrorClass::Internal,
         }
     }

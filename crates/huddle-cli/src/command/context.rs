@@ -11,6 +11,7 @@ use tokio::sync::OnceCell;
 
 use super::format::format_account;
 use super::group_selection::{is_selected_by_id, select_group};
+use super::history::NOT_CURRENT_NOTICE;
 use super::output::{Output, build_error};
 use super::submission::POLL_INTERVAL;
 
@@ -85,6 +86,13 @@ impl GroupContext {
             output: context.output,
             name_refresh: OnceCell::new(),
         })
+    }
+
+    /// Prints [`NOT_CURRENT_NOTICE`] on standard error, also with `--json`, unless the node was current at the command's start.
+    pub fn warn_if_not_current(&self) {
+        if !self.status.is_current {
+            eprintln!("{NOT_CURRENT_NOTICE}");
+        }
     }
 
     /// Converts typed major units to minor units.

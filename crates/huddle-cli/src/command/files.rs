@@ -8,6 +8,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use encoding_rs::{Encoding, UTF_8};
 use huddle_settlement::MAX_FILE_BYTES;
 use huddle_types::Hash;
+use rustix::fs::{FlockOperation, flock};
 use tempfile::NamedTempFile;
 
 use super::output::build_error;
@@ -122,9 +123,21 @@ fn describe_write_error(path: &Path) -> String {
     format!("cannot write {}", path.display())
 }
 
+fn resolve_file_link(path: &Path) -> io::Result<PathBuf> {
+    if path.is_symlink() && path.is_file() { path.canonicalize() } else { Ok(path.to_owned()) }
+}
+
+/// Waits for an exclusive lock on the directory of the file `path`, which serializes the commands that check that file
+/// and then replace it. Dropping the result releases it. Returns `None` if the directory cannot be locked, as on NFS.
+#[must_use]
+pub fn lock_parent_directory(path: &Path) -> Option<File> {
+    let directory = File::open(resolve_file_link(path).ok()?.with_file_name(".")).ok()?;
+    flock(&directory, FlockOperation::LockExclusive).is_ok().then_some(directory)
+}
+
 impl<'a> OutputFile<'a> {
     pub fn create(path: &'a Path) -> Result<Self> {
-        let target_path = if path.is_symlink() && path.is_file() { path.canonicalize()? } else { path.to_owned() };
+        let target_path = resolve_file_link(path)?;
         let file =
             NamedTempFile::new_in(target_path.with_file_name(".")).with_context(|| describe_write_error(path))?;
         Ok(Self { path, target_path, file })

@@ -15,7 +15,7 @@ use huddle_types::{DirectVerifier, Hash, Position};
 use serde_json::json;
 
 use super::context::{Context, GroupContext};
-use super::files::{OutputFile, read_file, write_file};
+use super::files::{OutputFile, lock_parent_directory, read_file, write_file};
 use super::format::{format_label, format_table};
 use super::history::NOT_CURRENT_NOTICE;
 use super::kitty::{UNPAID_TITLE, format_requests};
@@ -45,10 +45,13 @@ pub struct StatementCommand {
 impl StatementCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
-        fetch_balance(&group, self.timeout).await?;
+        let balance = fetch_balance(&group, self.timeout).await?;
         let view = self.timeout.poll_request(async || group.client.export_statement().await, |_| true).await?;
         if let Some(path) = &self.output_file {
             write_proof_file(path, &view.file)?;
+        }
+        if !view.is_closed && !balance.is_current {
+            eprintln!("{NOT_CURRENT_NOTICE}");
         }
         context.output.print_value(&view, describe_statement(&group, &view))
     }
@@ -103,6 +106,7 @@ fn check_replaceable(path: &Path, is_covered: impl FnOnce(&VerifiedProof) -> boo
 /// Writes the proof `content`, unless `path` holds a proof that it does not cover. A receipt replaces any receipt, which
 /// is then kept at the returned path if it is not covered.
 fn write_proof_file(path: &Path, content: &str) -> Result<Option<PathBuf>> {
+    let _lock = lock_parent_directory(path);
     let mut needs_copy = false;
     check_replaceable(path, |old| {
         let Ok(new) = verify_proof_file(content.as_bytes(), None, &DirectVerifier) else { return false };
@@ -186,13 +190,12 @@ impl ReceiptCommand {
                 "no checkpoint covers the entry yet; export it on a device that votes, or omit --parties-only",
             )
         })?;
-        let copy_path = write_proof_file(&self.output_file, &receipt)?;
+        let copy_path = write_proof_file(&self.output_file, &receipt)?.map(|path| path.display().to_string());
         let (path, group_id) = (self.output_file.display(), group.status.group_id);
         let mut text = format!("Saved. Check it with `huddle verify {path} --group {group_id}`.");
-        text.extend(
-            copy_path.map(|copy_path| format!("\nThe receipt that it replaced is now {}.", copy_path.display())),
-        );
-        context.output.print_value(&json!({ "group_id": group_id, "position": self.position }), text)
+        text.extend(copy_path.iter().map(|copy_path| format!("\nThe receipt that it replaced is now {copy_path}.")));
+        let value = json!({ "group_id": group_id, "position": self.position, "replaced_receipt_path": copy_path });
+        context.output.print_value(&value, text)
     }
 }
 
@@ -246,7 +249,12 @@ impl ExportCommand {
             }
             eprintln!("{NOT_CURRENT_NOTICE}");
         }
-        file.map_or(Ok(()), OutputFile::commit)?;
+        if let Some((file, path)) = file.zip(self.output_file.as_ref()) {
+            // Another command may have saved a proof during the download.
+            let _lock = lock_parent_directory(path);
+            check_replaceable(path, |_| false)?;
+            file.commit()?;
+        }
         if let Some(path) = self.output_file.filter(|_| context.output.is_json) {
             context.output.print_value(&json!({ "path": path.to_string_lossy(), "is_current": is_current }), "")?;
         }

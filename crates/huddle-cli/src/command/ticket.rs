@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
-use huddle_api::{Client, GroupSubmission, NewTicket, StallPayment, TicketBlockOrder, TopUpRedemption};
+use huddle_api::{Client, GroupSubmission, NewTicket, ScannedCode, StallPayment, TicketBlockOrder, TopUpRedemption};
 use huddle_engine::TicketView;
 use huddle_ledger::{Proof, verify_proof_file};
 use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, PaymentCode, PublicKey};
@@ -189,8 +189,9 @@ impl BuyCommand {
             ticket: self.ticket,
             timeout_s: self.lapse_after_s,
         };
+        let preview = client.preview_code(&ScannedCode { code: self.code.to_string() }).await?;
         let accepted = self.submit.send_with_id(async |id| client.pay_stall(&build_payment(id)).await).await?;
-        let kind = if genesis.extension.vendor.is_some() { "verified" } else { "unverified" };
+        let kind = if preview.is_verified { "verified" } else { "unverified" };
         let description = format!("{} to the {kind} stall \"{}\"", genesis.currency.format_money(amount), genesis.name);
         report_submission(context, &client, &self.submit, accepted, &description).await
     }

@@ -8,7 +8,7 @@ use huddle_types::DirectVerifier;
 use serde_json::json;
 
 use super::context::Context;
-use super::files::{build_hashed_file_name, create_directory, read_file, write_file};
+use super::files::{build_hashed_file_name, create_directory, lock_parent_directory, read_file, write_file};
 use super::format::format_table;
 use super::output::build_error;
 
@@ -77,6 +77,7 @@ pub fn write_proof(directory: &Path, file_name: &str, proof: &Proof) -> Result<(
 fn write_proof_text(directory: &Path, file_name: &str, text: &str) -> Result<()> {
     create_directory(directory)?;
     let mut path = directory.join(file_name);
+    let _lock = lock_parent_directory(&path);
     if read_file(&path).is_ok_and(|content| content != text.as_bytes()) {
         path.set_file_name(build_hashed_file_name(file_name.trim_end_matches(".json"), text));
     }

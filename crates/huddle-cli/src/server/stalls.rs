@@ -4,6 +4,7 @@ use axum::extract::State;
 use huddle_api::{NewPrice, NewStall, SalesQuery, ScannedCode};
 use huddle_engine::{CodePreview, EntryPage, PriceCodeView, Status};
 use huddle_node::{Group, Node};
+use huddle_types::GroupId;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -15,6 +16,7 @@ pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new()
         .routes(routes!(open_stall))
         .routes(routes!(reopen_stall))
+        .routes(routes!(list_previous_stalls))
         .routes(routes!(create_price_code))
         .routes(routes!(read_sales))
         .routes(routes!(preview_code))
@@ -38,6 +40,18 @@ async fn open_stall(State(node): State<Node>, Json(request): Json<NewStall>) -> 
     responses((status = OK, body = Status)))]
 async fn reopen_stall(State(node): State<Node>, SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Status>> {
     run_opening(move || node.reopen_stall(&group)).await
+}
+
+/// List the ids of the stalls that this one replaces, latest first
+///
+/// The list continues through the device's deleted stalls, and ends at the first stall of which it has no record.
+#[utoipa::path(get, path = "/v1/groups/{group_id}/previous-stalls", tag = "stalls", params(GroupPath),
+    responses((status = OK, body = Vec<String>)))]
+async fn list_previous_stalls(
+    State(node): State<Node>,
+    SelectedGroup(group): SelectedGroup,
+) -> ApiResult<Json<Vec<GroupId>>> {
+    Ok(Json(node.list_previous_stalls(&group)?))
 }
 
 /// Runs `open_group` on the blocking pool, because it can wait for a quorum, and returns the stall's status.

@@ -8,6 +8,7 @@ mod dissolution;
 mod festival;
 mod full_disk;
 mod issuing;
+mod partial_views;
 mod requests;
 mod retries;
 mod roles;

@@ -256,7 +256,7 @@ export async function startUnansweredPurchase(till, customer, code, amount) {
  * @param {() => Promise<boolean>} isSatisfied
  * @returns {Promise<void>}
  */
-async function waitUntil(isSatisfied) {
+export async function waitUntil(isSatisfied) {
   const signal = AbortSignal.timeout(TIMEOUT_MS);
   while (!(await isSatisfied())) await setTimeout(POLL_INTERVAL_MS, undefined, { signal });
 }

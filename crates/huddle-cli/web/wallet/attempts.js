@@ -5,7 +5,10 @@ import { formatTime } from "../common/format.js";
 import { ApiError, fetchJson, fetchOptionalJson, waitForDelay } from "../common/http.js";
 
 /** @import { Schemas } from "../common/http.js" */
-/** @typedef {{submission: Schemas["SubmissionView"], entry?: Schemas["EntryView"]}} Attempt Pending if it has no entry. */
+/**
+ * Pending if it has no entry.
+ * @typedef {{submission: Schemas["SubmissionView"], entry?: Schemas["EntryView"], isAtOtherStall?: boolean}} Attempt
+ */
 
 const ACKNOWLEDGED_KEY = "huddle-acknowledged";
 const MAX_ACKNOWLEDGED_COUNT = 200;
@@ -63,9 +66,10 @@ export function isIncompleteHistoryError(error) {
  * origin with empty storage.
  * @param {string} groupPath
  * @param {Schemas["Request"]} request
+ * @param {string[]} unconfirmedIds These count as not acknowledged.
  * @returns {Promise<Attempt | undefined>}
  */
-async function fetchEarlierAttempt(groupPath, request) {
+async function fetchEarlierAttempt(groupPath, request, unconfirmedIds = []) {
   const key = getRepeatKey(request);
   if (!key) return undefined;
   // The pending list is read first, so that a submission which becomes final in between is among the entries.
@@ -74,7 +78,33 @@ async function fetchEarlierAttempt(groupPath, request) {
   const pending = submissions?.findLast((each) => getRepeatKey(each.request) === key);
   if (pending) return { submission: pending };
   const applied = await findAppliedAttempt(groupPath, request);
-  return applied && !listAcknowledgedIds().includes(applied.submission.id) ? applied : undefined;
+  const confirmedIds = listAcknowledgedIds().filter((id) => !unconfirmedIds.includes(id));
+  return applied && !confirmedIds.includes(applied.submission.id) ? applied : undefined;
+}
+
+/**
+ * Like `fetchEarlierAttempt`, for an applied purchase at one of `otherStallPaths`. The node itself refuses a purchase
+ * while one is pending there. A replaced stall may never serve its history again, so an incomplete one is an error only
+ * until the first order at `groupPath`.
+ * @param {string} groupPath
+ * @param {string[]} otherStallPaths
+ * @param {Schemas["Request"]} request
+ * @returns {Promise<Attempt | undefined>}
+ */
+async function fetchOtherStallAttempt(groupPath, otherStallPaths, request) {
+  let historyError;
+  for (const path of otherStallPaths) {
+    try {
+      const attempt = await fetchEarlierAttempt(path, request);
+      if (attempt?.entry) return { ...attempt, isAtOtherStall: true };
+    } catch (error) {
+      if (!(error instanceof ApiError)) throw error;
+      historyError = new ApiError({ code: "log_unavailable", message: error.message, retryable: true });
+    }
+  }
+  if (!historyError) return undefined;
+  for await (const entry of iterateSubmittedEntries(groupPath)) if (entry.order_number) return undefined;
+  throw historyError;
 }
 
 /**
@@ -148,10 +178,21 @@ export class FormAttempts {
 
   #id = crypto.randomUUID();
   #wasSent = false;
+  /** @type {string | undefined} The value of the checkbox, if it was checked when the form was last submitted. */
+  #confirmedId;
   #groupPath;
+  #unconfirmedIds;
+  #otherStallPaths;
 
-  /** @param {string} groupPath */
-  constructor(groupPath) {
+  /**
+   * @param {string} groupPath
+   * @param {object} options
+   * @param {string[]} [options.unconfirmedIds] The submissions that the user had not seen as final when the form opened.
+   * @param {string[]} [options.otherStallPaths] The other stalls at which the same order may have been paid.
+   */
+  constructor(groupPath, { unconfirmedIds = [], otherStallPaths = [] }) {
+    this.#unconfirmedIds = unconfirmedIds;
+    this.#otherStallPaths = otherStallPaths;
     this.#groupPath = groupPath;
   }
 
@@ -169,18 +210,19 @@ export class FormAttempts {
   }
 
   /**
-   * Shows a checkbox for `id`, unless the user has checked it.
+   * Shows a checkbox for `id`, unless the user checked it before submitting the form.
    * @param {string} id
    * @param {string} label
    * @returns {boolean} Whether it is checked.
    */
   #requestConfirmation(id, label) {
-    const confirmation = this.element.querySelector("input");
     // The question about a known attempt follows that about the history, so its answer covers both.
-    if (confirmation?.checked && [confirmation.value, INCOMPLETE_HISTORY_ID].includes(id)) return true;
+    if (this.#confirmedId && [this.#confirmedId, INCOMPLETE_HISTORY_ID].includes(id)) return true;
+    if (this.element.querySelector("input")?.value === id) return false;
     const checkbox = createElement("input", { type: "checkbox", value: id });
     this.element.replaceChildren(createElement("label", { class: "choice" }, checkbox, label));
     this.element.hidden = false;
+    if (checkbox.form) checkbox.form.onsubmit = () => void (this.#confirmedId = checkbox.checked ? id : undefined);
     return false;
   }
 
@@ -194,7 +236,8 @@ export class FormAttempts {
   async findEarlierAttempt(request, startCatchUp) {
     for (let elapsedMs = 0; elapsedMs < HISTORY_TIMEOUT_MS; elapsedMs += HISTORY_POLL_INTERVAL_MS) {
       try {
-        return await fetchEarlierAttempt(this.#groupPath, request);
+        const attempt = await fetchEarlierAttempt(this.#groupPath, request, this.#unconfirmedIds);
+        return attempt ?? (await fetchOtherStallAttempt(this.#groupPath, this.#otherStallPaths, request));
       } catch (error) {
         if (!isIncompleteHistoryError(error)) throw error;
       }
@@ -222,15 +265,18 @@ export class FormAttempts {
       entry.order_number && typeof entry.refunded_position !== "number"
         ? `You already paid this as order ${entry.order_number}`
         : "The first attempt went through";
-    throw new Error(`${outcome} on ${formatTime(entry.unix_time_ms)}. This would be a second one.`);
+    const location = attempt.isAtOtherStall ? " at this vendor’s other stall" : "";
+    throw new Error(`${outcome}${location} on ${formatTime(entry.unix_time_ms)}. This would be a second one.`);
   }
 
   /**
+   * Calls `submit`, unless the user has closed the form during its checks.
    * @template T
    * @param {(id: string) => Promise<T>} submit
    * @returns {Promise<T>}
    */
   sendAttempt(submit) {
+    if (!this.element.closest("dialog")?.open) return Promise.reject(new Error("The form is closed."));
     this.#wasSent = true;
     return submit(this.#id).catch((cause) => {
       if (!(cause instanceof ApiError) || cause.code === "not_synced") {

@@ -12,7 +12,7 @@ import { fetchTickets, sumRemainders } from "./tickets.js";
 /** Other members' balances and the list of missing voters change with no line on the stream. */
 export const POLL_INTERVAL_MS = 2000;
 const MIN_REFRESH_INTERVAL_MS = 100;
-const MAX_PAGE_SIZE = 1000;
+export const MAX_PAGE_SIZE = 1000;
 const STREAM_LOCK = "huddle-stream";
 
 /**
@@ -64,6 +64,8 @@ export class Group extends EventTarget {
   replacement;
   /** @type {Map<string, Schemas["SubmissionView"]>} The pending and then the failed submissions, oldest first. */
   submissions = new Map();
+  /** @type {Set<string>} The submissions that this screen has sent or listed as pending, and not yet listed as final. */
+  unconfirmedIds = new Set();
   /** @type {Schemas["ForkProofView"][]} */
   forkProofs = [];
   /** @type {Schemas["PaymentRequestView"][]} */
@@ -143,19 +145,29 @@ export class Group extends EventTarget {
   }
 
   /** @returns {Promise<void>} */
-  async #loadState() {
+  async #loadActivity() {
     // Submissions are read before entries, so one that becomes final in between is in both lists, not in neither.
     await this.#loadSubmissions();
     await this.history.loadEntries();
     for (const entry of this.history.entries) this.submissions.delete(entry.submission_id ?? "");
+    for (const { id, state } of this.submissions.values()) if (state === "pending") this.unconfirmedIds.add(id);
+  }
+
+  /** @returns {Promise<void>} */
+  async #loadState() {
+    await this.#loadActivity();
     this.status = await fetchJson("GET", this.path);
+    const previousBalance = this.balance.final;
     this.balance = await fetchJson("GET", `${this.path}/balance`);
+    // A payment that the balance already includes must not be listed as pending.
+    if (this.unconfirmedIds.size > 0 && this.balance.final !== previousBalance) await this.#loadActivity();
     await this.#loadMembers();
     this.requests = await fetchJson("GET", `${this.path}/requests`);
     this.forkProofs = await fetchJson("GET", `${this.path}/fork-proofs`);
     this.ticketList = await fetchTickets(this.status.settings);
     await this.#loadReferences();
     if (this.isStaff()) await this.#loadStall();
+    for (const entry of this.history.entries) this.unconfirmedIds.delete(entry.submission_id ?? "");
   }
 
   /**
@@ -246,6 +258,7 @@ export class Group extends EventTarget {
    * @returns {Promise<void>}
    */
   async submitRequest(id, request) {
+    this.unconfirmedIds.add(id);
     await fetchJson("PUT", `${this.path}/submissions/${id}`, request);
     this.#requestRefresh();
   }

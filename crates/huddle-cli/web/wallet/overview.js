@@ -26,12 +26,12 @@ export function renderGroup(group) {
   const ownMember = group.findOwnMember();
   const ownName = !isCustomer && !group.isVendorStaff() && ownMember?.name && group.formatAccount(ownMember);
   document.title = ownName ? `${ownName} · ${settings.name}` : (settings.name ?? "");
-  const hasBadge = stall && (isCustomer || stall.vendor);
+  // Anyone can be an issuer, so only the signature of the issuer of an own ticket verifies a name.
+  const isVerified = Boolean(stall?.vendor) && group.ticketList.tickets.length > 0;
+  const hasBadge = stall && (isCustomer || isVerified);
   updateChildren("title", [
     createElement("h1", {}, settings.name),
-    hasBadge
-      ? createVerificationBadge(Boolean(stall.vendor))
-      : createElement("small", {}, ownName && `${ownName}’s wallet`),
+    hasBadge ? createVerificationBadge(isVerified) : createElement("small", {}, ownName && `${ownName}’s wallet`),
   ]);
   updateChildren("notices", createNotices(group));
   updateChildren("stall-code", createStallCode(group));

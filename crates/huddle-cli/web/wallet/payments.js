@@ -63,7 +63,7 @@ export function createMemberSelect(group, members) {
  * @returns {void}
  */
 export function openSubmissionForm(group, form, buildRequest, getDebit) {
-  const attempts = new FormAttempts(group.path);
+  const attempts = new FormAttempts(group.path, { unconfirmedIds: [...group.unconfirmedIds] });
   const submit = async () => {
     const request = await buildRequest();
     if (!(await attempts.resolveLastAttempt())) {

@@ -94,7 +94,7 @@ export async function openPurchaseForm(code, preview, ticket) {
   if (!price) field.append(hint);
   const priceText = price ? formatMoney(price, settings) : "";
   const warning = "Anyone can give a stall this name. Pay only if the code is on the vendor’s own screen.";
-  const attempts = new FormAttempts(groupPath);
+  const attempts = new FormAttempts(groupPath, { otherStallPaths: await listOtherStallPaths(preview) });
   const fields = [
     createElement("div", { class: "order" }, name, createVerificationBadge(isVerified)),
     !isVerified && createNotice({ tone: "pending", icon: "warning", title: "Check who you pay", text: warning }),
@@ -146,6 +146,20 @@ export async function openPurchaseForm(code, preview, ticket) {
   };
   // After an error the hint keeps its last value, and a submission reports the cause.
   if (mayHaveCredits) followFunds().catch(() => {});
+}
+
+/**
+ * @param {Schemas["CodePreview"]} preview
+ * @returns {Promise<string[]>} The paths of the stall that it replaces, and of its vendor's other stalls on this device.
+ */
+async function listOtherStallPaths({ group_id: groupId, stall }) {
+  if (!stall?.vendor) return [];
+  /** @type {Schemas["GroupList"]} */
+  const { groups } = await fetchJson("GET", "/v1/groups");
+  const ids = groups.filter((status) => status.stall?.vendor === stall.vendor).map((status) => status.group_id);
+  return [...new Set([stall.previous_group, ...ids])]
+    .filter((id) => id && id !== groupId)
+    .map((id) => `/v1/groups/${id}`);
 }
 
 /**

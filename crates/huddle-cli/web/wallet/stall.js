@@ -1,10 +1,10 @@
 // What a stall's staff see and do: its code, price codes, and reopening.
 
 import { createButton, createElement } from "../common/dom.js";
-import { fetchJson, waitForDelay } from "../common/http.js";
+import { ApiError, fetchJson, waitForDelay } from "../common/http.js";
 import { createNotice } from "./components.js";
 import { createAlert, loadDialog, openDialog, openForm, openLiveDialog } from "./dialog.js";
-import { findReplacement, isOriginalPayment } from "./group.js";
+import { findReplacement, isOriginalPayment, MAX_PAGE_SIZE } from "./group.js";
 import { showGroup } from "./navigation.js";
 import { createAmountField } from "./payments.js";
 import { createOrderCard } from "./purchase.js";
@@ -57,25 +57,52 @@ export function openChargeForm(group) {
  * @returns {Promise<void>}
  */
 async function openPriceDialog(group, amount) {
+  // No entry below `cursor` pays the code, except those in `positions`.
+  let cursor = group.status.log_head.length;
   /** @type {Schemas["PriceCodeView"]} */
   const { code, reference } = await fetchJson("POST", `${group.path}/price-codes`, { amount });
   const [image, ...textControls] = await createCodeDisplay("Price code", code);
   const price = createElement("b", {}, group.formatMoney(amount));
   const summary = createElement("div", { class: "order" }, price, createElement("span", {}, "Waiting for the payment"));
-  /** @type {Set<number>} Later sales push these off the feed's page. */
+  /** @type {Set<number>} */
   const positions = new Set();
-  await openLiveDialog("Charge a customer", group, async () => {
-    for (const entry of group.sales.entries.toReversed()) {
+  /** @type {(entries: Schemas["EntryView"][]) => void} */
+  const collectPayments = (entries) => {
+    for (const entry of entries) {
       if (entry.reference === reference && entry.amount === amount && isOriginalPayment(entry))
         positions.add(entry.position);
     }
-    if (positions.size === 0)
+  };
+  /** @type {() => Promise<boolean>} Reads the sales from `cursor` on, and returns false if it stops at a gap. */
+  const scanNewSales = async () => {
+    for (;;) {
+      /** @type {Schemas["EntryPage"] | undefined} */
+      const page = await fetchJson(
+        "GET",
+        `${group.path}/sales?order=ascending&limit=${MAX_PAGE_SIZE}&cursor=${cursor}`,
+      ).catch((error) => {
+        if (!(error instanceof ApiError && error.code === "log_unavailable")) throw error;
+      });
+      if (!page || page.next_cursor === cursor) return Boolean(page);
+      collectPayments(page.entries);
+      cursor = page.next_cursor;
+    }
+  };
+  await openLiveDialog("Charge a customer", group, async () => {
+    const hasGap = !(await scanNewSales());
+    // The newest sales can lie beyond a gap.
+    collectPayments(group.sales.entries);
+    if (positions.size === 0) {
+      const [title, text] = ["This device lacks some sales", "The code may be paid already."];
+      const gapNotice = hasGap && createNotice({ tone: "pending", icon: "clock", title, text });
       return group.stallCode
-        ? [summary, image, ...textControls]
-        : [createAlert("This stall is closed or was reopened. This device has no payment for the code.")];
+        ? [summary, gapNotice, image, ...textControls]
+        : [gapNotice || createAlert("This stall is closed or was reopened. This device has no payment for the code.")];
+    }
     const sales = (await Promise.all([...positions].map((position) => group.fetchEntry(position)))).flatMap(
       (sale) => sale ?? [],
     );
+    sales.sort((left, right) => left.position - right.position);
     const paidCount = sales.filter((sale) => sale.refunded_amount !== sale.amount).length;
     const [title, text] = [`This code was paid ${paidCount} times`, "Serve each order, or refund it under Sales."];
     return [

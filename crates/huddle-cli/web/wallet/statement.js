@@ -63,7 +63,7 @@ export function openStatementDialog(group) {
 
 /**
  * @param {string} groupId
- * @param {Schemas["StatementView"]} statement
+ * @param {{file: string}} statement
  * @returns {void}
  */
 function saveStatement(groupId, statement) {
@@ -144,20 +144,26 @@ function createBalanceRows(group, { balances }) {
  * @returns {Promise<Element[]>} A way to save the statement of each stall that this one replaces.
  */
 async function createEarlierStatementControls(group) {
+  if (!group.status.stall?.previous_group) return [];
   /** @type {Schemas["GroupList"]} */
   const { groups } = await fetchJson("GET", "/v1/groups");
-  const controls = [];
-  for (let id = group.status.stall?.previous_group; id;) {
-    const groupId = id;
-    const earlier = groups.find((status) => status.group_id === groupId);
+  /** @type {string[]} */
+  const previousIds = await fetchJson("GET", `${group.path}/previous-stalls`);
+  /** @type {Schemas["TicketEvidence"][]} Includes the statements of deleted stalls that had no sale. */
+  const keptStatements = await fetchJson("GET", "/v1/ticket-evidence").catch(() => []);
+  return previousIds.flatMap((groupId) => {
+    const hasStore = groups.some((status) => status.group_id === groupId);
+    const keptStatement = hasStore ? undefined : keptStatements.find((each) => each.group_id === groupId);
     const text = `The operator also needs the statement of stall ${groupId.slice(0, 8)}, which was reopened.`;
-    controls.push(createElement("p", {}, text, !earlier && " Save it on a device that was of its staff."));
-    const save = async () => saveStatement(groupId, await fetchJson("GET", `/v1/groups/${groupId}/statement`));
-    if (earlier)
-      controls.push(createButton("Save the earlier statement", () => runAction("Statement", save), "primary"));
-    id = earlier?.stall?.previous_group;
-  }
-  return controls;
+    if (!hasStore && !keptStatement)
+      return [createElement("p", {}, text, " Save it on a device that was of its staff.")];
+    const save = async () =>
+      saveStatement(groupId, keptStatement ?? (await fetchJson("GET", `/v1/groups/${groupId}/statement`)));
+    return [
+      createElement("p", {}, text),
+      createButton("Save the earlier statement", () => runAction("Statement", save), "primary"),
+    ];
+  });
 }
 
 /**

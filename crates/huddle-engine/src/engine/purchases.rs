@@ -116,7 +116,13 @@ impl Engine {
         }
         self.begin_call(now);
         self.signer.record_purchase();
-        self.sync_for_client(|_| ())
+        self.sync_for_client(|_| ())?;
+        // The caller may reuse the id of a cancelled purchase, but only once its failure is reported.
+        if self.has_complete_history() {
+            self.fail_cancelled_requests()?;
+            self.sync_for_client(|_| ())?;
+        }
+        Ok(())
     }
 
     /// Cancels the purchases that waited for one which has now been applied.

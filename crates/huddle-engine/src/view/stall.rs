@@ -54,6 +54,8 @@ pub struct CodePreview {
     pub group_id: GroupId,
     /// The group's name, currency and limits.
     pub settings: GroupSettings,
+    /// Who runs the group, if it is a stall.
+    pub stall: Option<StallView>,
     /// Whether the code is reusable and admits only ticket holders.
     pub is_stall_code: bool,
     /// Whether the issuer of one of this device's tickets signed the group's name. Anyone can be an issuer, so a

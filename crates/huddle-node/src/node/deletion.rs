@@ -88,7 +88,7 @@ impl Node {
         request: Request,
     ) -> Result<Option<GroupId>> {
         let fingerprints = Engine::compute_submission_fingerprints(id, request);
-        self.device.runtime.submission_files.find_submission_group(group_id, &fingerprints)
+        self.device.runtime.submission_files.find_submission_group(|other_id| other_id != group_id, &fingerprints)
     }
 }
 

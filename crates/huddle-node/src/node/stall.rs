@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use huddle_engine::{
-    CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Phase, Status, parse_payment_code,
+    CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Phase, StallView, Status, parse_payment_code,
 };
 use huddle_types::{GroupId, VendorIdentity};
 
@@ -78,6 +78,7 @@ impl Node {
         Ok(CodePreview {
             group_id,
             settings: genesis.into(),
+            stall: StallView::from_genesis(genesis),
             is_stall_code: code.invite.secret.is_none(),
             is_verified: genesis.extension.vendor.is_some() && !tickets.is_empty(),
             price: code.price.as_ref().map(|price| price.amount),
@@ -85,6 +86,15 @@ impl Node {
             spendable: tickets.iter().map(HeldTicket::get_remaining_value).fold(spendable_balance, u64::saturating_add),
             spendable_balance,
         })
+    }
+
+    /// Lists the stalls that `group` replaces, latest first. The list continues through this device's deleted stalls.
+    pub fn list_previous_stalls(&self, group: &Group) -> Result<Vec<GroupId>> {
+        let Some(vendor) = group.read(|engine, _| Ok(engine.get_vendor_key()))? else { return Ok(Vec::new()) };
+        let mut stalls = self.device.runtime.state_directory.read_stalls(vendor)?;
+        let statuses = self.list_groups().into_iter().filter_map(|group| group.get_status().ok());
+        stalls.extend(statuses.filter_map(|status| Some((status.group_id, status.stall?.previous_group))));
+        Ok(iter_chain(&stalls, group.get_id()).skip(1).collect())
     }
 
     /// Maps each stall of `identity` of whose staff this device is or was to the stall that it replaces.
@@ -136,8 +146,13 @@ fn has_unrecorded_predecessor(stalls: &BTreeMap<GroupId, Option<GroupId>>, group
     iter_chain(stalls, group_id).any(|id| !stalls.contains_key(&id))
 }
 
-/// Returns whether this device's part in `group` has ended for another cause than a storage fault.
+/// Returns whether this device's part in `group` has ended for another cause than a storage fault. The stall of a
+/// retired till has not ended, because it continues on the new device.
 fn has_ended_permanently(group: &Group) -> Result<bool> {
+    let Status { key, stall, fault, .. } = group.get_status()?;
+    if stall.is_some_and(|stall| stall.till == key) && fault.is_some_and(|fault| fault.code == "device_retired") {
+        return Ok(false);
+    }
     group.read(|engine, _| Ok(engine.has_ended() && !engine.is_member_awaiting_storage()))
 }
 

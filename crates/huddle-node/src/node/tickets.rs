@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 
 use huddle_engine::{
-    EntryPage, Error as EngineError, HeldTicket, PageQuery, Phase, Request, SubmissionId, SubmissionState,
+    Engine, EntryPage, Error as EngineError, HeldTicket, PageQuery, Phase, Request, SubmissionId, SubmissionState,
     SubmissionView, TicketStore,
 };
 use huddle_types::{
-    Admission, BearerTicket, DirectVerifier, DoubleDrawProof, GroupId, Invite, PublicKey, TicketRevocation,
+    Admission, BearerTicket, DirectVerifier, DoubleDrawProof, Genesis, GroupId, Invite, PublicKey, TicketRevocation,
     parse_ticket_text,
 };
 
 use super::Node;
-use crate::error::{PathContext, Result};
+use crate::error::{Error, PathContext, Result};
 use crate::group::{Group, block_on};
 
 /// The optional terms of [`Node::pay_stall_with_options`].
@@ -109,7 +109,8 @@ impl Node {
 
     /// Joins or wakes the group of the stall's `code` and submits a payment to its founder. It waits for the group only
     /// before it refuses for lack of funds, for up to 3 s. The payment is a [`Request::Purchase`], which lapses.
-    /// Repeating a call with the same `id` never pays twice.
+    /// Repeating a call with the same `id` never pays twice: another stall of the same vendor refuses it with
+    /// `ambiguous_group`, unless it had no effect.
     pub fn pay_stall(
         &self,
         code: &Invite,
@@ -160,9 +161,50 @@ impl Node {
         if let Some(vendor) = &code.genesis.extension.vendor {
             self.device.runtime.stalls.supersede_purchases(vendor.key, code.genesis.compute_group_id())?;
         }
+        if let Some(group_id) = self.find_purchase_at_other_stall(&code.genesis, &id, &request)? {
+            return Err(Error::PurchaseAtOtherStall { id, group_id });
+        }
         let group = self.join_group(code, name)?;
         end_sleep(&group)?;
-        group.submit_async(id, request).await
+        let submission = group.submit_async(id.clone(), request.clone()).await?;
+        self.record_submission(group.get_id(), id, request);
+        Ok(submission)
+    }
+
+    /// Returns another stall of the vendor of `genesis` in which submission `id` is applied, or may be. The vendor of a
+    /// group without a readable store is unknown, so such a group counts if `genesis` replaces a stall.
+    fn find_purchase_at_other_stall(
+        &self,
+        genesis: &Genesis,
+        id: &SubmissionId,
+        request: &Request,
+    ) -> Result<Option<GroupId>> {
+        let Some(vendor) = &genesis.extension.vendor else { return Ok(None) };
+        let own_id = genesis.compute_group_id();
+        // Whether a lost store of each running group may have paid this vendor under `id`.
+        let mut candidates = BTreeMap::from([(own_id, false)]);
+        for group in self.list_groups().into_iter().filter(|group| group.get_id() != own_id) {
+            let Ok(status) = group.get_status() else { continue };
+            candidates.insert(status.group_id, false);
+            let Some(stall) = status.stall.filter(|stall| stall.vendor == Some(vendor.key)) else { continue };
+            let may_be_applied = match group.read(|engine, _| engine.get_submission(id)) {
+                Err(Error::Engine(EngineError::UnknownSubmission(_))) => {
+                    candidates.insert(status.group_id, true);
+                    let mut request = request.clone();
+                    if let Request::Purchase { payee, .. } = &mut request {
+                        *payee = stall.till;
+                    }
+                    group.read(|engine, _| engine.has_submission(id.clone(), request))?
+                }
+                result => matches!(result?.state, SubmissionState::Pending | SubmissionState::Applied),
+            };
+            if may_be_applied {
+                return Ok(Some(status.group_id));
+            }
+        }
+        let is_candidate = |group_id| candidates.get(&group_id).copied().unwrap_or(vendor.previous_group.is_some());
+        let fingerprints = Engine::compute_submission_fingerprints(id.clone(), request.clone());
+        self.device.runtime.submission_files.find_submission_group(is_candidate, &fingerprints)
     }
 
     /// Returns the admission from the secret of `invite`, or from the oldest ticket with value left. If the group refuses

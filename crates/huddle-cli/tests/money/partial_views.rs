@@ -1,0 +1,112 @@
+//! Commands whose result depends on another stall, on entries that the node lacks, or on a concurrent command.
+
+use std::collections::BTreeSet;
+
+use crate::common::{CommandOutput, Network, Phone, build_command};
+use crate::support::{Operator, get_remaining_value, start_customer};
+
+/// Opens a stall, and returns its till, another staff device, a customer with a ticket of 50.00 and the vendor identity.
+async fn open_staffed_stall(operator: &Operator, network: &Network) -> ([Phone; 3], String) {
+    let identity = operator.run_text("issuer vendor Tacos --key issuer.key").await;
+    let ticket = operator.run_text("issuer ticket 50 --key issuer.key").await;
+    let (till, staff) = (network.start_phone("Till").await, network.start_phone("Sam").await);
+    till.run_json(&["stall", "open", &identity]).await;
+    staff.run_json(&["join", &till.run_text(&["invite"]).await]).await;
+    ([till, staff, start_customer(network, "Ada", &ticket).await], identity)
+}
+
+async fn build_purchase_line(till: &Phone, id: &str) -> String {
+    format!("buy {} 9 --id {id}", till.run_text(&["invite", "--stall"]).await)
+}
+
+#[tokio::test]
+async fn id_that_paid_a_stall_is_refused_at_its_replacement_but_not_at_another_vendor() {
+    for is_store_lost in [false, true] {
+        let (operator, network) = (Operator::create().await, Network::start().await);
+        let ([till, staff, mut customer], _) = open_staffed_stall(&operator, &network).await;
+        customer.run_line(build_purchase_line(&till, "order").await).await;
+        let first_id = till.wait_for_status(|_| true).await.group_id.to_string();
+        drop(till);
+        if is_store_lost {
+            customer.process.kill().await.unwrap();
+            std::fs::remove_dir_all(customer.data_directory.join("groups")).unwrap();
+            customer = network.start_phone("Ada").await;
+        }
+        staff.run_line("stall reopen").await;
+        let line = build_purchase_line(&staff, "order").await;
+        let message = customer.expect_error(&Vec::from_iter(line.split_whitespace()), "ambiguous_group").await;
+        assert!(message.contains(&first_id), "{message}");
+        customer.run_line(build_purchase_line(&staff, "next").await).await;
+
+        let other_till = network.start_phone("Beer").await;
+        other_till.run_json(&["stall", "open", &operator.run_text("issuer vendor Beer --key issuer.key").await]).await;
+        customer.run_line(build_purchase_line(&other_till, "order").await).await;
+        assert_eq!(get_remaining_value(&customer).await, 2300);
+    }
+}
+
+#[tokio::test]
+async fn retired_till_does_not_replace_its_stall() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let ([till, _staff, third], identity) = open_staffed_stall(&operator, &network).await;
+    let fourth = network.start_phone("Tia").await;
+    for phone in [&third, &fourth] {
+        phone.run_json(&["join", &till.run_text(&["invite"]).await, "--name", phone.name]).await;
+    }
+    till.wait_for_status(|status| status.voter_count == 4).await;
+    till.run_line("retire-device").await;
+    assert!(till.expect_error(&["stall", "open", &identity], "group_unavailable").await.contains("retired"));
+}
+
+#[tokio::test]
+async fn stall_of_another_issuer_is_not_reported_as_verified() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let ([mut till, ..], _) = open_staffed_stall(&operator, &network).await;
+    let ticket = Operator::create().await.run_text("issuer ticket 50 --key issuer.key").await;
+    let (customer, invite) = (start_customer(&network, "Ben", &ticket).await, till.run_text(&["invite"]).await);
+    till.process.kill().await.unwrap();
+    let text = customer.run_text(&["buy", &invite, "9", "--no-wait"]).await;
+    assert!(text.contains("the unverified stall"), "{text}");
+}
+
+#[tokio::test]
+async fn reading_commands_warn_only_on_a_node_that_is_not_current() {
+    let network = Network::start().await;
+    let [mut ann, mut ben] = network.form_group(["Ann", "Ben"]).await;
+    let position = ben.run_line("request Ann 30").await["position"].to_string();
+    let [sole_voter] = network.form_group(["Cy"]).await;
+    assert_eq!(sole_voter.run_command(&["members"]).await.stderr, "");
+    for phone in [&mut ann, &mut ben] {
+        phone.process.kill().await.unwrap();
+    }
+    // A store without its rollback counter counts as restored.
+    std::fs::remove_dir_all(network.directory.path().join("Ben.state")).unwrap();
+    let ben = network.start_phone("Ben").await;
+    let commands: [&[&str]; 6] =
+        [&["members"], &["members", "--json"], &["requests"], &["requests", &position], &["status"], &["statement"]];
+    for arguments in commands {
+        let output = ben.run_command(arguments).await;
+        assert_eq!((output.exit_code, output.stderr.contains("NOT CURRENT")), (0, true), "{output:?}");
+    }
+}
+
+#[tokio::test]
+async fn concurrent_receipts_with_one_output_file_are_all_kept() {
+    const RECEIPT_COUNT: usize = 8;
+    let network = Network::start().await;
+    let [ann] = network.form_group(["Ann"]).await;
+    let (path, mut commands) = (network.directory.path().join("receipt.json"), Vec::new());
+    for _ in 0..RECEIPT_COUNT {
+        let position = ann.run_line("deposit 1").await["position"].to_string();
+        let mut command = build_command(&["receipt", &position, "--json", "--output", path.to_str().unwrap()]);
+        command.arg("--data-dir").arg(&ann.data_directory);
+        commands.push(async move { CommandOutput::capture(&mut command).await.expect_json(0) });
+    }
+    let mut findings = BTreeSet::new();
+    for result in tokio::task::JoinSet::from_iter(commands).join_all().await {
+        // Only the first writer replaces nothing.
+        let file = result["replaced_receipt_path"].as_str().or(path.to_str()).unwrap();
+        findings.insert(ann.run_text(&["verify", file]).await);
+    }
+    assert_eq!(findings.len(), RECEIPT_COUNT);
+}

@@ -1,0 +1,8 @@
+# Bug 573: concurrent `receipt` commands lost receipts
+
+- **Found by** the clients tester, a model.
+- **Symptom.** Six commands with one `--output` all exited with 0, and as few as two receipts remained.
+- **Cause.** The check of the old file, its copy and its replacement were not atomic.
+- **Fix.** `receipt`, `statement`, `export` and the commands that save proofs hold a lock on the output's directory for that. `receipt --json` names the copy.
+- **Test.** `concurrent_receipts_with_one_output_file_are_all_kept`.
+- **Limit.** On a file system that cannot lock a directory, they write without the lock.
