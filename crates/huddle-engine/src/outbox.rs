@@ -210,12 +210,23 @@ impl Outbox {
     }
 
     /// Records that a later state of this store may have existed. It may have sent any draw, and failed any request that
-    /// had no nonce or that lapses.
+    /// had no nonce or that lapses. A deposit that only awaits an earlier one has a known payee, so it cannot have failed.
     pub fn handle_rollback(&mut self) {
         self.sent_draw_ends.clear();
         for index in Vec::from_iter(self.unassigned.iter().chain(self.expiries.keys()).copied()) {
-            self.cancel_request(index, Cancellation::StoreRestored);
+            match self.get_request(index).map(|client| &client.request) {
+                Some(Request::Deposit { account, .. }) if self.has_issuer_deposit(0, account) => {}
+                _ => self.cancel_request(index, Cancellation::StoreRestored),
+            }
         }
+    }
+
+    /// Returns whether an assigned operation from `first_nonce` on is a deposit to `payee` in series 0.
+    pub fn has_issuer_deposit(&self, first_nonce: Nonce, payee: &PublicKey) -> bool {
+        self.iter_operations(first_nonce).any(|operation| match operation {
+            Operation::Deposit(deposit) => deposit.payee == *payee && deposit.signed_total.series == 0,
+            _ => false,
+        })
     }
 
     /// Returns the end of the draws on `ticket_key` that may have left the device and are not in the outbox. The first call

@@ -165,13 +165,17 @@ impl Engine {
             result => result?,
         };
         let mut transfers = self.outbox.iter_operations(self.get_final_nonce()).filter_map(Operation::as_transfer);
-        if amount.is_none() && transfers.any(|transfer| transfer.get_purpose() == Purpose::Refund(position)) {
-            return Err(Unprepared::EarlierRefund);
+        let has_pending_refund = transfers.any(|transfer| transfer.get_purpose() == Purpose::Refund(position));
+        if amount.is_none() && has_pending_refund {
+            return Err(Unprepared::EarlierEntry);
         }
         let proof =
             self.store.build_inclusion_proof(position, self.ledger.get_checkpointed_length()).map_err(Error::from)?;
         let pending = self.outbox.iter_operations(self.get_final_nonce());
-        Ok(self.ledger.prepare_refund(self.get_own_id(), (position, &record, proof), amount, memo, pending)?)
+        match self.ledger.prepare_refund(self.get_own_id(), (position, &record, proof), amount, memo, pending) {
+            Err(PrepareError::RefundTooLarge { .. }) if has_pending_refund => Err(Unprepared::EarlierEntry),
+            result => Ok(result?),
+        }
     }
 
     /// Returns whether the missing record at `position` may be a payment to this account, or a sale of its stall.

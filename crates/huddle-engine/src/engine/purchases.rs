@@ -81,8 +81,11 @@ impl Engine {
 
     /// Returns whether `request` must wait for the result of an earlier purchase.
     fn is_second_attempt(&self, request: &Request) -> bool {
-        request.is_purchase()
-            && self.outbox.iter_expiring().any(|(_, earlier, _, is_signed)| is_signed && earlier.is_purchase())
+        request.is_purchase() && self.has_signed_purchase()
+    }
+
+    pub(super) fn has_signed_purchase(&self) -> bool {
+        self.outbox.iter_expiring().any(|(_, earlier, _, is_signed)| is_signed && earlier.is_purchase())
     }
 
     /// Refuses a new purchase while clients still see one as pending that has been applied.
@@ -143,8 +146,9 @@ impl Engine {
         if let Some(transfer) = operation.as_transfer().filter(|transfer| transfer.get_original().is_none())
             && !self.is_second_attempt(request)
             && !self.is_return_pending()
+            && !self.are_draws_undetermined(transfer.amount)
         {
-            self.draw_shortfall(transfer, request.get_chosen_ticket(), &mut self.list_accepted_tickets())?;
+            self.predict_draws(transfer, request.get_chosen_ticket())?;
         }
         Ok(())
     }
@@ -156,14 +160,20 @@ impl Engine {
         operation: Operation,
     ) -> Result<Operation, Unprepared> {
         let mut transfer = match operation {
-            Operation::Transfer(transfer)
-                if transfer.get_original().is_none()
-                    && (self.outbox.has_expiry(index) || self.needs_draw(transfer.amount)) =>
-            {
-                transfer
-            }
+            Operation::Transfer(transfer) if transfer.get_original().is_none() => transfer,
             operation => return Ok(operation),
         };
+        if self.ticket_store.is_none() && self.purchases.step_count <= 1 {
+            return Err(Unprepared::Waiting);
+        }
+        let is_undetermined = self.are_draws_undetermined(transfer.amount);
+        let is_purchase = self.outbox.get_request(index).is_some_and(|client| client.request.is_purchase());
+        if is_undetermined && (is_purchase || !self.can_extend_pending_draws(&transfer)) {
+            return Err(Unprepared::UndeterminedDraws);
+        }
+        if !self.outbox.has_expiry(index) && !self.needs_draw(transfer.amount) {
+            return Ok(Operation::Transfer(transfer));
+        }
         let remaining = self.get_or_insert_expiry(index, None).get_remaining_time(self.get_wall_time_ms());
         let request = &self.outbox.get_request(index).ok_or(Unprepared::Waiting)?.request;
         let can_sign = !self.is_second_attempt(request) && !self.may_lack_signed_entries();
@@ -174,7 +184,8 @@ impl Engine {
         if self.needs_unchecked_ticket(&transfer, chosen_ticket) {
             return Err(Unprepared::Waiting);
         }
-        let mut draws = match self.sign_draws(&transfer, chosen_ticket) {
+        let mut draws = match self.sign_draws(&transfer, chosen_ticket, deadline_s) {
+            Err(error) if error.is_shortfall() && is_undetermined => return Err(Unprepared::UndeterminedDraws),
             Err(error) if error.is_shortfall() && self.is_return_pending() => return Err(Unprepared::Waiting),
             result => result?,
         };
@@ -191,12 +202,14 @@ impl Engine {
         Ok(Operation::Transfer(transfer))
     }
 
-    /// Returns whether the last pending draw on `ticket` is in a purchase that may lapse before it is ordered.
-    pub(super) fn is_last_draw_expiring(&self, ticket: &Ticket) -> bool {
+    /// Returns whether the last pending draw on `ticket` is in a purchase that may lapse before it is ordered, and
+    /// before `deadline_s`.
+    pub(super) fn is_last_draw_expiring(&self, ticket: &Ticket, deadline_s: u32) -> bool {
         let clock_s = self.purchases.clock.get_clock_s(self.now).unwrap_or(self.ledger.get_block_clock_s());
         let mut pending = self.outbox.iter_operations(self.get_final_nonce());
         let last = pending.rfind(|operation| operation.get_draws().iter().any(|draw| draw.ticket == *ticket));
-        matches!(last, Some(Operation::Purchase(purchase)) if purchase.terms.deadline_s.saturating_sub(clock_s) <= CLOCK_TOLERANCE_S)
+        let Some(Operation::Purchase(last)) = last else { return false };
+        last.terms.deadline_s < deadline_s && last.terms.deadline_s.saturating_sub(clock_s) <= CLOCK_TOLERANCE_S
     }
 
     /// Returns the group's clock, if a quorum was heard recently.
@@ -335,6 +348,7 @@ impl Engine {
         self.confirm_submissions();
         self.purchases.step_count += 1;
         self.has_input |= is_waiting && self.purchases.step_count == 1;
+        self.lifecycle.is_outbox_stale |= is_waiting && self.purchases.step_count == 2;
         let is_clock_known = is_waiting && self.read_group_clock_s().is_some();
         self.lifecycle.is_outbox_stale |=
             !std::mem::replace(&mut self.purchases.was_clock_known, is_clock_known) && is_clock_known;

@@ -21,8 +21,10 @@ pub(super) enum Unprepared {
     Unfetched(Vec<AccountId>),
     /// The refunded payment at this position is missing, or has no proof in a checkpoint yet.
     Unproven(Position),
-    /// The amount depends on the result of an earlier refund.
-    EarlierRefund,
+    /// The amount depends on the result of an earlier refund, or the signed total on that of an earlier deposit.
+    EarlierEntry,
+    /// A payment's draws depend on the result of an earlier entry.
+    UndeterminedDraws,
     /// A payment waits for the group's clock, an earlier purchase or returned ticket value.
     Waiting,
     /// The request is invalid in the ledger's present state.
@@ -158,6 +160,11 @@ impl Engine {
             }
             Request::Deposit { account, amount } => {
                 self.resolve_account(account)?;
+                // The group rejects a total that includes a rejected deposit. Only another payee can close between two entries.
+                let may_be_rejected = *account != self.key || self.predict_own_balance() > MAX_AMOUNT.into();
+                if may_be_rejected && self.outbox.has_issuer_deposit(self.get_final_nonce(), account) {
+                    return Err(Unprepared::EarlierEntry);
+                }
                 let pending = self.outbox.iter_operations(self.get_final_nonce());
                 self.ledger.prepare_deposit(&self.secret_key, *account, *amount, pending)?
             }

@@ -2,14 +2,14 @@
 //! with the device's other groups.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_ledger::{DrawIndex, PrepareError, Proof};
 use huddle_types::{
-    AccountId, Admission, Amount, DoubleDrawProof, Draw, Instant, Item, Operation, PublicKey, Purchase, PurchaseTerms,
-    Rejection, TicketRevocation, Transfer, TransferDetails,
+    AccountId, Admission, Amount, DoubleDrawProof, Draw, Instant, Item, Operation, Price, PublicKey, Purchase,
+    PurchaseTerms, Purpose, Rejection, TicketRevocation, Transfer, TransferDetails,
 };
 
 use super::Engine;
@@ -46,18 +46,64 @@ impl Engine {
         !self.list_accepted_tickets().is_empty() && self.predict_own_balance() < amount.into()
     }
 
-    fn predict_own_balance(&self) -> i128 {
+    pub(super) fn predict_own_balance(&self) -> i128 {
         self.ledger.predict_balance(&self.key, self.outbox.iter_operations(self.get_final_nonce()))
     }
 
+    /// Iterates over the pending operations that change the account's balance.
+    fn iter_pending_balance_changes(&self) -> impl Iterator<Item = &Operation> {
+        self.outbox.iter_operations(self.get_final_nonce()).filter(|operation| match operation {
+            Operation::Deposit(deposit) => deposit.payee == self.key,
+            _ => operation.get_debit() > 0,
+        })
+    }
+
+    /// Returns whether the draws for a payment of `amount` depend on the result of a pending entry.
+    pub(super) fn are_draws_undetermined(&self, amount: Amount) -> bool {
+        let debit = self.iter_pending_balance_changes().map(Operation::get_debit).reduce(Amount::saturating_add);
+        let final_balance = i128::from(self.get_own_account().map_or(0, |account| account.balance));
+        debit.is_some_and(|debit| final_balance < debit.saturating_add(amount).into())
+            && !self.list_accepted_tickets().is_empty()
+    }
+
+    /// Returns whether `transfer` may be signed before the pending balance changes have results. They must be transfers from
+    /// tickets to the same payee, so that the cause of a rejection applies to `transfer` too. An earlier deadline does not.
+    pub(super) fn can_extend_pending_draws(&self, transfer: &Transfer) -> bool {
+        let mut checked_tickets = BTreeSet::new();
+        let mut can_apply = |draw: &Draw| {
+            !checked_tickets.insert(draw.ticket.key) || self.ledger.check_next_draw(&self.key, draw).is_ok()
+        };
+        let is_equivalent = |pending: &Transfer| {
+            pending.payee == transfer.payee
+                && [pending, transfer].map(Transfer::get_purpose) == [Purpose::Payment; 2]
+                && !Price::is_reference(pending.get_memo())
+        };
+        self.ledger.genesis().is_v3()
+            && !self.has_signed_purchase()
+            && self.iter_pending_balance_changes().all(|operation| {
+                let draws = operation.get_draws();
+                operation.as_transfer().is_some_and(is_equivalent)
+                    && !draws.is_empty()
+                    && draws.iter().all(&mut can_apply)
+            })
+    }
+
     /// Signs the draws that `transfer` needs, and durably records them in the ticket store.
-    pub(super) fn sign_draws(&mut self, transfer: &Transfer, chosen: Option<PublicKey>) -> Result<Vec<Draw>> {
+    pub(super) fn sign_draws(
+        &mut self,
+        transfer: &Transfer,
+        chosen: Option<PublicKey>,
+        deadline_s: u32,
+    ) -> Result<Vec<Draw>> {
         let mut result = Ok(Vec::new());
+        // An own event may have just ordered the rejection of the entry that `transfer` waited for.
+        self.return_ticket_value();
         self.track_sent_draws();
         if let Some(ticket_store) =
             self.ticket_store.as_ref().filter(|_| self.predict_own_balance() < transfer.amount.into())
         {
-            ticket_store.update_tickets(&mut |tickets| result = self.draw_shortfall(transfer, chosen, tickets))?;
+            ticket_store
+                .update_tickets(&mut |tickets| result = self.draw_shortfall(transfer, chosen, deadline_s, tickets))?;
         }
         result
     }
@@ -66,7 +112,7 @@ impl Engine {
     /// the group has accepted only the ticket with which it joins.
     pub(super) fn needs_unchecked_ticket(&self, transfer: &Transfer, chosen: Option<PublicKey>) -> bool {
         self.local.join.as_ref().filter(|_| !self.recovery.is_ready).is_some_and(|join| {
-            let draws = self.draw_shortfall(transfer, chosen, &mut self.list_accepted_tickets()).unwrap_or_default();
+            let draws = self.predict_draws(transfer, chosen).unwrap_or_default();
             draws.iter().any(|draw| draw.ticket.key != *join.admission.credential.get_key())
         })
     }
@@ -84,11 +130,17 @@ impl Engine {
         true
     }
 
+    /// Returns the draws that `transfer` would get now, and records none.
+    pub(super) fn predict_draws(&self, transfer: &Transfer, chosen: Option<PublicKey>) -> Result<Vec<Draw>> {
+        self.draw_shortfall(transfer, chosen, u32::MAX, &mut self.list_accepted_tickets())
+    }
+
     /// Draws what the balance lacks for `transfer` from the `chosen` one of `tickets`, or else from the oldest.
-    pub(super) fn draw_shortfall(
+    fn draw_shortfall(
         &self,
         transfer: &Transfer,
         chosen: Option<PublicKey>,
+        deadline_s: u32,
         tickets: &mut [HeldTicket],
     ) -> Result<Vec<Draw>> {
         let (genesis, balance) = (self.ledger.genesis(), self.predict_own_balance());
@@ -102,9 +154,9 @@ impl Engine {
         if usable.is_empty() || shortfall == 0 || !can_apply {
             return Ok(Vec::new());
         }
-        let result = self.select_draws(&usable, shortfall, transfer.amount).or_else(|_| {
+        let result = self.select_draws(&usable, shortfall, transfer.amount, deadline_s).or_else(|_| {
             usable.sort_by_key(|held| Reverse(held.get_remaining_value()));
-            self.select_draws(&usable, shortfall, transfer.amount)
+            self.select_draws(&usable, shortfall, transfer.amount, deadline_s)
         });
         let draws = match result {
             Err(_) if balance + i128::from(genesis.credit_limit) >= transfer.amount.into() => Vec::new(),
@@ -123,7 +175,13 @@ impl Engine {
     }
 
     /// Covers `amount` of a purchase of `price` from the first of `tickets` that the group accepts.
-    fn select_draws(&self, tickets: &[&mut HeldTicket], amount: Amount, price: Amount) -> Result<Vec<Draw>> {
+    fn select_draws(
+        &self,
+        tickets: &[&mut HeldTicket],
+        amount: Amount,
+        price: Amount,
+        deadline_s: u32,
+    ) -> Result<Vec<Draw>> {
         let (genesis, group) = (self.ledger.genesis(), self.ledger.group());
         let max_count = if genesis.is_v3() { PurchaseTerms::MAX_DRAWS } else { 1 };
         let (mut draws, mut total, mut refused_total) = (Vec::new(), 0, 0);
@@ -141,8 +199,11 @@ impl Engine {
             }
             // The group rejects a draw that extends a rejected one. A refund is divided among tickets by their ranges.
             let is_divided = genesis.is_v4() && part < price;
-            let start =
-                if is_divided || self.is_last_draw_expiring(&held.bearer.ticket) { range.end } else { range.start };
+            let start = if is_divided || self.is_last_draw_expiring(&held.bearer.ticket, deadline_s) {
+                range.end
+            } else {
+                range.start
+            };
             let draw = held.bearer.sign_draw(group, &self.key, start..range.end + part);
             match self.ledger.check_next_draw(&self.key, &draw) {
                 Ok(()) => {

@@ -30,7 +30,7 @@ struct DeferredRequests {
     request_count: usize,
     total_debit: Amount,
     refunded_positions: BTreeSet<Position>,
-    /// Whether one of them is [`Unprepared::Waiting`]. Draws on tickets keep their order.
+    /// Whether one of them is a payment that waits for its draws or deadline. Later debits keep their order.
     has_waiting_payment: bool,
 }
 
@@ -86,7 +86,7 @@ impl Engine {
             }
             return self.fail_cancelled_requests().map(|()| Attempt::Finished);
         }
-        if self.must_follow_deferred(index, request, deferred) {
+        if self.must_follow_deferred(request, deferred) {
             return Ok(Attempt::Deferred(WaitReason::EarlierRequest));
         }
         if matches!(request, Request::Dissolve {}) && self.has_pending_refund_before(index) {
@@ -105,7 +105,11 @@ impl Engine {
                 deferred.has_waiting_payment = true;
                 return Ok(Attempt::Deferred(WaitReason::GroupResponse));
             }
-            Err(Unprepared::EarlierRefund) => return Ok(Attempt::Deferred(WaitReason::EarlierRequest)),
+            Err(Unprepared::UndeterminedDraws) => {
+                deferred.has_waiting_payment = true;
+                return Ok(Attempt::Deferred(WaitReason::EarlierRequest));
+            }
+            Err(Unprepared::EarlierEntry) => return Ok(Attempt::Deferred(WaitReason::EarlierRequest)),
             Err(Unprepared::Archived(accounts)) => {
                 accounts.into_iter().try_for_each(|account| self.request_revival(account))?;
                 return Ok(Attempt::Deferred(WaitReason::ArchivedAccount));
@@ -135,12 +139,12 @@ impl Engine {
     }
 
     /// Returns whether `request` could change the result of a `deferred` one by passing it.
-    fn must_follow_deferred(&self, index: SubmissionIndex, request: &Request, deferred: &DeferredRequests) -> bool {
+    fn must_follow_deferred(&self, request: &Request, deferred: &DeferredRequests) -> bool {
         match request {
             _ if deferred.request_count == 0 => false,
             Request::Dissolve {} => true,
             Request::Refund { position, .. } if deferred.refunded_positions.contains(position) => true,
-            _ if deferred.has_waiting_payment && self.outbox.has_expiry(index) => true,
+            _ if deferred.has_waiting_payment && self.estimate_debit(request) > 0 => true,
             _ => {
                 let balance =
                     self.ledger.predict_balance(&self.key, self.outbox.iter_operations(self.get_final_nonce()));

@@ -1,5 +1,7 @@
 //! A customer's verdicts and tickets after crashes, full disks and restores.
 
+mod dependencies;
+
 use std::collections::BTreeSet;
 
 use huddle_engine::{Error, PageQuery};
