@@ -2,17 +2,33 @@
 
 - **Found by** the core tester, a model. Release 0.3.0 has it.
 - **Symptom.** A repeated top-up, a transfer and a purchase were pending together. With 49.00 on the ticket, the transfer got `insufficient_funds` and the purchase `draw_overlap`. No value was lost.
-- **Cause.** Draws were sized by a balance that counted pending entries as applied, and extended the range of a pending draw. Any rejection, also `lapsed` or `account_archived`, invalidated both.
-- **Fix.** On a device with tickets, a payment waits for the pending entries that change its balance, unless the final balance covers it and all of them. Later debits
-  do not pass it, and a shortfall is not final meanwhile. A transfer may still extend pending draws that can apply, and is signed again, with new offsets, after `draw_overlap`.
+- **Cause.** Draws were sized by a balance that counted pending entries as applied, and extended the range of a pending draw. Any rejection invalidated both.
+- **Fix.** On a device with tickets, a payment waits (`earlier_request`) for the pending entries that change its balance, unless the final balance covers it and all of them.
+  Later debits do not pass it, and a shortfall is not final meanwhile. Only `transfer` requests to one payee still overlap, and not after a draw that can no longer apply.
 - **Also fixed.** The seeded test showed that a restart signed a waiting transfer before the engine had its tickets, so that it got `insufficient_funds`.
-- **Failed attempt.** With every transfer waiting, 50 transfers of one customer took 20 s instead of 0.8 s.
-- **Tests.** `covered_payment_applies_once_after_rejected_entries_restarts_and_restores`, `payment_applies_after_an_earlier_draw_lapses`, `overlapping_transfers_apply_once_after_the_draw_that_they_extend_lapses`.
-- **Cost.** A payment's timeout runs while it waits. One that a restored store would have to sign fails as `store_restored`, because the lost store may have reported it as lapsed.
-  A leave or dissolve waits for the device's transfers from tickets. An id that 0.3.0 reported as `draw_overlap` executes if it is repeated after a wipe.
+- **Tests.** `covered_payment_applies_once_after_rejected_entries_restarts_and_restores`, `payment_applies_after_an_earlier_draw_lapses`,
+  `transfers_to_one_payee_overlap_and_a_transfer_to_another_reports_why_it_waits`.
+- **Cost.** One ordering delay per dependent payment, during which its timeout runs. One that a restored store would have to sign fails as `store_restored`.
 
-## Undone, so the bug is open
+## Still open
 
-The fix and its tests, described above, are in commit `5e09184` and `32b9653`. With the fixes of 274, 275, 557 and 558 together, seed 922193651 of `busy_stall` had a p99 of 92 s,
-2,384 rejected transfers and 40 reported violations, and did not converge. Without them it had 13 s and none. The one violation that was read names one applied
-payment at one position, both with and without its submission id. Which fix causes this was not isolated. The bug has no expected-failure test.
+Overlapping transfers to one payee are rejected as `draw_overlap` if the first lapses, or if the payee's account reopens or is revived between them.
+`transfer_applies_after_an_overlapping_transfer_to_its_payee_lapses` is expected to fail. Three attempts failed:
+
+1. **Every transfer waits.** 50 transfers of one customer took 20 s instead of 0.8 s.
+2. **A transfer waits for those with an earlier deadline.** That test passes, but the p99 of `busy_stall` on four seeds rose from 9 to 14 s to 21 to 44 s.
+   In the one run that was examined, the longest delay grew for as long as the load lasted, toward the 60 s at which transfers lapse.
+3. **A transfer is signed again after `draw_overlap`** (commit `5e09184`, undone). One request then has several log entries. After a wipe, an id that 0.3.0 reported as rejected
+   executes. Transfers that were signed again near their deadline also ran into [bug 566](bug-566-late-transfers-exhaust-ticket-ranges.md).
+
+## The collapse of `busy_stall` on seed 922193651
+
+| Build | p99 | Rejected | Violations |
+| --- | --- | --- | --- |
+| Neither change, or attempt 3 alone | 12.5 s | 0 | 0 |
+| The first fixes of 274 and 275 (`c0692e8`) alone | 95 s | 2,954 | 0 |
+| Both | 92 s | 2,384 | 40 |
+
+`c0692e8` caused the backlog. Transfers then lapsed, and attempt 3 signed their successors again. The benchmark matches an entry without an id to a submission
+by payer, payee and amount. It gave the id to the rejected first entry, so the payee's report of the second had no id, and the payer's had one.
+The reports of that position were otherwise equal. With the present fix, that seed and six new ones of `busy_stall` and `walk_up` give the same figures as without it.

@@ -51,6 +51,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Tests
 
+- The benchmark takes a transfer that is rejected as `account_archived` for its id's result, so it would report the entry that replaces it as a violation.
 - No tester has tried Swift, `--output` through a dangling link, concurrent `reissue` with two copies of the key, or disputes with over 32 refunds.
 - No tester has tried the fixes of 263, 266 to 268, 273, 276, 277, 463, 552, 555 and 560 to 564, nor variants of 111, 219, 220, 222, 316 and 322.
 - Not tried: bug 442 for a stall's customer and its ticket value, a handover that only a replaced device confirms, revival in parts under faults, and a
