@@ -13,4 +13,5 @@
   that drew only a part of its amount can count as drawn in full.
 - **Limit.** A repayment that holds no draw is still netted, for example if a third account pays the double draw to the borrower. The statement omits the sales, so it
   does not show whether that value funded the repayment or the purchase. The vendor then loses as much as by a direct purchase with the copied ticket.
-- **Test.** `only_a_later_opposite_payment_cancels_a_payment_with_a_double_draw`.
+- **Test.** `only_a_later_opposite_payment_cancels_a_payment_with_a_double_draw`. The limit is an expected failure:
+  `double_draw_that_a_third_account_repays_to_a_lender_does_not_reduce_the_takings`.

@@ -156,7 +156,7 @@ impl GroupSettlement {
             accounts,
         };
         let states = certified.iter().map(|&account| (account.id, (account, get_finding(account)))).collect();
-        GroupPayouts::new(group, &states, proven_payments)
+        GroupPayouts::new(group, &states, proven_payments, findings)
     }
 }
 

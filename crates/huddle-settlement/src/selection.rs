@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_ledger::{HistoryConflict, VerifiedStatement};
-use huddle_types::{AccountId, Amount, Certificate, Fingerprint, GroupId, Name, codec};
+use huddle_ledger::{HistoryConflict, VerifiedStatement, get_refunded_total};
+use huddle_types::{AccountId, Certificate, Fingerprint, GroupId, Name, codec};
 use serde::{Serialize, Serializer};
 
 use crate::Terms;
-use crate::withholding::ProvenPayments;
+use crate::withholding::{ProvenPayment, ProvenPayments};
 
 /// A group that cannot be settled in full from the collected statements.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -81,27 +81,22 @@ pub(crate) struct Selection {
     pub proven_payments: ProvenPayments,
 }
 
-/// Sums the transfers whose records `latest` and its earlier `copies` show, less the refunds that `latest` lists.
-fn sum_proven_payments(latest: &VerifiedStatement, copies: &[VerifiedStatement]) -> ProvenPayments {
+/// Lists the transfers whose records `latest` and its earlier `copies` show, with the refunds that `latest` lists.
+fn list_proven_payments(latest: &VerifiedStatement, copies: &[VerifiedStatement]) -> ProvenPayments {
     let records = BTreeMap::from_iter(copies.iter().chain([latest]).flat_map(VerifiedStatement::iter_proven_records));
-    let refunds = BTreeMap::from_iter(latest.list_accounts().into_iter().map(|account| (account.id, &account.refunds)));
-    let mut payments = ProvenPayments::new();
-    for (position, record) in records {
-        if let Some((payer, transfer)) = record.as_member_payment() {
-            let refunded = refunds.get(&payer).and_then(|refunds| refunds.get(&position)).copied().unwrap_or(0);
-            let totals = payments.entry((payer, transfer.payee)).or_default();
-            let paid = i128::from(transfer.amount.saturating_sub(refunded));
-            totals.paid += paid;
-            totals.refunded += i128::from(refunded.min(transfer.amount));
-            let draws = record.as_entry().into_iter().flat_map(|entry| entry.operation.get_draws());
-            let drawn = draws.map(|draw| draw.range.get_amount()).fold(0, Amount::saturating_add).min(transfer.amount);
-            totals.unreturned_draws += i128::from(drawn.saturating_sub(refunded));
-            if let Some(opposite) = payments.get_mut(&(transfer.payee, payer)) {
-                opposite.unreturned_draws = (opposite.unreturned_draws - paid).max(0);
-            }
-        }
-    }
-    payments
+    let accounts = BTreeMap::from_iter(latest.list_accounts().into_iter().map(|account| (account.id, account)));
+    let payments = records.into_iter().filter_map(|(position, record)| {
+        let (payer, transfer) = record.as_member_payment()?;
+        let draws = record.as_entry()?.operation.get_draws();
+        Some(ProvenPayment {
+            payer,
+            payee: transfer.payee,
+            amount: transfer.amount,
+            refunded: accounts.get(&payer).map_or(Some(0), |account| get_refunded_total(account, position).ok()),
+            draws: draws.iter().map(|draw| (draw.ticket.key, draw.range.get_amount())).collect(),
+        })
+    });
+    payments.collect()
 }
 
 /// Removes the last of the nonempty `copies` that passes the audit with the others' archived accounts, and any after it.
@@ -140,7 +135,7 @@ impl Selection {
         let latest = pop_latest(&mut copies, &mut reasons);
         let Some(conflict) = HistoryConflict::find(&latest, &copies).map(Box::new) else {
             let missing_credentials = report_missing_accounts(std::slice::from_ref(&latest), &mut reasons);
-            let proven_payments = sum_proven_payments(&latest, &copies);
+            let proven_payments = list_proven_payments(&latest, &copies);
             let statement = latest.add_earlier_accounts(&copies);
             return Self { statement, reasons, missing_credentials, proven_payments };
         };

@@ -8,24 +8,58 @@ mod flow;
 use std::collections::BTreeMap;
 
 use huddle_ledger::get_refunded_total;
-use huddle_types::{Account, AccountId, Amount};
+use huddle_types::{Account, AccountId, Amount, PublicKey};
 
 use self::flow::{Capacities, Vertex, compute_residual_capacities};
-use crate::disputes::Finding;
+use crate::disputes::{Finding, Findings};
 use crate::{GroupSettlement, WithheldGroup, WithholdingReason};
 
-/// The sums of the payments whose records the files show, by payer and payee. Sales are excluded.
-pub(crate) type ProvenPayments = BTreeMap<(AccountId, AccountId), PaymentTotals>;
+/// The payments whose records the files show, in the order of the log. Sales are excluded.
+pub(crate) type ProvenPayments = Vec<ProvenPayment>;
+
+pub(crate) struct ProvenPayment {
+    pub payer: AccountId,
+    pub payee: AccountId,
+    pub amount: Amount,
+    /// `None` if the payer's account no longer lists its refunds.
+    pub refunded: Option<Amount>,
+    /// The key of each ticket, with the most that the payment drew from it.
+    pub draws: Vec<(PublicKey, Amount)>,
+}
 
 /// The sums of one payer's payments to one payee.
 #[derive(Default)]
-pub(crate) struct PaymentTotals {
+struct PaymentTotals {
     /// The amounts, less `refunded`.
-    pub paid: i128,
+    paid: i128,
     /// The refunds that the payer's account lists.
-    pub refunded: i128,
-    /// The most that these payments drew from tickets, less their refunds and the payee's later payments to the payer.
-    pub unreturned_draws: i128,
+    refunded: i128,
+    /// The part of `paid` whose refunds that account no longer lists.
+    paid_with_unknown_refunds: i128,
+    /// The most that these payments drew from refused tickets, less their refunds and the payee's later payments to the payer.
+    unreturned_draws: i128,
+}
+
+/// By payer and payee.
+type PaymentSums = BTreeMap<(AccountId, AccountId), PaymentTotals>;
+
+/// `is_refused` tells whether the issuer may refuse a payer's draws on the ticket with a key.
+fn sum_payments(payments: &ProvenPayments, is_refused: impl Fn(AccountId, PublicKey) -> bool) -> PaymentSums {
+    let mut sums = PaymentSums::new();
+    for payment @ &ProvenPayment { payer, payee, amount, .. } in payments {
+        let (totals, refunded) = (sums.entry((payer, payee)).or_default(), payment.refunded.unwrap_or(0).min(amount));
+        let paid = i128::from(amount - refunded);
+        totals.paid += paid;
+        totals.refunded += i128::from(refunded);
+        totals.paid_with_unknown_refunds += if payment.refunded.is_none() { paid } else { 0 };
+        let draws = payment.draws.iter().filter(|&&(ticket_key, _)| is_refused(payer, ticket_key));
+        let drawn = draws.map(|&(_, drawn)| drawn).fold(0, Amount::saturating_add).min(amount);
+        totals.unreturned_draws += i128::from(drawn.saturating_sub(refunded));
+        if let Some(opposite) = sums.get_mut(&(payee, payer)) {
+            opposite.unreturned_draws = (opposite.unreturned_draws - paid).max(0);
+        }
+    }
+    sums
 }
 
 type AccountStates<'a> = BTreeMap<AccountId, (&'a Account, Finding)>;
@@ -53,14 +87,15 @@ fn get_valid_funds(account: &Account, finding: &Finding) -> i128 {
 ///
 /// Refused draws, and credits that no record explains, flow along the net payments to the nearest accounts that still
 /// hold received funds. So an account passes on no more of them than it got, and no detour through others hides any.
-fn exempt_valid_credit(exposures: &mut [Exposure], accounts: &AccountStates, payments: &ProvenPayments) {
-    let mut capacities = Capacities::new();
+/// Refused draws first take the payments that drew on their tickets, and only then their account's other payments.
+fn exempt_valid_credit(exposures: &mut [Exposure], accounts: &AccountStates, payments: &PaymentSums) {
+    let (mut capacities, mut deferred_capacities) = (Capacities::new(), Capacities::new());
     let (mut paid_totals, mut received_totals) = (BTreeMap::<_, i128>::new(), BTreeMap::<_, i128>::new());
     for (&(payer, payee), totals) in payments {
         if accounts.contains_key(&payer) && accounts.contains_key(&payee) {
             let net_amount = totals.paid - payments.get(&(payee, payer)).map_or(0, |opposite| opposite.paid);
             capacities.insert((Vertex::Account(payer), Vertex::Account(payee)), net_amount.max(0));
-            *paid_totals.entry(payer).or_default() += totals.paid;
+            *paid_totals.entry(payer).or_default() += totals.paid - totals.paid_with_unknown_refunds;
             *received_totals.entry(payee).or_default() += totals.paid;
         }
     }
@@ -75,16 +110,24 @@ fn exempt_valid_credit(exposures: &mut [Exposure], accounts: &AccountStates, pay
         capacities.insert((Vertex::Account(id), Vertex::Sink), exposure.received);
         // A refused draw reaches the payee of its payment, whatever that payee paid the account before.
         for (&(_, payee), totals) in payments.range((id, AccountId(0))..=(id, AccountId(u32::MAX))) {
-            if let Some(capacity) = capacities.get_mut(&(Vertex::Account(id), Vertex::Account(payee))) {
-                *capacity = totals.unreturned_draws.min(spent_refused).max(*capacity);
+            let edge = (Vertex::Account(id), Vertex::Account(payee));
+            if let Some(capacity) = capacities.get_mut(&edge).filter(|_| spent_refused > 0) {
+                let net_amount = std::mem::replace(capacity, totals.unreturned_draws.min(spent_refused));
+                deferred_capacities.insert(edge, (net_amount - *capacity).max(0));
             }
         }
     }
+    let mut capacities = compute_residual_capacities(capacities);
+    for (edge, capacity) in deferred_capacities {
+        *capacities.entry(edge).or_default() += capacity;
+    }
     let residual_capacities = compute_residual_capacities(capacities);
+    let has_customers = accounts.values().any(|(account, _)| account.extension.is_customer);
     for ((&id, (account, _)), exposure) in accounts.iter().zip(exposures) {
-        // `received` includes the refunds that the account no longer lists.
+        // `received` includes the refunds that the account no longer lists, and those that it signed for the takings.
+        let is_staff = has_customers && id != AccountId(0) && !account.extension.is_customer;
         let has_evicted_refunds = get_refunded_total(account, 0).is_err();
-        let limit = if has_evicted_refunds { i128::MAX } else { get_proven_credit(id) };
+        let limit = if has_evicted_refunds || is_staff { i128::MAX } else { get_proven_credit(id) };
         exposure.valid_credit = residual_capacities[&(Vertex::Account(id), Vertex::Sink)].min(limit);
         exposure.received -= exposure.valid_credit;
     }
@@ -120,7 +163,18 @@ pub(crate) struct GroupPayouts {
 
 impl GroupPayouts {
     /// Withholds the charge-backs of `group`. `accounts` has the state and the finding of each of `group.accounts`.
-    pub fn new(group: GroupSettlement, accounts: &AccountStates, proven_payments: &ProvenPayments) -> Self {
+    pub fn new(
+        group: GroupSettlement,
+        accounts: &AccountStates,
+        payments: &ProvenPayments,
+        findings: &Findings,
+    ) -> Self {
+        let proven_payments = &sum_payments(payments, |payer, ticket_key| {
+            accounts.get(&payer).is_some_and(|(account, finding)| {
+                account.get_drawn_total() > finding.valid
+                    || findings.disputable_claims.contains(&(group.group, account.key, ticket_key))
+            })
+        });
         let mut unpaid_own_funds = 0;
         let mut issued_refunds = BTreeMap::<_, i128>::new();
         for (&(_, payee), totals) in proven_payments {

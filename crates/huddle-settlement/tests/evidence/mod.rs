@@ -85,13 +85,18 @@ fn revive_account(group: &mut TestGroup, account: AccountId) {
 }
 
 fn refund_sale(group: &mut TestGroup, position: Position) {
+    let (_, &Transfer { payee, .. }) = group.log[position as usize].as_applied_transfer().unwrap();
+    refund_payment_as(group, payee, position);
+}
+
+fn refund_payment_as(group: &mut TestGroup, refunder: AccountId, position: Position) {
     group.certify_checkpoint();
-    let (payer, &Transfer { payee, .. }) = group.log[position as usize].as_applied_transfer().unwrap();
+    let (payer, _) = group.log[position as usize].as_applied_transfer().unwrap();
     revive_account(group, payer);
     let proof = group.build_proof(position, group.ledger.get_checkpointed_length());
     let sale = (position, &group.log[position as usize], proof);
-    let refund = group.ledger.prepare_refund(payee, sale, None, Memo::default(), []).unwrap();
-    group.submit_operation(payee, refund).unwrap();
+    let refund = group.ledger.prepare_refund(refunder, sale, None, Memo::default(), []).unwrap();
+    group.submit_operation(refunder, refund).unwrap();
 }
 
 fn export_statement(group: &mut TestGroup, exporter: AccountId) -> VerifiedStatement {

@@ -379,3 +379,66 @@ fn only_a_later_opposite_payment_cancels_a_payment_with_a_double_draw() {
     assert_eq!(settle_opposite_payments(true), (30, 100, 30, false));
     assert_eq!(settle_opposite_payments(false), (60, 70, 30, true));
 }
+
+#[test]
+fn top_up_of_staff_that_refunded_a_sale_bears_no_dispute() {
+    let (mut stalls, bearer) = ([0, 1].map(open_stall), issue_ticket(0, 30));
+    spend_ticket(&mut stalls[0], &bearer, FOUNDER);
+    let stall = &mut stalls[1];
+    let staff = stall.join_by_invite();
+    let top_up = TopUp::issue(*stall.ledger.group(), stall.get_account(staff).key, 30, 1, &derive_operator_key());
+    stall.submit_operation(staff, Operation::Deposit(Box::new(top_up.deposit))).unwrap();
+    let [customer, accomplice] = [1, 2].map(|index| join_with_top_up(stall, &issue_ticket(index, 1), 100));
+    spend_ticket(stall, &bearer, accomplice);
+    let position = stall.log.len() as Position;
+    transfer_amount(stall, [customer, FOUNDER], 30);
+    refund_payment_as(stall, staff, position);
+    let settlement = settle_checked(&stalls.each_mut().map(close_with_member_payments));
+    let group = settlement.groups.iter().find(|group| group.group == *stalls[1].ledger.group()).unwrap();
+    assert_eq!([staff, accomplice].map(|id| group.find_account(id).unwrap().disputed), [0, 30]);
+}
+
+#[test]
+fn refund_that_an_account_no_longer_lists_bears_no_dispute() {
+    for refund_count in [32, 33, 40] {
+        let amounts = list_disputed_amounts(|stall, [payer, payee, ..]| {
+            for _ in 0..refund_count {
+                let position = stall.log.len() as Position;
+                transfer_amount(stall, [payer, payee], 30);
+                refund_sale(stall, position);
+            }
+        });
+        assert_eq!(amounts, [0, 0, 0, 0, 30], "refund_count {refund_count}");
+    }
+}
+
+#[test]
+fn payee_of_the_double_drawn_ticket_bears_the_dispute_before_the_cheats_other_payees() {
+    for has_loan in [false, true] {
+        let amounts = list_disputed_amounts(|stall, [payee, ..]| {
+            let (cheat, _) = stall.log.iter().rev().find_map(|record| record.as_member_payment()).unwrap();
+            if has_loan {
+                transfer_amount(stall, [payee, cheat], 30);
+                transfer_amount(stall, [cheat, FOUNDER], 30);
+            }
+            pay_account(stall, [cheat, payee], &issue_ticket(7, 30), 0..30, 30);
+        });
+        assert_eq!(amounts, [0, 0, 0, 0, 30], "has_loan {has_loan}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 277")]
+fn double_draw_that_a_third_account_repays_to_a_lender_does_not_reduce_the_takings() {
+    let (mut stalls, bearer) = ([0, 1].map(open_stall), issue_ticket(0, 30));
+    spend_ticket(&mut stalls[0], &bearer, FOUNDER);
+    let stall = &mut stalls[1];
+    let lender = join_with_top_up(stall, &issue_ticket(1, 1), 30);
+    let borrower = stall.join_by_ticket(&issue_ticket(2, 1)).unwrap();
+    transfer_amount(stall, [lender, borrower], 30);
+    transfer_amount(stall, [borrower, FOUNDER], 30);
+    spend_ticket(stall, &bearer, borrower);
+    transfer_amount(stall, [borrower, lender], 30);
+    let (vendor_total, ..) = summarize_settlement(&stalls.each_mut().map(close_with_member_payments));
+    assert_eq!(vendor_total, 60, "bug 277: the takings bear the dispute");
+}
