@@ -10,7 +10,7 @@ use huddle_types::{Amount, BearerTicket, Currency, GroupId, KeySeed, PublicKey, 
 use serde_json::json;
 
 use super::context::Context;
-use super::files::{EncodingOption, check_absent, write_file};
+use super::files::{EncodingOption, check_absent, lock_parent_directory, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
 use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text, is_column_title, is_unambiguous_text};
@@ -119,6 +119,7 @@ impl IssuerCommand {
         };
         match self {
             Self::CreateKey { key_file } => {
+                let _lock = lock_parent_directory(&key_file);
                 check_absent(&key_file)?;
                 print_key(huddle_node::load_or_create_key(&key_file)?)
             }
@@ -261,6 +262,7 @@ impl<'a> Issuer<'a> {
         new_columns: [&str; COUNT],
         issue_row: impl Fn(usize) -> [String; COUNT],
     ) -> Result<()> {
+        let _lock = lock_parent_directory(output_file);
         check_absent(output_file)?;
         let copy_cells = |row: &Row| -> Vec<String> {
             let cells = row.cells.iter().zip(&sheet.header.cells);

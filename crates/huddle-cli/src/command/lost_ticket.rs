@@ -9,7 +9,7 @@ use rustix::fs::{FlockOperation, flock};
 use serde_json::json;
 
 use super::context::Context;
-use super::files::{EncodingOption, write_file};
+use super::files::{EncodingOption, lock_parent_directory, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
 use super::settle::{find_statement_files, read_stall_ids, read_vendors};
@@ -83,9 +83,11 @@ pub struct ReissueCommand {
 impl ReissueCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         let (issuer, lost_key) = (huddle_node::load_key(&self.lost.key_file)?, self.lost.ticket);
-        // Two commands at once would each write the file without the other's row.
+        // Two commands at once would each write the file without the other's row. The key's lock covers a directory that
+        // cannot be locked.
         let lock_file = std::fs::File::open(&self.lost.key_file)?;
         flock(&lock_file, FlockOperation::LockExclusive)?;
+        let _directory_lock = lock_parent_directory(&self.tickets_file);
         let (sheet, tickets) = self.encoding.read_sheet(&self.tickets_file, "ticket", &[], |sheet| {
             sheet.check_encoding(|_, cell| is_unambiguous_text(cell, ""))?;
             ensure!(

@@ -9,7 +9,7 @@ use huddle_types::{KeySeed, Name, VendorIdentity, fold_name};
 use serde_json::json;
 
 use super::context::Context;
-use super::files::{EncodingOption, check_absent, write_file};
+use super::files::{EncodingOption, check_absent, lock_parent_directory, write_file};
 use super::issuer::{SigningOptions, is_total_label};
 use super::membership::render_qr_code;
 use super::output::build_error;
@@ -51,6 +51,7 @@ impl VendorCommand {
         let draw_limit = draw_limit.unwrap_or(GroupSettings::default().draw_limit);
         let issue = |name| VendorIdentity::issue(name, currency.clone(), draw_limit, KeySeed(rand::random()), &key);
         if let Some((input_file, output_file)) = self.csv.as_ref().zip(self.output_file.as_ref()) {
+            let _lock = lock_parent_directory(output_file);
             check_absent(output_file)?;
             let names = self.encoding.read_sheet(input_file, NAME_COLUMN, &[], parse_names)?;
             let identities: Vec<_> = names.into_iter().map(issue).collect();
@@ -72,6 +73,8 @@ fn parse_names(sheet: Sheet) -> Result<Vec<Name>> {
     for (row, name) in sheet.rows.iter().zip(&names) {
         ensure!(!is_total_label(name.as_str()), row.build_error("it looks like a total of other rows; delete it"));
         ensure!(!is_code_fence(name.as_str()), row.build_error("it is a Markdown code fence, not a name; delete it"));
+        let cause = "it is a table's rule, header or row count, not a name; delete it";
+        ensure!(!is_table_markup(name.as_str()), row.build_error(cause));
         let cause = format!("an earlier row also has the name \"{name}\"; customers could not tell the stalls apart");
         ensure!(folded_names.insert(fold_name(name.as_str())), row.build_error(cause));
     }
@@ -81,6 +84,13 @@ fn parse_names(sheet: Sheet) -> Result<Vec<Name>> {
 /// Tildes around text, as in "~~~ Tacos ~~~", are part of a name.
 fn is_code_fence(text: &str) -> bool {
     text.starts_with("```") || text.starts_with("~~~") && text.trim_start_matches('~').is_empty()
+}
+
+fn is_table_markup(text: &str) -> bool {
+    let is_rule =
+        text.chars().all(|character| matches!(character, '-' | '=' | '_' | ':' | '+' | '|' | ' ' | '─'..='╿'));
+    let is_row_count = matches!(text.replace(char::is_numeric, "").as_str(), "( row)" | "( rows)" | "( rows affected)");
+    is_rule || is_row_count || text.eq_ignore_ascii_case(NAME_COLUMN)
 }
 
 fn write_identities(context: &Context, output_file: &Path, identities: &[VendorIdentity]) -> Result<()> {

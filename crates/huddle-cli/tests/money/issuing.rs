@@ -3,6 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 
 use encoding_rs::{Encoding, GBK, UTF_8, WINDOWS_1252, WINDOWS_1257};
+use futures_util::future::join_all;
 use huddle_types::{BearerTicket, DirectVerifier, TopUp};
 
 use crate::common::Network;
@@ -298,4 +299,55 @@ async fn gbk_name_that_is_also_valid_utf8_is_unchanged_or_refused() {
 async fn lithuanian_order_without_an_encoding_is_unchanged_or_refused() {
     let result = issue_encoded_row(&Operator::create().await, "ticket", WINDOWS_1257, "Eglė;5").await;
     assert!(result.ok().is_none_or(|name| name == "Eglė"), "bug 554");
+}
+
+#[tokio::test]
+async fn concurrent_reissues_with_copies_of_the_key_keep_every_row() {
+    const ORDER_COUNT: usize = 500;
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    operator.write_file("orders.csv", format!("amount\n{}", "50\n".repeat(ORDER_COUNT)));
+    operator.run_text(ISSUE_TICKETS).await;
+    let stall = operator.open_stall(&network, "Tacos", "Tia").await;
+    stall.vendor.run_line(format!("statement --output {}", operator.get_path("Tacos.json").display())).await;
+    let lines = Vec::from_iter(operator.read_csv("tickets.csv")[..8].iter().map(|row| {
+        let key = &row["ticket_key"];
+        std::fs::copy(operator.get_path("issuer.key"), operator.get_path(&format!("{key}.key"))).unwrap();
+        format!("issuer reissue {key} --key {key}.key --statements Tacos.json --tickets tickets.csv")
+    }));
+    join_all(lines.iter().map(|line| operator.run_text(line))).await;
+    assert_eq!(operator.read_csv("tickets.csv").len(), ORDER_COUNT + lines.len());
+}
+
+#[tokio::test]
+async fn only_one_of_concurrent_commands_creates_a_file() {
+    let operator = Operator::create().await;
+    let rows = String::from_iter((0..200).map(|index| format!("Stall {index},50\n")));
+    operator.write_file("orders.csv", format!("name,amount\n{rows}"));
+    let issue_vendors = "issuer vendor --csv orders.csv --output vendors.csv --key issuer.key";
+    for line in [ISSUE_TICKETS, issue_vendors, "issuer create-key new.key"] {
+        let outputs = join_all((0..8).map(|_| operator.run_command(line))).await;
+        let (successes, failures): (Vec<_>, Vec<_>) = outputs.iter().partition(|output| output.exit_code == 0);
+        assert_eq!(successes.len(), 1, "{line}");
+        assert!(failures.iter().all(|output| output.stderr.contains("already exists")), "{failures:?}");
+    }
+}
+
+#[tokio::test]
+async fn rule_header_and_row_count_of_a_table_are_not_issued_as_vendors() {
+    let operator = Operator::create().await;
+    let line = "issuer vendor --csv names.csv --output vendors.csv --key issuer.key";
+    for (content, row_number) in [
+        ("| name | food |\n|---|---|\n| Tacos | a |\n", 2),
+        ("| name | food |\n|:-:|--:|\n| Tacos | a |\n", 2),
+        ("name\n────\nTacos\n", 2),
+        ("Name,food\nTacos,a\nName,food\nBeer,b\n", 3),
+        ("name\nTacos\nBeer\n(2 rows)\n", 4),
+    ] {
+        operator.write_file("names.csv", content);
+        let output = operator.run_command(line).await;
+        assert!(output.stderr.contains(&format!("row {row_number}: it is a table's")), "{content}: {output:?}");
+        assert!(!operator.get_path("vendors.csv").exists());
+    }
+    operator.write_file("names.csv", "name\n- Tacos -\n🌮\nNo Name\n2 Rows\n(Beer)\n");
+    assert_eq!(operator.run_text(line).await, "Issued 5 vendor identities to vendors.csv.");
 }
