@@ -13,7 +13,20 @@ now proceeds, and so does a host's `Dissolve` that follows none: an open group s
 rejoin leave again; an account that the ledger has shown as closed now signs no second `Leave`. The test is
 `member_can_leave_and_host_can_dissolve_although_no_member_holds_the_missed_own_entries`.
 
-**Open.** Any other request waits until a member with those entries is in range. The state keeps only a digest of their tags, so a new id and a repeated one look the same.
-Signing could pay twice, and `failed` could deny a payment that was made. The spent total rules out only an applied payment, and only if the lost entries hold none. An id with a
-prefix that is unique to the restored store would be safe, but every client would have to adopt it. A leaver without its entries stays in `leaving`.
-`request_ends_although_no_member_holds_the_missed_own_entries` is expected to fail.
+**No rule can decide an arbitrary id.** Take two histories that differ only in whether one lost entry had the id X or Y. The surviving
+states differ only in hashes over lost data. If X is submitted, signing pays twice in the first history, `failed` is false in the first,
+and `applied` is false in the second. So the request stays `pending`, and the command line says that its outcome is unknown. A fifth
+state was rejected: a holder can still return, and existing clients take any state other than `pending` and `applied` as unpaid.
+
+**New payments.** The status has `new_id_prefix`, 64 bits of the Merkle root over the missed entries. That root depends on their tags,
+so none has an id that starts with it, and such a request is signed at once. It needs no stored state. A second restore either replays
+the new entries and recognizes their tags, or skips them and gets another prefix. The command line prefixes its random ids, and the wallet
+does after "I have not sent this before". Missed ranges after the lost one are now processed once backfill has filled them, since a
+payment that a later checkpoint covered would have stayed pending.
+
+With two real nodes restored in turn, a payment by command line and one by wallet stayed pending before the change, and were applied
+after it. A lost id stayed pending. The tests are the three in `last_copy.rs` that have `new_prefix` in their names.
+
+**Open.** Other ids wait until a member with the entries is in range, and a leave waits behind them. So do refunds and ticket payments, which
+need the history under any id, and all requests of a customer. The wallet counts a waiting payment against the spendable balance. A leaver without its
+entries stays in `leaving`. `request_ends_although_no_member_holds_the_missed_own_entries` is expected to fail.

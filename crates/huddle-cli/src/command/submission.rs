@@ -99,6 +99,11 @@ impl WaitOptions {
                 text.extend(
                     submission.waiting_for.map(|reason| format!("\nIt waits for {}.", describe_prerequisite(reason))),
                 );
+                if let Some(prefix) = status.new_id_prefix.as_ref().filter(|prefix| !id.as_str().starts_with(*prefix)) {
+                    text += &format!(
+                        "\nIts outcome is unknown, so do not send it under another id. For a new transfer, omit --id or start it with {prefix}"
+                    );
+                }
                 self.report_pending(group, &submission, &status, text)
             }
             SubmissionState::Rejected | SubmissionState::Failed => {
@@ -162,13 +167,20 @@ impl SubmitOptions {
         if let Some(id) = &self.id {
             check_id_in_other_groups(group, id, request).await?;
         }
-        let submission = self.send_with_id(async |id| group.client.submit(&id, request).await).await?;
+        let options =
+            Self { id: Some(self.select_id(group.status.new_id_prefix.as_deref().unwrap_or_default())?), ..self };
+        let submission = options.send_with_id(async |id| group.client.submit(&id, request).await).await?;
         self.wait.report_outcome(group, submission, description).await
+    }
+
+    /// Returns the `--id`, or else a random id that starts with `prefix`.
+    fn select_id(&self, prefix: &str) -> Result<SubmissionId, Error> {
+        self.id.clone().map_or_else(|| format!("{prefix}{}", hex::encode(rand::random::<[u8; 8]>())).parse(), Ok)
     }
 
     /// Calls `send` with the submission's id. An error that leaves the outcome unknown says how to retry.
     pub async fn send_with_id<T>(&self, send: impl AsyncFnOnce(SubmissionId) -> huddle_api::Result<T>) -> Result<T> {
-        let id = self.id.clone().map_or_else(|| hex::encode(rand::random::<[u8; 8]>()).parse(), Ok)?;
+        let id = self.select_id("")?;
         match send(id.clone()).await {
             Err(error @ huddle_api::Error::Refused(_))
                 if !matches!(error.get_code(), "not_synced" | "group_unavailable") =>

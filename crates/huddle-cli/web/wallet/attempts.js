@@ -176,6 +176,7 @@ export class FormAttempts {
   /** Part of the form. It asks whether a repeat is intended. */
   element = createElement("div", { class: "field", hidden: true });
 
+  /** @type {string} */
   #id = crypto.randomUUID();
   #wasSent = false;
   /** @type {string | undefined} The value of the checkbox, if it was checked when the form was last submitted. */
@@ -205,7 +206,7 @@ export class FormAttempts {
     /** @type {Schemas["SubmissionView"] | undefined} */
     const submission = await fetchOptionalJson(`${this.#groupPath}/submissions/${this.#id}`);
     if (submission?.state === "pending" || submission?.state === "applied") return true;
-    if (submission) this.#id = crypto.randomUUID();
+    if (submission) [this.#id, this.#wasSent] = [crypto.randomUUID(), false];
     return false;
   }
 
@@ -244,7 +245,13 @@ export class FormAttempts {
       if (elapsedMs === 0) await startCatchUp?.();
       await waitForDelay(HISTORY_POLL_INTERVAL_MS);
     }
-    if (this.#requestConfirmation(INCOMPLETE_HISTORY_ID, "I have not sent this before")) return undefined;
+    if (this.#requestConfirmation(INCOMPLETE_HISTORY_ID, "I have not sent this before")) {
+      /** @type {Schemas["Status"] | undefined} */
+      const status = await fetchOptionalJson(this.#groupPath);
+      // Without the prefix, the node would wait for the history. An id that was sent may still execute, so it stays.
+      if (status?.new_id_prefix && !this.#wasSent) this.#id = status.new_id_prefix + crypto.randomUUID();
+      return undefined;
+    }
     throw new Error(
       "This device has yet to fetch its earlier payments, so it cannot tell whether you already sent this.",
     );

@@ -3,6 +3,7 @@
 //! There is one trigger: the node waits for a block, and none has come for [`MIN_BLOCK_TIMEOUT`] and
 //! [`BLOCK_TIMEOUT_PERIODS`]. After a start, a sleep or a pause it does not wait for that timeout.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use huddle_catchup::wire::Subject;
@@ -10,7 +11,7 @@ use huddle_catchup::{CatchUp, Context, Output};
 use huddle_ledger::Ledger;
 use huddle_link::Recipient;
 use huddle_store::{CertifiedState, Direction, Result as StoreResult};
-use huddle_types::{Instant, Item, PeerId, codec};
+use huddle_types::{Instant, Item, PeerId, Position, codec};
 
 use super::Engine;
 use super::beacon::Beacons;
@@ -235,21 +236,33 @@ impl Engine {
         Ok(())
     }
 
+    /// Returns the index of a missed range, and its prefix of which all own records are held.
+    fn find_fetched_missed_range(&self) -> Option<(usize, Range<Position>)> {
+        let first = self.local.missed_ranges.first()?;
+        let prefix = first.start..self.store.get_history_length().min(first.end).max(first.start);
+        if !prefix.is_empty() || first.is_empty() {
+            return Some((0, prefix));
+        }
+        // A grant of a voter id is read from the whole history.
+        if !self.has_unknown_entries() || !self.signer.is_verified() || self.signer.is_unconfirmed() {
+            return None;
+        }
+        // The unknown entries may never arrive, and later ranges hold the results of the requests that did not wait.
+        self.local.missed_ranges.iter().cloned().enumerate().find(|(_, range)| {
+            range.start >= self.local.unknown_entries_end
+                && self.store.get_log_gaps().iter().all(|gap| gap.end <= range.start || range.end <= gap.start)
+        })
+    }
+
     /// Processes the own records that catch-up skipped, as far as they have been fetched since.
     fn process_missed_records(&mut self) -> StoreResult<()> {
-        while let Some(range) = self.local.missed_ranges.first().cloned() {
-            let mut end = range.end.min(self.store.get_history_length());
-            if end <= range.start && !range.is_empty() {
-                break;
-            }
-            let records = self.store.read_history(range.start, Direction::Ascending, MISSED_RECORD_BATCH)?;
-            if let Some((position, _)) = records.get(MISSED_RECORD_BATCH - 1) {
-                end = end.min(position + 1);
-            }
-            for (position, record) in records.into_iter().take_while(|(position, _)| *position < end) {
+        while let Some((index, range)) = self.find_fetched_missed_range() {
+            let records = self.store.read_own_records(range.clone(), Direction::Ascending, MISSED_RECORD_BATCH)?;
+            let end = records.get(MISSED_RECORD_BATCH - 1).map_or(range.end, |(position, _)| position + 1);
+            for (position, record) in records {
                 self.process_own_record(position, record)?;
             }
-            self.local.missed_ranges[0].start = end.max(range.start);
+            self.local.missed_ranges[index].start = end;
             self.local.missed_ranges.retain(|range| !range.is_empty());
             self.save_local_state();
             self.lifecycle.is_outbox_stale = true;

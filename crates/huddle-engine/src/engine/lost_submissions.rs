@@ -2,6 +2,8 @@
 //!
 //! A request gets a nonce only once this node has seen all of the account's entries in its ledger, and none has the
 //! request's tag. The new entry executes only directly after those, so no tag executes twice, however old the ledger is.
+//! The exception is an id that starts with the log's Merkle root over the unseen entries: that root depends on their
+//! tags, and so on their ids, which therefore cannot contain it.
 
 use huddle_ledger::Ledger;
 use huddle_store::{Direction, Result as StoreResult};
@@ -11,6 +13,9 @@ use super::Engine;
 use crate::outbox::{Cancellation, ChainHead, ClientRequest, SubmissionIndex, is_outdated_attempt};
 use crate::tables::{SPLIT_PENDING_JOINS, SPLIT_TIMES, UNCLAIMED_ENTRIES};
 use crate::{Error, PageQuery, Participant, Request, Result, SubmissionId};
+
+/// The number of bytes of the Merkle root in [`crate::Status::new_id_prefix`].
+const ID_PREFIX_BYTES: usize = 8;
 
 impl Engine {
     /// Records whether `ledger`, which is about to replace the present one, may have executed entries of this account
@@ -31,6 +36,25 @@ impl Engine {
     /// Returns whether the ledger may have executed an entry of this account whose tag this node has not seen.
     pub(super) fn has_unknown_entries(&self) -> bool {
         self.local.missed_ranges.first().is_some_and(|range| range.start < self.local.unknown_entries_end)
+    }
+
+    /// Returns [`crate::Status::new_id_prefix`].
+    pub(super) fn compute_new_id_prefix(&self) -> Option<String> {
+        // A customer skips backfill, so it would never fetch a result that a later checkpoint covers.
+        if !self.has_unknown_entries() || self.is_customer() {
+            return None;
+        }
+        let root = self.store.compute_log_root(self.local.unknown_entries_end).ok()??;
+        Some(format!("{:016x}-", u64::from_be_bytes(root.truncate::<ID_PREFIX_BYTES>())))
+    }
+
+    /// Returns whether the result of `request` under `id` may depend on an [unknown entry](Self::has_unknown_entries).
+    pub(super) fn depends_on_unknown_entries(&self, id: &SubmissionId, request: &Request) -> bool {
+        // Under any id, the history shows which price codes are paid, and what remains of a ticket or a refunded payment.
+        self.has_unknown_entries()
+            && (self.compute_new_id_prefix().is_none_or(|prefix| !id.as_str().starts_with(&prefix))
+                || matches!(request, Request::Purchase { .. } | Request::Refund { .. })
+                || self.needs_draw(self.estimate_debit(request)))
     }
 
     /// Remembers this account's `entry`, which completed no submission.

@@ -53,6 +53,7 @@ impl Engine {
             height: self.report.height,
             log_head: self.report.head,
             missing_entry_count: self.gaps.synced.log.iter().map(|gap| gap.end - gap.start).sum(),
+            new_id_prefix: self.compute_new_id_prefix(),
             voter_count: roster.voters.len() as u32,
             quorum: roster.get_quorum() as u32,
             tolerated_fault_count: roster.voters.len().saturating_sub(1) as u32 / 3,

@@ -74,7 +74,7 @@ impl Engine {
         let client = ClientRequest { id: id.clone(), request };
         self.check_not_halted()?;
         if self.find_unclaimed_entry(&client)?.is_none() {
-            self.check_new_request(&client.request)?;
+            self.check_new_request(&id, &client.request)?;
         }
         let index = self.outbox.push_submission(Some(client));
         self.start_expiry(index);
@@ -115,7 +115,7 @@ impl Engine {
         }
     }
 
-    fn check_new_request(&mut self, request: &Request) -> Result<()> {
+    fn check_new_request(&mut self, id: &SubmissionId, request: &Request) -> Result<()> {
         // A final refusal would be false for an id whose result is among the entries that this node has yet to fetch.
         if let Err(error) = self.check_can_submit() {
             if !self.may_lack_results() {
@@ -129,7 +129,7 @@ impl Engine {
         self.validate_request(request)?;
         self.check_second_attempt(request)?;
         self.check_admission()?;
-        if self.can_judge_requests()
+        if self.can_judge_request(id, request)
             && let Some(error) = self.predict_refusal(request)
             && (!error.depends_on_recent_entries() || self.is_sole_voter())
         {
@@ -162,7 +162,7 @@ impl Engine {
         let Some(error) = self.predict_refusal(request) else { return Ok(()) };
         let client = ClientRequest { id: id.clone(), request: request.clone() };
         let is_refused = error.depends_on_recent_entries()
-            && self.can_judge_requests()
+            && self.can_judge_request(id, request)
             && self.check_can_submit().and_then(|()| self.validate_request(request)).is_ok()
             && self.check_second_attempt(request).is_ok()
             && matches!((self.find_submission(id), self.find_unclaimed_entry(&client)), (Ok(None), Ok(None)));
@@ -190,7 +190,7 @@ impl Engine {
     }
 
     fn build_pending_view(&self, client: &ClientRequest) -> SubmissionView {
-        SubmissionView { waiting_for: self.find_wait_reason(&client.id), ..client.to_pending_view() }
+        SubmissionView { waiting_for: self.find_wait_reason(client), ..client.to_pending_view() }
     }
 
     /// Returns the submissions that were never executed, oldest first. Unlike rejected ones, they are not in the history.
@@ -275,12 +275,12 @@ impl Engine {
         self.local.join.is_none() && self.find_own_account_state().is_some_and(|account| !account.is_open())
     }
 
-    /// Returns whether this node's ledger is recent enough to refuse a request, as far as it knows.
-    fn can_judge_requests(&self) -> bool {
+    /// Returns whether this node's ledger is recent enough to refuse `request` under `id`, as far as it knows.
+    fn can_judge_request(&self, id: &SubmissionId, request: &Request) -> bool {
         // A joiner counts as current before it has executed the joins that just preceded its own.
         self.is_current()
             && self.get_own_account().is_some()
-            && !self.has_unknown_entries()
+            && !self.depends_on_unknown_entries(id, request)
             && self.progress.is_in_contact(self.now)
     }
 

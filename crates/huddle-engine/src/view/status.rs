@@ -95,6 +95,10 @@ pub struct Status {
     pub log_head: LogHead,
     /// Number of entries in that prefix that this node has yet to backfill.
     pub missing_entry_count: u64,
+    /// Present while the node lacks entries that this account may have submitted. None of them has an id that starts with
+    /// this text, so a request with such an id does not wait for them, unless it is a purchase or a refund or needs a ticket.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub new_id_prefix: Option<String>,
     /// Keys of the roster.
     #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
     pub voters: Vec<PublicKey>,

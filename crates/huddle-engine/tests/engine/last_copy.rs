@@ -113,6 +113,73 @@ fn request_ends_although_no_member_holds_the_missed_own_entries() {
     }
 }
 
+/// Returns `suffix` after the `new_id_prefix` of device 0.
+fn build_new_id(network: &Network, suffix: &str) -> String {
+    network.devices[0].engine.get_status(network.now).new_id_prefix.unwrap() + suffix
+}
+
+#[test]
+fn only_an_id_with_the_new_prefix_is_paid_if_no_member_holds_the_missed_own_entries() {
+    let mut network = create_group_with_lost_records();
+    assert_eq!(network.devices[1].engine.get_status(network.now).new_id_prefix, None);
+    let balance = network.devices[0].engine.get_balance();
+    let waiting_id = network.submit_transfer(0, "possibly-paid", 1, balance.spendable);
+    let new_id = build_new_id(&network, "new");
+    (0..2).for_each(|_| network.complete_transfer(0, &new_id, 1, 5));
+    let invalid_id = build_new_id(&network, "invalid").parse().unwrap();
+    let request = Request::Transfer { payee: derive_key(99).get_public_key(), amount: 1, reference: String::new() };
+    let invalid_id = network.devices[0].engine.submit(network.now, invalid_id, request).unwrap().id;
+    network.wait_until(0, |engine| engine.get_submission(&invalid_id).unwrap().state == SubmissionState::Failed);
+
+    let engine = &network.devices[0].engine;
+    assert_eq!(engine.get_submission(&waiting_id).unwrap().waiting_for, Some(WaitReason::OwnHistory));
+    assert_eq!(engine.get_balance().final_balance, balance.final_balance - 5);
+}
+
+#[test]
+fn id_with_the_new_prefix_is_not_paid_again_after_another_restore() {
+    for is_certified in [false, true] {
+        let mut network = create_group_with_lost_records();
+        let (backup, id) = (network.devices[0].disk.store.create_copy(), build_new_id(&network, "new"));
+        network.complete_transfer(0, &id, 1, 5);
+        if is_certified {
+            network.complete_transfers(1, 0, 200);
+            network.devices[1].engine.export_statement(network.now).unwrap();
+        }
+        network.run_for(Duration::from_secs(30));
+        let expected_balance = network.devices[0].engine.get_balance().final_balance;
+        restore_backup(&mut network, 0, &backup);
+        let repeated_id = network.submit_transfer(0, &id, 1, 5);
+        network.run_for(Duration::from_secs(300));
+
+        assert_eq!(build_new_id(&network, "new") != id, is_certified);
+        let expected_state = if is_certified { SubmissionState::Pending } else { SubmissionState::Applied };
+        assert_eq!(network.devices[0].engine.get_submission(&repeated_id).unwrap().state, expected_state);
+        assert_eq!(network.devices[0].engine.get_balance().final_balance, expected_balance);
+    }
+}
+
+#[test]
+fn id_with_the_new_prefix_gets_a_result_that_a_later_checkpoint_covers() {
+    let mut network = create_group_with_lost_records();
+    let payee = [(); 3].map(|()| network.add_member())[0];
+    network.run_for(Duration::from_secs(60));
+    let id = network.submit_transfer(0, &build_new_id(&network, "new"), 1, 5);
+    let expected_balance = network.devices[1].engine.get_balance().final_balance + 5;
+    network.run_with_filter(Duration::from_secs(30), |_, receiver| receiver != 0);
+    assert_eq!(network.devices[1].engine.get_balance().final_balance, expected_balance);
+    // After this many blocks, no voter retains the events that ordered the payment.
+    for index in 0..200 {
+        network.submit_transfer(1, &format!("other-{index}"), payee, 1);
+        network.run_with_filter(Duration::from_secs(1), |sender, receiver| sender != 0 && receiver != 0);
+    }
+    network.devices[1].engine.export_statement(network.now).unwrap();
+    network.run_with_filter(OUTAGE_DURATION, |sender, receiver| sender != 0 && receiver != 0);
+    assert_eq!(network.devices[0].engine.get_submission(&id).unwrap().state, SubmissionState::Pending);
+    network.run_for(Duration::from_secs(600));
+    assert_eq!(network.devices[0].engine.get_submission(&id).unwrap().state, SubmissionState::Applied);
+}
+
 #[test]
 fn member_can_leave_and_host_can_dissolve_although_no_member_holds_the_missed_own_entries() {
     let mut network = create_group_with_lost_records();

@@ -8,8 +8,8 @@ use huddle_types::{Amount, Position};
 
 use crate::engine::Engine;
 use crate::engine::requests::Unprepared;
-use crate::outbox::SubmissionIndex;
-use crate::{Request, SubmissionId, WaitReason};
+use crate::outbox::{ClientRequest, SubmissionIndex};
+use crate::{Request, WaitReason};
 
 /// A request may await records or Merkle nodes from catch-up, whose arrival changes no block.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -42,12 +42,17 @@ impl Engine {
         }
         let mut deferred = DeferredRequests::default();
         for index in Vec::from_iter(self.outbox.iter_unassigned().map(|(index, _)| index)) {
-            if self.has_unknown_entries() && !self.is_leading_host_dissolve(index) {
-                break;
+            if self.must_await_history(index) {
+                deferred.request_count += 1;
+                // Once the voters lack the history too, the request may wait for good, and must not keep its funds.
+                if let Some(client) = self.outbox.get_request(index).filter(|_| self.is_restoring_log()) {
+                    deferred.total_debit = deferred.total_debit.saturating_add(self.estimate_debit(&client.request));
+                }
+                continue;
             }
             self.claim_entry(index)?;
             let Some(client) = self.outbox.get_request(index).cloned() else { continue };
-            match self.try_assign_nonce(index, &client.request, &mut deferred)? {
+            match self.try_assign_nonce(index, &client, &mut deferred)? {
                 Attempt::Finished => {}
                 Attempt::Stopped => break,
                 Attempt::Deferred(reason) => {
@@ -64,6 +69,14 @@ impl Engine {
         Ok(())
     }
 
+    /// Returns whether submission `index` can get neither a nonce nor a failure until the unknown entries are fetched.
+    fn must_await_history(&self, index: SubmissionIndex) -> bool {
+        let is_dependent = |client: &ClientRequest| self.depends_on_unknown_entries(&client.id, &client.request);
+        self.has_unknown_entries()
+            && (self.outbox.get_request(index).is_some_and(is_dependent) || self.find_local_failure(index).is_some())
+            && !self.is_leading_host_dissolve(index)
+    }
+
     /// Returns whether submission `index` is a host's `Dissolve` that follows no request. The group is still open, so no
     /// unknown entry has had its effect, and it need not wait for records that may be lost.
     fn is_leading_host_dissolve(&self, index: SubmissionIndex) -> bool {
@@ -77,7 +90,7 @@ impl Engine {
     fn try_assign_nonce(
         &mut self,
         index: SubmissionIndex,
-        request: &Request,
+        ClientRequest { id, request }: &ClientRequest,
         deferred: &mut DeferredRequests,
     ) -> StoreResult<Attempt> {
         if self.find_local_failure(index).is_some() {
@@ -122,7 +135,7 @@ impl Engine {
                 self.request_refund_proof(position);
                 return Ok(Attempt::Deferred(WaitReason::RefundedPayment));
             }
-            Err(Unprepared::Invalid(error)) if self.can_judge_requests() => {
+            Err(Unprepared::Invalid(error)) if self.can_judge_request(id, request) => {
                 if error.depends_on_recent_entries() && !self.check_submission_barrier(index) {
                     return Ok(Attempt::Deferred(WaitReason::GroupResponse));
                 }
@@ -168,14 +181,14 @@ impl Engine {
         self.set_deadline(self.lifecycle.outbox_retry_at);
     }
 
-    /// Returns why the pending submission `id` is not on its way to be ordered.
-    pub(super) fn find_wait_reason(&self, id: &SubmissionId) -> Option<WaitReason> {
-        if self.has_unknown_entries() {
+    /// Returns why the pending submission of `client` is not on its way to be ordered.
+    pub(super) fn find_wait_reason(&self, client: &ClientRequest) -> Option<WaitReason> {
+        if self.depends_on_unknown_entries(&client.id, &client.request) {
             Some(WaitReason::OwnHistory)
         } else if self.order.own_account.is_some_and(|account| self.ledger.is_archived(account)) {
             Some(WaitReason::ArchivedAccount)
         } else {
-            self.lifecycle.wait_reasons.get(id).copied()
+            self.lifecycle.wait_reasons.get(&client.id).copied()
         }
     }
 }
