@@ -215,3 +215,12 @@ async fn a_leaver_that_the_quorum_needs_keeps_its_store() {
     common::wait_until(async || leave_group().await.contains("keeps voting")).await;
     ben.expect_error(&["delete", "--discard-records"], "group_active").await;
 }
+
+#[tokio::test]
+async fn group_is_deleted_directly_after_its_dissolution() {
+    let network = Network::start().await;
+    let [ann, _ben, _cy, _di] = network.form_group(["Ann", "Ben", "Cy", "Di"]).await;
+    ann.run_json(&["dissolve"]).await;
+    ann.run_json(&["delete", "--discard-records"]).await;
+    assert_eq!(count_group_files(&ann), 0);
+}

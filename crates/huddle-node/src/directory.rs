@@ -1,6 +1,6 @@
 //! The data directory, with its lock, the identity key and the files of each group, and the state directory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -161,25 +161,9 @@ impl StateDirectory {
         self.0.join(format!("{group_id}.counter"))
     }
 
-    fn get_stall_path(&self, vendor: PublicKey, group_id: GroupId) -> PathBuf {
-        self.0.join(format!("{vendor}.{group_id}.stall"))
-    }
-
-    /// Records that this key is staff of the stall `group_id` of `vendor`, which replaces `previous_group`.
-    pub fn record_stall(&self, vendor: PublicKey, group_id: GroupId, previous_group: Option<GroupId>) -> Result<()> {
-        let path = self.get_stall_path(vendor, group_id);
-        if check_existence(&path)? {
-            return Ok(());
-        }
-        write_private_file(&path, previous_group.map(|id| id.to_string()).unwrap_or_default().as_bytes())
-    }
-
-    /// Maps each recorded stall of `vendor` to its `previous_group`.
-    pub fn read_stalls(&self, vendor: PublicKey) -> Result<BTreeMap<GroupId, Option<GroupId>>> {
-        let read_stall = |(group_id, path): (GroupId, PathBuf)| {
-            Ok((group_id, String::from_utf8_lossy(&fs::read(&path).with_path(&path)?).parse().ok()))
-        };
-        list_group_files(&self.0, &format!("{vendor}."), ".stall")?.into_iter().map(read_stall).collect()
+    /// Returns the directories of the files that must survive both a restore and a move of `data_directory`.
+    pub fn get_replica_directories(&self, data_directory: &Path) -> [PathBuf; 2] {
+        [self.0.clone(), data_directory.to_owned()]
     }
 }
 
@@ -191,7 +175,7 @@ pub(crate) struct SubmissionFiles {
 
 impl SubmissionFiles {
     pub fn new(data_directory: &Path, state_directory: &StateDirectory) -> Self {
-        Self { directories: [state_directory.0.clone(), data_directory.to_owned()] }
+        Self { directories: state_directory.get_replica_directories(data_directory) }
     }
 
     /// Calls `write_copy` with the path of both copies for `group_id`, even if the first call fails.
@@ -247,16 +231,16 @@ impl SubmissionFiles {
 }
 
 /// Lists the files in `directory` whose name is `prefix`, a group's id and `suffix`.
-fn list_group_files(directory: &Path, prefix: &str, suffix: &str) -> Result<Vec<(GroupId, PathBuf)>> {
+pub(crate) fn list_group_files(directory: &Path, prefix: &str, suffix: &str) -> Result<Vec<(GroupId, PathBuf)>> {
     let parse_name = |path: &Path| path.file_name()?.to_str()?.strip_prefix(prefix)?.strip_suffix(suffix)?.parse().ok();
     Ok(list_paths(directory)?.into_iter().filter_map(|path| Some((parse_name(&path)?, path))).collect())
 }
 
-fn list_paths(directory: &Path) -> Result<Vec<PathBuf>> {
+pub(crate) fn list_paths(directory: &Path) -> Result<Vec<PathBuf>> {
     fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()).with_path(directory)
 }
 
-fn check_existence(path: &Path) -> Result<bool> {
+pub(crate) fn check_existence(path: &Path) -> Result<bool> {
     path.try_exists().with_path(path)
 }
 

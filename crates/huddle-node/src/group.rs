@@ -19,6 +19,7 @@ use crate::directory::GroupFile;
 use crate::error::{Error, Result};
 use crate::failure_files::FailureFiles;
 use crate::runtime::Runtime;
+use crate::stall_files::StallRecord;
 use crate::subscription::{Feed, Subscription};
 use crate::transport::{Discovery, ReceivedFrame};
 
@@ -108,12 +109,19 @@ impl Group {
     /// If this device is staff of a vendor's stall, records that outside the store, so that the vendor's next stall can
     /// name this one after the store is lost.
     pub(crate) fn record_stall(&self) -> Result<()> {
-        match self.get_status().ok().filter(|status| !status.is_customer).and_then(|status| status.stall) {
-            Some(StallView { vendor: Some(vendor), previous_group, .. }) => {
-                self.0.runtime.state_directory.record_stall(vendor, self.0.id, previous_group)
-            }
+        let get_own_vendor = |engine: &Engine, _| Ok(engine.get_own_stall_issuer().and(engine.get_vendor_key()));
+        match (self.read(get_own_vendor), self.build_stall_record()) {
+            (Ok(Some(vendor)), Some(record)) => self.0.runtime.stall_files.record_stall(vendor, self.0.id, record),
             _ => Ok(()),
         }
+    }
+
+    /// Returns `None` unless this group is a stall and is running.
+    pub(crate) fn build_stall_record(&self) -> Option<StallRecord> {
+        let Status { key, stall, .. } = self.get_status().ok()?;
+        let StallView { previous_group, till, .. } = stall?;
+        let created_ms = self.read(|engine, _| Ok(engine.get_creation_timestamp_ms())).ok()?;
+        Some(StallRecord { previous_group, created_ms, is_till: till == key })
     }
 
     /// Returns the group's id.

@@ -20,6 +20,7 @@ mod node;
 mod proof_carrier;
 mod quota;
 mod runtime;
+mod stall_files;
 mod subscription;
 mod ticket_file;
 mod timer;

@@ -31,6 +31,7 @@ use crate::group::{Group, MIN_PAUSE};
 use crate::proof_carrier::{ProofCarrier, request_evidence};
 use crate::quota::enforce_quota;
 use crate::runtime::Runtime;
+use crate::stall_files::StallFiles;
 use crate::ticket_file::TicketFile;
 use crate::timer::allow_timer_slack;
 use crate::transport::{NextRead, Transport};
@@ -110,6 +111,7 @@ impl Node {
             secret_key,
             directory,
             submission_files: SubmissionFiles::new(&config.data_directory, &state_directory),
+            stall_files: StallFiles::open(state_directory.get_replica_directories(&config.data_directory)),
             state_directory,
             tickets,
             stalls: Default::default(),
@@ -122,9 +124,9 @@ impl Node {
         let group_ids = runtime.directory.list_group_ids(GroupFile::Store)?;
         let device = Arc::new(Device {
             groups: RwLock::new(group_ids.into_iter().map(|id| (id, Group::new(id, runtime.clone()))).collect()),
+            proof_carrier: Mutex::new(ProofCarrier::load_blocks(&runtime.stall_files)),
             runtime,
             quota_bytes: config.quota_bytes,
-            proof_carrier: Mutex::default(),
             is_open: Mutex::new(true),
             stall_opening_lock: Mutex::default(),
             groups_awaiting_space: Mutex::default(),
@@ -205,7 +207,7 @@ impl Node {
     fn carry_proofs_to(&self, targets: &[Group]) {
         let groups = self.device.list_responsive_groups();
         let mut carrier = self.device.proof_carrier.lock();
-        carrier.scan_device(&groups, &self.device.runtime.tickets);
+        carrier.scan_device(&groups, &self.device.runtime);
         targets.iter().for_each(|group| carrier.submit_proofs(group));
     }
 
@@ -374,10 +376,10 @@ impl Device {
 
     /// Runs the timers that are due, and schedules the next deadline of each.
     fn handle_timeout(self: &Arc<Self>) {
-        let Runtime { timer, clock, tickets, .. } = &*self.runtime;
+        let Runtime { timer, clock, .. } = &*self.runtime;
         let groups = self.list_responsive_groups();
         groups.iter().for_each(Group::handle_timeout);
-        if let Some(deadline) = self.proof_carrier.lock().carry_proofs(clock.read_monotonic(), &groups, tickets) {
+        if let Some(deadline) = self.proof_carrier.lock().carry_proofs(clock.read_monotonic(), &groups, &self.runtime) {
             timer.schedule_deadline(deadline);
         }
         self.start_maintenance();

@@ -1,9 +1,10 @@
 //! Finds tickets that were drawn twice among the device's groups, and submits each proof to its other groups.
 //! It carries the issuers' orders to block a ticket likewise.
 //!
-//! Nothing is stored here: after a restart, the groups' stores give the same proofs again.
+//! After a restart, the groups' stores give the same proofs again. Staff also store those of their stalls' issuers in
+//! [`StallFiles`], for the stalls that follow a deleted or lost one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_engine::{Engine, Phase, TicketStore};
@@ -12,7 +13,8 @@ use huddle_types::{DirectVerifier, DoubleDrawProof, GroupId, Instant, Item, Publ
 
 use crate::error::Result;
 use crate::group::Group;
-use crate::ticket_file::TicketFile;
+use crate::runtime::Runtime;
+use crate::stall_files::StallFiles;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the index to a few megabytes. Settlement finds the double draws that a device misses.
@@ -27,10 +29,41 @@ pub(crate) struct ProofCarrier {
     proofs: BTreeMap<(PublicKey, PublicKey), DoubleDrawProof>,
     revocations: BTreeMap<(PublicKey, PublicKey), TicketRevocation>,
     revisions: BTreeMap<GroupId, Revision>,
+    /// Like `revisions`, for [`Self::scan_own_stall`].
+    stall_revisions: BTreeMap<GroupId, Revision>,
+    /// The issuers whose proofs and revocations are stored.
+    stall_issuers: BTreeSet<PublicKey>,
+    /// How many of those are in both copies of the file. None is ever removed.
+    saved_count: usize,
     next_scan_time: Instant,
 }
 
 impl ProofCarrier {
+    /// Returns a carrier of the proofs and revocations in `files`.
+    pub fn load_blocks(files: &StallFiles) -> Self {
+        let [first, second] = files.read_blocks();
+        let mut carrier = Self { saved_count: first.len().min(second.len()), ..Self::default() };
+        for item in first.into_iter().chain(second) {
+            match item {
+                Item::RevokeTicket(revocation) => carrier.add_revocations([*revocation]),
+                Item::BlockTicket(proof) => _ = carrier.proofs.insert((proof.ticket.issuer, proof.ticket.key), *proof),
+                _ => {}
+            }
+        }
+        let keys = carrier.revocations.keys().chain(carrier.proofs.keys());
+        Self { stall_issuers: keys.map(|&(issuer, _)| issuer).collect(), ..carrier }
+    }
+
+    /// Stores the proofs and revocations of the issuers of this device's stalls, if `files` lacks any.
+    pub fn save_blocks(&mut self, files: &StallFiles) -> Result<()> {
+        let items = self.list_items(|issuer, _| self.stall_issuers.contains(issuer));
+        if items.len() > self.saved_count {
+            files.write_blocks(&items)?;
+            self.saved_count = items.len();
+        }
+        Ok(())
+    }
+
     /// Returns one verified proof per ticket.
     pub fn list_proofs(&mut self, groups: &[Group]) -> Vec<DoubleDrawProof> {
         self.collect_proofs(groups);
@@ -38,11 +71,11 @@ impl ProofCarrier {
     }
 
     /// Carries proofs between `groups`, at most once per [`SCAN_INTERVAL`]. Returns when to call again, if it defers.
-    pub fn carry_proofs(&mut self, now: Instant, groups: &[Group], tickets: &TicketFile) -> Option<Instant> {
+    pub fn carry_proofs(&mut self, now: Instant, groups: &[Group], runtime: &Runtime) -> Option<Instant> {
         if now < self.next_scan_time {
             return Some(self.next_scan_time);
         }
-        if self.scan_device(groups, tickets) {
+        if self.scan_device(groups, runtime) {
             self.next_scan_time = now + SCAN_INTERVAL;
             let is_radio_on = |group: &&Group| group.read(|engine, _| Ok(engine.is_radio_on())).unwrap_or(false);
             groups.iter().filter(is_radio_on).for_each(|group| self.submit_proofs(group));
@@ -51,17 +84,37 @@ impl ProofCarrier {
     }
 
     /// Collects the proofs and blocks of `groups` and `tickets`. Returns false if the device has nowhere to carry any.
-    pub fn scan_device(&mut self, groups: &[Group], tickets: &TicketFile) -> bool {
-        let held_tickets = tickets.list_tickets();
+    pub fn scan_device(&mut self, groups: &[Group], runtime: &Runtime) -> bool {
+        let held_tickets = runtime.tickets.list_tickets();
         self.add_revocations(held_tickets.iter().filter_map(|held| held.revocation.clone()));
-        let is_carrier = groups.len() > 1 || !held_tickets.is_empty() || !self.revocations.is_empty();
+        let is_carrier = groups.len() > 1 || !held_tickets.is_empty();
+        for group in groups {
+            // A group that is not running contributes nothing.
+            let _ = self.scan_own_stall(group);
+        }
         if is_carrier {
             self.collect_proofs(groups);
-            if let Err(error) = tickets.block_tickets(self.revocations.values()) {
+            if let Err(error) = runtime.tickets.block_tickets(self.revocations.values()) {
                 tracing::debug!(%error, "failed to block the device's revoked tickets");
             }
         }
-        is_carrier
+        if let Err(error) = self.save_blocks(&runtime.stall_files) {
+            tracing::debug!(%error, "failed to store the ticket blocks");
+        }
+        is_carrier || !self.revocations.is_empty() || !self.stall_issuers.is_empty()
+    }
+
+    /// Collects the proofs and revocations that `group` has ordered, if it is a stall of whose staff this device is.
+    fn scan_own_stall(&mut self, group: &Group) -> Result<()> {
+        let Some(issuer) = group.read(|engine, _| Ok(engine.get_own_stall_issuer()))? else { return Ok(()) };
+        self.stall_issuers.insert(issuer);
+        let revision = read_revision(group)?;
+        if self.stall_revisions.get(&group.get_id()) != Some(&revision) {
+            self.add_revocations(group.read(|engine, _| engine.list_revocations())?);
+            self.add_proofs(group.read(|engine, _| engine.list_double_draw_proofs())?);
+            self.stall_revisions.insert(group.get_id(), revision);
+        }
+        Ok(())
     }
 
     /// A ledger or the ticket file has verified each of `revocations`.
@@ -73,26 +126,29 @@ impl ProofCarrier {
     fn collect_proofs(&mut self, groups: &[Group]) {
         for group in groups {
             // A group that is not running contributes nothing.
-            for proof in self.scan_group(group).unwrap_or_default() {
-                let key = (proof.ticket.issuer, proof.ticket.key);
-                if !self.proofs.contains_key(&key) && proof.verify(&DirectVerifier) {
-                    tracing::warn!(ticket = %proof.ticket.key, "found a proof that a ticket was drawn twice");
-                    self.proofs.insert(key, proof);
-                }
+            let proofs = self.scan_group(group).unwrap_or_default();
+            self.add_proofs(proofs);
+        }
+    }
+
+    fn add_proofs(&mut self, proofs: Vec<DoubleDrawProof>) {
+        for proof in proofs {
+            let key = (proof.ticket.issuer, proof.ticket.key);
+            if !self.proofs.contains_key(&key) && proof.verify(&DirectVerifier) {
+                tracing::warn!(ticket = %proof.ticket.key, "found a proof that a ticket was drawn twice");
+                self.proofs.insert(key, proof);
             }
         }
     }
 
     /// Returns candidate proofs if `group` has changed since its last scan.
     fn scan_group(&mut self, group: &Group) -> Result<Vec<DoubleDrawProof>> {
-        let status = group.get_status()?;
-        let evidence_revision = group.read(|engine, _| Ok(engine.get_ticket_evidence_revision()))?;
-        let revision = (status.phase, status.log_head.length, status.missing_entry_count, evidence_revision);
+        let revision @ (current_phase, _, current_missing_count, evidence_revision) = read_revision(group)?;
         let previous = self.revisions.insert(group.get_id(), revision);
         if previous == Some(revision) {
             return Ok(Vec::new());
         }
-        if previous.is_none_or(|(phase, ..)| phase != status.phase) {
+        if previous.is_none_or(|(phase, ..)| phase != current_phase) {
             request_evidence(group);
         }
         if self.index.get_ticket_count() > MAX_INDEXED_TICKETS {
@@ -100,9 +156,9 @@ impl ProofCarrier {
         }
         // An account that is archived while this node follows the group was indexed while it was active.
         let is_archive_new = previous.is_none_or(|(phase, _, missing_entry_count, previous_evidence)| {
-            phase != status.phase
+            phase != current_phase
                 || previous_evidence != evidence_revision
-                || (missing_entry_count > 0 && status.missing_entry_count == 0)
+                || (missing_entry_count > 0 && current_missing_count == 0)
         });
         let ordered = group.read(|engine, _| {
             engine.index_active_draws(&mut self.index);
@@ -115,17 +171,21 @@ impl ProofCarrier {
         Ok(self.index.iter_proofs().chain(ordered).collect())
     }
 
+    /// Lists the revocations and proofs whose issuer and ticket key satisfy `is_selected`.
+    fn list_items(&self, is_selected: impl Fn(&PublicKey, &PublicKey) -> bool) -> Vec<Item> {
+        let revocations = (self.revocations.values())
+            .filter(|revocation| is_selected(&revocation.issuer, &revocation.key))
+            .map(|revocation| Item::RevokeTicket(Box::new(revocation.clone())));
+        let proofs = (self.proofs.values())
+            .filter(|proof| is_selected(&proof.ticket.issuer, &proof.ticket.key))
+            .map(|proof| Item::BlockTicket(Box::new(proof.clone())));
+        revocations.chain(proofs).collect()
+    }
+
     /// Passes `group` the proofs and blocks that it lacks.
     pub fn submit_proofs(&self, group: &Group) {
-        let list_needed = |engine: &Engine, _| {
-            let revocations = (self.revocations.values())
-                .filter(|revocation| engine.needs_ticket_block(&revocation.issuer, &revocation.key))
-                .map(|revocation| Item::RevokeTicket(Box::new(revocation.clone())));
-            let proofs = (self.proofs.values())
-                .filter(|proof| engine.needs_ticket_block(&proof.ticket.issuer, &proof.ticket.key))
-                .map(|proof| Item::BlockTicket(Box::new(proof.clone())));
-            Ok(Vec::from_iter(revocations.chain(proofs)))
-        };
+        let list_needed =
+            |engine: &Engine, _| Ok(self.list_items(|issuer, key| engine.needs_ticket_block(issuer, key)));
         let items = group.read(list_needed).unwrap_or_default();
         if !items.is_empty() {
             // It fails only if the group has stopped since.
@@ -135,6 +195,12 @@ impl ProofCarrier {
             });
         }
     }
+}
+
+fn read_revision(group: &Group) -> Result<Revision> {
+    let status = group.get_status()?;
+    let evidence_revision = group.read(|engine, _| Ok(engine.get_ticket_evidence_revision()))?;
+    Ok((status.phase, status.log_head.length, status.missing_entry_count, evidence_revision))
 }
 
 /// Has `group` fetch the evidence that precedes this device's visit.

@@ -9,6 +9,7 @@ use huddle_types::{DirectVerifier, GroupId, SecretKey, Transmit};
 use crate::clock::Clock;
 use crate::directory::{DataDirectory, StateDirectory, SubmissionFiles};
 use crate::group::Stalls;
+use crate::stall_files::StallFiles;
 use crate::ticket_file::TicketFile;
 use crate::timer::Timer;
 use crate::transport::Transport;
@@ -46,6 +47,7 @@ pub(crate) struct Runtime {
     pub directory: DataDirectory,
     pub state_directory: StateDirectory,
     pub submission_files: SubmissionFiles,
+    pub stall_files: StallFiles,
     pub tickets: Arc<TicketFile>,
     pub stalls: Stalls,
     pub transport: Arc<dyn Transport>,

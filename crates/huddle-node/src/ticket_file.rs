@@ -80,7 +80,7 @@ fn compute_checksum(tickets: &impl Serialize) -> Hash {
 }
 
 /// A corrupt file is refused, because a lowered cursor would make the device sign a double draw.
-fn decode_checked<T: Serialize + DeserializeOwned>(bytes: &[u8], advice: &str) -> io::Result<Vec<T>> {
+pub(crate) fn decode_checked<T: Serialize + DeserializeOwned>(bytes: &[u8], advice: &str) -> io::Result<Vec<T>> {
     match codec::decode::<(u8, Vec<T>, Hash)>(bytes) {
         Ok((_, tickets, checksum)) if checksum == compute_checksum(&tickets) => Ok(tickets),
         _ => Err(io::Error::other(format!("the file is corrupt; move it away, restart the node, and {advice}"))),
@@ -117,7 +117,7 @@ fn decode_counters(bytes: &[u8]) -> io::Result<BTreeMap<PublicKey, Counter>> {
     }
 }
 
-fn encode_checked<T: Serialize>(version: u8, items: &[T]) -> Vec<u8> {
+pub(crate) fn encode_checked<T: Serialize>(version: u8, items: &[T]) -> Vec<u8> {
     codec::encode(&(version, items, compute_checksum(&items)))
 }
 
@@ -138,7 +138,7 @@ fn block_replaced_tickets(tickets: &mut [HeldTicket]) {
     apply_revocations(tickets, &revocations);
 }
 
-fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
+pub(crate) fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
     match std::fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some).with_path(path),

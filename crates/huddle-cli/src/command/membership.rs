@@ -1,10 +1,11 @@
 //! Commands that create a group or change who takes part in it.
 
 use std::io::{self, IsTerminal};
+use std::time::Duration;
 
 use anyhow::Result;
-use huddle_api::{DeletionQuery, JoinRequest};
-use huddle_engine::{GroupSettings, Phase, Request, Status};
+use huddle_api::{DeletionQuery, EntryQuery, JoinRequest, Order, Scope};
+use huddle_engine::{EntryKind, GroupSettings, Phase, Request, Status};
 use huddle_types::{Currency, PublicKey};
 use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
@@ -13,6 +14,8 @@ use super::context::{Context, GroupContext};
 use super::files::read_secret_argument;
 use super::output::build_error;
 use super::submission::{POLL_INTERVAL, SubmitOptions, WaitOptions};
+
+const DISSOLUTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Found a group
 #[derive(clap::Args)]
@@ -225,6 +228,17 @@ pub struct DeleteCommand {
     discard_records: bool,
 }
 
+/// Waits for the phase `dissolved` if the selected group's dissolution is final. Its voters still sign the closing
+/// certificate after that.
+async fn wait_for_dissolution(context: &Context) -> Result<()> {
+    let client = context.connect_group().await?.client;
+    let query = EntryQuery { scope: Scope::All, order: Order::Descending, ..EntryQuery::default() };
+    if client.read_entries(query).await?.entries.iter().any(|entry| entry.kind == EntryKind::Dissolved) {
+        client.wait_for_status(|status| status.phase == Phase::Dissolved).await?;
+    }
+    Ok(())
+}
+
 impl DeleteCommand {
     /// Refuses to discard the records of one of several groups by default. The node refuses a running one itself.
     async fn select_group(&self, context: &Context) -> Result<huddle_types::GroupId> {
@@ -244,6 +258,8 @@ impl DeleteCommand {
     }
 
     pub async fn run(self, context: &Context) -> Result<()> {
+        // After a failure or the timeout, the node decides whether the group can be deleted.
+        let _ = tokio::time::timeout(DISSOLUTION_TIMEOUT, wait_for_dissolution(context)).await;
         // A whole id also selects a group whose store does not open.
         let group_id = match context.parse_group_id() {
             Ok(Some(group_id)) => group_id,

@@ -1,6 +1,8 @@
 //! A stall's sales, price codes and vendor identity.
 
-use huddle_types::{Amount, Checkpoint, Instant, Item, KeySeed, Operation, Price, RecordBody, VendorIdentity};
+use huddle_types::{
+    Amount, Checkpoint, Instant, Item, KeySeed, Operation, Price, PublicKey, RecordBody, VendorIdentity,
+};
 use rand::RngExt;
 
 use super::Engine;
@@ -30,6 +32,24 @@ impl Engine {
     /// Returns whether this device can submit nothing more. After a dissolution that is so before the phase shows it.
     pub fn has_ended(&self) -> bool {
         self.check_can_submit().is_err()
+    }
+
+    /// Returns the issuer of this group, if it is a stall of whose staff this device is or was.
+    pub fn get_own_stall_issuer(&self) -> Option<PublicKey> {
+        let genesis = self.ledger.genesis();
+        (genesis.get_takings_account().is_some() && !self.is_customer()).then_some(genesis.issuer)
+    }
+
+    /// Returns whether this member has asked to leave, and has not seen that ordered. It is false for a backup that no
+    /// other member has checked.
+    pub fn has_unconfirmed_leave(&self) -> bool {
+        let is_intact = !self.signer.is_restored || self.signer.is_verified();
+        is_intact && self.local.is_leaving && self.has_ledger() && !self.is_account_closed()
+    }
+
+    /// Returns whether a new group would have the same ledger rules as this one.
+    pub fn has_latest_rules(&self) -> bool {
+        self.ledger.genesis().is_v4()
     }
 
     /// Returns a price of `amount` with a new reference.

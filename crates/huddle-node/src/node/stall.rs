@@ -10,61 +10,78 @@ use huddle_types::{GroupId, VendorIdentity};
 use super::Node;
 use crate::error::{Error, Result};
 use crate::group::{Group, block_on};
+use crate::stall_files::StallRecord;
+
+type StallRecords = BTreeMap<GroupId, StallRecord>;
 
 impl Node {
     /// Opens a stall under the operator-signed `identity`, with this device as its till. If this device is already the
-    /// till of an open stall of that vendor, this returns it, or fails if it cannot take payments now. It waits up to
-    /// 3 s for a quorum of several voters. Otherwise the new stall replaces one that has ended here, or whose store is lost.
+    /// till or a voter of that vendor's open stall, this returns it, or fails if it cannot take payments now. It waits up
+    /// to 3 s for a quorum of several voters. Otherwise the new stall replaces the vendor's latest one on this device.
     pub fn open_stall(&self, identity: &VendorIdentity) -> Result<Group> {
-        let guard = self.device.stall_opening_lock.lock();
-        let stalls = self.read_stalls(identity)?;
-        // Several stalls have no successor if a record between them is missing. The greatest candidate is the latest: by
-        // a missing predecessor, then by a lost store, then by the creation time.
-        let mut candidates = Vec::new();
-        for group_id in iter_chain_heads(&stalls) {
-            let Some(group) = self.find_intact_group(group_id)? else {
-                candidates.push(match self.is_discarded_branch(&stalls, group_id) {
-                    true => (false, 0, group_id),
-                    false => (has_unrecorded_predecessor(&stalls, group_id), u64::MAX, group_id),
-                });
-                continue;
-            };
-            let status = group.get_status()?;
-            let has_ended = has_ended_permanently(&group)?;
-            let is_till = status.stall.as_ref().is_some_and(|stall| stall.till == status.key);
-            if is_till && !has_ended {
-                drop(guard);
-                return check_accepts_payments(&group).map(|()| group);
-            } else if has_ended {
-                let created_ms = group.read(|engine, _| Ok(engine.get_creation_timestamp_ms()))?;
-                candidates.push((is_till && has_unrecorded_predecessor(&stalls, group_id), created_ms, group_id));
-            }
-        }
-        self.found_stall(identity, candidates.into_iter().max().map(|(.., group_id)| group_id))
+        self.continue_stall_chain(identity, None)
     }
 
     /// Opens a stall that replaces `group`, of whose staff this device is, with this device as its till. It needs no
     /// quorum in `group`, and settlement pays both to the vendor. If stalls on this device already replace `group`,
     /// this returns the latest, or fails if that cannot take payments now. If the latest has ended or its store is lost,
-    /// the new stall replaces that one.
+    /// the new stall replaces that one. If `group` is itself this device's working replacement, this returns it.
     pub fn reopen_stall(&self, group: &Group) -> Result<Group> {
-        let guard = self.device.stall_opening_lock.lock();
         let identity = group.read(|engine, _| {
             engine.get_vendor_identity()?.ok_or(EngineError::PermissionDenied { role: "vendor's staff" })
         })?;
-        let stalls = self.read_stalls(&identity)?;
-        let latest_id = iter_chain_heads(&stalls)
-            .filter(|&head_id| iter_chain(&stalls, head_id).any(|id| id == group.get_id()))
-            .min_by_key(|&head_id| self.is_discarded_branch(&stalls, head_id))
-            .unwrap_or(group.get_id());
-        if latest_id != group.get_id()
-            && let Some(replacement) = self.find_intact_group(latest_id)?
-            && !has_ended_permanently(&replacement)?
-        {
-            drop(guard);
-            return check_accepts_payments(&replacement).map(|()| replacement);
+        self.continue_stall_chain(&identity, Some(group.get_id()))
+    }
+
+    /// Returns the running stall that satisfies the request, if there is one. Otherwise this founds a stall that names the
+    /// vendor's latest one on this device, whatever its state, and inherits the device's ticket blocks. With `reopened_id`,
+    /// only that stall and its successors count.
+    fn continue_stall_chain(&self, identity: &VendorIdentity, reopened_id: Option<GroupId>) -> Result<Group> {
+        let guard = self.device.stall_opening_lock.lock();
+        let stalls = self.read_stalls(identity)?;
+        let is_requested = |head_id: &GroupId| {
+            reopened_id.is_none_or(|reopened_id| iter_chain(&stalls, *head_id).any(|id| id == reopened_id))
+        };
+        let head_ids = Vec::from_iter(iter_chain_heads(&stalls).filter(is_requested));
+        for &head_id in &head_ids {
+            let Some(group) = self.find_intact_group(head_id)? else { continue };
+            if has_ended_permanently(&group)? {
+                continue;
+            }
+            let (status, record) = (group.get_status()?, stalls[&head_id]);
+            let satisfies_request = match reopened_id {
+                None => record.is_till || status.voters.contains(&status.key),
+                Some(reopened_id) => head_id != reopened_id,
+            };
+            if satisfies_request || is_retired(&status) {
+                drop(guard);
+                return check_accepts_payments(&group).map(|()| group);
+            }
+            // A repeated command selects the replacement that it founded.
+            if record.is_till
+                && record.previous_group.is_some()
+                && group.read(|engine, _| Ok(engine.has_latest_rules()))?
+            {
+                let result = check_accepts_payments(&group);
+                if result.is_ok() || is_sleeping(&status) && status.store_notice.is_none() {
+                    return result.map(|()| group);
+                }
+            }
         }
-        self.found_stall(&identity, Some(latest_id))
+        let group = self.found_stall(identity, self.select_latest_stall(&stalls, &head_ids).or(reopened_id))?;
+        self.carry_proofs_to(std::slice::from_ref(&group));
+        Ok(group)
+    }
+
+    /// Returns the latest of `head_ids` by creation time. There are several if this device has no record of a stall between
+    /// them. Among the device's own stalls, such a gap shows the later one even if its clock was reset.
+    fn select_latest_stall(&self, stalls: &StallRecords, head_ids: &[GroupId]) -> Option<GroupId> {
+        let has_own_gap = |id: GroupId| stalls[&id].is_till && has_unrecorded_predecessor(stalls, id);
+        let is_before_gap =
+            |id| stalls[&id].is_till && !has_own_gap(id) && head_ids.iter().any(|&other_id| has_own_gap(other_id));
+        let compute_rank =
+            |&id: &GroupId| (!self.is_discarded_branch(stalls, id), !is_before_gap(id), stalls[&id].created_ms);
+        head_ids.iter().copied().max_by_key(compute_rank)
     }
 
     /// Describes an invite, a stall's code or a price code, without joining.
@@ -91,24 +108,24 @@ impl Node {
     /// Lists the stalls that `group` replaces, latest first. The list continues through this device's deleted stalls.
     pub fn list_previous_stalls(&self, group: &Group) -> Result<Vec<GroupId>> {
         let Some(vendor) = group.read(|engine, _| Ok(engine.get_vendor_key()))? else { return Ok(Vec::new()) };
-        let mut stalls = self.device.runtime.state_directory.read_stalls(vendor)?;
-        let statuses = self.list_groups().into_iter().filter_map(|group| group.get_status().ok());
-        stalls.extend(statuses.filter_map(|status| Some((status.group_id, status.stall?.previous_group))));
+        let mut stalls = self.device.runtime.stall_files.read_stalls(vendor)?;
+        stalls.extend(self.list_groups().iter().filter_map(|each| Some((each.get_id(), each.build_stall_record()?))));
         Ok(iter_chain(&stalls, group.get_id()).skip(1).collect())
     }
 
-    /// Maps each stall of `identity` of whose staff this device is or was to the stall that it replaces.
-    fn read_stalls(&self, identity: &VendorIdentity) -> Result<BTreeMap<GroupId, Option<GroupId>>> {
+    /// Returns the stalls of `identity` of whose staff this device is or was.
+    fn read_stalls(&self, identity: &VendorIdentity) -> Result<StallRecords> {
         // A write may have failed when the group started, or the device was a customer then.
         self.list_groups().iter().try_for_each(Group::record_stall)?;
-        self.device.runtime.state_directory.read_stalls(identity.get_key())
+        self.device.runtime.stall_files.read_stalls(identity.get_key())
     }
 
     /// Returns whether `head_id` ends one of several branches of `stalls`, and each stall of that branch was deleted
     /// without a sale. A new stall can name only one branch, and prefers any other.
-    fn is_discarded_branch(&self, stalls: &BTreeMap<GroupId, Option<GroupId>>, head_id: GroupId) -> bool {
+    fn is_discarded_branch(&self, stalls: &StallRecords, head_id: GroupId) -> bool {
         let statements = self.list_ticket_evidence().unwrap_or_default();
-        let has_sibling = |id| stalls.values().filter(|&previous| Some(previous) == stalls.get(&id)).count() > 1;
+        let count_successors = |previous| stalls.values().filter(|record| record.previous_group == previous).count();
+        let has_sibling = |id| stalls.get(&id).is_some_and(|record| count_successors(record.previous_group) > 1);
         iter_chain(stalls, head_id).take_while(|id| statements.contains_key(id)).any(has_sibling)
     }
 
@@ -131,26 +148,25 @@ impl Node {
 }
 
 /// Iterates over the `stalls` that have no successor.
-fn iter_chain_heads(stalls: &BTreeMap<GroupId, Option<GroupId>>) -> impl Iterator<Item = GroupId> {
-    stalls.keys().copied().filter(|&id| !stalls.values().any(|&previous| previous == Some(id)))
+fn iter_chain_heads(stalls: &StallRecords) -> impl Iterator<Item = GroupId> {
+    stalls.keys().copied().filter(|&id| !stalls.values().any(|record| record.previous_group == Some(id)))
 }
 
 /// Iterates over `group_id` and its predecessors in `stalls`.
-fn iter_chain(stalls: &BTreeMap<GroupId, Option<GroupId>>, group_id: GroupId) -> impl Iterator<Item = GroupId> {
-    std::iter::successors(Some(group_id), |id| stalls.get(id).copied().flatten()).take(stalls.len() + 1)
+fn iter_chain(stalls: &StallRecords, group_id: GroupId) -> impl Iterator<Item = GroupId> {
+    std::iter::successors(Some(group_id), |id| stalls.get(id)?.previous_group).take(stalls.len() + 1)
 }
 
 /// Returns whether the predecessors of `group_id` in `stalls` lead to a stall without a record. Release 0.3.0 kept no
 /// record of a deleted stall.
-fn has_unrecorded_predecessor(stalls: &BTreeMap<GroupId, Option<GroupId>>, group_id: GroupId) -> bool {
+fn has_unrecorded_predecessor(stalls: &StallRecords, group_id: GroupId) -> bool {
     iter_chain(stalls, group_id).any(|id| !stalls.contains_key(&id))
 }
 
 /// Returns whether this device's part in `group` has ended for another cause than a storage fault. The stall of a
-/// retired till has not ended, because it continues on the new device.
+/// retired device has not ended, because it continues on the new device.
 fn has_ended_permanently(group: &Group) -> Result<bool> {
-    let Status { key, stall, fault, .. } = group.get_status()?;
-    if stall.is_some_and(|stall| stall.till == key) && fault.is_some_and(|fault| fault.code == "device_retired") {
+    if is_retired(&group.get_status()?) {
         return Ok(false);
     }
     group.read(|engine, _| Ok(engine.has_ended() && !engine.is_member_awaiting_storage()))
@@ -189,6 +205,10 @@ fn check_device_state(group: &Group) -> Result<()> {
         return Ok(());
     };
     Err(Error::GroupUnavailable { group_id: status.group_id, reason })
+}
+
+fn is_retired(status: &Status) -> bool {
+    status.fault.as_ref().is_some_and(|fault| fault.code == "device_retired")
 }
 
 fn is_sleeping(status: &Status) -> bool {

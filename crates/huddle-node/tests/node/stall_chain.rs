@@ -1,17 +1,18 @@
 //! The `previous_group` links from a till's latest stall reach all its earlier stalls. Settlement detects a missing
-//! statement only through those links.
+//! statement only through those links. Each new stall also inherits the ticket blocks of the earlier ones.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
-use huddle_node::Group;
-use huddle_node::engine::{Phase, Request};
-use huddle_node::types::GroupId;
+use huddle_node::engine::{Engine, Phase};
+use huddle_node::types::{GroupId, Item, PublicKey, SecretKey, TicketRevocation};
+use huddle_node::{Group, KEY_FILE_NAME};
 use rand::prelude::*;
 
+use crate::stalls::{dissolve_group, hand_over_vote, join_staff, wait_for_engine};
 use crate::support::*;
-use crate::tickets::{complete_purchase, issue_ticket, issue_vendor_identity};
+use crate::tickets::{complete_purchase, get_issuer, issue_ticket, issue_vendor_identity};
 
 #[derive(Debug, Clone, Copy)]
 enum Action {
@@ -24,45 +25,96 @@ enum Action {
     RemoveStore,
     CorruptStore,
     Restore,
+    Move,
+    TakeOver,
+    Block,
 }
 
 struct Scenario {
     till: Device,
     /// In the order of creation.
     stall_ids: Vec<GroupId>,
-    /// The contents of the groups directory after each creation.
+    /// The contents of the data directory after each creation.
     backups: Vec<BTreeMap<PathBuf, Vec<u8>>>,
     customer_count: u8,
+    blocked_keys: Vec<PublicKey>,
     rng: StdRng,
 }
 
 impl Scenario {
     fn new(seed: u64) -> Self {
         let (till, rng) = (Device::open(open_transport(LOOPBACK_UNICAST)), StdRng::seed_from_u64(seed));
-        Self { till, stall_ids: Vec::new(), backups: Vec::new(), customer_count: 0, rng }
+        Self { till, stall_ids: Vec::new(), backups: Vec::new(), customer_count: 0, blocked_keys: Vec::new(), rng }
     }
 
-    /// Closes the till, and lists the files of its groups.
+    /// Closes the till, and lists the files of its data directory.
     fn close_and_list_files(&self) -> Vec<PathBuf> {
         self.till.node.close();
-        let entries = fs::read_dir(self.till.directory.path().join("data/groups")).unwrap();
-        entries.map(|entry| entry.unwrap().path()).collect()
+        let list_entries = |name| fs::read_dir(self.till.directory.path().join(name)).unwrap();
+        let paths = ["data", "data/groups"].into_iter().flat_map(list_entries).map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.is_file() && !path.ends_with(KEY_FILE_NAME)).collect()
     }
 
-    /// Asserts that `result` is a refusal, the latest stall or a new one that names it.
-    fn check_opening(&mut self, result: huddle_node::Result<Group>) {
-        let status = match result {
-            Ok(group) => group.get_status().unwrap(),
+    /// Returns the till's group `stall_id` if it takes payments.
+    fn find_active_stall(&self, stall_id: Option<&GroupId>) -> Option<Group> {
+        let stall = self.till.node.get_group(*stall_id?).ok()?;
+        let status = stall.get_status().ok()?;
+        (status.phase == Phase::Voting && status.store_notice.is_none()).then_some(stall)
+    }
+
+    /// Reopens `reopened`, or opens a stall. Asserts that the result is a refusal, the latest stall, or a new one that names
+    /// it and has every block. An active stall is replaced only if it is `reopened`, and not the till's own replacement.
+    async fn check_opening(&mut self, reopened: Option<Group>) {
+        let latest_id = self.stall_ids.last().copied();
+        let expects_latest = self.find_active_stall(latest_id.as_ref()).is_some_and(|latest| {
+            let stall = latest.get_status().unwrap().stall.unwrap();
+            reopened.as_ref().map(Group::get_id) != latest_id
+                || stall.till == self.till.node.get_public_key() && stall.previous_group.is_some()
+        });
+        let result = match reopened {
+            Some(stall) => self.till.node.reopen_stall(&stall),
+            None => self.till.node.open_stall(&issue_vendor_identity()),
+        };
+        let group = match result {
+            Ok(group) if Some(group.get_id()) == latest_id => return,
+            result if expects_latest => panic!("expected the active stall, got {result:?}"),
+            Ok(group) => group,
             Err(error) => return assert_eq!(error.get_code(), "group_unavailable", "{error}"),
         };
-        let latest_id = self.stall_ids.last().copied();
-        if Some(status.group_id) != latest_id {
-            assert_eq!(status.stall.unwrap().previous_group, latest_id, "{:?}", self.stall_ids);
-            self.stall_ids.push(status.group_id);
-            let files = self.close_and_list_files().into_iter().map(|path| (path.clone(), fs::read(path).unwrap()));
-            self.backups.push(files.collect());
-            self.till.restart_node(LOOPBACK_UNICAST);
-        }
+        assert_eq!(group.get_status().unwrap().stall.unwrap().previous_group, latest_id, "{:?}", self.stall_ids);
+        wait_for_engine(&group, |engine, _| self.blocked_keys.iter().all(|key| engine.is_ticket_blocked(key))).await;
+        self.stall_ids.push(group.get_id());
+        let files = self.close_and_list_files().into_iter().map(|path| (path.clone(), fs::read(path).unwrap()));
+        self.backups.push(files.collect());
+        self.till.restart_node(LOOPBACK_UNICAST);
+    }
+
+    /// Has a new staff device replace `stall`, add the till to its staff, and leave.
+    async fn take_over_replacement(&mut self, stall: &Group) {
+        let staff = Device::open(open_transport(LOOPBACK_UNICAST));
+        join_staff(&staff, stall).await;
+        let replacement = match self.rng.random() {
+            true => staff.node.open_stall(&issue_vendor_identity()).unwrap(),
+            false => staff.node.reopen_stall(&staff.get_group()).unwrap(),
+        };
+        assert_eq!(replacement.get_status().unwrap().stall.unwrap().previous_group, Some(stall.get_id()));
+        hand_over_vote(&replacement, &join_staff(&self.till, &replacement).await).await;
+        self.stall_ids.push(replacement.get_id());
+    }
+
+    async fn block_ticket(&mut self, stall: &Group) {
+        let key = SecretKey::from_seed(self.rng.random()).get_public_key();
+        let item = Item::RevokeTicket(Box::new(TicketRevocation::sign(key, &get_issuer())));
+        let queue_block = |engine: &mut Engine, now| {
+            engine.queue_ticket_blocks(now, vec![item]);
+            Ok(())
+        };
+        stall.update(queue_block).unwrap();
+        self.blocked_keys.push(key);
+        // The node copies a block out of the store at its next scan.
+        let path = self.till.directory.path().join("data/ticket-blocks");
+        let has_key = |bytes: Vec<u8>| bytes.windows(32).any(|window| window == key.0);
+        wait_for_engine(stall, |_, _| fs::read(&path).is_ok_and(has_key)).await;
     }
 
     fn create_customer(&mut self) -> Device {
@@ -76,12 +128,20 @@ impl Scenario {
     async fn apply_action(&mut self, action: Action) {
         let stall_id = if self.rng.random() { self.stall_ids.last() } else { self.stall_ids.choose(&mut self.rng) };
         let stall = stall_id.and_then(|&id| self.till.node.get_group(id).ok());
-        let status = stall.as_ref().and_then(|stall| stall.get_status().ok());
-        let is_active = status.is_some_and(|status| status.phase == Phase::Voting && status.store_notice.is_none());
+        let is_active = self.find_active_stall(stall_id).is_some();
         println!("{action:?}, is_active {is_active}, {stall_id:?}");
         match (action, stall) {
-            (Action::Open, _) => self.check_opening(self.till.node.open_stall(&issue_vendor_identity())),
-            (Action::Reopen, Some(stall)) => self.check_opening(self.till.node.reopen_stall(&stall)),
+            (Action::Open, _) => self.check_opening(None).await,
+            (Action::Reopen, Some(stall)) => self.check_opening(Some(stall)).await,
+            (Action::TakeOver, Some(stall)) if is_active && stall_id == self.stall_ids.last() => {
+                self.take_over_replacement(&stall).await;
+            }
+            (Action::Block, Some(stall)) if is_active => self.block_ticket(&stall).await,
+            (Action::Move, _) => {
+                self.till.node.close();
+                fs::remove_dir_all(self.till.directory.path().join("state")).unwrap();
+                self.till.restart_node(LOOPBACK_UNICAST);
+            }
             (Action::Sell, Some(stall)) if is_active => {
                 complete_purchase(&self.create_customer(), &stall.create_stall_code().unwrap(), "order").await;
             }
@@ -95,8 +155,7 @@ impl Scenario {
             }
             (Action::Dissolve | Action::Delete, Some(stall)) => {
                 if is_active {
-                    stall.submit("end".parse().unwrap(), Request::Dissolve {}).unwrap();
-                    wait_for_phase(&stall, Phase::Dissolved).await;
+                    dissolve_group(&stall).await;
                 }
                 if let Action::Delete = action
                     && let Err(error) = self.till.node.delete_group(stall.get_id(), true)
@@ -122,11 +181,26 @@ impl Scenario {
 #[tokio::test]
 async fn every_new_stall_names_the_latest_one_in_random_sequences() {
     use Action::*;
-    let actions = [Open, Open, Reopen, Reopen, Draw, Sell, Dissolve, Delete, RemoveStore, CorruptStore, Restore];
+    let actions = [
+        Open,
+        Open,
+        Reopen,
+        Reopen,
+        Draw,
+        Sell,
+        Dissolve,
+        Delete,
+        RemoveStore,
+        CorruptStore,
+        Restore,
+        Move,
+        TakeOver,
+        Block,
+    ];
     for seed in 0..16 {
         println!("seed {seed}");
         let mut scenario = Scenario::new(seed);
-        for _ in 0..40 {
+        for _ in 0..50 {
             let action = *actions.choose(&mut scenario.rng).unwrap();
             scenario.apply_action(action).await;
         }

@@ -3,8 +3,8 @@
 use std::fs;
 
 use huddle_node::Group;
-use huddle_node::engine::{ErrorClass, Phase, Request};
-use huddle_node::types::GroupId;
+use huddle_node::engine::{Engine, ErrorClass, Phase, Request};
+use huddle_node::types::{GroupId, Instant};
 
 use crate::support::*;
 use crate::tickets::{complete_purchase, issue_vendor_identity, open_vendor_stall};
@@ -25,9 +25,39 @@ pub fn replace_store(device: &mut Device, group_id: GroupId, content: Option<&[u
     device.restart_node(LOOPBACK_UNICAST);
 }
 
-async fn dissolve_and_delete_group(device: &Device, group: &Group) {
+pub async fn dissolve_group(group: &Group) {
     group.submit("end".parse().unwrap(), Request::Dissolve {}).unwrap();
     wait_for_phase(group, Phase::Dissolved).await;
+}
+
+pub async fn wait_for_engine(group: &Group, is_expected: impl Fn(&Engine, Instant) -> bool) {
+    await_with_timeout(async {
+        while !group.read(|engine, now| Ok(is_expected(engine, now))).unwrap() {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+}
+
+/// Adds `device` to the staff of `stall`, and waits until it holds the whole log.
+pub async fn join_staff(device: &Device, stall: &Group) -> Group {
+    let joined = device.node.join_group(&stall.create_invite().unwrap(), "staff").unwrap();
+    wait_for_phase(&joined, Phase::Following).await;
+    wait_for_engine(&joined, |engine, now| engine.get_status(now).missing_entry_count == 0).await;
+    joined
+}
+
+/// Has the only voter leave `stall`, and waits until `successor` has its vote.
+pub async fn hand_over_vote(stall: &Group, successor: &Group) {
+    stall.update(Engine::leave).unwrap();
+    let key = successor.get_status().unwrap().key;
+    wait_for_engine(successor, |engine, now| engine.get_status(now).voters == [key]).await;
+    wait_for_phase(successor, Phase::Voting).await;
+    wait_for_phase(stall, Phase::Left).await;
+}
+
+async fn dissolve_and_delete_group(device: &Device, group: &Group) {
+    dissolve_group(group).await;
     device.node.delete_group(group.get_id(), true).unwrap();
 }
 
@@ -72,8 +102,9 @@ async fn deleting_an_empty_stall_keeps_its_successor_the_latest() {
         complete_purchase(&customer, &code, "order").await;
         dissolve_and_delete_group(&till, &till.get_group()).await;
         let empty = open_stall(&till);
+        dissolve_group(&empty).await;
         let successor = till.node.reopen_stall(&empty).unwrap();
-        dissolve_and_delete_group(&till, &empty).await;
+        till.node.delete_group(empty.get_id(), true).unwrap();
         successor.submit("end".parse().unwrap(), Request::Dissolve {}).unwrap();
         wait_for_phase(&successor, Phase::Dissolved).await;
         let expected_id = successor.get_id();
@@ -178,12 +209,7 @@ async fn open_stall_with_four_voters() -> (Device, [Device; 3]) {
     for group in staff.each_ref().map(|device| device.node.join_group(&create_invite(), "staff").unwrap()) {
         wait_for_phase(&group, Phase::Voting).await;
     }
-    await_with_timeout(async {
-        while till.get_group().get_status().unwrap().voter_count < 4 {
-            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-        }
-    })
-    .await;
+    wait_for_engine(&till.get_group(), |engine, now| engine.get_status(now).voter_count == 4).await;
     (till, staff)
 }
 
@@ -223,4 +249,36 @@ async fn new_stall_prefers_another_branch_to_one_that_was_deleted_without_a_sale
     till.get_group().submit("end".parse().unwrap(), Request::Dissolve {}).unwrap();
     wait_for_phase(&joined, Phase::Dissolved).await;
     assert_eq!(get_previous_group(&open_stall(&staff)), Some(code.genesis.compute_group_id()));
+}
+
+#[tokio::test]
+async fn staff_without_a_vote_name_the_running_stall_and_not_an_earlier_deleted_one() {
+    let (till, code, customer) = open_vendor_stall();
+    let staff = Device::open(open_transport(LOOPBACK_UNICAST));
+    let first = join_staff(&staff, &till.get_group()).await;
+    complete_purchase(&customer, &code, "order").await;
+    dissolve_group(&till.get_group()).await;
+    wait_for_phase(&first, Phase::Dissolved).await;
+    staff.node.delete_group(first.get_id(), true).unwrap();
+    dissolve_group(&open_stall(&till)).await;
+    let third = join_staff(&staff, &open_stall(&till)).await;
+    till.node.close();
+    assert_eq!(get_previous_group(&open_stall(&staff)), Some(third.get_id()));
+}
+
+#[tokio::test]
+async fn leaver_keeps_the_statement_of_an_empty_stall_only_if_the_till_is_lost() {
+    for is_till_lost in [true, false] {
+        let (till, _, mut staff) = open_vendor_stall();
+        join_staff(&staff, &till.get_group()).await;
+        if is_till_lost {
+            till.node.close();
+            staff.restart_node(LOOPBACK_UNICAST);
+        }
+        let joined = staff.get_group();
+        joined.update(Engine::leave).unwrap();
+        wait_for_phase(&joined, if is_till_lost { Phase::Leaving } else { Phase::Left }).await;
+        staff.node.delete_group(joined.get_id(), true).unwrap();
+        assert_eq!(staff.node.list_ticket_evidence().unwrap().contains_key(&joined.get_id()), is_till_lost);
+    }
 }

@@ -8,7 +8,7 @@ use huddle_node::types::{
 
 use crate::support::{Device, LOOPBACK_UNICAST, await_with_timeout, open_transport, wait_for_phase};
 
-fn get_issuer() -> SecretKey {
+pub fn get_issuer() -> SecretKey {
     SecretKey::from_seed([1; 32])
 }
 

@@ -1,0 +1,13 @@
+# Bug 285: after a handover or a move, a new stall named no predecessor
+
+- **Found by** the operator tester, a model.
+- **Symptom.** The till left, and the staff device that had taken its vote ran `stall open`. Or the till deleted its stall, and its data directory moved. Without
+  the first statement, `settle` then paid 5.00 of 45.00 with status 0, and `reissue` issued 50.00 of a remainder of 10.00.
+- **Cause.** `open_stall` neither returned nor named a running stall of another founder. The records of stalls were only in the state directory.
+- **Fix.** `open` and `reopen` share `continue_stall_chain`: return the running stall that satisfies the request, or else name the vendor's latest one, whatever
+  its state. Both directories hold the records. These now have the creation time, so a deleted stall no longer outranks a later one of another branch.
+- **Tests.** The seeded sequences of `huddle-node/tests/node/stall_chain.rs` now include takeovers, moves and blocks, and restore the records too.
+  `staff_without_a_vote_name_the_running_stall_and_not_an_earlier_deleted_one`.
+- **Cost.** A second small file per stall. Staff of a running stall can no longer found an unlinked one.
+- **Limit.** That of [bug 267](bug-267-restored-empty-stall-unlinked-its-successor.md): a stall names one predecessor. Among several branches, the founders' clocks choose it. A device with only the key, or
+  with a backup from before a stall and no state directory, has no record of that stall.
