@@ -1,20 +1,32 @@
-# Bug 275: a one-way outage defeats the quorum check of a purchase
+# Bug 275: a one-way outage defeated the quorum check of a purchase (partly open)
 
 - **Found by** the core tester, a model. Release 0.3.0 has it too.
 - **Symptom.** Two of four staff send but do not receive. A purchase with a timeout of 5 s, submitted 4 to 6 s into that outage, applied
   30 s later. The status reported no needed voters meanwhile.
 - **Cause.** Any frame counted as presence, and a voter that receives nothing still sends probes.
-- **Fix.** Frames count only if a quorum's events also descend from an event that the carrier created at most two carrier delays (each a
-  round trip and a gossip period) before the request. Otherwise it needs answers to a clock query. In a stall that unheard voters do not
-  explain, the status also lists those that have created no event for 2 s although the creation rule asks for one.
-- **Cost.** None that shows over seeds 1 to 4 of `busy_stall`: the mean p50 was 0.95 s before and 0.94 s after.
-- **Failed attempt.** Requiring an event from after the request passed both tests below. But that p50 rose to 1.43 s, and
-  `four_tills_carry_the_purchases_of_a_few_busy_customers` failed with a p99 of 2.1 s against its limit of 2 s.
-- **What remains.** A one-way outage of a busy stall that starts within two carrier delays before the request, about 0.3 to 0.6 s on the
-  simulated radio. The argument of bug 229 does not cover this: the attempt above closes it, at that cost.
-- **Tests.** `purchase_lapses_while_voters_of_its_quorum_send_but_do_not_receive`.
+- **Fix.** Frames count only if the carrier has ordered an event within four carrier delays (each a round trip and a gossip period), and
+  has ordered an own event that it created since the last longer gap. Otherwise it needs answers to a clock query. If unheard voters do not
+  explain a stall, the status also lists those that have created no event for 2 s although the creation rule asks for one.
+- **Backups.** A carrier now waits for its query more often. So its backups also count its messages as presence, and drop a request that an
+  event carries without a query of their own.
+- **Cost,** in the simulator:
+
+  | Measure | Seeds | Before | After |
+  | --- | --- | --- | --- |
+  | `busy_stall`, mean p50 | 12 | 0.95 s | 0.97 s |
+  | `busy_stall`, mean and range of p99; no run rejected a transfer | 12 | 10.7 s, 2.9 to 37 s | 10.6 s, 3.5 to 25 s |
+  | `market`, p50 | 2 | 3.4 and 2.9 s | 4.9 and 3.6 s |
+  | `market`, p99 | 2 | 28 and 52 s | 59 and 53 s |
+  | `market`, rejected transfers | 2 | 0 and 19 | 17 and 13 |
+  | `market`, clock queries | 2 | 9,571 and 9,549 | 11,144 and 10,935 |
+  | Mean bytes of a purchase at four idle tills | 16 | 11,027 | 10,397 |
+
+- **Failed attempts.**
+  - Requiring that a quorum cites an event from after the request raised the p50 of `busy_stall` to 1.43 s.
+  - Commit `c0692e8` required that of an event from at most two carrier delays before it. Seed 922193651 of `busy_stall` then had a p99 of 95 s and
+    2,954 rejected transfers. With the present fix it has 9.9 s and none.
+  - Any recently ordered event is no proof: after an idle period, a minority's new events can complete the ordering of old ones.
+- **What remains.** A purchase that arrives within four carrier delays, about 0.7 to 1.2 s on the simulated radio, after a one-way outage has
+  stopped a busy stall's order.
+- **Tests.** `purchase_lapses_while_voters_of_its_quorum_send_but_do_not_receive`. The tester's script passes on real nodes.
   `purchase_lapses_if_a_one_way_outage_of_a_busy_stall_has_just_started` is expected to fail.
-
-## Undone, so the bug is open
-
-The fix and its tests are in commit `c0692e8`. [Bug 558](bug-558-purchase-after-a-rejected-payment-failed-as-overlap.md) has the reason.

@@ -25,7 +25,6 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - In a dispute, the oldest of an account's over 32 refunds may count as unexplained credit.
 - Phase `asleep` may hide a missing second copy of the log.
 - A voter with only its key reads an empty `submitted-entries` while it joins.
-- A sole till that crashes after it stored the event of a purchase applies that purchase at its restart, however late.
 
 ## Hangs and refusals
 

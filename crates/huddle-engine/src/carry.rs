@@ -135,9 +135,8 @@ impl ItemQueue {
             }
             match (is_blocked, held.carriers.is_empty()) {
                 (true, _) if now - held.received_at > ORDERING_TIMEOUT => {}
-                (false, true) if awaits_quorum(&held) => self.held.push(held),
-                (false, true) if is_needed(&self.carried_runs, &held.item, &has_effect) => self.push_item(held.item),
-                (false, true) => {}
+                (false, true) if !is_needed(&self.carried_runs, &held.item, &has_effect) => {}
+                (false, true) if !awaits_quorum(&held) => self.push_item(held.item),
                 _ => self.held.push(held),
             }
         }

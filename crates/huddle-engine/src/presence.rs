@@ -5,7 +5,7 @@ use std::time::Duration;
 use huddle_types::Instant;
 
 /// Ordering counts as stalled once work has waited this long without progress.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// While ordering makes progress, a voter is missing once it has been silent for this long.
 const ACTIVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The voters of a stalled group take turns to probe each other.

@@ -56,6 +56,12 @@ impl Container {
         Ok(())
     }
 
+    /// Defers every later operation for good, including those with which redb closes.
+    pub fn abandon_writes(&self) {
+        self.lock_deferred().push_back(Operation::Sync);
+        self.is_abandoned.store(true, Ordering::SeqCst);
+    }
+
     pub fn is_abandoned(&self) -> bool {
         self.is_abandoned.load(Ordering::SeqCst)
     }

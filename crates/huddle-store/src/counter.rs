@@ -20,7 +20,8 @@ pub const MAX_COUNTER_BYTES: usize = SLOT_BYTES - 64;
 pub enum CounterOrder {
     /// Once the commit is durable.
     AfterStore,
-    /// At the same time, so that both syncs take as long as one. A crash can leave either of them undone.
+    /// At the same time, so that both syncs take as long as one. A crash can leave either of them undone. If the store's
+    /// commit fails with [`StoreError::DiskFull`], the value is erased, which leaves the previous one.
     Concurrent,
 }
 
@@ -59,25 +60,38 @@ impl Counter {
         Ok(Self { disk, is_blocking, write_count, initial_value, unwritten: None, running: None })
     }
 
+    /// Returns a counter with the durable value of this one.
+    pub fn reopen_disk(&self) -> Result<Self> {
+        Self::open(self.disk.clone(), self.is_blocking)
+    }
+
     /// Returns `store_commit` together with the write of the unwritten value.
     pub fn join_commit(&mut self, store_commit: Option<Commit>) -> Option<Commit> {
         let Some((value, order)) = &self.unwritten else { return store_commit };
         let (disk, order, is_blocking, write_count) =
             (self.disk.clone(), *order, self.is_blocking, self.write_count + 1);
         let slot = codec::encode(&(compute_checksum(write_count, value), write_count, Bytes::new(value)));
-        let write_counter = move || {
-            let result = disk.write(write_count % 2 * SLOT_BYTES as u64, &slot).and_then(|()| disk.sync_data());
+        let write_slot = move |bytes: &[u8]| {
+            let result = disk.write(write_count % 2 * SLOT_BYTES as u64, bytes).and_then(|()| disk.sync_data());
             // `DiskFull` would tell the caller that the store's commit did not happen.
             result.map_err(|error| StoreError::Io(format!("cannot write the rollback counter: {error}")))
         };
         let write_store = move || store_commit.map_or(Ok(()), |commit| commit.run());
-        self.running = Some(Commit::new(move || match order {
-            CounterOrder::AfterStore => write_store().and_then(|()| write_counter()),
-            CounterOrder::Concurrent if is_blocking => std::thread::scope(|scope| {
-                let counter_thread = std::thread::Builder::new().spawn_scoped(scope, write_counter)?;
-                write_store().and(counter_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-            }),
-            CounterOrder::Concurrent => write_store().and(write_counter()),
+        self.running = Some(Commit::new(move || {
+            let write_counter = || write_slot(&slot);
+            let result = match order {
+                CounterOrder::AfterStore => write_store().and_then(|()| write_counter()),
+                CounterOrder::Concurrent if is_blocking => std::thread::scope(|scope| {
+                    let counter_thread = std::thread::Builder::new().spawn_scoped(scope, write_counter)?;
+                    write_store().and(counter_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+                }),
+                CounterOrder::Concurrent => write_store().and(write_counter()),
+            };
+            if order == CounterOrder::Concurrent && result == Err(StoreError::DiskFull) {
+                // If this fails too, the counter holds either value, as after a crash.
+                let _ = write_slot(&vec![0; slot.len()]);
+            }
+            result
         }));
         self.running.clone()
     }

@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::container::{Container, sync_disk};
-use crate::layout::{EXTENTS_OFFSET, MappedDisk, rewrite_range};
+use crate::layout::{EXTENTS_OFFSET, MappedDisk, WAL_OFFSET, rewrite_range};
 use crate::wal::{Cursor, MAX_PAYLOAD_BYTES};
 use crate::{Commit, Direction, Key, Result, StoreError, Table};
 
@@ -50,6 +50,8 @@ pub(crate) struct Database {
     running: Option<(Commit, Arc<Buffer>)>,
     /// The result of the last finished commit.
     commit_result: Result<()>,
+    /// Whether another database may have written to `file`, so that `mapped` and `wal` are stale.
+    is_read_only: bool,
 }
 
 /// Opens and verifies redb without writing to `mapped`.
@@ -105,6 +107,7 @@ impl Database {
             is_last_commit_unsealed: false,
             running: None,
             commit_result: Ok(()),
+            is_read_only: false,
         };
         database.replay_wal()?;
         Ok(database)
@@ -229,8 +232,10 @@ impl Database {
     }
 
     pub fn start_commit(&mut self) -> Result<Option<Commit>> {
-        // After any other failure, the page cache may show writes that never reach the disk.
-        self.finish_commit().or_else(|error| if error == StoreError::DiskFull { Ok(()) } else { Err(error) })?;
+        self.check_recoverable()?;
+        if self.is_read_only {
+            return Err(StoreError::DiskFull);
+        }
         if !self.has_uncommitted_writes() {
             return Ok(None);
         }
@@ -249,6 +254,24 @@ impl Database {
         (self.running, self.new_writes) = (Some((commit.clone(), flushed)), Some(Vec::new()));
         self.is_last_commit_unsealed = true;
         Ok(Some(commit))
+    }
+
+    /// Allocates the space that the last commit lacked, makes this database read-only, and returns its file.
+    pub fn release_file(&mut self) -> Result<Arc<dyn StorageBackend>> {
+        self.check_recoverable()?;
+        rewrite_range(&*self.file, WAL_OFFSET..EXTENTS_OFFSET)?;
+        if !self.is_read_only {
+            self.container.reserve_space()?;
+            self.container.abandon_writes();
+            (self.is_read_only, self.commit_result) = (true, Err(StoreError::DiskFull));
+        }
+        Ok(self.file.clone())
+    }
+
+    /// Finishes the running commit, and returns its error unless that is [`StoreError::DiskFull`]. After any other failure,
+    /// the page cache may show writes that never reach the disk.
+    fn check_recoverable(&mut self) -> Result<()> {
+        self.finish_commit().or_else(|error| if error == StoreError::DiskFull { Ok(()) } else { Err(error) })
     }
 
     /// Returns redb to its durable state. The buffer still holds the writes of the failed flush, or what replaced them.

@@ -167,6 +167,13 @@ impl Store {
         self.database.finish_commit().and(counter_result)
     }
 
+    /// After [`StoreError::DiskFull`], returns a store on the same locked files without the uncommitted writes. Fails while
+    /// the disk is full. Once it has space, `self` stays readable but refuses every commit, even if this call fails.
+    pub fn reopen_files(&mut self) -> Result<Self> {
+        let store = Self::open_disk(self.database.release_file()?)?;
+        Ok(Self { counter: self.counter.as_ref().map(Counter::reopen_disk).transpose()?, ..store })
+    }
+
     /// Returns whether [`Self::commit`] has anything to write.
     pub fn has_uncommitted_writes(&self) -> bool {
         self.journal.has_unflushed_events() || self.database.has_uncommitted_writes()

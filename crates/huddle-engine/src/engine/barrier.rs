@@ -49,6 +49,13 @@ pub(super) struct Barriers {
     next_probe_at: Instant,
 }
 
+impl Barriers {
+    /// Returns the requests alone, which a restarted engine must prove again.
+    pub fn discard_proofs(self) -> Self {
+        Self { last_requested: self.last_requested, awaited: self.awaited, ..Self::default() }
+    }
+}
+
 impl Engine {
     /// Starts proving that this node holds every entry that is final at any member now. That wakes an idle group.
     pub fn request_barrier(&mut self, now: Instant) -> Barrier {

@@ -227,9 +227,12 @@ impl Engine {
     /// Takes over the items that their first carrier has not put into an event.
     pub(super) fn release_backup_items(&mut self) {
         let delay = self.get_carrier_delay();
-        // A carrier that is still heard has probably carried the item in an event that this node cannot read yet.
+        let mut items = std::mem::take(&mut self.items);
+        // A carrier that is still heard probably awaits the answers to its clock query, or has carried the item in an event
+        // that this node cannot read yet.
         let get_timeout = |carrier, due_since: Instant| {
-            let silent_at = self.gossip.get_last_heard(carrier).unwrap_or_default() + 2 * delay;
+            let heard_at = self.ledger.roster().find_voter(carrier).and_then(|voter| self.get_last_heard(voter));
+            let silent_at = heard_at.unwrap_or_default() + 2 * delay;
             silent_at.clamp(due_since + delay, due_since + CARRIER_COUNT as u32 * delay)
         };
         let is_early = |item: &Item| {
@@ -242,7 +245,6 @@ impl Engine {
         let can_carry = |item: &Item| self.ledger.can_carry(item);
         // In a busy group the earlier carriers wait for the same frames. In an idle one, only a takeover starts a query.
         let is_busy = self.consensus.has_unordered_payload();
-        let mut items = std::mem::take(&mut self.items);
         let awaits_quorum = |held: &HeldItem| (is_busy || held.carriers.is_empty()) && self.awaits_quorum(held);
         let timeout = items.release_items(self.now, get_timeout, is_early, awaits_quorum, can_carry, is_live);
         self.items = items;

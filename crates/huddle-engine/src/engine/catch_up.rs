@@ -224,7 +224,7 @@ impl Engine {
         (self.contact.far_behind_since, self.contact.returning_until) = Default::default();
         self.local.missed_ranges.push(missed);
         self.save_local_state();
-        self.progress.record_ordered(self.now);
+        self.record_ordering_progress();
         self.report.request_sync(self.now);
         self.replay_journal()?;
         self.order_received_events()?;

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use huddle_store::{Commit, Result as StoreResult, StoreError};
 use huddle_types::{Event, EventRef, Instant, Transmit};
+use rand::RngExt;
 
 use super::Engine;
 use super::report::SYNC_DELAY;
-use crate::{Error, FailureStore, Notification, Result, SubmissionId};
+use crate::{Config, Error, FailureStore, Notification, Result, SubmissionId};
 
 const STORAGE_FAULT_CODE: &str = "storage_failed";
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -57,6 +58,8 @@ pub(super) struct Commits {
     pub last_synced_event: Option<EventRef>,
     /// The own event that no commit covers yet.
     pub unsynced_event: Option<Arc<Event>>,
+    /// Whether an own event that is not durable yet holds a purchase.
+    pub has_unsynced_purchase: bool,
     is_delegated: bool,
     /// When the running commit started.
     started_at: Option<Instant>,
@@ -131,6 +134,9 @@ impl Engine {
     }
 
     fn start_sync(&mut self) -> StoreResult<Option<Commit>> {
+        if self.must_discard_event() {
+            return Err(StoreError::DiskFull);
+        }
         self.outbox.save_changes(&mut self.store);
         self.save_signer();
         self.save_report();
@@ -156,7 +162,7 @@ impl Engine {
             self.commits.last_duration = self.now - started_at;
         }
         self.store.finish_commit().inspect_err(|error| self.withdraw_queued_submissions(error))?;
-        self.commits.last_synced_event = self.local.last_event;
+        (self.commits.last_synced_event, self.commits.has_unsynced_purchase) = (self.local.last_event, false);
         if self.commits.queued.remove_covered() | self.commits.failed.remove_covered() {
             self.notifications.push_back(Notification::SubmissionsSynced);
         }
@@ -199,8 +205,7 @@ impl Engine {
     /// Stops the node. It continues by itself only after a full disk, which leaves the store intact.
     pub(super) fn handle_store_error(&mut self, error: &StoreError) {
         if self.fault.is_none() && *error == StoreError::DiskFull {
-            self.commits.retry_at = Some(self.now + FULL_DISK_RETRY_INTERVAL);
-            self.set_deadline(self.commits.retry_at);
+            self.schedule_sync_retry();
         }
         self.commits.error = Some(error.clone());
         self.notifications.push_back(Notification::SubmissionsSynced);
@@ -213,13 +218,56 @@ impl Engine {
         if !self.check_timer(self.commits.retry_at) {
             return;
         }
-        self.commits.retry_at = self.sync_store().is_err().then(|| self.now + FULL_DISK_RETRY_INTERVAL);
-        self.set_deadline(self.commits.retry_at);
-        if self.commits.retry_at.is_none() {
-            tracing::info!("the store is writable again");
-            (self.fault, self.commits.error) = (None, None);
-            self.start_recovery();
-            self.update_phase();
+        self.commits.retry_at = None;
+        match if self.must_discard_event() { self.restart_from_store() } else { self.repeat_commit() } {
+            Ok(()) => tracing::info!("the store is writable again"),
+            Err(Error::Storage(message)) if message == StoreError::DiskFull.to_string() => self.schedule_sync_retry(),
+            Err(error) => {
+                self.fault = None;
+                self.halt(STORAGE_FAULT_CODE, error.to_string());
+            }
         }
+    }
+
+    fn schedule_sync_retry(&mut self) {
+        self.commits.retry_at = Some(self.now + FULL_DISK_RETRY_INTERVAL);
+        self.set_deadline(self.commits.retry_at);
+    }
+
+    fn repeat_commit(&mut self) -> Result<()> {
+        self.sync_store()?;
+        (self.fault, self.commits.error) = (None, None);
+        self.start_recovery();
+        self.update_phase();
+        Ok(())
+    }
+
+    /// Returns whether a full disk has kept an own event with a purchase from being stored or sent. Its timestamp would make
+    /// the purchase apply, however long after the deadline a commit succeeds.
+    fn must_discard_event(&self) -> bool {
+        self.commits.has_unsynced_purchase && self.commits.error == Some(StoreError::DiskFull)
+    }
+
+    /// Replaces this engine by one that starts from the last durable commit, as after a crash. It keeps the caller's
+    /// settings, a requested sleep and the awaited barriers.
+    fn restart_from_store(&mut self) -> Result<()> {
+        let store = self.store.reopen_files()?;
+        let config = Config {
+            secret_key: self.secret_key.clone(),
+            medium: self.medium,
+            max_payload_bytes: self.max_payload_bytes,
+            seed: self.rng.random(),
+            unix_time_ms: self.wall_clock.get_unix_time_ms(self.now),
+            verifier: self.verifier.clone(),
+        };
+        let previous = std::mem::replace(self, Self::open(config, store, self.now)?);
+        self.commits.is_delegated = previous.commits.is_delegated;
+        self.commits.failure_store = previous.commits.failure_store;
+        (self.ticket_store, self.hook) = (previous.ticket_store, previous.hook);
+        self.lifecycle.sleep_deadline = previous.lifecycle.sleep_deadline;
+        self.barriers = previous.barriers.discard_proofs();
+        self.notifications.extend([Notification::SubmissionsSynced, Notification::StatusChanged]);
+        (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
+        Ok(())
     }
 }

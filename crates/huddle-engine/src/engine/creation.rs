@@ -22,6 +22,8 @@ const AVOIDANCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// [`EVENTS_PER_UNCITED_CHAIN_TIMEOUT`] beyond [`WINDOW_DEPTH`]. So a slow group does not make that chain grow for ever.
 const UNCITED_CHAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const EVENTS_PER_UNCITED_CHAIN_TIMEOUT: Sequence = 16;
+/// Ordering counts as interrupted after this many carrier delays without an ordered event.
+const ORDERING_GAP_DELAY_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Creator {
@@ -36,6 +38,8 @@ pub(super) struct Creator {
     awaited_since: Option<(Height, Instant)>,
     /// The first nonce that no event of `voter` holds, as far as this run knows.
     unsent_nonce: Nonce,
+    /// The first own event since ordering was last interrupted.
+    progress_barrier: Option<EventId>,
     pub budget: EntryBudget,
     signed_checkpoint: Option<Height>,
     /// The height at which this customer has something unordered, and since when.
@@ -79,11 +83,7 @@ impl Engine {
             .get_signing_voter()
             .filter(|_| !self.ledger.is_closed() && !self.is_returning() && !self.contact.is_yielding)
             .filter(|_| !is_chain_limited)
-            .filter(|&voter| {
-                self.consensus.should_create_event(voter, has_payload)
-                    || self.order.needs_blocks && self.consensus.can_advance_agreement(voter)
-                    || self.is_lagging_behind_quorum(voter)
-            });
+            .filter(|&voter| self.needs_event(voter, has_payload) || self.is_lagging_behind_quorum(voter));
         (self.creator.is_active, self.creator.is_rule_stale) = (voter.is_some(), false);
         let is_waiting = voter.is_some() || has_payload || !self.recovery.is_ready || self.should_await_blocks();
         self.progress.set_waiting(self.now, is_waiting);
@@ -94,6 +94,12 @@ impl Engine {
             Some(voter) if self.gossip.is_turn_due(self.now) => self.create_event(voter),
             _ => Ok(()),
         }
+    }
+
+    /// Returns whether the events that this node holds require another event of `voter`.
+    pub(super) fn needs_event(&self, voter: VoterId, has_payload: bool) -> bool {
+        self.consensus.should_create_event(voter, has_payload)
+            || self.order.needs_blocks && self.consensus.can_advance_agreement(voter)
     }
 
     /// Returns whether this voter must not extend its chain, because that fills the others' window and they do not cite it.
@@ -144,6 +150,8 @@ impl Engine {
         self.call_hook(|hook, context| hook.edit_event(context, &mut body));
         let event = Arc::new(Event::sign(self.ledger.group(), body, &self.secret_key));
         self.record_own_event(&event);
+        self.commits.has_unsynced_purchase |=
+            event.body().payload.items.iter().any(|item| !item.list_purchases().is_empty());
         self.contact.last_turn_at = self.now;
         self.store.append_event(&event);
         self.items.record_event(self.now, &event, None);
@@ -156,6 +164,26 @@ impl Engine {
         // The event may have finished a block, whose roster lets gossip read more events.
         self.order_received_events()?;
         self.update_outbox()
+    }
+
+    /// Records that an event has just been ordered.
+    pub(super) fn record_ordering_progress(&mut self) {
+        let barrier = self.creator.progress_barrier.filter(|_| self.has_ordered_recently());
+        self.creator.progress_barrier = barrier.or_else(|| self.create_barrier());
+        self.progress.record_ordered(self.now);
+    }
+
+    fn has_ordered_recently(&self) -> bool {
+        let max_gap = self.get_carrier_delay() * ORDERING_GAP_DELAY_COUNT;
+        self.progress.ordered_at.is_some_and(|time| self.now - time <= max_gap)
+    }
+
+    /// Returns whether the order shows that a quorum receives events. Recent progress alone does not: after an idle period, a
+    /// minority's new events can complete the ordering of old ones.
+    pub(super) fn is_quorum_receiving(&self) -> bool {
+        let is_ordered = |id: EventId| self.get_ordered_sequence(id.voter) >= id.sequence;
+        self.ledger.roster().get_quorum() == 1
+            || self.has_ordered_recently() && self.creator.progress_barrier.is_some_and(is_ordered)
     }
 
     fn get_last_event(&self, voter: VoterId) -> Option<EventRef> {

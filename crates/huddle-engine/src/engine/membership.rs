@@ -52,7 +52,7 @@ pub(super) struct Lifecycle {
     /// Whether the ledger has shown the account as closed since the last join.
     was_closed: bool,
     pub handover: Handover,
-    /// The number of missing voters, while ordering is stalled.
+    /// The number of missing voters plus that of voters without a recent event, while ordering is stalled.
     missing_count: Option<usize>,
 }
 
@@ -402,7 +402,9 @@ impl Engine {
         self.detect_foreign_rejoin();
         let phase = self.compute_phase();
         let is_stalled = !self.ledger.is_closed() && self.check_timer(self.progress.get_stall_time());
-        let missing_count = is_stalled.then(|| self.list_missing_voters(self.now).len());
+        // `list_unavailable_voters` evaluates the creation rule for each voter, which is too slow for every step.
+        let inactive_voters = self.report.roster.voters.iter().filter(|voter| self.lacks_recent_event(voter, self.now));
+        let missing_count = is_stalled.then(|| self.list_missing_voters(self.now).len() + inactive_voters.count());
         if phase == Phase::Asleep && self.lifecycle.phase != Phase::Asleep {
             self.lifecycle.was_ready = std::mem::take(&mut self.recovery.is_ready);
         }

@@ -82,6 +82,7 @@ pub struct Engine {
     now: Instant,
     wall_clock: WallClock,
     medium: Medium,
+    max_payload_bytes: usize,
 
     store: Store,
     ticket_store: Option<Arc<dyn TicketStore>>,

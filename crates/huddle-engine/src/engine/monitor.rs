@@ -9,6 +9,7 @@ use huddle_types::{Instant, Item, Medium, Roster, Voter, VoterId};
 
 use super::Engine;
 use crate::message::Message;
+use crate::presence::STALL_TIMEOUT;
 use crate::silence::SilenceDetector;
 
 /// How long the successor may be silent before it is pinged: a base plus a term per voter, up to a maximum. The pings
@@ -140,8 +141,32 @@ impl Engine {
 
     /// Returns how many of the missing voters a quorum needs.
     pub(super) fn count_needed_voters(&self, now: Instant) -> usize {
+        self.compute_quorum_shortfall(&self.list_missing_voters(now))
+    }
+
+    /// Returns how many of `missing_voters` a quorum needs.
+    pub(super) fn compute_quorum_shortfall(&self, missing_voters: &[&Voter]) -> usize {
         let roster = &self.report.roster;
-        (roster.get_quorum() + self.list_missing_voters(now).len()).saturating_sub(roster.voters.len())
+        (roster.get_quorum() + missing_voters.len()).saturating_sub(roster.voters.len())
+    }
+
+    /// Returns the voters that the status lists as missing. If the unheard ones do not explain a stall, it adds those that
+    /// do not create the event which the order needs from them, as is the case for a voter that sends but does not receive.
+    pub(super) fn list_unavailable_voters(&self, now: Instant) -> Vec<&Voter> {
+        let unheard = self.list_missing_voters(now);
+        let is_stalled = self.progress.is_stalled(now) && self.is_radio_on() && !self.ledger.is_closed();
+        let is_behind = self.gossip.is_lagging(now) || self.gossip.is_group_far_ahead(now);
+        if !is_stalled || is_behind || self.compute_quorum_shortfall(&unheard) > 0 {
+            return unheard;
+        }
+        let is_event_overdue = |voter: &Voter| self.lacks_recent_event(voter, now) && self.needs_event(voter.id, false);
+        self.report.roster.voters.iter().filter(|voter| unheard.contains(voter) || is_event_overdue(voter)).collect()
+    }
+
+    /// Returns whether `voter` is another one, of which no event has arrived within [`STALL_TIMEOUT`].
+    pub(super) fn lacks_recent_event(&self, voter: &Voter, now: Instant) -> bool {
+        voter.key != self.key
+            && self.gossip.get_last_event_time(voter.id).is_none_or(|time| now - time >= STALL_TIMEOUT)
     }
 
     /// Returns the voters that this node has not heard recently.

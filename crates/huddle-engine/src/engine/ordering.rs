@@ -157,7 +157,7 @@ impl Engine {
         while !self.ledger.is_diverged()
             && let Some(output) = self.consensus.poll_output()
         {
-            self.progress.record_ordered(self.now);
+            self.record_ordering_progress();
             match output {
                 Output::Ordered(events) => events.into_iter().try_for_each(|event| self.execute_event(event))?,
                 Output::BlockEnd(ordering) => self.finish_block(ordering)?,

@@ -248,8 +248,10 @@ impl Engine {
             && !self.has_heard_quorum_since(held.received_at)
     }
 
+    /// Frames alone do not count, because a voter that receives nothing still sends them.
     fn has_heard_quorum_since(&self, start: Instant) -> bool {
-        self.purchases.clock.has_quorum_answered_since(start) || self.has_frames_of_quorum(|time| time > start)
+        self.purchases.clock.has_quorum_answered_since(start)
+            || self.has_frames_of_quorum(|time| time > start) && self.is_quorum_receiving()
     }
 
     /// Lets this voter's own payments be signed once it has heard a quorum since their submission.

@@ -34,7 +34,7 @@ impl Engine {
     /// Returns a summary of this node and its group.
     pub fn get_status(&self, now: Instant) -> Status {
         let roster = &self.report.roster;
-        let missing_voters = self.list_missing_voters(now);
+        let missing_voters = self.list_unavailable_voters(now);
         let build_label = |voter: &Voter| {
             let name = self.ledger.get_account(voter.account).map(|account| account.name.to_string());
             AccountLabel { id: voter.account.0, key: Some(voter.key), name: name.unwrap_or_default() }
@@ -57,7 +57,7 @@ impl Engine {
             voter_count: roster.voters.len() as u32,
             quorum: roster.get_quorum() as u32,
             tolerated_fault_count: roster.voters.len().saturating_sub(1) as u32 / 3,
-            needed_voter_count: self.count_needed_voters(now) as u32,
+            needed_voter_count: self.compute_quorum_shortfall(&missing_voters) as u32,
             missing_voters: missing_voters.into_iter().map(build_label).collect(),
             store_notice: self.build_store_notice(),
             is_offline: false,

@@ -195,6 +195,7 @@ impl Engine {
             verifier,
             rng,
             medium,
+            max_payload_bytes,
             now,
             store,
             link,

@@ -110,7 +110,7 @@ pub struct Status {
     pub tolerated_fault_count: u32,
     /// How many more voters must come into range before anything becomes final; 0 with a quorum.
     pub needed_voter_count: u32,
-    /// Voters that this node has not heard from recently.
+    /// Voters that this node has not heard from recently, or that create no events during a stall.
     pub missing_voters: Vec<crate::AccountLabel>,
     /// Present while a lost or restored store, of this device or of other voters, keeps a voter from signing.
     pub store_notice: Option<StoreNotice>,

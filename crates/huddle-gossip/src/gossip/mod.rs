@@ -371,6 +371,11 @@ impl Gossip {
         self.pool.table.get_chain(voter)?.verified_at.max(self.pool.peers.get_heard_at(voter))
     }
 
+    /// Returns when `voter` last had an event verified.
+    pub fn get_last_event_time(&self, voter: VoterId) -> Option<Instant> {
+        self.pool.table.get_chain(voter)?.verified_at
+    }
+
     /// Returns when a frame last arrived from any peer.
     pub fn get_last_frame_time(&self) -> Instant {
         self.history.get_last_heard()

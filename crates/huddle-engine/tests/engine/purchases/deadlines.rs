@@ -12,6 +12,14 @@ impl Stall {
         self.network.devices.extend(others);
     }
 
+    /// Returns a stall with takings of 500 that has been idle for 30 s.
+    fn open_idle(staff_count: usize) -> Self {
+        let mut stall = Self::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
+        stall.complete_purchase("first", 500);
+        stall.network.run_for(Duration::from_secs(30));
+        stall
+    }
+
     /// Submits a purchase, and runs the network until the customer has signed its draw.
     fn sign_purchase(&mut self, id: &str, amount: u64) {
         let (wallet, unsigned) = (self.wallet.clone(), self.wallet.list_remaining());
@@ -175,6 +183,130 @@ fn own_purchase_of_a_voter_that_has_just_lost_its_quorum_lapses() {
         assert_eq!(result, ("Failed: lapsed".to_owned(), vec![4500]), "idle_ms = {idle_ms}");
         stall.complete_purchase("dinner", 100);
     }
+}
+
+#[test]
+fn purchase_at_a_till_with_a_full_disk_applies_only_if_space_returns_in_time() {
+    for (outage_s, expected) in [(10, "applied"), (90, "Rejected: lapsed")] {
+        for (staff_count, is_restarted) in [(1, false), (1, true), (2, false), (2, true)] {
+            let case = format!("outage_s = {outage_s}, staff_count = {staff_count}, is_restarted = {is_restarted}");
+            let mut stall = Stall::open_idle(staff_count);
+            let (disk, customer) = (stall.network.devices[0].disk.clone(), stall.customer);
+            disk.store.set_full(true);
+            stall.sign_purchase("lunch", 2000);
+            // Only the till can carry the purchase.
+            let is_delivered = |source, destination| source != customer || destination == 0;
+            stall.network.run_with_filter(Duration::from_secs(outage_s), is_delivered);
+            assert_eq!(stall.network.devices[0].engine.get_phase(), Phase::Halted, "{case}");
+
+            disk.store.set_full(false);
+            if is_restarted {
+                stall.restart_till(disk, 0);
+            }
+            assert_eq!(stall.wait_for_result("lunch"), expected, "{case}");
+            stall.network.run_for(Duration::from_secs(5));
+            stall.complete_purchase("dinner", 100);
+            assert_eq!(stall.get_takings() + stall.wallet.list_remaining()[0] as i64, 5000, "{case}");
+            assert!(stall.network.devices.iter().all(|device| device.engine.list_fork_proofs().is_empty()), "{case}");
+        }
+    }
+}
+
+#[test]
+fn till_that_discards_a_purchase_keeps_delegating_commits_and_passes_an_earlier_barrier() {
+    let mut stall = Stall::open_idle(1);
+    stall.network.devices[0].disk.store.set_full(true);
+    stall.sign_purchase("lunch", 2000);
+    stall.network.wait_for_phase(0, Phase::Halted);
+    let (mut now, till) = (stall.network.now, &mut stall.network.devices[0]);
+    till.disk.store.set_full(false);
+    till.engine.delegate_commits();
+    let (barrier, mut commit_count) = (till.engine.request_barrier(now), 0);
+    while !till.engine.has_passed_barrier(barrier).unwrap() {
+        now += Duration::from_millis(10);
+        till.engine.handle_timeout(now);
+        while till.engine.poll_transmit(now).is_some() {}
+        commit_count += till.engine.poll_commit().iter().count();
+        till.engine.handle_commit(now);
+    }
+    assert_eq!(till.engine.get_balance().final_balance, 500);
+    till.engine.queue_submission(now, "end".parse().unwrap(), Request::Dissolve {}).unwrap();
+    till.engine.poll_transmit(now + Duration::from_secs(1));
+    assert!(commit_count > 0 || till.engine.poll_commit().is_some());
+}
+
+#[test]
+#[should_panic(expected = "bug 278")]
+fn purchase_whose_commit_a_crash_of_the_till_interrupts_lapses() {
+    for operation_count in 0..4 {
+        let mut stall = Stall::open_idle(1);
+        let disk = stall.network.devices[0].disk.clone();
+        disk.store.schedule_power_loss(operation_count);
+        stall.sign_purchase("lunch", 2000);
+        stall.network.run_for(Duration::from_secs(90));
+        let was_final = stall.get_takings() > 500;
+        stall.restart_till(disk, 0);
+        assert!(
+            was_final || stall.wait_for_result("lunch") != "applied",
+            "bug 278: operation_count = {operation_count}"
+        );
+    }
+}
+
+/// Starts a one-way outage as a purchase is signed, `idle_ms` after the previous one. The purchase must lapse.
+fn check_one_way_outage(staff_count: usize, idle_ms: u64) {
+    let case = format!("staff_count = {staff_count}, idle_ms = {idle_ms}");
+    let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
+    stall.complete_purchase("first", 500);
+    stall.network.run_for(Duration::from_millis(idle_ms));
+    stall.sign_purchase("lunch", 2000);
+    let unreachable = staff_count * 2 / 3..staff_count;
+    stall.network.run_with_filter(Duration::from_secs(90), |_, destination| !unreachable.contains(&destination));
+    let status = stall.network.devices[0].engine.get_status(stall.network.now);
+    assert_eq!(stall.wait_for_result("lunch"), "Rejected: lapsed", "{case}");
+    let missing = Vec::from_iter(status.missing_voters.iter().map(|voter| voter.id as usize));
+    assert_eq!((status.needed_voter_count, missing), (1, Vec::from_iter(unreachable)), "{case}");
+}
+
+#[test]
+fn purchase_lapses_while_voters_of_its_quorum_send_but_do_not_receive() {
+    for staff_count in [4, 7] {
+        for idle_ms in [500, 1000, 3000, 6000, 30_000] {
+            check_one_way_outage(staff_count, idle_ms);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 275")]
+fn purchase_lapses_if_a_one_way_outage_of_a_busy_stall_has_just_started() {
+    for request_count in 20..30 {
+        let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create(&[5000]));
+        stall.complete_purchase("first", 500);
+        let payer = crate::network::derive_key(stall.customer).get_public_key();
+        for index in 0..request_count {
+            let request = Request::RequestPayment { payer, amount: 1, reference: String::new() };
+            stall.submit_request(0, &index.to_string(), request);
+            stall.network.run_for(Duration::from_millis(10));
+        }
+        stall.sign_purchase("lunch", 2000);
+        stall.network.run_with_filter(Duration::from_secs(90), |_, destination| ![2, 3].contains(&destination));
+        let is_final = stall.network.devices.iter().any(|device| device.engine.list_members()[0].balance > 500);
+        assert!(is_final || stall.wait_for_result("lunch") != "applied", "bug 275: request_count = {request_count}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 279")]
+fn purchase_lapses_if_voters_with_full_disks_answer_its_clock_query() {
+    let mut stall = Stall::open_idle(4);
+    let disks = [2, 3].map(|index| stall.network.devices[index].disk.store.clone());
+    disks.iter().for_each(|disk| disk.set_full(true));
+    stall.sign_purchase("lunch", 2000);
+    stall.network.run_for(Duration::from_secs(90));
+    assert_eq!(stall.get_takings(), 500);
+    disks.iter().for_each(|disk| disk.set_full(false));
+    assert_ne!(stall.wait_for_result("lunch"), "applied", "bug 279");
 }
 
 #[test]
