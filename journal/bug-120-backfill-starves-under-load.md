@@ -1,15 +1,31 @@
-# Bug 120: backfill falls behind at peak load (open)
+# Bug 120: backfill falls behind at peak load (partly fixed)
 
 - **Found by** the six-hour simulation of release 0.1, after which no member held the whole log.
 - **Symptom.** With 80 members, 150 transfers/s and a tenth asleep for 15 s on average, the median voter lacked 2,644 entries after
   300 s and 5,185 after 480 s. 10 voters still held the whole log. Reads across the gaps fail, and no entry is lost.
-- **Cause.** Every record is missed by some sleeper, so backfill must carry at least the group's 150 records/s. It has about 1% of the
-  channel, and the group runs one query at a time, with seconds between them.
+- **Cause.** Every record is missed by some sleeper, so backfill must carry at least the group's 150 records/s. It had about 1% of the
+  channel, and the group ran one query at a time, with seconds between them.
 - **Failed attempt.** Four times the guaranteed airtime left a median of 1,748 after 300 s, and 26 complete logs instead of 20 (one seed).
   The gaps still grew, so the guess that airtime alone is the limit was wrong. The change was dropped.
-- **Not tried.** Concurrent queries, or one stream that repeats the recent log for all sleepers. Either takes airtime from ordering.
-- **Test.** `backfill_keeps_up_with_sleeping_members_at_peak_load` is expected to fail. Its 30 members lacked 52,715 entries in all after
-  90 s, and 110,429 after 180 s.
+- **Second cause.** A trace showed that transfers overlapped, and a member followed only one of them, and only if it had heard the request.
+  So most members that lacked a page did not take it.
+- **Fix.** A page names its tree length, and a member with gaps decodes every page that it overhears. On one broadcast hop, backfill borrows up to
+  12% of the channel. One query spans nearby gaps, another member's page no longer moves the cursor past the oldest gap, and lacking much
+  delays a member less than the random part of the contention does.
+
+| Simulation at 150 transfers/s, seed 1 | Missing entries before | After |
+| --- | --- | --- |
+| 30 members, a fifth asleep for 10 s on average, at 180 s | 105,242 | 30,389, and 42,286 at 360 s |
+| 80 members, a tenth asleep for 15 s on average, at 240 s | 178,758, with 32 whole logs | 51,947, with 59 whole logs |
+
+- **Variants.** An unconditional 12% took the 30 members' channel to 87%, and their p99 latency from 2.8 s to 4.2 s. Borrowing only up to 80% of the
+  channel left the 80 members' gaps growing, on seed 2.
+- **Cost.** `peak`, seed 7101: p50 670 to 687 ms, p99 935 to 932 ms, longest stall 0.9 to 2.0 s. Wire version 5 changes.
+- **Tests.** `backfill_keeps_up_with_sleeping_members_at_peak_load`, `member_saves_overheard_pages_whose_requests_it_missed`.
+  `spare_blob_yields_to_gossip` asserted the former 1%, and now bounds the transfer on both sides of 12%.
+- **Open.** In both simulations a voter still had a gap that was over 200 s old. Such members probably sleep again before their queries are through, and
+  roster changes go before pages. Unicast and relayed groups keep the former airtime, and `six_hours` was not run again.
+  `every_gap_closes_within_90_s_at_peak_load` is expected to fail.
 
 ## After restores in a large group (fixed)
 

@@ -40,7 +40,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
     });
     let others = [runs].map(|answer| (Query::EpochRuns(0..1), answer));
     let query = LogPageQuery { range: 1..4, tree_length: create_client().get_log_length() };
-    let page = Answer::Page(SERVER.with(|server| server.read_page(&query)).unwrap().unwrap());
+    let page = Answer::Page(SERVER.with(|server| server.read_page(&query)).unwrap().unwrap(), query.tree_length);
     slices
         .iter()
         .chain(&others)
@@ -73,7 +73,7 @@ fn check_input(input: &[u8]) {
                 CLIENT.set(create_client());
             }
         }
-        Ok((Query::Page(query), Answer::Page(page))) => {
+        Ok((Query::Page(query), Answer::Page(page, _))) => {
             SERVER.with(|server| server.read_page(&query)).unwrap();
             if CLIENT.with_borrow_mut(|client| client.insert_page(&query, page.clone())).unwrap() {
                 assert!(page.records.iter().all(|(position, record)| SAMPLE_GROUP.log[*position as usize] == *record));

@@ -1,5 +1,6 @@
 //! The log outlives a group's first members, on the simulator.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use huddle_bench::backend::NodeId;
@@ -38,17 +39,44 @@ fn later_members_hold_the_whole_log_under_load_after_the_first_have_left() {
     assert!(driver.finish_run().unwrap().is_clean());
 }
 
-#[test]
-#[should_panic(expected = "bug 120")]
-fn backfill_keeps_up_with_sleeping_members_at_peak_load() {
+/// The gaps of a group's members at one time.
+#[derive(Debug)]
+struct GapSample {
+    missing_count: u64,
+    log_length: u64,
+    /// The first position that a voter lacks.
+    first_gap: Option<u64>,
+}
+
+/// Samples after 90 s and 180 s of peak load, with a fifth of the members asleep.
+static PEAK_LOAD_SAMPLES: LazyLock<[GapSample; 2]> = LazyLock::new(|| {
     let text = "name = 'backfill'\nduration_s = 100000\ngroup = {members = 30, initial_balance = 10000000000}\n\
                 load.transfers_per_s = 150\nchurn = {asleep_ratio = 0.2, sleep_mean_s = 10.0, silent_ratio = 0.0}";
     let mut driver = create_driver(&Scenario::parse(text, &[]).unwrap()).unwrap();
     driver.form_groups().unwrap();
-    let missing_counts = [90, 90].map(|duration_s| {
+    [90, 90].map(|duration_s| {
         driver.run_for(Duration::from_secs(duration_s)).unwrap();
         let engines = driver.groups()[0].list_nodes().into_iter().filter_map(|node| driver.backend.get_engine(node));
-        engines.map(|engine| engine.get_status(driver.get_time()).missing_entry_count).sum::<u64>()
-    });
-    assert!(2 * missing_counts[1] <= 3 * missing_counts[0], "bug 120: the missing entries grow: {missing_counts:?}");
+        let engines = Vec::from_iter(engines);
+        let voters = engines.iter().filter(|engine| engine.get_phase() == Phase::Voting);
+        GapSample {
+            missing_count: engines.iter().map(|engine| engine.get_status(driver.get_time()).missing_entry_count).sum(),
+            log_length: engines.iter().map(|engine| engine.get_log_head().length).max().unwrap(),
+            first_gap: voters.filter_map(|engine| engine.find_log_gap()).min(),
+        }
+    })
+});
+
+#[test]
+fn backfill_keeps_up_with_sleeping_members_at_peak_load() {
+    let missing_counts = PEAK_LOAD_SAMPLES.each_ref().map(|sample| sample.missing_count);
+    assert!(2 * missing_counts[1] <= 3 * missing_counts[0], "the missing entries grow: {missing_counts:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 120")]
+fn every_gap_closes_within_90_s_at_peak_load() {
+    let [earlier, later] = &*PEAK_LOAD_SAMPLES;
+    let is_closed = later.first_gap.is_none_or(|position| position >= earlier.log_length);
+    assert!(is_closed, "bug 120: a gap of {earlier:?} remains in {later:?}");
 }

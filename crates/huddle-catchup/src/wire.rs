@@ -17,7 +17,7 @@ pub use crate::dictionary::{CompressedState, Dictionary};
 pub use crate::segment::Segment;
 
 /// The first records and epochs of a group are fetched at once. Few members hold them, and every receipt needs them.
-const MAX_URGENT_LOG_LENGTH: u64 = 32;
+pub(crate) const MAX_URGENT_LOG_LENGTH: u64 = 32;
 const MAX_URGENT_EPOCH: Epoch = 6;
 /// A query for more blocks of tickets is answered in spare airtime.
 pub(crate) const MAX_URGENT_BLOCK_COUNT: usize = 8;
@@ -283,8 +283,8 @@ pub enum Query {
 pub enum Answer {
     /// An account's records.
     History(HistoryPage),
-    /// Consecutive records and their proof.
-    Page(LogSlice),
+    /// Consecutive records, their proof, and the query's `tree_length`, for members that did not overhear the request.
+    Page(LogSlice, u64),
     /// Selected records and their proof.
     Slice(LogSlice),
     /// The account and its proof.

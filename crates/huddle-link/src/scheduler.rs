@@ -37,7 +37,7 @@ pub(crate) struct ServiceRates {
     pub total: f64,
     /// The part of `total` that turns cannot take.
     pub guaranteed: f64,
-    /// For backfill, which never borrows idle airtime.
+    /// For backfill, in addition to `total`.
     pub backfill: f64,
     /// The most for this node's messages. Any member can start to send some, and a saturated channel hides how many wait.
     pub max_own_messages: f64,

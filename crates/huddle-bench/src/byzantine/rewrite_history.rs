@@ -176,7 +176,7 @@ fn forge_answer(context: &HookContext, query: &Query) -> Option<Answer> {
         Query::Page(page_query) => {
             let mut page = context.store.read_page(page_query).ok()??;
             page.records.iter_mut().for_each(|(_, record)| record.elapsed_s ^= 1);
-            Answer::Page(page)
+            Answer::Page(page, page_query.tree_length)
         }
         _ => return None,
     })

@@ -1,6 +1,6 @@
 //! Fetches the missed certificates and the remainder of the log in spare airtime.
 //!
-//! A restored member asks first, and then the one that lacks the least, and every member that lacks the same part takes it from the same
+//! A restored member asks first, the others in random order, and every member that lacks the same part takes it from the same
 //! broadcast. So the transmissions cycle through the log, and a newcomer has all of it after one cycle.
 
 use std::cmp::Reverse;
@@ -8,16 +8,16 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use huddle_link::blob::{Symbol, Topic};
+use huddle_link::blob::{BlobReceiver, BlobTag, Reception, Symbol, Topic};
 use huddle_link::{MemberId, Priority};
-use huddle_store::{EpochRun, LogPageQuery, Result, SliceQuery, Store};
+use huddle_store::{EpochRun, LogPageQuery, LogSlice, Result, SliceQuery, Store};
 use huddle_types::{Epoch, Instant, Position};
 use rand::RngExt;
 
 use super::exchange::push_bounded;
 use super::query::QueryClient;
 use crate::context::Shared;
-use crate::wire::{Answer, Query, Slot, Subject};
+use crate::wire::{Answer, MAX_URGENT_LOG_LENGTH, Piece, Query, Slot, Subject};
 use crate::{Context, Inventory};
 
 /// After a neighbor's request, a member sends no new query for this long, or until the answer ends. It is also how long
@@ -28,6 +28,9 @@ const TRANSFER_DURATION: Duration = Duration::from_secs(4);
 const REPORT_ROUND_TRIPS: u32 = 2;
 /// A member waits this much longer for the channel, per voter, each time that what it lacks doubles.
 const DELAY_PER_VOTER: Duration = Duration::from_millis(4);
+/// On a broadcast medium at most this many doublings count. The random part of the delay is longer than their range, so a
+/// member that lacks much still wins the channel while others keep getting short gaps.
+const MAX_DOUBLING_COUNT: f64 = 2.0;
 /// An epoch's part of the certificates has about the size of this many records.
 const RECORDS_PER_EPOCH: u64 = 24;
 /// About the number of records in a page.
@@ -55,6 +58,12 @@ pub(super) struct BackfillClient {
     is_overheard: bool,
     /// The topic of the neighbor's query that set `free_time`.
     overheard_topic: Option<Topic>,
+    /// Decodes the answers to all members' queries, because several transfers can overlap and `client` follows only one.
+    page_receiver: BlobReceiver,
+    /// The latest blobs that `page_receiver` completed. Their surplus symbols are ignored.
+    decoded_tags: VecDeque<BlobTag>,
+    /// The unverified pages of those blobs, each with its `tree_length`.
+    overheard_pages: VecDeque<(LogSlice, u64)>,
     /// The latest queries that were answered. A page can end before the gap for which it seemed useful.
     answered_queries: VecDeque<Query>,
     /// Until this time, the own queries follow each other without contention.
@@ -82,6 +91,9 @@ impl BackfillClient {
             client: QueryClient::new(Slot::Backfill),
             is_overheard: false,
             overheard_topic: None,
+            page_receiver: BlobReceiver::default(),
+            decoded_tags: VecDeque::new(),
+            overheard_pages: VecDeque::new(),
             answered_queries: VecDeque::new(),
             burst_end_time: now,
             cursor: 0,
@@ -127,6 +139,42 @@ impl BackfillClient {
         true
     }
 
+    /// Returns whether `symbol` completes a page, whoever requested it.
+    pub fn decode_overheard_page(&mut self, context: &Context, symbol: &Symbol) -> bool {
+        if list_fetched_gaps(context).is_empty() {
+            self.page_receiver = BlobReceiver::default();
+        } else if symbol.header.topic != Topic::default()
+            && !self.decoded_tags.contains(&symbol.get_tag())
+            && let Reception::Complete(bytes) = self.page_receiver.insert_symbol(symbol.clone(), None)
+        {
+            push_bounded(&mut self.decoded_tags, symbol.get_tag());
+            if let Some((_, Piece::Answer(_, Answer::Page(page, tree_length)))) = Piece::parse_blob(&bytes).pop() {
+                push_bounded(&mut self.overheard_pages, (page, tree_length));
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Saves the `overheard_pages` that verify, and ends a query that they make unnecessary. Returns whether any did.
+    fn insert_overheard_pages(&mut self, context: &mut Context, shared: &mut Shared) -> Result<bool> {
+        let mut has_inserted = false;
+        while let Some((page, tree_length)) = self.overheard_pages.pop_front() {
+            let query =
+                LogPageQuery { range: page.end.saturating_sub(page.records.len() as u64)..page.end, tree_length };
+            has_inserted |= is_page_useful(context, &query) && context.store.insert_page(&query, page)?;
+        }
+        let is_outdated = |query: &Query| match query {
+            Query::Page(_) => !self.is_useful(context, query),
+            Query::Slice(query) => !context.store.get_log_gaps().contains(&query.range),
+            _ => false,
+        };
+        if has_inserted && self.client.get_query().is_some_and(is_outdated) {
+            self.client.set_query(context.now, shared, None);
+        }
+        Ok(has_inserted)
+    }
+
     /// Returns the `free_time` for an answer that ends now.
     fn compute_free_time(&self, context: &Context) -> Instant {
         context.now + context.round_trip * 2 * REPORT_ROUND_TRIPS * u32::from(self.burst_end_time <= context.now)
@@ -164,9 +212,11 @@ impl BackfillClient {
         if self.client.get_query().is_none() && self.start_time.is_none_or(|time| time <= now) {
             self.start_query(context, shared, voter_count)?;
         }
-        let Some((source, answer)) = self.client.poll_answer(context, shared) else { return Ok(false) };
+        let Some((source, answer)) = self.client.poll_answer(context, shared) else {
+            return self.insert_overheard_pages(context, shared);
+        };
         let next_page = match (self.client.get_query(), &answer) {
-            (Some(Query::Page(query)), Answer::Page(page)) if self.is_overheard && page.end < query.range.end => {
+            (Some(Query::Page(query)), Answer::Page(page, _)) if self.is_overheard && page.end < query.range.end => {
                 Some(Query::Page(LogPageQuery { range: page.end..query.range.end, ..*query }))
             }
             _ => None,
@@ -208,7 +258,7 @@ impl BackfillClient {
             // Only members that overhear each other take turns.
             let factor = match (shared.is_broadcast(), context.is_restoring_log) {
                 (true, true) => fraction,
-                (true, false) => doubling_count.max(1.0) + 4.0 * fraction,
+                (true, false) => doubling_count.clamp(1.0, MAX_DOUBLING_COUNT) + 4.0 * fraction,
                 (false, _) => doubling_count + 4.0 * fraction,
             };
             let earliest = if is_urgent { context.now } else { self.free_time.max(context.now) };
@@ -237,8 +287,11 @@ impl BackfillClient {
 
     fn insert_answer(&mut self, store: &mut Store, shared: &Shared, answer: Answer) -> Result<bool> {
         match (self.client.get_query(), answer) {
-            (Some(Query::Page(query)), Answer::Page(page)) => {
-                self.cursor = query.range.start;
+            (Some(Query::Page(query)), Answer::Page(page, _)) => {
+                // A cursor that followed the other members' new gaps would never return to the own old ones.
+                if !self.is_overheard || store.get_log_gaps().first().is_some_and(|gap| query.range.start < gap.end) {
+                    self.cursor = query.range.start;
+                }
                 store.insert_page(query, page)
             }
             (Some(Query::Slice(query)), Answer::Slice(slice)) => store.insert_slice(query, slice),
@@ -260,9 +313,8 @@ impl BackfillClient {
             Query::EpochRuns(epochs) => store.get_missing_epochs().next() == Some(epochs.start),
             Query::RosterChanges(_) => self.select_epoch_query(store).is_ok_and(|own| own.as_ref() == Some(query)),
             Query::Page(LogPageQuery { range, tree_length }) => {
-                let (end, gaps) = (range.end.min(range.start.saturating_add(PAGE_LENGTH)), list_fetched_gaps(context));
-                gaps.iter().any(|gap| gap.start < end && range.start < gap.end)
-                    && gaps.last().is_some_and(|gap| (gap.end..=store.get_log_length()).contains(tree_length))
+                let range = range.start..range.end.min(range.start.saturating_add(PAGE_LENGTH));
+                is_page_useful(context, &LogPageQuery { range, tree_length: *tree_length })
             }
             _ => false,
         }
@@ -322,7 +374,20 @@ fn select_page_query(context: &Context, cursor: Position) -> Option<Query> {
     let gaps = list_fetched_gaps(context);
     let range = gaps.iter().find(|gap| gap.end > cursor).map(|gap| gap.start.max(cursor)..gap.end);
     let tree_length = context.store.get_certified_state()?.certificate.checkpoint.log_length;
-    Some(Query::Page(LogPageQuery { range: range.or(gaps.first().cloned())?, tree_length }))
+    let mut range = range.or(gaps.first().cloned())?;
+    if range.end > MAX_URGENT_LOG_LENGTH {
+        // Overheard pages leave many short gaps, and a query for each would take longer than the records between them.
+        let last_end = gaps.iter().map(|gap| gap.end).rfind(|&end| end <= range.start + PAGE_LENGTH);
+        range.end = range.end.max(last_end.unwrap_or(0));
+    }
+    Some(Query::Page(LogPageQuery { range, tree_length }))
+}
+
+/// Returns whether the store lacks a record of `query.range`, and can verify it at `query.tree_length`.
+fn is_page_useful(context: &Context, query: &LogPageQuery) -> bool {
+    let gaps = list_fetched_gaps(context);
+    gaps.iter().any(|gap| gap.start < query.range.end && query.range.start < gap.end)
+        && gaps.last().is_some_and(|gap| (gap.end..=context.store.get_log_length()).contains(&query.tree_length))
 }
 
 fn list_fetched_gaps<'a>(context: &'a Context) -> &'a [Range<Position>] {

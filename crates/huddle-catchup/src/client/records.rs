@@ -82,6 +82,7 @@ impl RecordClient {
     /// Returns whether `symbol` completes an answer, or lets backfill go on.
     pub fn handle_symbol(&mut self, context: &Context, shared: &mut Shared, peer: PeerId, symbol: &Symbol) -> bool {
         self.backfill.handle_overheard_symbol(context, symbol)
+            | (shared.is_broadcast() && self.backfill.decode_overheard_page(context, symbol))
             | self.list_clients().map(|client| client.handle_symbol(context, shared, peer, symbol)).contains(&true)
     }
 

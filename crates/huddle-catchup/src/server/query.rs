@@ -15,7 +15,7 @@ pub(super) fn answer_query(store: &Store, ledger: &Ledger, query: &Query) -> Res
     match query {
         Query::History(id, range) => Ok(store.read_history_page(*id, range.clone())?.map(Answer::History)),
         Query::Record(range, position) => Ok(store.read_record_slice(range.clone(), *position)?.map(Answer::Slice)),
-        Query::Page(query) => Ok(store.read_page(query)?.map(Answer::Page)),
+        Query::Page(query) => Ok(store.read_page(query)?.map(|page| Answer::Page(page, query.tree_length))),
         Query::Slice(query) => Ok(store.read_slice(query)?.map(Answer::Slice)),
         Query::RevivalProof(id) => Ok(store.find_revival_proof(ledger, *id)?.map(Box::new).map(Answer::RevivalProof)),
         Query::GenesisChain => Ok(store.read_genesis_chain()?.map(Answer::GenesisChain)),

@@ -261,6 +261,21 @@ fn newcomers_that_arrive_at_different_times_share_their_backfill() {
 }
 
 #[test]
+fn member_saves_overheard_pages_whose_requests_it_missed() {
+    for seed in 0..4 {
+        let mut network = create_absence(8, seed);
+        let listener = network.add_newcomer(AccountId(100));
+        network.hide_pages(listener, 0..u64::MAX);
+        network.start_catch_up(&[listener, RETURNER]);
+        network.wait_for_history(RETURNER, 30);
+        network.wait_for_backfill(RETURNER, 300);
+        let store = network.get_store(listener);
+        let held_count = (0..6000).filter(|&position| store.get_record(position).unwrap().is_some()).count();
+        assert!(held_count > 3000, "held_count is {held_count} of 6000 with seed {seed}");
+    }
+}
+
+#[test]
 fn backfill_passes_over_records_that_no_member_holds() {
     let mut network = create_absence(8, 0);
     let lost = network.get_store(RETURNER).get_log_length()..3000;

@@ -30,7 +30,10 @@ const RELAYED_HIDDEN_FACTOR: f64 = 1.5;
 /// Backfill is guaranteed this many voters' airtime, within the range, which adds about 3 ms to any period.
 const BACKFILL_VOTER_COUNT: f64 = 1.2;
 const BACKFILL_SHARES: (f64, f64) = (0.01, 0.06);
-/// Beyond its guarantee, backfill stops this far below the target.
+/// On one broadcast hop, backfill borrows this much of the channel within [`BURST_TARGET`], and turns repay it. At peak load
+/// some sleeping member misses every record, and most records are sent two or three times.
+const MAX_BORROWED_BACKFILL: f64 = 0.12;
+/// Beyond its guarantee, backfill stops this far below the target, unless it may borrow.
 const BACKFILL_MARGIN: f64 = 0.1;
 /// How long the sender of a message counts as a contender, if the group has the channel to itself.
 const CONTENTION_WINDOW: Duration = Duration::from_millis(1500);
@@ -81,7 +84,8 @@ impl LoadMeter {
             meter.update_rate(elapsed_s, TIME_CONSTANT_S);
         }
         let decay = (-elapsed_s / SLOW_TIME_CONSTANT_S).exp();
-        let backfill = model.compute_airtime_s(self.get_rate(TrafficClass::Backfill)).min(BACKFILL_SHARES.1);
+        let max_backfill = self.get_max_borrowed_backfill(topology).max(BACKFILL_SHARES.1);
+        let backfill = model.compute_airtime_s(self.get_rate(TrafficClass::Backfill)).min(max_backfill);
         // What turns have left unused is not borrowed.
         let unused = shares.turns - model.compute_airtime_s(self.get_rate(TrafficClass::Turn));
         let others = self.compute_control_utilization(model) + backfill;
@@ -112,10 +116,12 @@ impl LoadMeter {
         let turns = model.compute_airtime_s(self.get_rate(TrafficClass::Turn));
         let min_backfill = (BACKFILL_VOTER_COUNT / own_count * target).clamp(BACKFILL_SHARES.0, BACKFILL_SHARES.1);
         let idle = group_share - BACKFILL_MARGIN - turns - self.compute_control_utilization(model);
-        let backfill = idle.max(min_backfill * group_share / target);
+        let total = group_share * BURST_TARGET / target;
+        let borrowable = (total - turns - self.compute_control_utilization(model))
+            .min(self.get_max_borrowed_backfill(topology) * group_share / target);
+        let backfill = idle.max(borrowable).max(min_backfill * group_share / target);
         let turns_per_heard = topology.get_hidden_factor() / delivery_ratio;
         let senders_per_heard = if self.is_relayed { RELAYED_HIDDEN_FACTOR / delivery_ratio } else { turns_per_heard };
-        let total = group_share * BURST_TARGET / target;
         let answers =
             self.compute_control_utilization(model) - model.compute_airtime_s(self.get_rate(TrafficClass::Message));
         let max_own_messages = match topology.medium {
@@ -143,6 +149,11 @@ impl LoadMeter {
         let sync_activity = (2.0 * model.compute_airtime_s(self.get_rate(TrafficClass::Sync)) / guaranteed).min(1.0);
         let yielded = self.borrowed_utilization.min(guaranteed).max(sync_activity * absent_fraction * group_share);
         Shares { turns: group_share - yielded, service }
+    }
+
+    /// Returns 0 where a page reaches only some of the members that lack it.
+    fn get_max_borrowed_backfill(&self, topology: Topology) -> f64 {
+        if topology.medium == Medium::Broadcast && !self.is_relayed { MAX_BORROWED_BACKFILL } else { 0.0 }
     }
 
     fn compute_control_utilization(&self, model: AirtimeModel) -> f64 {

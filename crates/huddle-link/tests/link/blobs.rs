@@ -103,8 +103,9 @@ fn spare_blob_yields_to_gossip() {
     network.stop_gossip();
     network.run_for(20.0);
     let idle_duration_s = transfer_blob(&mut network, 1, 20_001, Priority::Spare);
+    // At 20% loss the blob is 25 kB, which take 1.67 s in 12% of the channel, before the datagrams' overhead.
     assert!(
-        busy_duration_s > 10.0 && idle_duration_s < busy_duration_s / 5.0,
+        (1.67..3.0).contains(&busy_duration_s) && idle_duration_s < 0.6,
         "{busy_duration_s} s, {idle_duration_s} s"
     );
 }
