@@ -68,6 +68,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "bug 462")]
+    fn file_reloads_after_the_kernel_has_evicted_the_page_of_a_failed_write() {
+        let file = FaultyFile { evicted_offset: Cell::new(Some(0)), ..FaultyFile::default() };
+        reload_chunks(&file, CHUNK_BYTES, |_| Ok(())).expect("bug 462");
+    }
+
+    #[test]
     fn only_an_unreadable_chunk_is_written_again_from_the_cache() {
         for (index, byte_count) in [(0, CHUNK_BYTES as usize), (1, CHUNK_BYTES as usize), (2, 100)] {
             let file = FaultyFile { failed_offset: index * CHUNK_BYTES, ..FaultyFile::default() };
