@@ -21,9 +21,11 @@
 - **Variants.** An unconditional 12% took the 30 members' channel to 87%, and their p99 latency from 2.8 s to 4.2 s. Borrowing only up to 80% of the
   channel left the 80 members' gaps growing, on seed 2.
 - **Cost.** `peak`, seed 7101: p50 670 to 687 ms, p99 935 to 932 ms, longest stall 0.9 to 2.0 s. Wire version 5 changes.
+  The 80 members' p99 was 1.5 s over 240 s before, and 1.9 s over 360 s after.
 - **Tests.** `backfill_keeps_up_with_sleeping_members_at_peak_load`, `member_saves_overheard_pages_whose_requests_it_missed`.
   `spare_blob_yields_to_gossip` asserted the former 1%, and now bounds the transfer on both sides of 12%.
-- **Open.** In both simulations a voter still had a gap that was over 200 s old. Such members probably sleep again before their queries are through, and
+- **Open.** The 80 members' gaps still grew, to 100,041 entries at 360 s, which includes newcomers.
+  In both simulations a voter still had a gap that was over 200 s old. Such members probably sleep again before their queries are through, and
   roster changes go before pages. Unicast and relayed groups keep the former airtime, and `six_hours` was not run again.
   `every_gap_closes_within_90_s_at_peak_load` is expected to fail.
 
