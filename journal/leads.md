@@ -15,7 +15,6 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - `pay NAME` on a node that sleeps or hears no quorum misses a namesake who joined meanwhile.
 - Two orders without a price code count as one on the purchase card (241). Bug 527 may remain on a node that lacks part of the log.
 - `requests` and `members` print empty tables with no notice on a store that is not current.
-- After a restore from before its leave, a member's `join INVITE` may do nothing until it has caught up. Bug 534's fix covers only customers.
 - In older groups a parties-only receipt shows an archived party's whole account.
 - A `wake` of a member that left showed `dissolved` before the commit, with an old balance marked not current, 3 times on an overloaded disk.
 - A member that had left was once `is_current` in `left` after a `wake`, without a final refund. Only its balance said that it was not current.

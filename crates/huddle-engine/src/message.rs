@@ -55,6 +55,22 @@ pub enum Message {
         /// The parts of `gaps` that the sender holds durably.
         held: Vec<Range<Position>>,
     },
+    /// Asks the voters for a [`Message::Attestation`], because the sender has no open account to order an entry with.
+    AttestationQuery {
+        /// A random value that excludes replays.
+        salt: [u8; 8],
+        /// The voters that need not reply again.
+        replied_voters: Vec<VoterId>,
+    },
+    /// Answers a [`Message::AttestationQuery`].
+    Attestation {
+        /// The voter's key.
+        key: PublicKey,
+        /// The number of its final records.
+        log_length: u64,
+        /// Its signature over the group id, the query's salt and `log_length`.
+        signature: Signature,
+    },
 }
 
 /// How far a node's ledger is. A greater value is further ahead.

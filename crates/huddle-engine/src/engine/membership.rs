@@ -14,6 +14,7 @@ use rand::RngExt;
 
 use self::presence_check::PresenceCheck;
 use super::Engine;
+use super::attestation::RequestOrigin;
 use super::handover::Handover;
 use super::submissions::prerequisites::Prerequisites;
 use crate::outbox::SubmissionIndex;
@@ -151,21 +152,48 @@ impl Engine {
     pub fn leave(&mut self, now: Instant) -> Result<()> {
         self.begin_call(now);
         self.end_sleep()?;
-        if !self.local.is_leaving {
-            self.check_can_submit()?;
+        // A lost store may have reopened an account that this one shows as leaving or closed.
+        let is_unattested = self.is_unattested_backup();
+        if !self.local.is_leaving || is_unattested || self.may_have_superseded_request() {
+            if !self.local.is_leaving && !is_unattested {
+                self.check_can_submit()?;
+            }
             if self.ledger.would_abandon_staff(&self.key) {
                 return Err(Error::for_parameter("group")(OLD_TILL_MESSAGE));
             }
-            self.local.is_leaving = true;
             self.save_pending_handover();
-            self.save_local_state();
-            self.sync_for_client(|engine| {
-                engine.local.is_leaving = false;
-                engine.save_local_state();
-            })?;
+            let origin = is_unattested.then_some(RequestOrigin::LeaveAfterRestore);
+            self.save_membership_request(self.local.join.clone(), true, origin)?;
+            if is_unattested && self.is_account_closed() {
+                self.restart_lifecycle();
+            }
             self.update_phase();
         }
         Ok(())
+    }
+
+    /// Makes a client's request to join or leave durable, or else leaves the stored request unchanged.
+    fn save_membership_request(
+        &mut self,
+        join: Option<Join>,
+        is_leaving: bool,
+        origin: Option<RequestOrigin>,
+    ) -> Result<()> {
+        let (previous, previous_origin) = (self.local.clone(), self.replace_request_origin(origin));
+        (self.local.join, self.local.is_leaving) = (join, is_leaving);
+        self.save_local_state();
+        self.signer.record_membership_request();
+        self.sync_for_client(|engine| {
+            (engine.local.join, engine.local.is_leaving) = (previous.join, previous.is_leaving);
+            engine.save_local_state();
+            engine.replace_request_origin(previous_origin);
+        })
+    }
+
+    fn restart_lifecycle(&mut self) {
+        self.lifecycle = Lifecycle::default();
+        self.start_recovery();
+        self.has_input = true;
     }
 
     /// Returns whether this device has left the group or is leaving it.
@@ -177,16 +205,22 @@ impl Engine {
 
     /// Like [`Self::needs_rejoin`], and also true for a customer whose restored store may precede its leave.
     pub fn may_need_rejoin(&self) -> bool {
-        let is_stale = self.signer.is_restored && !self.signer.is_verified() && !self.recovery.is_fresh;
-        self.needs_rejoin() || is_stale && self.is_customer() && self.local.join.is_none() && !self.has_ended()
+        self.needs_rejoin() || self.is_customer() && self.may_lack_leave()
+    }
+
+    /// Returns whether a lost store may have closed the account, and no pending join would reopen it.
+    fn may_lack_leave(&self) -> bool {
+        let has_new_join = self.local.join.is_some() && !self.has_restored_request();
+        (self.is_unattested_backup() || self.may_have_superseded_request()) && !has_new_join && !self.has_ended()
     }
 
     /// Reopens the account, with its closing balance and the role of `admission`, if it [needs that](Self::may_need_rejoin).
     /// The join follows a `Leave` that is signed, and cancels one that is not. An invite also makes a customer a member.
     pub fn rejoin(&mut self, now: Instant, name: &str, admission: Admission) -> Result<()> {
         self.begin_call(now);
-        let is_promotion = matches!(admission.credential, Credential::Invite(_)) && self.is_customer();
-        if !self.may_need_rejoin() && (!is_promotion || self.has_ended()) {
+        let is_invite = matches!(admission.credential, Credential::Invite(_));
+        let is_promotion = is_invite && self.is_customer();
+        if !(self.may_need_rejoin() || is_invite && self.may_lack_leave() || is_promotion && !self.has_ended()) {
             return Ok(());
         }
         // Only a whole leave ends a member's role and hands over its history.
@@ -199,15 +233,8 @@ impl Engine {
         }
         self.check_former_role(&admission)?;
         let join = Join { name: Name::parse_typed(name).map_err(Error::for_parameter("name"))?, admission };
-        let previous = self.local.clone();
-        (self.local.join, self.local.is_leaving) = (Some(join), false);
-        self.save_local_state();
-        self.sync_for_client(|engine| {
-            engine.local = previous;
-            engine.save_local_state();
-        })?;
-        self.lifecycle = Lifecycle::default();
-        self.start_recovery();
+        self.save_membership_request(Some(join), false, None)?;
+        self.restart_lifecycle();
         self.update_phase();
         Ok(())
     }
@@ -241,11 +268,17 @@ impl Engine {
         self.find_pending_membership_operation() == Some(&Operation::Leave)
     }
 
-    /// Queues the `Join` if the account is not open yet. Halts if the ledger would refuse it.
-    pub(super) fn queue_join(&mut self) {
-        let Some(join) = self.local.join.clone() else { return };
+    /// Queues the `Join` if the account is not open yet. Halts if the ledger would refuse it. Returns false if the
+    /// join cannot be judged yet, in which case no later entry may get a nonce.
+    pub(super) fn queue_join(&mut self) -> bool {
+        self.recovery.attestation.is_join_refused = false;
+        let Some(join) = self.local.join.clone() else { return true };
+        if self.may_have_superseded_request() {
+            return self.get_own_account().is_some_and(|account| account.is_open());
+        }
         if let Err(error) = self.check_former_role(&join.admission) {
-            return self.cancel_rejoin(&error);
+            self.cancel_rejoin(&error);
+            return true;
         }
         let result = self.ledger.check_join(&self.key, &join.admission);
         let is_premature = result == Err(Rejection::InvalidInvite) && self.may_lack_host(&join.admission);
@@ -262,13 +295,20 @@ impl Engine {
                 self.local.join = None;
                 self.save_local_state();
             }
-            Err(Rejection::TicketBlocked | Rejection::TicketUsed) if self.replace_join_ticket() => self.queue_join(),
+            Err(Rejection::TicketBlocked | Rejection::TicketUsed) if self.replace_join_ticket() => {
+                return self.queue_join();
+            }
+            Err(_) if self.is_unattested() => {
+                self.recovery.attestation.is_join_refused = true;
+                return false;
+            }
             Err(rejection) if self.get_own_account().is_some() => self.cancel_rejoin(&Error::Refused(rejection.into())),
             Err(rejection) => {
                 self.fail_unexecuted_submissions(&Error::Refused(rejection.into()));
                 self.halt("join_rejected", format!("the group refuses the join: {rejection}"));
             }
         }
+        true
     }
 
     /// The account stays as it is: closed, or a customer's.
@@ -358,7 +398,7 @@ impl Engine {
 
     /// Before version 4, the ledger would remove a voter that the quorum needs, so that voter postpones its `Leave`.
     fn queue_leave(&mut self) {
-        if self.await_ticket_blocks() {
+        if self.may_have_superseded_request() || self.await_ticket_blocks() {
             return;
         }
         if !self.must_await_joiner() && (self.ledger.genesis().is_v4() || self.check_quorum_after_leave()) {
@@ -390,12 +430,20 @@ impl Engine {
     /// Ends a leave if the ledger shows that a later store of this key has joined again.
     fn detect_foreign_rejoin(&mut self) {
         self.lifecycle.was_closed |= self.is_account_closed();
-        if self.lifecycle.was_closed && self.get_own_account().is_some_and(|account| account.is_open()) {
-            (self.local.is_leaving, self.lifecycle) = Default::default();
-            self.save_local_state();
-            self.start_recovery();
-            self.has_input = true;
+        if self.is_closure_confirmed() && self.is_leaving_after_restore() {
+            self.replace_request_origin(None);
+            self.report.schedule_sync(self.now);
+            self.set_deadline(self.report.sync_at);
         }
+        if self.lifecycle.was_closed && self.get_own_account().is_some_and(|account| account.is_open()) {
+            self.local.is_leaving = self.is_leaving_after_restore();
+            self.save_local_state();
+            self.restart_lifecycle();
+        }
+    }
+
+    fn is_leaving_after_restore(&self) -> bool {
+        self.local.is_leaving && self.get_request_origin() == Some(RequestOrigin::LeaveAfterRestore)
     }
 
     pub(super) fn update_phase(&mut self) {
@@ -501,6 +549,7 @@ impl Engine {
             AccountStatus::Left
                 if self.local.join.is_none()
                     && !is_voter
+                    && !self.is_leaving_after_restore()
                     && self.outbox.get_request_count() == 0
                     && !self.is_void_pending() =>
             {

@@ -1,6 +1,7 @@
 //! The engine's state and its main loop. Each submodule adds one concern to [`Engine`].
 
 mod admission;
+mod attestation;
 mod barrier;
 mod beacon;
 mod carrying;
@@ -295,6 +296,7 @@ impl Engine {
         }
         self.send_announcement();
         self.send_store_report();
+        self.send_attestation_query();
         self.send_due_beacon();
         self.advance_log_restore();
         self.send_gossip_frames();
@@ -346,6 +348,12 @@ impl Engine {
             Ok(Message::Beacon(beacon)) => self.handle_beacon(beacon),
             Ok(Message::GapQuery(gaps)) => self.handle_gap_query(gaps),
             Ok(Message::GapReply { gaps, held }) => self.handle_gap_reply(sender, &gaps, held),
+            Ok(Message::AttestationQuery { salt, replied_voters }) => {
+                self.handle_attestation_query(sender, salt, &replied_voters)
+            }
+            Ok(Message::Attestation { key, log_length, signature }) => {
+                self.handle_attestation(key, log_length, &signature)
+            }
             Ok(Message::Pong) => self.handle_pong(sender),
             Err(_) => self.increment_counter("malformed_messages"),
         }

@@ -4,6 +4,7 @@ use huddle_types::{EventId, Operation, VoterId};
 use rand::RngExt;
 
 use super::Engine;
+use super::attestation::Attestation;
 use crate::Notification;
 
 #[derive(Default)]
@@ -19,6 +20,7 @@ pub(super) struct Recovery {
     /// The latest salted entry since then, and whether one is ordered.
     pub salted_entry: Option<Operation>,
     pub has_ordered_entry: bool,
+    pub attestation: Attestation,
 }
 
 impl Recovery {
@@ -68,12 +70,7 @@ impl Engine {
 
     /// Returns whether the roster may hold this key, although its restored store shows that it has left.
     pub(super) fn may_have_lost_vote(&self) -> bool {
-        self.is_unsynced_backup() && !self.is_customer() || self.has_lost_voter_id()
-    }
-
-    /// Returns whether this store was restored, and no peer has stated the log's length since recovery started.
-    pub(super) fn is_unsynced_backup(&self) -> bool {
-        self.signer.is_restored && !self.signer.is_verified() && self.recovery.target_length.is_none()
+        self.is_unattested_backup() && !self.is_customer() || self.has_lost_voter_id()
     }
 
     /// Sets the prefix to reach from what neighbors claim.
@@ -98,6 +95,7 @@ impl Engine {
     }
 
     pub(super) fn update_readiness(&mut self) {
+        self.update_attestation();
         if self.gossip.poll_running_group() {
             self.start_catch_up();
         }
@@ -134,7 +132,7 @@ impl Engine {
     pub(super) fn check_freshness(&mut self) -> bool {
         // A leaver that the roster retains can still have an event ordered.
         let is_voter = self.creator.voter.is_some() && self.get_own_account().is_some_and(|own| !own.is_expelled());
-        if self.recovery.has_ordered_entry || self.ledger.is_dissolved() || self.is_account_closed() && !is_voter {
+        if self.recovery.has_ordered_entry || self.ledger.is_dissolved() || self.is_closure_confirmed() && !is_voter {
             return true;
         }
         let Some(next_event) = self.create_barrier() else { return false };

@@ -10,6 +10,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::Engine;
+use super::attestation::RequestOrigin;
 use crate::Result;
 use crate::signer::{CounterMark, Generation, Opening, Signer, hash_entry};
 use crate::tables::{RETIRED_VOTER, SIGNER, SIGNER_EXTENSION};
@@ -91,6 +92,9 @@ impl Engine {
                 self.increment_counter("abandoned_voter_ids");
                 self.signer.exclude_voter_ids(self.watermark.end_voter);
                 self.outbox.handle_rollback();
+                let final_nonce = self.get_final_nonce();
+                let end_nonce = final_nonce + self.outbox.iter_operations(final_nonce).count() as Nonce;
+                self.replace_request_origin((!is_new).then_some(RequestOrigin::Backup { end_nonce }));
                 self.apply_roster();
             }
         }

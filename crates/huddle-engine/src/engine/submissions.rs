@@ -142,8 +142,7 @@ impl Engine {
     fn may_lack_results(&self) -> bool {
         let may_be_stale = if self.is_account_closed() {
             // A later state of a restored store may have reopened the account.
-            let is_restored = self.signer.is_restored && !self.signer.is_verified();
-            !self.ledger.is_dissolved() && (self.is_unsynced_backup() || is_restored && !self.is_current())
+            !self.ledger.is_dissolved() && self.signer.is_restored && !self.signer.is_verified() && !self.is_current()
         } else {
             !self.is_current() && !self.ledger.is_closed()
         };
@@ -275,6 +274,11 @@ impl Engine {
         self.local.join.is_none() && self.find_own_account_state().is_some_and(|account| !account.is_open())
     }
 
+    /// Returns whether the account is closed, and no lost store can have reopened it.
+    pub(super) fn is_closure_confirmed(&self) -> bool {
+        self.is_account_closed() && !self.is_unattested_backup()
+    }
+
     /// Returns whether this node's ledger is recent enough to refuse `request` under `id`, as far as it knows.
     fn can_judge_request(&self, id: &SubmissionId, request: &Request) -> bool {
         // A joiner counts as current before it has executed the joins that just preceded its own.
@@ -315,13 +319,12 @@ impl Engine {
         if self.ledger.is_dissolved() {
             self.fail_unexecuted_submissions(&Error::Dissolved);
         } else if let Some(account) = archived_account {
-            if self.is_account_closed() {
+            if self.is_closure_confirmed() {
                 self.fail_unexecuted_submissions(&Error::NotMember);
-            } else if self.find_own_account_state().is_some() && !self.is_idle_customer() {
+            } else if self.find_own_account_state().is_some() && !self.is_account_closed() && !self.is_idle_customer() {
                 self.request_revival(account)?;
             }
-        } else {
-            self.queue_join();
+        } else if self.queue_join() && (!self.is_account_closed() || self.is_closure_confirmed()) {
             if self.is_account_closed() {
                 self.fail_unexecuted_submissions(&Error::NotMember);
             }
@@ -414,7 +417,10 @@ impl Engine {
             match self.outbox.complete_entry(entry) {
                 Some(client) if self.is_suspended_vote(entry) => _ = self.outbox.push_submission(Some(client)),
                 Some(client) => resolved = Some(self.save_result(client, position, entry)?),
-                None => self.record_unclaimed_entry(position, entry),
+                None => {
+                    self.record_unclaimed_entry(position, entry);
+                    self.drop_superseded_request(entry)?;
+                }
             }
         }
         self.lifecycle.is_outbox_stale = true;

@@ -244,6 +244,11 @@ impl Signer {
         (self.change, self.is_counter_foreign) = (Change::State, false);
     }
 
+    /// Records a request to join or leave. A store that lacks it would repeat the opposite request.
+    pub fn record_membership_request(&mut self) {
+        self.change = Change::State;
+    }
+
     /// Records that this store has created an entry with the hash `entry`, whose salt no other run can have drawn.
     pub fn record_salted_entry(&mut self, entry: Hash) {
         if self.has_salted_entry(&entry) {

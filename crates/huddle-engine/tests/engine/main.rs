@@ -12,6 +12,7 @@ mod newcomers;
 mod older_groups;
 mod payment_requests;
 mod purchases;
+mod restored_membership;
 mod roster;
 mod settlement;
 mod stall;

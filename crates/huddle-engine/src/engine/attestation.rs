@@ -1,0 +1,171 @@
+//! Keeps a restored or empty store from acting on a membership state that a later store of its key has changed.
+//!
+//! Such a store may sync from a neighbor that lags. So it treats its account as closed, or its join as refused, only once
+//! a quorum has vouched for its ledger. Without an open account no salted entry can do that, and the voters attest their
+//! log lengths instead. It continues a join or leave from a backup only if the account's history does not supersede it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_link::{Recipient, Sender};
+use huddle_store::{Result as StoreResult, Table};
+use huddle_types::{EntryRecord, EntryTag, Hash, Instant, Nonce, Operation, PublicKey, Signature, Voter, VoterId};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use super::Engine;
+use crate::message::{Beacon, Message};
+
+/// Has a row only in a store that was restored or has replaced a lost one.
+const REQUEST_ORIGIN: Table<(), RequestOrigin> = Table::new("engine.request_origin");
+
+/// The interval between queries doubles from the first to the second.
+const QUERY_INTERVALS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(4));
+/// Limits the signatures that queries cost a voter.
+const MIN_REPLY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Where the join and leave requests in [`LocalState`](crate::tables::LocalState) come from.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum RequestOrigin {
+    /// They were in the backup, which had assigned the nonces below `end_nonce`.
+    Backup { end_nonce: Nonce },
+    /// The client requested the leave after the restore, so it follows every entry of the lost stores.
+    LeaveAfterRestore,
+}
+
+#[derive(Default)]
+pub(super) struct Attestation {
+    /// Whether the ledger refuses the pending join.
+    pub is_join_refused: bool,
+    is_complete: bool,
+    salt: Option<[u8; 8]>,
+    /// The first log length that each voter has signed with `salt`.
+    log_lengths: BTreeMap<PublicKey, u64>,
+    query_interval: Duration,
+    next_query_at: Instant,
+    next_reply_at: Instant,
+}
+
+impl Engine {
+    /// Returns whether the ledger may lack entries of another store of this key, and no quorum has vouched for it since
+    /// recovery started. No entry follows a dissolution or an expulsion.
+    pub(super) fn is_unattested(&self) -> bool {
+        !(self.signer.is_verified()
+            || self.recovery.is_fresh
+            || self.recovery.has_ordered_entry
+            || self.recovery.attestation.is_complete
+            || self.ledger.is_dissolved()
+            || self.find_own_account_state().is_some_and(|account| account.is_expelled()))
+    }
+
+    /// Like [`Self::is_unattested`], if the rollback counter has shown that another store existed.
+    pub(super) fn is_unattested_backup(&self) -> bool {
+        self.signer.is_restored && self.is_unattested()
+    }
+
+    /// Completes the attestation once the ledger has reached the log lengths of a quorum of its own roster. Any later
+    /// roster was certified by a quorum of this one, which shares a voter with it.
+    pub(super) fn update_attestation(&mut self) {
+        let (attestation, roster) = (&mut self.recovery.attestation, self.ledger.roster());
+        if attestation.is_complete || attestation.log_lengths.is_empty() {
+            return;
+        }
+        let log_lengths = roster.voters.iter().filter_map(|voter| attestation.log_lengths.get(&voter.key));
+        if log_lengths.filter(|&&length| length <= self.ledger.log().length()).count() >= roster.get_quorum() {
+            (attestation.is_complete, self.lifecycle.is_outbox_stale) = (true, true);
+        }
+    }
+
+    pub(super) fn send_attestation_query(&mut self) {
+        let is_needed = self.recovery.attestation.is_join_refused && self.is_unattested()
+            || self.is_unattested_backup() && self.is_account_closed();
+        if !is_needed || !self.recovery.is_ready || !self.check_timer(self.recovery.attestation.next_query_at) {
+            return;
+        }
+        let attestation = &mut self.recovery.attestation;
+        attestation.query_interval = (2 * attestation.query_interval).clamp(QUERY_INTERVALS.0, QUERY_INTERVALS.1);
+        // The jitter keeps two senders from always falling into one `MIN_REPLY_INTERVAL`.
+        attestation.next_query_at = self.now + attestation.query_interval.mul_f64(self.rng.random_range(0.75..1.0));
+        let salt = *attestation.salt.get_or_insert_with(|| self.rng.random());
+        let has_replied = |voter: &&Voter| attestation.log_lengths.contains_key(&voter.key);
+        let replied_voters = self.ledger.roster().voters.iter().filter(has_replied).map(|voter| voter.id).collect();
+        let max_length = attestation.log_lengths.values().copied().max();
+        if let Some(log_length) = max_length.filter(|&length| length > self.ledger.log().length()) {
+            self.handle_beacon(Beacon::Open { log_length });
+        }
+        self.set_deadline(Some(self.recovery.attestation.next_query_at));
+        self.send_message(Recipient::All, &Message::AttestationQuery { salt, replied_voters });
+    }
+
+    fn hash_attestation(&self, salt: [u8; 8], log_length: u64) -> Hash {
+        Hash::compute("huddle/attestation", &(self.ledger.group(), salt, log_length))
+    }
+
+    pub(super) fn handle_attestation_query(&mut self, sender: Sender, salt: [u8; 8], replied_voters: &[VoterId]) {
+        let is_asked = self.get_signing_voter().is_some_and(|voter| !replied_voters.contains(&voter));
+        if is_asked && self.now >= self.recovery.attestation.next_reply_at {
+            self.recovery.attestation.next_reply_at = self.now + MIN_REPLY_INTERVAL;
+            let (key, log_length) = (self.key, self.ledger.log().length());
+            let signature = self.secret_key.sign(&self.hash_attestation(salt, log_length));
+            self.send_message(Recipient::Member(sender.member), &Message::Attestation { key, log_length, signature });
+        }
+    }
+
+    pub(super) fn handle_attestation(&mut self, key: PublicKey, log_length: u64, signature: &Signature) {
+        if let Some(salt) = self.recovery.attestation.salt.filter(|_| self.is_unattested())
+            && self.ledger.roster().find_voter_by_key(&key).is_some()
+            && !self.recovery.attestation.log_lengths.contains_key(&key)
+            && self.verifier.verify(&key, &self.hash_attestation(salt, log_length), signature)
+        {
+            self.recovery.attestation.log_lengths.insert(key, log_length);
+        }
+    }
+
+    pub(super) fn get_request_origin(&self) -> Option<RequestOrigin> {
+        self.signer.is_restored.then(|| self.store.get_row(&REQUEST_ORIGIN, &()).ok().flatten())?
+    }
+
+    /// Stores `origin`, and returns the previous value.
+    pub(super) fn replace_request_origin(&mut self, origin: Option<RequestOrigin>) -> Option<RequestOrigin> {
+        let previous = self.get_request_origin();
+        match origin {
+            _ if origin == previous => {}
+            Some(origin) => self.store.put_row(&REQUEST_ORIGIN, &(), &origin),
+            None => self.store.delete_row(&REQUEST_ORIGIN, &()),
+        }
+        previous
+    }
+
+    /// Returns whether a join or leave from a backup is pending.
+    pub(super) fn has_restored_request(&self) -> bool {
+        (self.local.is_leaving || self.local.join.is_some())
+            && matches!(self.get_request_origin(), Some(RequestOrigin::Backup { .. }))
+    }
+
+    /// Returns whether a record that catch-up skipped may supersede the pending join or leave.
+    pub(super) fn may_have_superseded_request(&self) -> bool {
+        !self.local.missed_ranges.is_empty() && self.has_restored_request()
+    }
+
+    /// Drops the join or leave from a backup if this account's `entry`, which completes no client request, shows that a
+    /// later store has finished or cancelled it.
+    pub(super) fn drop_superseded_request(&mut self, entry: &EntryRecord) -> StoreResult<()> {
+        if !self.has_restored_request() || entry.rejection.is_some() {
+            return Ok(());
+        }
+        let Some(RequestOrigin::Backup { end_nonce }) = self.store.get_row(&REQUEST_ORIGIN, &())? else {
+            return Ok(());
+        };
+        let is_later_entry = entry.nonce >= end_nonce;
+        match entry.operation {
+            Operation::Join(_) if self.local.join.is_some() => self.local.join = None,
+            Operation::Join(_) => self.local.is_leaving = false,
+            Operation::Leave if is_later_entry || self.local.is_leaving => self.local.join = None,
+            _ if entry.tag == EntryTag::NONE || !is_later_entry => return Ok(()),
+            // A store that is leaving accepts no new request.
+            _ => self.local.is_leaving &= self.outbox.iter_requests().any(|client| client.compute_tag() == entry.tag),
+        }
+        self.save_local_state();
+        Ok(())
+    }
+}

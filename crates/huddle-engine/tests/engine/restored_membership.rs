@@ -1,0 +1,289 @@
+//! A member that joins, pays and leaves, loses its store, and first syncs from a neighbor that lags.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_engine::{Engine, EntryKind, MemberState, PageQuery, Phase, Request, SubmissionState};
+use huddle_store::MemoryDisk;
+use huddle_types::{Admission, Invite, Position};
+use rand::rngs::ChaCha20Rng;
+use rand::{RngExt, SeedableRng};
+
+use crate::network::{Disk, Network, derive_key};
+
+const NEIGHBOR: usize = 4;
+const MEMBER: usize = 5;
+
+/// Which devices hear each other.
+#[derive(Clone, Copy)]
+enum Topology {
+    Connected,
+    NeighborIsolated,
+    /// [`MEMBER`] and [`NEIGHBOR`] hear only each other.
+    MemberWithNeighbor,
+}
+
+struct Scenario {
+    network: Network,
+    topology: Topology,
+    /// The invite with which [`NEIGHBOR`] joined.
+    used_invite: Invite,
+    payments: BTreeMap<String, Position>,
+    leave_count: usize,
+}
+
+impl Scenario {
+    /// Forms a group that [`MEMBER`] has asked to join, but has sent nothing to.
+    fn new() -> Self {
+        let mut network = Network::form_group(NEIGHBOR);
+        let used_invite = network.devices[0].engine.create_invite(network.now).unwrap();
+        network.add_device(MemoryDisk::new(), |config, store, now| Engine::join(config, store, &used_invite, "", now));
+        network.wait_for_phase(NEIGHBOR, Phase::Voting);
+        network.run_for(Duration::from_secs(3));
+        network.start_member();
+        Self { network, topology: Topology::Connected, used_invite, payments: BTreeMap::new(), leave_count: 0 }
+    }
+
+    fn with_member() -> Self {
+        let mut scenario = Self::new();
+        scenario.wait_for_phase(Phase::Voting);
+        scenario
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let get_partition = |index| match self.topology {
+            Topology::Connected => false,
+            Topology::NeighborIsolated => index == NEIGHBOR,
+            Topology::MemberWithNeighbor => index >= NEIGHBOR,
+        };
+        self.network
+            .run_with_filter(duration, |source, destination| get_partition(source) == get_partition(destination));
+    }
+
+    #[track_caller]
+    fn wait_until(&mut self, predicate: impl Fn(&mut Self) -> bool) {
+        let deadline = self.network.now + Duration::from_secs(150);
+        while !predicate(self) {
+            let now = self.network.now;
+            assert!(now < deadline, "timeout in {:?}", self.network.devices[MEMBER].engine.get_status(now));
+            self.run_for(Duration::from_millis(100));
+        }
+    }
+
+    #[track_caller]
+    fn wait_for_phase(&mut self, phase: Phase) {
+        self.wait_until(|scenario| scenario.network.devices[MEMBER].engine.get_phase() == phase);
+    }
+
+    fn request_leave(&mut self) {
+        self.network.devices[MEMBER].engine.leave(self.network.now).unwrap();
+        self.leave_count += 1;
+    }
+
+    fn request_join(&mut self) {
+        let invite = self.network.devices[0].engine.create_invite(self.network.now).unwrap();
+        let (group, key) = (invite.genesis.compute_group_id(), derive_key(MEMBER).get_public_key());
+        let admission = Admission::from_invite(&group, &key, &invite.secret.unwrap());
+        self.network.devices[MEMBER].engine.rejoin(self.network.now, "", admission).unwrap();
+    }
+
+    /// Completes the pending leave, isolates [`NEIGHBOR`] and joins again. Returns a backup from the phase `left`.
+    fn rejoin_without_neighbor(&mut self) -> MemoryDisk {
+        self.wait_for_phase(Phase::Left);
+        let backup = self.create_backup();
+        self.topology = Topology::NeighborIsolated;
+        self.request_join();
+        self.wait_for_phase(Phase::Voting);
+        backup
+    }
+
+    /// Submits or repeats the payment `id`, and returns its position once it is applied. Panics on a final refusal.
+    fn submit_payment(&mut self, id: &str) -> Option<Position> {
+        let request = Request::Transfer { payee: derive_key(0).get_public_key(), amount: 1, reference: id.to_owned() };
+        match self.network.devices[MEMBER].engine.submit(self.network.now, id.parse().unwrap(), request) {
+            Ok(view) if matches!(view.state, SubmissionState::Pending | SubmissionState::Applied) => view.position,
+            Err(error) if error.get_code() == "not_caught_up" => None,
+            result => panic!("payment {id}: {result:?}"),
+        }
+    }
+
+    fn complete_payment(&mut self, id: &str) {
+        self.wait_until(|scenario| scenario.submit_payment(id).is_some());
+        let position = self.submit_payment(id).unwrap();
+        assert_eq!(*self.payments.entry(id.to_owned()).or_insert(position), position, "payment {id} executed twice");
+    }
+
+    fn create_backup(&self) -> MemoryDisk {
+        self.network.devices[MEMBER].disk.store.create_copy()
+    }
+
+    fn restore_backup(&mut self, store: MemoryDisk) {
+        self.network.replace_device(MEMBER, Disk { store, counter: self.network.devices[MEMBER].disk.counter.clone() });
+    }
+
+    /// Joins on an empty store with [`Self::used_invite`].
+    fn wipe_store(&mut self, has_counter: bool) {
+        let counter = self.network.devices.pop().filter(|_| has_counter).map(|device| device.disk.counter);
+        let disk = Disk { store: MemoryDisk::new(), counter: counter.unwrap_or_default() };
+        self.network.add_device(disk, |config, store, now| Engine::join(config, store, &self.used_invite, "", now));
+    }
+
+    /// Repeats every payment once per second with only [`NEIGHBOR`] in range.
+    fn run_with_neighbor(&mut self, duration_s: u64) {
+        self.topology = Topology::MemberWithNeighbor;
+        for _ in 0..duration_s {
+            for (id, expected) in self.payments.clone() {
+                assert!(self.submit_payment(&id).is_none_or(|position| position == expected), "payment {id}");
+            }
+            self.run_for(Duration::from_secs(1));
+        }
+    }
+
+    /// Heals the network, and checks the account's state, that no leave was repeated, and each payment's result.
+    #[track_caller]
+    fn assert_outcome(&mut self, is_open: bool) {
+        self.topology = Topology::Connected;
+        self.run_for(Duration::from_secs(30));
+        self.wait_for_phase(if is_open { Phase::Voting } else { Phase::Left });
+        for id in self.payments.clone().keys() {
+            self.complete_payment(id);
+        }
+        let (host, key) = (&self.network.devices[0].engine, derive_key(MEMBER).get_public_key());
+        let member = host.list_members().into_iter().find(|member| member.key == key).unwrap();
+        assert_eq!((member.state != MemberState::Left, member.balance), (is_open, -(self.payments.len() as i64)));
+        let mut log =
+            host.read_log(PageQuery { cursor: 0, limit: PageQuery::MAX_LIMIT, is_descending: false }).unwrap();
+        log.entries.retain(|entry| entry.kind == EntryKind::Left);
+        assert_eq!(log.entries.len(), self.leave_count);
+    }
+}
+
+#[test]
+fn restored_store_fails_no_paid_id_by_a_log_that_ends_before_its_rejoin() {
+    for is_backup_closed in [false, true] {
+        let mut scenario = Scenario::with_member();
+        let open_backup = scenario.create_backup();
+        scenario.request_leave();
+        let closed_backup = scenario.rejoin_without_neighbor();
+        scenario.complete_payment("paid");
+        scenario.restore_backup(if is_backup_closed { closed_backup } else { open_backup });
+        scenario.run_with_neighbor(90);
+        assert!(!scenario.network.devices[MEMBER].engine.get_status(scenario.network.now).is_current);
+        scenario.assert_outcome(true);
+    }
+}
+
+#[test]
+fn empty_store_fails_no_paid_id_by_a_log_that_ends_before_its_first_join() {
+    for has_counter in [false, true] {
+        let mut scenario = Scenario::new();
+        scenario.topology = Topology::NeighborIsolated;
+        scenario.wait_for_phase(Phase::Voting);
+        scenario.complete_payment("paid");
+        scenario.wipe_store(has_counter);
+        scenario.run_with_neighbor(20);
+        scenario.assert_outcome(true);
+    }
+}
+
+#[test]
+fn backup_does_not_repeat_a_finished_leave() {
+    let mut scenario = Scenario::with_member();
+    scenario.request_leave();
+    let backup = scenario.create_backup();
+    scenario.rejoin_without_neighbor();
+    scenario.restore_backup(backup);
+    scenario.assert_outcome(true);
+}
+
+#[test]
+fn join_after_a_restore_follows_the_leave_of_the_lost_store() {
+    let mut scenario = Scenario::with_member();
+    let backup = scenario.create_backup();
+    scenario.request_leave();
+    scenario.wait_for_phase(Phase::Left);
+    scenario.restore_backup(backup);
+    scenario.request_join();
+    scenario.complete_payment("after-join");
+    scenario.assert_outcome(true);
+}
+
+#[test]
+fn backup_does_not_repeat_a_finished_join() {
+    let mut scenario = Scenario::new();
+    let backup = scenario.create_backup();
+    scenario.wait_for_phase(Phase::Voting);
+    scenario.request_leave();
+    scenario.wait_for_phase(Phase::Left);
+    scenario.restore_backup(backup);
+    scenario.assert_outcome(false);
+}
+
+#[test]
+fn leave_after_a_restore_follows_the_rejoin_of_the_lost_store() {
+    let mut scenario = Scenario::with_member();
+    scenario.request_leave();
+    let backup = scenario.rejoin_without_neighbor();
+    scenario.restore_backup(backup);
+    scenario.request_leave();
+    scenario.run_with_neighbor(20);
+    assert_eq!(scenario.network.devices[MEMBER].engine.get_phase(), Phase::Leaving);
+    scenario.assert_outcome(false);
+}
+
+/// Runs random joins, payments and leaves with backups in between, and then a restore or wipe, twice.
+fn run_random_history(seed: u64) {
+    let (mut rng, mut scenario, mut is_open) = (ChaCha20Rng::seed_from_u64(seed), Scenario::new(), true);
+    let toggle_membership = |scenario: &mut Scenario, is_open: &mut bool| {
+        *is_open = !*is_open;
+        if *is_open { scenario.request_join() } else { scenario.request_leave() }
+    };
+    let mut backups = Vec::new();
+    for round in 0..2 {
+        for step in 0..rng.random_range(1..=4) {
+            if rng.random_bool(0.4) {
+                scenario.topology = Topology::NeighborIsolated;
+            }
+            if step > 0 {
+                toggle_membership(&mut scenario, &mut is_open);
+            }
+            backups.push(scenario.create_backup());
+            scenario.run_for(Duration::from_millis(rng.random_range(10..600)));
+            backups.push(scenario.create_backup());
+            scenario.wait_for_phase(if is_open { Phase::Voting } else { Phase::Left });
+            if is_open && rng.random_bool(0.7) {
+                scenario.complete_payment(&format!("payment-{round}-{step}"));
+            }
+            backups.push(scenario.create_backup());
+        }
+        if rng.random_bool(0.25) {
+            scenario.wipe_store(rng.random());
+            is_open = true;
+        } else {
+            scenario.restore_backup(backups[rng.random_range(0..backups.len())].create_copy());
+            if rng.random_bool(0.5) {
+                scenario.run_with_neighbor(rng.random_range(0..3));
+                toggle_membership(&mut scenario, &mut is_open);
+            }
+        }
+        scenario.run_with_neighbor([0, 2, 20][rng.random_range(0..3)]);
+        scenario.assert_outcome(is_open);
+    }
+}
+
+#[test]
+fn last_membership_request_prevails_and_payments_keep_their_results_after_any_restore_or_wipe() {
+    let seed_count = std::env::var("HUDDLE_SEED_COUNT").map_or(24, |count| count.parse().unwrap());
+    let is_failing = |&seed: &u64| std::panic::catch_unwind(|| run_random_history(seed)).is_err();
+    assert_eq!(Vec::from_iter((0..seed_count).filter(is_failing)), [0; 0], "these seeds fail");
+}
+
+#[test]
+#[should_panic(expected = "bug 151")]
+fn leave_on_a_device_with_only_the_key_closes_the_account() {
+    let mut scenario = Scenario::with_member();
+    scenario.wipe_store(false);
+    scenario.request_leave();
+    scenario.run_for(Duration::from_secs(30));
+    assert_eq!(scenario.network.devices[0].engine.list_members()[MEMBER].state, MemberState::Left, "bug 151");
+}
