@@ -38,6 +38,8 @@ struct PaymentTotals {
     paid_with_unknown_refunds: i128,
     /// The most that these payments drew from refused tickets, less their refunds and the payee's later payments to the payer.
     unreturned_draws: i128,
+    /// The most that they drew from other tickets, less their refunds.
+    valid_draws: i128,
 }
 
 /// By payer and payee.
@@ -52,9 +54,13 @@ fn sum_payments(payments: &ProvenPayments, is_refused: impl Fn(AccountId, Public
         totals.paid += paid;
         totals.refunded += i128::from(refunded);
         totals.paid_with_unknown_refunds += if payment.refunded.is_none() { paid } else { 0 };
-        let draws = payment.draws.iter().filter(|&&(ticket_key, _)| is_refused(payer, ticket_key));
-        let drawn = draws.map(|&(_, drawn)| drawn).fold(0, Amount::saturating_add).min(amount);
-        totals.unreturned_draws += i128::from(drawn.saturating_sub(refunded));
+        let [refused_amount, valid_amount] = [true, false].map(|selection| {
+            let draws = payment.draws.iter().filter(|&&(ticket_key, _)| is_refused(payer, ticket_key) == selection);
+            let drawn = draws.map(|&(_, drawn)| drawn).fold(0, Amount::saturating_add).min(amount);
+            i128::from(drawn.saturating_sub(refunded))
+        });
+        totals.unreturned_draws += refused_amount;
+        totals.valid_draws += valid_amount;
         if let Some(opposite) = sums.get_mut(&(payee, payer)) {
             opposite.unreturned_draws = (opposite.unreturned_draws - paid).max(0);
         }
@@ -87,7 +93,7 @@ fn get_valid_funds(account: &Account, finding: &Finding) -> i128 {
 ///
 /// Refused draws, and credits that no record explains, flow along the net payments to the nearest accounts that still
 /// hold received funds. So an account passes on no more of them than it got, and no detour through others hides any.
-/// Refused draws first take the payments that drew on their tickets, and only then their account's other payments.
+/// Refused draws first take the payments that drew on their tickets, and only then what their account paid from its balance.
 fn exempt_valid_credit(exposures: &mut [Exposure], accounts: &AccountStates, payments: &PaymentSums) {
     let (mut capacities, mut deferred_capacities) = (Capacities::new(), Capacities::new());
     let (mut paid_totals, mut received_totals) = (BTreeMap::<_, i128>::new(), BTreeMap::<_, i128>::new());
@@ -100,7 +106,7 @@ fn exempt_valid_credit(exposures: &mut [Exposure], accounts: &AccountStates, pay
         }
     }
     let get_proven_credit = |id| received_totals.get(&id).copied().unwrap_or(0);
-    for ((&id, (account, _)), exposure) in accounts.iter().zip(&*exposures) {
+    for ((&id, (account, finding)), exposure) in accounts.iter().zip(&*exposures) {
         // Each refund that an account receives, or signs for the takings, has an equal debit among these.
         let untraced_debit = i128::from(account.spent_total) - paid_totals.get(&id).unwrap_or(&0);
         let untraced_credit =
@@ -108,12 +114,17 @@ fn exempt_valid_credit(exposures: &mut [Exposure], accounts: &AccountStates, pay
         let spent_refused = exposure.refused.iter().sum::<i128>() - exposure.unspent;
         capacities.insert((Vertex::Source, Vertex::Account(id)), spent_refused.max(0) + untraced_credit.max(0));
         capacities.insert((Vertex::Account(id), Vertex::Sink), exposure.received);
+        // A record's range is cumulative, so the records together can show more than the account drew.
+        let mut valid_remainder = finding.valid - finding.disputable;
         // A refused draw reaches the payee of its payment, whatever that payee paid the account before.
         for (&(_, payee), totals) in payments.range((id, AccountId(0))..=(id, AccountId(u32::MAX))) {
             let edge = (Vertex::Account(id), Vertex::Account(payee));
             if let Some(capacity) = capacities.get_mut(&edge).filter(|_| spent_refused > 0) {
                 let net_amount = std::mem::replace(capacity, totals.unreturned_draws.min(spent_refused));
-                deferred_capacities.insert(edge, (net_amount - *capacity).max(0));
+                let other_amount = (net_amount - *capacity).max(0);
+                let valid_amount = other_amount.min(totals.valid_draws).min(valid_remainder);
+                valid_remainder -= valid_amount;
+                deferred_capacities.insert(edge, other_amount - valid_amount);
             }
         }
     }

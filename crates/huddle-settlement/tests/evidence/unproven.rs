@@ -442,3 +442,12 @@ fn double_draw_that_a_third_account_repays_to_a_lender_does_not_reduce_the_takin
     let (vendor_total, ..) = summarize_settlement(&stalls.each_mut().map(close_with_member_payments));
     assert_eq!(vendor_total, 60, "bug 277: the takings bear the dispute");
 }
+
+#[test]
+fn payee_of_a_valid_ticket_does_not_bear_the_payers_purchase_with_a_copied_one() {
+    let (mut stalls, bearer) = ([0, 1].map(open_stall), issue_ticket(0, 30));
+    let [_, cheat] = stalls.each_mut().map(|stall| spend_ticket(stall, &bearer, FOUNDER));
+    let payee = stalls[1].join_by_ticket(&issue_ticket(1, 1)).unwrap();
+    pay_account(&mut stalls[1], [cheat, payee], &issue_ticket(2, 30), 0..30, 30);
+    assert_eq!(summarize_settlement(&stalls.each_mut().map(close_with_member_payments)), (30, 30, 30, false));
+}
