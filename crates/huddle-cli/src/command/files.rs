@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -9,11 +10,12 @@ use encoding_rs::{Encoding, UTF_8};
 use huddle_settlement::MAX_FILE_BYTES;
 use huddle_types::Hash;
 use rustix::fs::{FlockOperation, flock};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 use super::output::build_error;
 use crate::spreadsheet::Sheet;
 
+const LOCK_FILE_NAME: &str = ".huddle-output.lock";
 const MAX_SECRET_BYTES: u64 = 16 * 1024;
 
 pub fn read_file(path: &Path) -> Result<Vec<u8>> {
@@ -127,12 +129,27 @@ fn resolve_file_link(path: &Path) -> io::Result<PathBuf> {
     if path.is_symlink() && path.is_file() { path.canonicalize() } else { Ok(path.to_owned()) }
 }
 
-/// Waits for an exclusive lock on the directory of the file `path`, which serializes the commands that check that file
-/// and then replace it. Dropping the result releases it. Returns `None` if the directory cannot be locked, as on NFS.
+/// Dropping it removes its lock file, and then releases the lock.
+pub struct DirectoryLock {
+    _path: TempPath,
+    _file: File,
+}
+
+/// Waits for an exclusive lock for the directory of the file `path`, which serializes the commands that check that file
+/// and then replace it. It locks a file there, because the caller may hold a lock on the directory itself. Returns `None`
+/// if that file cannot be created or locked.
 #[must_use]
-pub fn lock_parent_directory(path: &Path) -> Option<File> {
-    let directory = File::open(resolve_file_link(path).ok()?.with_file_name(".")).ok()?;
-    flock(&directory, FlockOperation::LockExclusive).is_ok().then_some(directory)
+pub fn lock_parent_directory(path: &Path) -> Option<DirectoryLock> {
+    let lock_path = resolve_file_link(path).ok()?.with_file_name(LOCK_FILE_NAME);
+    loop {
+        let file = File::options().append(true).create(true).open(&lock_path).ok()?;
+        flock(&file, FlockOperation::LockExclusive).ok()?;
+        // The previous holder has removed the file that it locked.
+        let inode = file.metadata().ok()?.ino();
+        if lock_path.metadata().is_ok_and(|metadata| metadata.ino() == inode) {
+            return Some(DirectoryLock { _path: TempPath::try_from_path(lock_path).ok()?, _file: file });
+        }
+    }
 }
 
 impl<'a> OutputFile<'a> {

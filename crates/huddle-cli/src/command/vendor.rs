@@ -87,9 +87,16 @@ fn is_code_fence(text: &str) -> bool {
 }
 
 fn is_table_markup(text: &str) -> bool {
-    let is_rule =
-        text.chars().all(|character| matches!(character, '-' | '=' | '_' | ':' | '+' | '|' | ' ' | '─'..='╿'));
-    let is_row_count = matches!(text.replace(char::is_numeric, "").as_str(), "( row)" | "( rows)" | "( rows affected)");
+    let is_rule = text
+        .chars()
+        .all(|character| matches!(character, '-' | '=' | '_' | ':' | '+' | '|' | ' ' | '‐'..='―' | '─'..='╿'));
+    let letters = text.replace(|character: char| !character.is_alphabetic(), "");
+    let suffix = letters.strip_prefix("row").filter(|_| text.contains(char::is_numeric));
+    let is_row_count = suffix.is_some_and(|suffix| {
+        ["", "affected", "selected", "insetsec"]
+            .iter()
+            .any(|&each| suffix == each || suffix.strip_prefix('s') == Some(each))
+    });
     is_rule || is_row_count || text.eq_ignore_ascii_case(NAME_COLUMN)
 }
 

@@ -342,6 +342,9 @@ async fn rule_header_and_row_count_of_a_table_are_not_issued_as_vendors() {
         ("name\n────\nTacos\n", 2),
         ("Name,food\nTacos,a\nName,food\nBeer,b\n", 3),
         ("name\nTacos\nBeer\n(2 rows)\n", 4),
+        ("name\nTacos\n1 row selected.\n", 3),
+        ("name\nTacos\nBeer\n2 rows in set (0.00 sec)\n", 4),
+        ("name\n———\nTacos\n", 2),
     ] {
         operator.write_file("names.csv", content);
         let output = operator.run_command(line).await;
@@ -350,4 +353,15 @@ async fn rule_header_and_row_count_of_a_table_are_not_issued_as_vendors() {
     }
     operator.write_file("names.csv", "name\n- Tacos -\n🌮\nNo Name\n2 Rows\n(Beer)\n");
     assert_eq!(operator.run_text(line).await, "Issued 5 vendor identities to vendors.csv.");
+}
+
+#[tokio::test]
+async fn command_finishes_while_its_caller_locks_the_output_directory_and_leaves_no_lock_file() {
+    let operator = Operator::create().await;
+    let directory = std::fs::File::open(operator.get_path(".")).unwrap();
+    rustix::fs::flock(&directory, rustix::fs::FlockOperation::LockExclusive).unwrap();
+    let count_files = || operator.get_path(".").read_dir().unwrap().count();
+    let file_count = count_files();
+    operator.run_text("issuer create-key new.key").await;
+    assert_eq!(count_files(), file_count + 1);
 }
