@@ -150,8 +150,8 @@ impl Store {
     /// Returns a gap across which the Merkle nodes are missing. Without them, the records before it have no proof against
     /// a later checkpoint. Any slice of the gap supplies them.
     pub fn find_unlinked_gap(&self) -> Result<Option<Range<Position>>> {
-        // No record precedes a gap at position 0.
-        let first_held = self.get_log_gaps().first().filter(|gap| gap.start == 0).map_or(0, |gap| gap.end);
+        // No record precedes a gap at position 0, or the adjacent gaps of further checkpoints.
+        let first_held = self.get_log_gaps().iter().fold(0, |end, gap| if gap.start == end { gap.end } else { end });
         Ok(self.find_proof_query(first_held)?.map(|(gap, _)| gap))
     }
 

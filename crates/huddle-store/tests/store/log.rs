@@ -194,6 +194,20 @@ fn altered_pages_are_refused() {
 }
 
 #[test]
+fn adjacent_gaps_at_the_start_of_the_log_need_no_link() {
+    let mut group = create_group(4);
+    let mut client = Replica::new(&group, OWN);
+    for _ in 0..3 {
+        append_transfers(&mut group, 50);
+        let certified = certify_state(&mut group);
+        client.install_checkpoint(&group, &certified);
+    }
+    let gaps = client.store.get_log_gaps();
+    assert_eq!((gaps.len(), gaps[0].start), (3, 0));
+    assert_eq!(client.store.find_unlinked_gap(), Ok(None));
+}
+
+#[test]
 fn history_without_proofs_gets_each_proof_on_demand() {
     let (group, server, mut client) = create_gaps(&[(200, 900), (100, 700)]);
     for gap in client.get_log_gaps().to_vec() {
