@@ -67,6 +67,7 @@ impl CatchUp {
             origin_time_ms: config.unix_time_ms.saturating_sub(now.0 / 1000),
             journal: JournalIndex::default(),
             neighbors: Default::default(),
+            has_forger: false,
             round_trip: Default::default(),
             rng: SeedableRng::seed_from_u64(config.seed),
             outputs: Default::default(),

@@ -107,6 +107,8 @@ pub(crate) struct Shared {
     pub journal: JournalIndex,
     /// When each of the latest senders of catch-up messages was heard, and whether it asked to sync.
     pub neighbors: BTreeMap<MemberId, (Instant, bool)>,
+    /// Whether a piece was wrong, or two members claimed rank 0 for one request, since the last sync ended.
+    pub has_forger: bool,
     pub round_trip: RoundTripMeter,
     pub rng: ChaCha8Rng,
     pub outputs: VecDeque<Output>,

@@ -44,7 +44,7 @@ impl Message {
         is_broadcast
             && match request.slot {
                 Slot::Sync => request.responders.count == 0 || request.responders.server.is_some(),
-                Slot::History | Slot::Proof => true,
+                Slot::History | Slot::Proof | Slot::Restore => true,
                 Slot::Backfill | Slot::Tickets => false,
             }
     }
@@ -78,6 +78,15 @@ pub enum Slot {
     Backfill,
     /// Evidence against tickets.
     Tickets,
+    /// Like [`Self::Backfill`] at [`Priority::Urgent`], for a member that cannot finish catching up without the answer.
+    Restore,
+}
+
+impl Slot {
+    /// Returns the priority of the symbols that answer a request for `subject` in this slot.
+    pub fn get_priority(self, subject: &Subject) -> Priority {
+        if self == Self::Restore { Priority::Urgent } else { subject.get_priority() }
+    }
 }
 
 /// Selects the members that answer a request. The default selects only the voter with the lowest id.
@@ -143,7 +152,7 @@ impl Subject {
         }
     }
 
-    /// Returns the priority of those symbols.
+    /// Returns the priority of those symbols, except in [`Slot::Restore`].
     pub fn get_priority(&self) -> Priority {
         match self {
             Self::Query(Query::Page(query)) if query.range.end > MAX_URGENT_LOG_LENGTH => Priority::Spare,

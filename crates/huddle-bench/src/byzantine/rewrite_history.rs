@@ -101,7 +101,7 @@ fn send_pieces(
     let order = Order {
         topic,
         destination: if is_broadcast { Destination::Broadcast } else { Destination::Peer(sender.peer) },
-        priority: subject.get_priority(),
+        priority: request.slot.get_priority(subject),
         blobs: pieces.iter().map(|piece| (piece.to_blob(), 0)).collect(),
         report_time: context.now,
         signing_key,

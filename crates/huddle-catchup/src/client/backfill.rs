@@ -204,6 +204,7 @@ impl BackfillClient {
     /// Returns whether it processed an answer.
     pub fn advance(&mut self, context: &mut Context, shared: &mut Shared, voter_count: usize) -> Result<bool> {
         let now = context.now;
+        self.update_slot(context, shared);
         if self.is_overheard && self.client.exchange.is_request_due(now) && !self.client.exchange.has_partial_blobs() {
             self.client.set_query(now, shared, None);
         } else if self.client.is_exhausted(now) {
@@ -237,11 +238,23 @@ impl BackfillClient {
         Ok(true)
     }
 
+    /// Selects [`Slot::Restore`] while this member waits for the log among flooders or forgers, which take the spare airtime.
+    fn update_slot(&mut self, context: &Context, shared: &mut Shared) {
+        let is_attacked =
+            self.client.exchange.slot == Slot::Restore || shared.has_forger || !context.link.get_flooders().is_empty();
+        let slot = if context.is_restoring_log && is_attacked { Slot::Restore } else { Slot::Backfill };
+        if slot != self.client.exchange.slot {
+            self.client.set_query(context.now, shared, None);
+            (self.client.exchange.slot, self.start_time) = (slot, None);
+        }
+    }
+
     /// Starts the next query if its delay has passed, and otherwise draws the delay.
     fn start_query(&mut self, context: &Context, shared: &mut Shared, voter_count: usize) -> Result<()> {
         let is_due = self.start_time.take().is_some();
         let Some(query) = self.select_query(context)? else { return Ok(()) };
-        let is_urgent = Subject::Query(query.clone()).get_priority() == Priority::Urgent && self.failure_count == 0;
+        let priority = self.client.exchange.slot.get_priority(&Subject::Query(query.clone()));
+        let is_urgent = priority == Priority::Urgent && self.failure_count == 0;
         if is_due {
             self.is_overheard = false;
             if shared.is_broadcast() && self.burst_end_time <= context.now {

@@ -69,6 +69,10 @@ struct Attempt {
     seed: u32,
     /// A neighbor that replaces all ranks.
     drawn_server: Option<MemberId>,
+    /// Whether the pieces that cannot be verified must have the signature of `drawn_server`.
+    is_exclusive: bool,
+    /// The serial of the last request that had an offer of data with rank 0, and the sender of that offer.
+    last_claim: Option<(u8, MemberId)>,
     server: Option<Server>,
     /// When the attempt fails. `None` until data is offered.
     deadline: Option<Instant>,
@@ -89,7 +93,8 @@ fn compute_transfer_time(context: &Context, byte_count: f64) -> Duration {
 }
 
 pub(crate) struct Exchange {
-    slot: Slot,
+    /// Must not change while [`Self::is_active`].
+    pub(super) slot: Slot,
     /// `None` while there is nothing to request.
     topic: Option<Topic>,
     priority: Priority,
@@ -147,7 +152,7 @@ impl Exchange {
         let continued = Attempt { server, deadline: None, idle_count: 0, ..self.attempt };
         *self = Self {
             topic: Some(subject.get_topic()),
-            priority: subject.get_priority(),
+            priority: self.slot.get_priority(subject),
             request_time: now,
             sent_at: now,
             failure_count: self.failure_count,
@@ -180,6 +185,10 @@ impl Exchange {
         self.is_strict
     }
 
+    pub(super) fn is_exclusive(&self) -> bool {
+        self.attempt.is_exclusive
+    }
+
     /// Returns whether a server has offered data in this attempt.
     pub(super) fn has_server(&self) -> bool {
         self.attempt.deadline.is_some()
@@ -197,6 +206,9 @@ impl Exchange {
     /// Returns whether to use an offer or a piece of `source` that cannot be verified at once. A suspect's serves if no
     /// other comes.
     pub(super) fn is_usable_source(&self, source: Source) -> bool {
+        if self.attempt.is_exclusive && source.signer.as_ref().map(MemberId::from) != self.attempt.drawn_server {
+            return false;
+        }
         !self.is_avoided(source)
             || self.unanswered_count > MAX_MISSED_COUNT && (source.signer.is_some() || !self.is_strict)
     }
@@ -241,40 +253,53 @@ impl Exchange {
         }
     }
 
-    fn compute_deadline(&self, context: &Context) -> Instant {
+    fn compute_deadline(&self, context: &Context, shared: &Shared) -> Instant {
         let transfer_time = compute_transfer_time(context, ATTEMPT_BYTES);
-        context.now + transfer_time.max(self.get_round_trip(context) * ATTEMPT_ROUND_TRIPS.0) * (1 + self.failure_count)
+        let mut min_timeout = self.get_round_trip(context) * ATTEMPT_ROUND_TRIPS.0;
+        // A forger's late offers inflate the round trip, and no request claims a longer buffer than this.
+        if shared.has_forger && shared.is_broadcast() && self.priority == Priority::Urgent {
+            min_timeout = min_timeout.min(MAX_REQUEST_INTERVAL);
+        }
+        context.now + transfer_time.max(min_timeout) * (1 + self.failure_count)
     }
 
     /// Starts the attempt's timeout again, because a piece has verified.
-    pub(super) fn record_progress(&mut self, context: &Context) {
-        self.attempt.deadline = self.attempt.deadline.map(|_| self.compute_deadline(context));
+    pub(super) fn record_progress(&mut self, context: &Context, shared: &Shared) {
+        self.attempt.deadline = self.attempt.deadline.map(|_| self.compute_deadline(context, shared));
         self.attempt.idle_count = 0;
     }
 
     /// Returns to unsigned requests, because the last ones have served their purpose.
     pub(super) fn record_success(&mut self) {
-        (self.failure_count, self.is_strict) = (0, false);
+        (self.failure_count, self.is_strict, self.attempt.is_exclusive) = (0, false, false);
     }
 
     /// Starts another attempt, because the server has no data. Its responders are random if it `is_strict`, or if the
     /// first ranks have failed before.
-    pub(super) fn restart_attempt(&mut self, shared: &mut Shared, is_strict: bool) {
+    pub(super) fn restart_attempt(&mut self, context: &Context, shared: &mut Shared, is_strict: bool) {
         (self.failure_count, self.is_strict) = (self.failure_count.min(1), is_strict);
         self.attempt = Attempt { idle_count: self.attempt.idle_count, ..Attempt::default() };
         if is_strict || self.has_failed() {
-            self.draw_responders(shared);
+            self.draw_responders(context, shared);
         }
         // Consensus may accept an event now that it has refused.
         self.completed_tags.clear();
     }
 
-    fn draw_responders(&mut self, shared: &mut Shared) {
+    fn draw_responders(&mut self, context: &Context, shared: &mut Shared) {
         self.is_strict |= shared.is_broadcast();
         // A member outside the roster never has rank 0.
         let may_name = !shared.is_broadcast() && shared.rng.random() || self.is_strict && shared.rng.random_ratio(1, 4);
         self.attempt.drawn_server = shared.neighbors.keys().copied().filter(|_| may_name).choose(&mut shared.rng);
         (self.attempt.seed, self.attempt.server) = (shared.rng.random(), None);
+        // Forgers claim rank 0 under every seed, but they are fewer than a third of the voters. The other attempts reach
+        // the neighbors that are not in the known roster.
+        let names_voter =
+            shared.has_forger && shared.is_broadcast() && self.has_failed() && shared.rng.random_ratio(3, 4);
+        let voters = context.ledger.filter(|_| names_voter).into_iter().flat_map(|ledger| &ledger.roster().voters);
+        let voter = voters.filter(|voter| voter.key != shared.key).choose(&mut shared.rng);
+        self.attempt.is_exclusive = voter.is_some();
+        self.attempt.drawn_server = voter.map(|voter| MemberId::from(&voter.key)).or(self.attempt.drawn_server);
     }
 
     /// Ends the attempt as failed. If the failure `is_conclusive`, the next one is strict.
@@ -283,7 +308,7 @@ impl Exchange {
         self.failure_count += 1;
         self.is_strict |= is_conclusive || self.failure_count >= STRICT_FAILURE_COUNT;
         self.attempt = Attempt::default();
-        self.draw_responders(shared);
+        self.draw_responders(context, shared);
         self.completed_tags.clear();
         self.advance_request(context, shared);
         // Honest members can become suspects too, and may be the only ones in range.
@@ -308,6 +333,11 @@ impl Exchange {
 
     /// Records that `source` sent a wrong piece.
     pub(super) fn blame_source(&mut self, shared: &mut Shared, source: Source) {
+        shared.has_forger = true;
+        self.reject_source(shared, source);
+    }
+
+    fn reject_source(&mut self, shared: &mut Shared, source: Source) {
         tracing::debug!(slot = ?self.slot, ?source, "rejected a piece");
         shared.statistics.rejected_count += 1;
         self.avoid_source(source);
@@ -349,6 +379,13 @@ impl Exchange {
         if is_sending {
             shared.round_trip.record_answer(context.now, serial);
         }
+        if offer.rank == 0 && offer.has_data {
+            let previous = self.attempt.last_claim.replace((serial, sender.member));
+            shared.has_forger |= previous.is_some_and(|claim| claim.0 == serial && claim.1 != sender.member);
+        }
+        if shared.has_forger {
+            self.attempt.deadline = self.attempt.deadline.map(|time| time.min(self.compute_deadline(context, shared)));
+        }
         let source = Source { peer: sender.peer, signer: offer.key };
         if self.is_avoided(source) || self.attempt.drawn_server.is_some() && !is_sending {
             return is_sending && self.is_usable_source(source);
@@ -367,7 +404,7 @@ impl Exchange {
             let stream = self.attempt.server.filter(|server| server.sender == sender).and_then(|server| server.stream);
             self.attempt.server = Some(Server { sender, rank: offer.rank, stream });
             if self.attempt.deadline.is_none() {
-                (self.attempt.deadline, self.attempt.idle_count) = (Some(self.compute_deadline(context)), 0);
+                (self.attempt.deadline, self.attempt.idle_count) = (Some(self.compute_deadline(context, shared)), 0);
             }
             self.is_data_offered = true;
             if !is_sending {
@@ -467,7 +504,7 @@ impl Exchange {
         let has_failed = is_idle || self.is_active() && self.attempt.deadline.is_some_and(|time| time <= context.now);
         if let Some(server) = self.attempt.server.filter(|server| is_idle && server.stream.is_some()) {
             let signer = self.offered_keys.iter().copied().find(|key| MemberId::from(key) == server.sender.member);
-            self.blame_source(shared, Source { peer: server.sender.peer, signer });
+            self.reject_source(shared, Source { peer: server.sender.peer, signer });
         }
         if has_failed {
             self.fail_attempt(context, shared, false);
@@ -490,7 +527,7 @@ impl Exchange {
             (self.attempt.seed, self.attempt.server, self.attempt.drawn_server) = Default::default();
             // A suspect's offers may have silenced all ranks but 0.
             if !self.suspects.is_empty() || self.has_failed() || !shared.is_broadcast() {
-                self.draw_responders(shared);
+                self.draw_responders(context, shared);
             }
         } else if !shared.is_broadcast() && self.attempt.server.is_none() && self.attempt.seed == 0 {
             // Where each receiver costs a copy, one is enough at first.

@@ -62,7 +62,7 @@ impl RecordClient {
     }
 
     pub fn handle_overheard_request(&mut self, context: &Context, shared: &mut Shared, request: &Request) {
-        if let (Slot::Backfill, Some(Subject::Query(query)), true) =
+        if let (Slot::Backfill | Slot::Restore, Some(Subject::Query(query)), true) =
             (request.slot, &request.subject, shared.is_broadcast())
         {
             self.backfill.handle_overheard_query(context, shared, query);

@@ -48,6 +48,7 @@ pub(crate) struct SyncClient {
     is_probing: bool,
     /// The height of the last restored checkpoint, until a block follows or the attempt ends.
     restored_height: Option<Height>,
+    restored_at: Instant,
     /// The decoded events that wait for their turn or for their voter's admission.
     unverified: VecDeque<(Event, Source)>,
     /// The hashes of the decoded events, which later segments omit.
@@ -78,6 +79,7 @@ impl SyncClient {
             probe_time: Instant::default(),
             is_probing: false,
             restored_height: None,
+            restored_at: Instant::default(),
             unverified: VecDeque::new(),
             hashes: BTreeMap::new(),
             has_input: false,
@@ -98,6 +100,7 @@ impl SyncClient {
         self.check_anchors(true);
         self.exchange.record_success();
         self.assembly.clear();
+        shared.has_forger = false;
         (self.unverified, self.hashes, self.frame_senders, self.is_far_behind) = Default::default();
     }
 
@@ -173,7 +176,7 @@ impl SyncClient {
         self.check_anchors(is_far_below);
         self.buffer_start = context.now;
         self.probe_count += 1;
-        self.exchange.restart_attempt(shared, self.probe_count.is_multiple_of(PROBES_PER_STRICT_PROBE));
+        self.exchange.restart_attempt(context, shared, self.probe_count.is_multiple_of(PROBES_PER_STRICT_PROBE));
         if self.exchange.is_strict() {
             // Sent later, it could be the first to find a healed partition, and start a stream of its own.
             self.probe_time = context.now;
@@ -187,6 +190,17 @@ impl SyncClient {
         if let Some(source) = self.assembly.anchor_source.take().filter(|_| is_unfollowed && is_ahead) {
             self.exchange.avoid_source(source);
         }
+    }
+
+    /// Returns whether a forger may have sent the last checkpoint's anchors, and gossip has found no block with them.
+    /// Forged streams would otherwise overtake the honest server with each further checkpoint too.
+    fn are_anchors_suspect(&self, context: &Context, shared: &Shared) -> bool {
+        shared.has_forger
+            && shared.is_broadcast()
+            && !self.exchange.is_exclusive()
+            && self.restored_height.is_some()
+            && context.is_stalled
+            && context.now - self.restored_at > context.round_trip * 2 * PROBE_ROUND_TRIPS
     }
 
     /// Drops the segments and events that this member could not use, so that servers no longer count on them.
@@ -208,7 +222,7 @@ impl SyncClient {
             may_complete_checkpoint |= !matches!(piece, Piece::Segment(_));
             match piece {
                 Piece::Chain(pinned, chain) => match self.assembly.follow_chain(context, shared, pinned, chain)? {
-                    Some(true) => self.exchange.record_progress(context),
+                    Some(true) => self.exchange.record_progress(context, shared),
                     Some(false) => {}
                     None => self.exchange.blame_source(shared, source),
                 },
@@ -219,8 +233,11 @@ impl SyncClient {
             may_complete_checkpoint.then(|| self.assembly.assemble_checkpoint(context, shared, &mut self.exchange));
         let restored = restored.flatten();
         if let Some((ledger, ..)) = &restored {
-            self.exchange.record_progress(context);
-            self.restored_height = Some(ledger.height());
+            // A forger can send any number of authentic checkpoints with wrong anchors.
+            if !shared.has_forger || self.restored_height.is_none() {
+                self.exchange.record_progress(context, shared);
+            }
+            (self.restored_height, self.restored_at) = (Some(ledger.height()), context.now);
             self.target_height.get_or_insert(ledger.height());
         }
         Ok(restored)
@@ -233,10 +250,10 @@ impl SyncClient {
             && (std::mem::replace(&mut self.progress_height, ledger.height()) < ledger.height()
                 || shared.journal.is_only_side(&event))
         {
-            self.exchange.record_progress(context);
+            self.exchange.record_progress(context, shared);
             // The answer to a strict probe is not shared with other members.
             if self.exchange.is_strict() && !self.exchange.has_failed() && !self.exchange.has_server() {
-                self.exchange.restart_attempt(shared, false);
+                self.exchange.restart_attempt(context, shared, false);
             }
         }
         loop {
@@ -303,7 +320,11 @@ impl SyncClient {
         }
         self.restored_height
             .take_if(|height| context.ledger.is_some_and(|ledger| ledger.is_closed() || ledger.height() > *height));
-        if self.exchange.check_deadline(context, shared) {
+        let are_anchors_suspect = self.are_anchors_suspect(context, shared);
+        if are_anchors_suspect {
+            self.exchange.fail_attempt(context, shared, true);
+        }
+        if are_anchors_suspect || self.exchange.check_deadline(context, shared) {
             self.check_anchors(true);
             self.forget_events();
             self.target_height = None;
@@ -332,7 +353,7 @@ impl SyncClient {
         let is_probing = self.is_level(context) && !context.is_behind && !self.exchange.has_server();
         if std::mem::replace(&mut self.is_probing, is_probing) && !is_probing && !self.exchange.has_server() {
             // Many members may notice at once that they are behind, so they ask the first ranks again.
-            self.exchange.record_progress(context);
+            self.exchange.record_progress(context, shared);
         }
         if self.exchange.is_request_due(context.now) && (!self.is_probing || self.probe_time <= context.now) {
             self.send_request(context, shared);

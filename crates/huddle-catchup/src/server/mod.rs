@@ -74,7 +74,7 @@ impl Demand {
             } else {
                 Destination::Peer(self.sender.peer)
             },
-            priority: self.subject.get_priority(),
+            priority: self.request.slot.get_priority(&self.subject),
             blobs: blobs.map(|(count, blob)| (blob, count)).collect(),
             report_time: self
                 .received_at

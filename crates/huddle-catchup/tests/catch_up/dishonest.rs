@@ -1,3 +1,6 @@
+use std::cell::Cell;
+use std::time::Duration;
+
 use huddle_catchup::wire::{Answer, Dictionary, Digest, Piece, Query, Request, Responders, Slot, Subject, SyncState};
 use huddle_catchup::{Message, Output};
 use huddle_ledger::testing::{TestGroup, derive_key};
@@ -30,6 +33,16 @@ fn list_checkpoint_pieces(store: &Store) -> Vec<Piece> {
         Piece::Anchors(digest, certified.state.anchors.clone()),
         Piece::Signatures(digest, certified.certificate.signatures.clone()),
     ]
+}
+
+fn list_pieces_with_wrong_anchors(store: &Store) -> Vec<Piece> {
+    let mut pieces = list_checkpoint_pieces(store);
+    pieces[1] = Piece::Anchors(Digest::compute(&store.get_certified_state().unwrap().certificate.checkpoint), vec![1]);
+    pieces
+}
+
+fn has_wrong_anchors(network: &Network) -> bool {
+    network.get_store(RETURNER).get_certified_state().unwrap().state.anchors == [1]
 }
 
 /// Makes node `index` serve its checkpoint honestly, and answer each query with the result of `forge_answer`.
@@ -208,16 +221,9 @@ fn overheard_signatures_replace_the_fetch_only_if_all_are_valid() {
 fn second_sync_avoids_the_source_of_anchors_that_no_block_followed() {
     for seed in 0..4 {
         let mut network = create_absence(13, seed);
-        network.nodes[12].forger = Some(Box::new(|store, _| {
-            let mut pieces = list_checkpoint_pieces(store);
-            pieces[1] =
-                Piece::Anchors(Digest::compute(&store.get_certified_state().unwrap().certificate.checkpoint), vec![1]);
-            pieces
-        }));
+        network.nodes[12].forger = Some(Box::new(|store, _| list_pieces_with_wrong_anchors(store)));
         network.nodes[RETURNER].follows_after_restore = false;
         start_with_servers(&mut network, RETURNER, &[12]);
-        let has_wrong_anchors =
-            |network: &Network| network.get_store(RETURNER).get_certified_state().unwrap().state.anchors == [1];
         assert!(has_wrong_anchors(&network));
         network.nodes[RETURNER].catch_up.stop();
         network.groups[0].certify_checkpoint();
@@ -254,5 +260,70 @@ fn forged_streams_do_not_displace_an_honest_server() {
         network.start_catch_up(&[RETURNER]);
         network.run_until(3, |network| network.nodes[RETURNER].is_following);
         assert_eq!(network.nodes[RETURNER].catch_up.get_statistics().strict_request_count, 0);
+    }
+}
+
+#[test]
+fn a_member_leaves_forgers_that_send_each_new_checkpoint_with_wrong_anchors() {
+    for seed in 0..8 {
+        let mut network = create_absence(13, seed);
+        network.disconnect_node(0);
+        for index in [10, 11, 12] {
+            network.nodes[index].forger = Some(Box::new(|store, _| list_pieces_with_wrong_anchors(store)));
+        }
+        network.nodes[RETURNER].follows_after_restore = false;
+        network.nodes[RETURNER].alter_context = |context| context.is_stalled = true;
+        network.start_catch_up(&[RETURNER]);
+        network.run_until(10, |network| network.nodes[RETURNER].catch_up.get_statistics().restored_count > 0);
+        assert!(has_wrong_anchors(&network));
+        let has_recovered = (0..400).any(|_| {
+            network.groups[0].certify_checkpoint();
+            network.run_for(0.5);
+            !has_wrong_anchors(&network)
+        });
+        assert!(has_recovered, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_inflated_round_trip_does_not_prolong_an_attempt_among_forgers() {
+    for seed in 0..8 {
+        let mut network = create_absence(13, seed);
+        network.disconnect_node(0);
+        for index in [11, 12] {
+            let answer_count = Cell::new(0_u64);
+            network.nodes[index].forger = Some(Box::new(move |_, _| {
+                answer_count.set(answer_count.get() + 1);
+                let create_piece =
+                    |part: u8| Piece::Anchors(Digest::compute(&(index, answer_count.get(), part)), vec![]);
+                (0..4).map(create_piece).collect()
+            }));
+        }
+        network.nodes[RETURNER].alter_context = |context| context.round_trip = Duration::from_secs(3);
+        start_with_servers(&mut network, RETURNER, &[11, 12]);
+        network.run_until(200, |network| network.nodes[RETURNER].is_following);
+    }
+}
+
+#[test]
+fn an_awaited_log_is_urgent_only_among_forgers() {
+    for (is_restoring_log, has_forger) in [(true, true), (true, false), (false, true)] {
+        let mut network = create_absence(8, 0);
+        if has_forger {
+            forge_answers(&mut network, 7, |_, _| Some(Answer::GenesisChain(Vec::new())));
+        }
+        if is_restoring_log {
+            network.nodes[RETURNER].alter_context = |context| context.is_restoring_log = true;
+        }
+        network.start_catch_up(&[RETURNER]);
+        network.wait_for_history(RETURNER, 30);
+        let gaps = network.get_store(RETURNER).get_log_gaps().to_vec();
+        network.run_until(60, |network| network.get_store(RETURNER).get_log_gaps() != gaps);
+        let count_urgent_bytes = |network: &Network| -> u64 {
+            network.nodes[..7].iter().map(|node| node.link.get_statistics().sent_urgent_bytes).sum()
+        };
+        let previous_bytes = count_urgent_bytes(&network);
+        network.wait_for_backfill(RETURNER, 120);
+        assert_eq!(count_urgent_bytes(&network) > previous_bytes, is_restoring_log && has_forger);
     }
 }

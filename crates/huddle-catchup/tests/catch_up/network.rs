@@ -28,6 +28,8 @@ pub struct Node {
     /// The events that it received in segments.
     pub synced_events: Vec<Arc<Event>>,
     is_stalled: bool,
+    /// Alters the context of each call.
+    pub alter_context: fn(&mut Context),
     pub replica: Replica,
     pub link: Link,
     pub catch_up: CatchUp,
@@ -64,21 +66,20 @@ impl Node {
         let ledger = self.has_ledger.then_some(&*ledger);
         let find_overheard_signatures = &*self.find_overheard_signatures;
         let (round_trip, is_stalled, link) = (self.catch_up.get_round_trip(), self.is_stalled, &mut self.link);
-        call(
-            &mut self.catch_up,
-            &mut Context {
-                now,
-                round_trip,
-                is_stalled,
-                is_behind: !self.is_following,
-                keeps_whole_log: true,
-                is_restoring_log: false,
-                link,
-                store,
-                ledger,
-                find_overheard_signatures,
-            },
-        )
+        let mut context = Context {
+            now,
+            round_trip,
+            is_stalled,
+            is_behind: !self.is_following,
+            keeps_whole_log: true,
+            is_restoring_log: false,
+            link,
+            store,
+            ledger,
+            find_overheard_signatures,
+        };
+        (self.alter_context)(&mut context);
+        call(&mut self.catch_up, &mut context)
     }
 
     fn follow_group(&mut self, now: Instant, group: &TestGroup) {
@@ -211,6 +212,7 @@ impl Network {
             secret_key,
             forger: None,
             synced_events: Vec::new(),
+            alter_context: |_| {},
             is_stalled: false,
             replica: Replica::new(group, account),
             link: Link::new(link_config, self.now).unwrap(),
