@@ -21,3 +21,35 @@ Under a flood the journal also grows faster than the stream delivers it.
 **Test.** `newcomers_catch_up_among_forgers_withholders_and_flooders` is expected to fail.
 
 **Cost.** Over several hops, several servers now take that airtime at once. At 250 kbit/s the median p99 of ten seeds was 58 s with the fix and 44 s without, which is within the spread between builds.
+
+## Forgers that hold an attempt
+
+Traces of `dishonest` seed 5533 and `dishonest_recovery` seed 5531 showed three more causes, and [bug 464](bug-464-backfill-repeats-one-query.md).
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| Forgers claim rank 0 under every seed, and their late offers inflate the round trip. An attempt without an honest server lasted minutes. | Among forgers, the round trips of its timeout count as at most 16 s, and most later attempts name a random voter. | `an_inflated_round_trip_does_not_prolong_an_attempt_among_forgers` |
+| Four forged streams delivered each checkpoint first, and no block followed it. Each counted as progress. | That fails the attempt. A named voter's attempt accepts only its anchors. | `a_member_leaves_forgers_that_send_each_new_checkpoint_with_wrong_anchors` |
+| A restored member or a senior voter shows `catching_up` until backfill ends, and cheats take backfill's airtime. | Among cheats, its queries are urgent. | `an_awaited_log_is_urgent_only_among_forgers` |
+
+All figures are simulated. Some of the runs after the fixes used a prototype in which a further checkpoint still counted as progress.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `dishonest` | Seeds 5531 and 5532 converge, and 5533 does not. | 5533 converges. 5551 does not, with 1,563 transfers pending; it was not traced. |
+| `dishonest_recovery` | 5532 and 5533 converge, and 5531 does not. | 5531 and 5541 converge. |
+| A lost store among 5 forgers and 3 flooders of 28, seed 1 | No convergence 240 s after the load | 79 s |
+| The expected-failure test, time after the load | 13 to 92 s on seeds 1 to 7 | 11 to 82 s on 11 of 12 seeds, and over 100 s on seed 11 |
+
+So the traced causes are gone, but these few runs do not show a higher rate of convergence. Ten seeds per scenario were not run.
+
+**Cost.** Forgers answer urgent queries too. In campaign seed 55300054 two lost stores got the log, but several other members fell behind meanwhile, and the run had not converged 120 s after the load.
+Two honest members with different rosters can both claim rank 0, and then pass for forgers.
+
+**Failed attempts.**
+
+| Attempt | Result |
+| --- | --- |
+| During a flood with a stream, turns get only the guaranteed airtime | The test's 12 seeds converged in 9 to 43 s. But the flooders kept their votes, a restarted server did not mark them, and `dishonest_recovery` 5531 had a p99 of 156 s and did not converge. |
+| Turns get half of their share instead | 9 to 85 s. `dishonest_recovery` 5541 did not converge. |
+| With the first: four times the retained events, pulls during a sync, and orphans kept for 45 s | No gain on four seeds |

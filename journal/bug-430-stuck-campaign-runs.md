@@ -38,3 +38,13 @@ That costs up to one copy per non-voter in range, in the `Repair` class, also if
 | With relays by non-voters too | 4, 7 and 11 | 2,815 | 0 | 14 |
 
 The first two campaigns were stopped with runs in progress, which are likelier to be stuck. The slowest run took 577 s after its load: 58 members over two hops, with three flooders (44710055).
+
+**Later campaigns.** Neither had a violation or a stuck run. The goal of 1,000 seeds was not reached: one takes about 20 s of CPU time.
+
+| Build | Members | Runs | Slow |
+| --- | --- | --- | --- |
+| `cdc6b28`, from seed 55300000, stopped with three runs in progress | Any | 66 | 55300054: 309 s, in which lost stores fetched the log [among forgers](bug-426-cheats-block-catch-up.md#forgers-that-hold-an-attempt) |
+| With the fixes for that, from 55400000 | 10 | 153 | 55400005: 92 s |
+
+**Two lossy hops.** At `cdc6b28`, seeds 1 to 3 of the expected-failure test took 76 s, 295 s and over 300 s. Members at the ends never see a full channel, so they mark no flooder and serve them. Members in the middle
+also mark honest newcomers. In seed 3, suspensions left a third of a roster dishonest. No fix for the marking was tried.
