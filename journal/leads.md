@@ -44,7 +44,6 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - On `shared_unicast`, probe trains follow turns, so a group with a period of seconds keeps the initial estimate of 250 kbit/s for minutes (campaign seed 44840535
   with 4 members). Answers to one flooder's pulls took three times that estimate (44840820).
 - One busy stall overestimated its channel 3.7 times, and had a p99 of 11 s.
-- The wallet's ticket block skips a stall that is `catching_up`, and says that none is open.
 - In a dissolved group whose founder is gone, a second voter with a gap shows `catching_up` for 14 s after each restart.
 
 ## Tests

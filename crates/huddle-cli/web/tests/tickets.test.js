@@ -1,6 +1,7 @@
 // What the wallet shows of a chosen ticket, a lapsed purchase and a refund after leaving.
 
 import { test } from "node:test";
+import { openStall } from "./devices.js";
 import {
   clickButton,
   createIssuer,
@@ -8,6 +9,7 @@ import {
   openNewWallet,
   pasteCode,
   runCommand,
+  selectTab,
   startRadio,
   submitForm,
   waitForItem,
@@ -62,4 +64,21 @@ test("a member that left sees a later refund, and no closing balance", async () 
   await runLine("ada", "refund", String(position), "2");
   await ben.reload();
   await ben.getByText("Last known balance−7.00 EUR").waitFor();
+});
+
+test("a staff phone that is catching up blocks a ticket once it hears the till", async (context) => {
+  const stall = await openStall(context, []);
+  const staff = await stall.addDevice();
+  await staff.runLine(`join ${await stall.till.runLine("invite")} --name=Sam`);
+  await staff.waitForStatus(({ phase }) => phase === "following");
+  await staff.killNode();
+  await stall.till.killNode();
+  await staff.startNode();
+  await staff.waitForStatus(({ phase }) => phase === "catching_up");
+  const lost = JSON.parse(await stall.issueCode("ticket", "25", "--json"));
+  const [page, order] = [await staff.openWallet(), await stall.issueCode("block", lost.ticket_key)];
+  await selectTab(page, "More");
+  await Promise.all([page.waitForResponse(/revoked-tickets/), pasteCode(page, "Block a lost ticket", order)]);
+  await stall.till.startNode();
+  await page.getByRole("heading", { name: "Ticket blocked" }).waitFor();
 });

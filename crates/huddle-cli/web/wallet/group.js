@@ -14,6 +14,15 @@ export const POLL_INTERVAL_MS = 2000;
 const MIN_REFRESH_INTERVAL_MS = 100;
 export const MAX_PAGE_SIZE = 1000;
 const STREAM_LOCK = "huddle-stream";
+const ENDED_PHASES = ["left", "expelled", "dissolved", "halted"];
+
+/**
+ * @param {Schemas["Status"]["phase"]} phase
+ * @returns {boolean} Whether a device in `phase` has an open account and is not leaving.
+ */
+export function isOpenPhase(phase) {
+  return ![...ENDED_PHASES, "joining", "leaving"].includes(phase);
+}
 
 /**
  * @param {Schemas["Status"][]} groups
@@ -323,12 +332,12 @@ export class Group extends EventTarget {
 
   /** @returns {boolean} Whether this account has joined and can still submit. */
   isOpen() {
-    return !this.hasEnded() && !["joining", "leaving"].includes(this.status.phase);
+    return isOpenPhase(this.status.phase);
   }
 
   /** @returns {boolean} Whether this device no longer takes part. */
   hasEnded() {
-    return ["left", "expelled", "dissolved", "halted"].includes(this.status.phase);
+    return ENDED_PHASES.includes(this.status.phase);
   }
 
   /**

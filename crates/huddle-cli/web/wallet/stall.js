@@ -4,7 +4,7 @@ import { createButton, createElement } from "../common/dom.js";
 import { ApiError, fetchJson, waitForDelay } from "../common/http.js";
 import { createNotice } from "./components.js";
 import { createAlert, loadDialog, openDialog, openForm, openLiveDialog } from "./dialog.js";
-import { findReplacement, isOriginalPayment, MAX_PAGE_SIZE } from "./group.js";
+import { findReplacement, isOpenPhase, isOriginalPayment, MAX_PAGE_SIZE } from "./group.js";
 import { showGroup } from "./navigation.js";
 import { createAmountField } from "./payments.js";
 import { createOrderCard } from "./purchase.js";
@@ -126,6 +126,25 @@ export function openReopenForm(group) {
 }
 
 /**
+ * @param {Schemas["Status"]} stall
+ * @param {string} block The order's text.
+ * @returns {Promise<void>} Resolves once `stall` refuses the ticket.
+ */
+async function submitBlockOrder({ group_id: id, settings }, block) {
+  for (let attemptCount = 0; attemptCount < MAX_BLOCK_ATTEMPTS; attemptCount++) {
+    try {
+      /** @type {Schemas["TicketBlock"]} */
+      const result = await fetchJson("POST", `/v1/groups/${id}/revoked-tickets`, { block });
+      if (result.is_blocked) return;
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "not_caught_up")) throw error;
+    }
+    await waitForDelay(BLOCK_RETRY_DELAY_MS);
+  }
+  throw new Error(`“${settings.name}” has not confirmed it yet. Try again.`);
+}
+
+/**
  * Has each open stall of whose staff this device is refuse the ticket of the operator's order.
  * @param {string} block The order's text.
  * @returns {Promise<void>}
@@ -135,17 +154,10 @@ export async function blockTicket(block) {
   const { groups } = await fetchJson("GET", "/v1/groups");
   const stalls = groups.filter(
     ({ group_id: id, stall, is_customer: isCustomer, phase }) =>
-      stall && !isCustomer && ["voting", "following"].includes(phase) && !findReplacement(groups, id),
+      stall && !isCustomer && isOpenPhase(phase) && !findReplacement(groups, id),
   );
   if (stalls.length === 0) throw new Error("This device runs no open stall. Show the order to a stall’s staff.");
-  for (const { group_id: id, settings } of stalls) {
-    /** @type {() => Promise<Schemas["TicketBlock"]>} */
-    const sendOrder = () => fetchJson("POST", `/v1/groups/${id}/revoked-tickets`, { block });
-    for (let attemptCount = 1; !(await sendOrder()).is_blocked; attemptCount++) {
-      if (attemptCount === MAX_BLOCK_ATTEMPTS)
-        throw new Error(`“${settings.name}” has not confirmed it yet. Try again.`);
-      await waitForDelay(BLOCK_RETRY_DELAY_MS);
-    }
-  }
+  // In parallel, so that a stall without a quorum does not keep the order from the others.
+  await Promise.all(stalls.map((stall) => submitBlockOrder(stall, block)));
   openDialog("Ticket blocked", createElement("p", {}, "The stall refuses this ticket from now on."));
 }
