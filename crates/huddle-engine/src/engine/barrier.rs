@@ -33,7 +33,7 @@ pub(super) struct Barriers {
     last_requested: u64,
     /// The last barrier that the running proof covers.
     last_covered: Option<u64>,
-    last_passed: u64,
+    pub last_passed: u64,
     /// The log's length when `last_passed` was passed.
     passed_length: u64,
     /// The last barrier whose entries clients see.
@@ -80,8 +80,22 @@ impl Engine {
             barriers.last_requested += 1;
             barriers.submission_barrier = self.outbox.list_indices().pop().zip(Some(barriers.last_requested));
             self.has_input = true;
+            // The salted entry gets its nonce before the requests that pass this one, so it does not wait for them.
+            if self.recovery.is_fresh && self.creator.voter.is_none() {
+                self.start_barrier_proof();
+                self.queue_barrier();
+            }
         }
-        barriers.submission_barrier.is_some_and(|(_, number)| number <= barriers.last_passed)
+        self.barriers.submission_barrier.is_some_and(|(_, number)| number <= self.barriers.last_passed)
+    }
+
+    /// Starts a proof for the requested barriers unless one is running, and returns the last barrier that it covers.
+    fn start_barrier_proof(&mut self) -> u64 {
+        if self.barriers.last_covered.is_none() {
+            self.recovery.restart_proof();
+            (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
+        }
+        *self.barriers.last_covered.get_or_insert(self.barriers.last_requested)
     }
 
     /// Returns whether this node waits for the order to show that its ledger is recent.
@@ -122,11 +136,7 @@ impl Engine {
     pub(super) fn advance_barriers(&mut self) {
         self.probe_replacement();
         while self.barriers.last_passed < self.barriers.last_requested {
-            if self.barriers.last_covered.is_none() {
-                self.recovery.restart_proof();
-                (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
-            }
-            let last_covered = *self.barriers.last_covered.get_or_insert(self.barriers.last_requested);
+            let last_covered = self.start_barrier_proof();
             if !self.check_freshness() {
                 return;
             }

@@ -277,7 +277,12 @@ impl Engine {
             self.release_backup_items();
             self.monitor_successor();
         }
+        let earlier_barrier = self.barriers.last_passed;
         self.update_freshness();
+        if self.barriers.last_passed > earlier_barrier {
+            // A request that awaited the barrier gets its failure in the same commit as the entries after the barrier.
+            self.update_outbox()?;
+        }
         if self.is_idle_since_start && !self.is_idle_sole_voter() {
             self.end_initial_idle();
             // A deferred `Resume` must be in the first event, or the `Suspend` could remove this voter.

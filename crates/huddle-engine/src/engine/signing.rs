@@ -313,8 +313,9 @@ impl Engine {
         let executed = self.outbox.iter_operations(first_nonce).take(end_nonce.saturating_sub(first_nonce) as usize);
         for operation in executed {
             let entry = hash_entry(operation);
+            // The signer does not record the `Barrier` of a node that is already fresh.
+            self.recovery.has_ordered_entry |= self.recovery.salted_entry.as_ref() == Some(operation);
             if self.signer.has_salted_entry(&entry) {
-                self.recovery.has_ordered_entry |= self.recovery.salted_entry.as_ref() == Some(operation);
                 self.signer.record_ordered_entry(&entry, self.ledger.next_voter_id());
             } else if matches!(operation, Operation::Resume { .. }) {
                 return;

@@ -396,6 +396,48 @@ fn unknown_payee_fails_on_a_device_without_a_vote_and_blocks_no_refund() {
 }
 
 #[test]
+fn unknown_payee_fails_on_a_device_without_a_vote_before_a_later_refund_is_final() {
+    for outage_ms in (0..=1000).step_by(200) {
+        let mut stall = open_vendor_stall(&[5000]);
+        let position = stall.record_sale("sale", 1000);
+        let network = &mut stall.network;
+        // After this refund, the next one needs no new checkpoint and is signed at once.
+        network.start_request(STAFF, "first", build_refund(position, Some(1)));
+        network.expect_applied(STAFF, "first");
+        network.reopen_device(STAFF);
+        network.start_request(STAFF, "unknown", build_transfer(77, 1));
+        network.start_request(STAFF, "second", build_refund(position, Some(1)));
+        network.wait_for_phase(STAFF, Phase::Following);
+        network.run_with_filter(Duration::from_millis(outage_ms), |_, destination| destination != STAFF);
+        network.expect_applied(STAFF, "second");
+        let reason = network.read_submission(STAFF, "unknown").reason;
+        assert_eq!(reason.as_deref(), Some("unknown_account"), "outage_ms = {outage_ms}");
+    }
+}
+
+#[test]
+fn barrier_that_an_installed_checkpoint_covers_is_not_repeated() {
+    let mut stall = open_vendor_stall(&[5000]);
+    let position = stall.record_sale("sale", 1000);
+    let network = &mut stall.network;
+    let read_log_length = |network: &Network| network.devices[0].engine.get_status(network.now).log_head.length;
+    network.start_request(STAFF, "unknown", build_transfer(77, 1));
+    // The device misses enough blocks to catch up from a checkpoint.
+    for index in 0..60 {
+        network.start_request(0, &format!("refund-{index}"), build_refund(position, Some(1)));
+        network.run_except(&[STAFF], 1000);
+    }
+    network.run_with_filter(Duration::from_secs(20), |_, destination| destination != STAFF);
+    // An export requests a checkpoint.
+    network.devices[0].engine.export_statement(network.now).unwrap();
+    network.run_except(&[STAFF], 30_000);
+    let expected_length = read_log_length(network);
+    network.run_for(Duration::from_secs(30));
+    assert_eq!(network.read_submission(STAFF, "unknown").reason.as_deref(), Some("unknown_account"));
+    assert_eq!(read_log_length(network), expected_length);
+}
+
+#[test]
 fn customer_gets_the_checkpoint_for_its_refund() {
     for staff_count in [1, 4] {
         let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
