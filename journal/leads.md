@@ -37,9 +37,8 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - A dishonest quorum of any old roster can halt a group.
 - Two branches may still miss each other if the common roster endorses only the shorter one's first certificate, whose log has not diverged yet, and the longer one has new voter ids.
 - With checkpoints every 2 s and archiving forced on, one group stalled with 3 of 4 voters, and a receipt was briefly unavailable. The stall did not recur in 80 seeded engine runs of 20 outages each with such a build.
-- A store with a damaged version byte is not replaced by `join`.
-- The first purchase after a till's clock jumps lapsed in 5 of 6 runs.
 - A station that keeps forging reports can hold a sole till at 64 kbit/s. Idle customers beyond the till's range send about 2 requests per second.
+- After a restart with an earlier clock, a server treats signed catch-up requests as those of a bare address. The node still caught up in 6 of 6 restarts, but a forger of its address may delay it.
 - On unicast, a LAN with only link-local IPv6 does not connect, and a customer beyond the 512th waits up to 30 s.
 - On `shared_unicast`, probe trains follow turns, so a group with a period of seconds keeps the initial estimate of 250 kbit/s for minutes (campaign seed 44840535
   with 4 members). Answers to one flooder's pulls took three times that estimate (44840820).

@@ -29,8 +29,11 @@ pub(super) enum OpenError {
     /// The disk or a lock is at fault, and the store may be intact.
     #[error("{0}; the store is kept, so remove the cause and restart the node")]
     Inaccessible(String),
-    /// A newer release wrote the store.
-    #[error("{0}; the store is kept, so remove the cause and restart the node")]
+    /// Another release wrote the store, or its version field is damaged. The file does not show which.
+    #[error(
+        "{0}; the store is kept, so run the release that wrote it. If none did, the store is damaged: delete the group \
+         by its whole id, and join it again to recover from its other members"
+    )]
     UnknownVersion(StoreError),
     /// This key or this build cannot run the store, but another one may.
     #[error("{0}; the store is kept, so remove the cause and restart the node")]

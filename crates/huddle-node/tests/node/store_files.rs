@@ -72,7 +72,9 @@ async fn joining_again_keeps_the_store_of_a_newer_release() {
     bytes[12] += 1;
     fs::write(&store_path, &bytes).unwrap();
     device.restart_node(LOOPBACK_UNICAST);
-    assert_eq!(device.node.join_group(&invite, "member").unwrap_err().get_code(), "group_unavailable");
+    let error = device.node.join_group(&invite, "member").unwrap_err();
+    assert_eq!(error.get_code(), "group_unavailable");
+    assert!(error.to_string().contains("delete the group"), "{error}");
     assert!(fs::read(&store_path).unwrap() == bytes);
     device.node.delete_group(device.get_group().get_id(), true).unwrap();
     assert!(!store_path.exists());

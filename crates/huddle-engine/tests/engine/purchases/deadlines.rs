@@ -103,6 +103,17 @@ fn purchases_apply_after_repeated_resets_of_the_clocks_of_the_staff() {
 }
 
 #[test]
+#[should_panic(expected = "bug 473")]
+fn purchase_applies_immediately_after_the_clock_of_the_till_is_set_forward() {
+    let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[5000]));
+    stall.complete_purchase("first", 100);
+    let now = stall.network.now;
+    stall.network.devices[0].engine.set_wall_clock(now, 1_800_000_300_000 + now.0 / 1000);
+    stall.submit_purchase("second", 200, None);
+    assert_eq!(stall.wait_for_result("second"), "applied", "bug 473");
+}
+
+#[test]
 fn replayed_datagrams_neither_lock_ticket_value_nor_falsify_the_clock() {
     for (is_till_running, delay_s, expected) in [(false, 5, "Failed: lapsed"), (true, 75, "applied")] {
         let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[5000]));
