@@ -3,23 +3,25 @@
 - **Found by** the core tester, a model. Release 0.3.0 has it.
 - **Symptom.** A repeated top-up, a transfer and a purchase were pending together. With 49.00 on the ticket, the transfer got `insufficient_funds` and the purchase `draw_overlap`. No value was lost.
 - **Cause.** Draws were sized by a balance that counted pending entries as applied, and extended the range of a pending draw. Any rejection invalidated both.
-- **Fix.** On a device with tickets, a payment waits (`earlier_request`) for the pending entries that change its balance, unless the final balance covers it and all of them.
-  Later debits do not pass it, and a shortfall is not final meanwhile. Only `transfer` requests to one payee still overlap, and not after a draw that can no longer apply.
+- **Fix.** On a device with tickets, a purchase waits (`earlier_request`) for the pending entries that change its balance, unless the final balance covers it and all of them.
+  Later debits do not pass it, and a shortfall is not final meanwhile. Other payments wait only behind a signed purchase or a draw that can no longer apply.
 - **Also fixed.** The seeded test showed that a restart signed a waiting transfer before the engine had its tickets, so that it got `insufficient_funds`.
-- **Tests.** `covered_payment_applies_once_after_rejected_entries_restarts_and_restores`, `payment_applies_after_an_earlier_draw_lapses`,
-  `transfers_to_one_payee_overlap_and_a_transfer_to_another_reports_why_it_waits`.
+- **Tests.** `covered_purchase_applies_once_after_rejected_entries_restarts_and_restores`, `payment_applies_after_an_earlier_draw_lapses`,
+  `transfers_overlap_and_a_purchase_reports_why_it_waits`.
 - **Cost.** One ordering delay per dependent payment, during which its timeout runs. One that a restored store would have to sign fails as `store_restored`.
 
 ## Still open
 
-Overlapping transfers to one payee are rejected as `draw_overlap` if the first lapses, or if the payee's account reopens or is revived between them.
-`transfer_applies_after_an_overlapping_transfer_to_its_payee_lapses` is expected to fail. Three attempts failed:
+A covered transfer from tickets can be rejected as `draw_overlap` or `insufficient_funds` if it was signed before the result of an entry that is rejected or lapses.
+`covered_transfer_applies_after_rejected_entries` and `transfer_applies_after_an_overlapping_transfer_to_its_payee_lapses` are expected to fail. Four attempts failed:
 
 1. **Every transfer waits.** 50 transfers of one customer took 20 s instead of 0.8 s.
 2. **A transfer waits for those with an earlier deadline.** That test passes, but the p99 of `busy_stall` on four seeds rose from 9 to 14 s to 21 to 44 s.
    In the one run that was examined, the longest delay grew for as long as the load lasted, toward the 60 s at which transfers lapse.
 3. **A transfer is signed again after `draw_overlap`** (commit `5e09184`, undone). One request then has several log entries. After a wipe, an id that 0.3.0 reported as rejected
    executes. Transfers that were signed again near their deadline also ran into [bug 566](bug-566-late-transfers-exhaust-ticket-ranges.md).
+4. **A transfer waits unless all pending ones draw on tickets for the same payee** (commit `17c37d9`, undone). It caused
+   [bug 567](bug-567-steady-transfers-to-two-payees-lapsed.md) and [bug 568](bug-568-transfers-on-credit-lapsed-with-a-spent-ticket.md).
 
 ## The collapse of `busy_stall` on seed 922193651
 

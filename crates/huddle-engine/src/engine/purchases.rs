@@ -10,7 +10,7 @@ use huddle_ledger::{CLOCK_TOLERANCE_S, MAX_CLOCK_LEAD_S};
 use huddle_link::{MemberId, Recipient, Sender};
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    Instant, Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, Ticket, TimestampMs, Voter,
+    Amount, Instant, Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, Ticket, TimestampMs, Voter,
 };
 use rand::RngExt;
 
@@ -84,8 +84,20 @@ impl Engine {
         request.is_purchase() && self.has_signed_purchase()
     }
 
-    pub(super) fn has_signed_purchase(&self) -> bool {
+    fn has_signed_purchase(&self) -> bool {
         self.outbox.iter_expiring().any(|(_, earlier, _, is_signed)| is_signed && earlier.is_purchase())
+    }
+
+    /// Returns whether `request`, a payment of `amount`, must wait for the pending entries that its draws depend on.
+    /// Transfers do not wait for each other: at one per ordering delay, a steady load would queue until it lapses.
+    fn must_await_pending_entries(&self, request: &Request, amount: Amount) -> bool {
+        self.are_draws_undetermined(amount)
+            && (request.is_purchase() || self.has_signed_purchase() || self.has_invalid_pending_draw())
+    }
+
+    /// Returns whether the new `request` would supersede a purchase that is not signed.
+    fn would_supersede_purchase(&self, request: &Request) -> bool {
+        request.is_purchase() && self.outbox.iter_unassigned().any(|(_, client)| client.request.is_purchase())
     }
 
     /// Refuses a new purchase while clients still see one as pending that has been applied.
@@ -141,12 +153,13 @@ impl Engine {
         !indices.is_empty()
     }
 
-    /// Returns the error that [`Self::attach_terms`] would give for `operation`, and changes nothing.
+    /// Returns the error that [`Self::attach_terms`] would give for `operation`, and changes nothing. A purchase
+    /// that would supersede another must be covered even if the pending entries apply.
     pub(super) fn check_ticket_funds(&self, request: &Request, operation: &Operation) -> Result<(), Unprepared> {
         if let Some(transfer) = operation.as_transfer().filter(|transfer| transfer.get_original().is_none())
             && !self.is_second_attempt(request)
             && !self.is_return_pending()
-            && !self.are_draws_undetermined(transfer.amount)
+            && (self.would_supersede_purchase(request) || !self.must_await_pending_entries(request, transfer.amount))
         {
             self.predict_draws(transfer, request.get_chosen_ticket())?;
         }
@@ -166,9 +179,8 @@ impl Engine {
         if self.ticket_store.is_none() && self.purchases.step_count <= 1 {
             return Err(Unprepared::Waiting);
         }
-        let is_undetermined = self.are_draws_undetermined(transfer.amount);
-        let is_purchase = self.outbox.get_request(index).is_some_and(|client| client.request.is_purchase());
-        if is_undetermined && (is_purchase || !self.can_extend_pending_draws(&transfer)) {
+        let request = &self.outbox.get_request(index).ok_or(Unprepared::Waiting)?.request;
+        if self.must_await_pending_entries(request, transfer.amount) {
             return Err(Unprepared::UndeterminedDraws);
         }
         if !self.outbox.has_expiry(index) && !self.needs_draw(transfer.amount) {
@@ -185,7 +197,6 @@ impl Engine {
             return Err(Unprepared::Waiting);
         }
         let mut draws = match self.sign_draws(&transfer, chosen_ticket, deadline_s) {
-            Err(error) if error.is_shortfall() && is_undetermined => return Err(Unprepared::UndeterminedDraws),
             Err(error) if error.is_shortfall() && self.is_return_pending() => return Err(Unprepared::Waiting),
             result => result?,
         };

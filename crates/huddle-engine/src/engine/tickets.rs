@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use huddle_ledger::{DrawIndex, PrepareError, Proof};
 use huddle_types::{
-    AccountId, Admission, Amount, DoubleDrawProof, Draw, Instant, Item, Operation, Price, PublicKey, Purchase,
-    PurchaseTerms, Purpose, Rejection, TicketRevocation, Transfer, TransferDetails,
+    AccountId, Admission, Amount, DoubleDrawProof, Draw, Instant, Item, Operation, PublicKey, Purchase, PurchaseTerms,
+    Rejection, TicketRevocation, Transfer, TransferDetails,
 };
 
 use super::Engine;
@@ -66,26 +66,12 @@ impl Engine {
             && !self.list_accepted_tickets().is_empty()
     }
 
-    /// Returns whether `transfer` may be signed before the pending balance changes have results. They must be transfers from
-    /// tickets to the same payee, so that the cause of a rejection applies to `transfer` too. An earlier deadline does not.
-    pub(super) fn can_extend_pending_draws(&self, transfer: &Transfer) -> bool {
+    /// Returns whether the first pending draw on a ticket can no longer apply. Neither can a draw that extends it.
+    pub(super) fn has_invalid_pending_draw(&self) -> bool {
         let mut checked_tickets = BTreeSet::new();
-        let mut can_apply = |draw: &Draw| {
-            !checked_tickets.insert(draw.ticket.key) || self.ledger.check_next_draw(&self.key, draw).is_ok()
-        };
-        let is_equivalent = |pending: &Transfer| {
-            pending.payee == transfer.payee
-                && [pending, transfer].map(Transfer::get_purpose) == [Purpose::Payment; 2]
-                && !Price::is_reference(pending.get_memo())
-        };
-        self.ledger.genesis().is_v3()
-            && !self.has_signed_purchase()
-            && self.iter_pending_balance_changes().all(|operation| {
-                let draws = operation.get_draws();
-                operation.as_transfer().is_some_and(is_equivalent)
-                    && !draws.is_empty()
-                    && draws.iter().all(&mut can_apply)
-            })
+        (self.iter_pending_balance_changes().flat_map(Operation::get_draws)).any(|draw| {
+            checked_tickets.insert(draw.ticket.key) && self.ledger.check_next_draw(&self.key, draw).is_err()
+        })
     }
 
     /// Signs the draws that `transfer` needs, and durably records them in the ticket store.
