@@ -18,4 +18,12 @@ with 32 members, 40% loss and fades at 5 Mbit/s, had not formed after 420 s.
 Twelve members with four joiners on `shared_unicast` at 250 kbit/s miss their drain time on 3 of 56 seeds. In one of those, each event was retransmitted 49 times for 15 receivers. A lower
 share for the hub (4 of 56) and a longer memory of what it has sent (1 of 56) made no significant difference, and were dropped.
 
+**With the fixes of [bug 427](bug-427-groups-do-not-form.md).** The three slow hops converge 22 to 70 s after the load on six seeds, with a median of 41 s. Before, they took 40 to 140 s,
+with a median of 88 s. Fewer turns by voters with a backlog gave no gain, and were dropped.
+
+Just before those fixes, `access_point`, `weak_members` and `fading` each converged on seeds 1 to 3 with no pending transfer. They were not run again.
+
+Seed 91000141 is not fixed. In a trace of 80 s the group kept ordering, in bursts up to 10 s apart, with 27 to 32 voters. Some always lagged. Fades of 400 ms on average often exceed the 720 ms after which a
+voter is reported silent, which probably causes the suspensions. A silence timeout that follows the measured fades is untried.
+
 **Test.** `honest_members_recover_from_faults_over_three_slow_hops` is expected to fail.

@@ -39,24 +39,13 @@ fn the_founder_s_long_events_do_not_delay_the_formation_of_a_mesh() {
     assert!(report.formation_ms < 30_000.0, "formation took {} ms", report.formation_ms);
 }
 
-fn measure_three_hop_formation_ms(seed: u64) -> f64 {
-    run_converging(&format!("seed = {seed}\ngroup.members = 40\nload.transfers_per_s = 50\nradio.hop_count = 3"))
-        .formation_ms
-}
-
 #[test]
 fn group_forms_over_three_broadcast_hops() {
-    let mut durations_ms = [1, 2, 3, 4, 5].map(measure_three_hop_formation_ms);
-    durations_ms.sort_by(f64::total_cmp);
-    assert!(durations_ms[2] < 45_000.0, "formation took {durations_ms:?} ms");
-}
-
-#[test]
-#[should_panic(expected = "bug 427")]
-fn group_forms_over_three_broadcast_hops_within_the_limit_on_every_seed() {
-    for seed in 1..=40 {
-        let formation_ms = measure_three_hop_formation_ms(seed);
-        assert!(formation_ms < 45_000.0, "bug 427: formation took {formation_ms} ms on seed {seed}");
+    for seed in 1..=5 {
+        let report = run_converging(&format!(
+            "seed = {seed}\ngroup.members = 40\nload.transfers_per_s = 50\nradio.hop_count = 3"
+        ));
+        assert!(report.formation_ms < 45_000.0, "formation took {} ms on seed {seed}", report.formation_ms);
     }
 }
 

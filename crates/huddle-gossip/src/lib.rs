@@ -23,4 +23,5 @@ mod unicast;
 pub mod wire;
 
 pub use gossip::{Gossip, GossipConfig, OutgoingFrame};
+pub use responder::compute_repayment_time;
 pub use statistics::GossipStatistics;

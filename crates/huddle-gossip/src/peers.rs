@@ -97,6 +97,11 @@ impl Peers {
         self.peers.get(&peer)?.voter
     }
 
+    /// Like [`Self::get_voter`], but falls back to the unverified claim of `peer`.
+    pub fn get_probable_voter(&self, peer: PeerId) -> Option<VoterId> {
+        self.peers.get(&peer)?.get_probable_voter(&self.bindings)
+    }
+
     /// Returns when a frame last came from `voter` itself, if it has ever been in range.
     pub fn get_heard_at(&self, voter: VoterId) -> Option<Instant> {
         Some(self.peers.get(&self.bindings.get(&voter)?.0)?.heard_at)

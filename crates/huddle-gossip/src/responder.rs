@@ -104,6 +104,11 @@ pub(crate) fn build_event_section(table: &Table, event: &EventRef, detail: Detai
     })
 }
 
+/// Returns how long `byte_count` bytes take at one of `member_count` equal parts of the guaranteed airtime.
+pub fn compute_repayment_time(channel: ChannelEstimate, byte_count: usize, member_count: usize) -> Duration {
+    channel.get_frame_interval(byte_count as f64).mul_f64(member_count as f64 / GUARANTEED_FRACTION)
+}
+
 impl Responder {
     /// Charges an answer of `byte_count` bytes to `requester`, and returns the class in which it is served. Each member
     /// has an equal part of the guaranteed airtime, and may be two answers ahead. The members that seldom pull thus come first.
@@ -115,9 +120,7 @@ impl Responder {
         channel: ChannelEstimate,
         member_count: usize,
     ) -> TrafficClass {
-        let get_cost = |byte_count: usize| {
-            channel.get_frame_interval(byte_count as f64).mul_f64(member_count as f64 / GUARANTEED_FRACTION)
-        };
+        let get_cost = |byte_count| compute_repayment_time(channel, byte_count, member_count);
         let repaid_at = self.repaid_times.get_or_insert(now, requester);
         if *repaid_at + get_cost(byte_count) > now + get_cost(Pull::MAX_ANSWER_BYTES) {
             return TrafficClass::Excess;

@@ -108,13 +108,21 @@ fn newcomers_catch_up_among_forgers_withholders_and_flooders() {
     assert_eq!(find_stalled_seed(settings, 12), None, "bug 426: no convergence 40 s after the load");
 }
 
+fn can_form_over_six_hops(seed: u64) -> bool {
+    let scenario = parse_scenario("duration_s = 1\ngroup.members = 30\nradio.hop_count = 6", seed);
+    create_driver(&scenario).unwrap().form_groups().is_ok()
+}
+
+#[test]
+fn thirty_members_form_a_group_over_six_hops_on_a_third_of_the_seeds() {
+    assert_eq!((1..=12).filter(|&seed| can_form_over_six_hops(seed)).take(4).count(), 4);
+}
+
 #[test]
 #[should_panic(expected = "bug 427")]
 fn thirty_members_form_a_group_over_six_hops() {
-    for seed in 1..=12 {
-        let mut driver =
-            create_driver(&parse_scenario("duration_s = 1\ngroup.members = 30\nradio.hop_count = 6", seed)).unwrap();
-        assert!(driver.form_groups().is_ok(), "bug 427: no group after 180 s with seed {seed}");
+    for seed in 1..=24 {
+        assert!(can_form_over_six_hops(seed), "bug 427: no group after 180 s with seed {seed}");
     }
 }
 

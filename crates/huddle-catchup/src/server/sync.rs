@@ -205,14 +205,36 @@ impl SyncServer {
     }
 
     /// Returns whether a new checkpoint would be cheaper than `plan`, and this node can have the group start one.
-    fn should_await_checkpoint(&mut self, context: &Context, shared: &Shared, plan: Option<&Plan>) -> bool {
-        let Some(ledger) = context.ledger.filter(|ledger| !ledger.is_dissolved()) else {
+    fn should_await_checkpoint(
+        &mut self,
+        context: &Context,
+        shared: &Shared,
+        demand: &Demand,
+        plan: Option<&Plan>,
+    ) -> bool {
+        // Over several hops, ordering takes so long that the unordered events alone can cost more than a checkpoint.
+        let is_relayed = context.link.is_relayed();
+        // No checkpoint starts while one is pending, and the journal after the next would have grown as much.
+        let pending_height = context.store.get_pending_state().map(|(checkpoint, ..)| checkpoint.height);
+        let keeps_checkpoint = is_relayed
+            && plan.is_some_and(|plan| {
+                plan.checkpoint.is_some_and(|index| {
+                    plan.is_started || Some(self.checkpoints[index].get_height()) == pending_height
+                })
+            });
+        let Some(ledger) = context.ledger.filter(|ledger| !ledger.is_dissolved() && !keeps_checkpoint) else {
             return false;
         };
+        // A new checkpoint replaces no unordered event.
+        let height = ledger.height();
+        let live_gap =
+            Gap { height, first_height: height, held: Default::default(), buffer_start: demand.buffer_start };
+        let live_bytes =
+            if is_relayed { live_gap.iter_entries(shared).map(|(_, entry)| entry.byte_count).sum() } else { 0 };
         let is_busy =
             shared.journal.iter_live_events().any(|event| !event.body().payload.is_empty()) || ledger.needs_blocks();
         let bytes_per_voter = if is_busy { CHECKPOINT_BYTES_PER_VOTER.0 } else { CHECKPOINT_BYTES_PER_VOTER.1 };
-        let start_bytes = (bytes_per_voter * ledger.roster().voters.len()).max(MIN_CHECKPOINT_BYTES);
+        let start_bytes = (bytes_per_voter * ledger.roster().voters.len()).max(MIN_CHECKPOINT_BYTES) + live_bytes;
         let mut count_state_bytes =
             || self.checkpoints.last_mut().map_or(0, |served| served.encode_state(shared).get_size());
         ledger.roster().find_voter_by_key(&shared.key).is_some()
@@ -234,7 +256,7 @@ impl SyncServer {
         self.follow_store(context);
         let plan = self.select_plan(context, shared, demand, state);
         let mut response = Response::default();
-        let needs_checkpoint = self.should_await_checkpoint(context, shared, plan.as_ref());
+        let needs_checkpoint = self.should_await_checkpoint(context, shared, demand, plan.as_ref());
         if needs_checkpoint {
             // The request can be lost with its event, or be consumed by a checkpoint that started meanwhile.
             if self.requested_height.is_none_or(|height| ledger.height() > height + MAX_CHECKPOINT_COUNT as Height) {

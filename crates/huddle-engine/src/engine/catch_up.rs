@@ -127,9 +127,12 @@ impl Engine {
         self.contact.waiting_since = since;
         self.contact.far_behind_since = self.contact.far_behind_since.or(Some(self.now)).filter(|_| is_far_behind);
         let timeout = MIN_BLOCK_TIMEOUT.max(BLOCK_TIMEOUT_PERIODS * self.gossip.get_period());
+        let timeout = timeout.max(self.gossip.compute_min_sync_delay(self.now));
         // Gossip repairs a fade at less cost, so it gets a second timeout for as long as it makes progress.
-        let get_start =
-            |since: Instant| self.gossip.get_progress_time().saturating_sub(timeout / 2).clamp(since, since + timeout);
+        let max_delay = timeout.max(self.gossip.compute_max_repair_time());
+        let get_start = |since: Instant| {
+            self.gossip.get_progress_time().saturating_sub(timeout / 2).clamp(since, since + max_delay)
+        };
         // A node that is far behind may still get blocks, but more slowly than the group makes them.
         let far_start = self.contact.far_behind_since.map(|time| time.min(self.contact.last_block_at));
         self.check_timer(since.map(|since| far_start.unwrap_or_else(|| get_start(since)) + timeout))

@@ -352,7 +352,7 @@ impl Gossip {
 
     /// Returns whether this node verifies events about as fast as they arrive.
     pub fn is_following(&self, now: Instant) -> bool {
-        !self.pool.table.has_backlog() && !self.is_group_far_ahead(now)
+        self.is_level_with_voters(now) && !self.is_group_far_ahead(now)
     }
 
     /// Returns whether the voters in range keep creating events that this node cannot verify yet.

@@ -6,11 +6,13 @@ use huddle_link::GUARANTEED_FRACTION;
 use huddle_types::{Instant, Medium};
 
 use super::Gossip;
+use super::transmit::MAX_ANSWER_FRAME_BYTES;
 use crate::loss_meter::get_range_timeout;
 use crate::puller::PullTiming;
 use crate::relay::{MIN_ONE_HOP_FRACTION, MIN_SENDER_FRACTION};
 use crate::repair_rate::RepairRate;
-use crate::wire::{Feedback, Repair};
+use crate::responder::compute_repayment_time;
+use crate::wire::{Feedback, Pull, Repair};
 
 /// The plaintext of a turn, until one is measured.
 const INITIAL_TURN_BYTES: f64 = 170.0;
@@ -23,6 +25,9 @@ const MAX_PULL_LOSS: f64 = 0.75;
 /// On a shared unicast channel a joiner hears no turns, and so no round trip. With a shorter one than the airtime of this
 /// many frames, its sync times out before the group has made a checkpoint, and then several servers send that.
 const MIN_SHARED_ROUND_TRIP_FRAMES: u32 = 100;
+/// How long a member beyond the range of a busy group's voters waits for the roster to reach it, before it asks for a vote:
+/// for each of the 10 hops that a message travels, the 10 s within which a new voter must take part.
+const ROSTER_GROWTH_TIMEOUT: Duration = Duration::from_secs(100);
 
 impl Gossip {
     pub(super) fn is_polling(&self) -> bool {
@@ -122,8 +127,8 @@ impl Gossip {
         let min_interval = self.pacer.compute_min_interval(self.typical_round_trip, receiver_count);
         let cpu_interval =
             self.cpu_load.compute_min_period(now, self.pool.table.get_voters()) / self.pacer.get_voter_count();
-        let is_multi_hop = self.is_multi_hop || self.relay.is_needed();
-        let mean_interval = is_multi_hop.then(|| self.neighborhood.compute_mean_interval(period)).flatten();
+        let mean_interval =
+            self.spans_several_hops().then(|| self.neighborhood.compute_mean_interval(period)).flatten();
         let reported = mean_interval.unwrap_or(typical.get_event_interval());
         self.pacer.update_period(now, demand, reported, min_interval.max(cpu_interval), mean_interval.is_some());
         let period = self.pacer.get_period();
@@ -218,6 +223,11 @@ impl Gossip {
         self.relay.is_active()
     }
 
+    /// Returns whether this node or most voters in range need relays. One member's false report does not change that.
+    pub fn spans_several_hops(&self) -> bool {
+        self.is_multi_hop || self.relay.is_needed()
+    }
+
     /// Returns whether most voters are out of range, so that overheard frames hold few of the group's events.
     pub fn hears_few_voters(&self) -> bool {
         self.audible_fraction < MIN_SENDER_FRACTION
@@ -225,6 +235,53 @@ impl Gossip {
 
     /// Returns the time from a pull to its answer. A citation also waits for a turn, which takes long on unicast media.
     pub(super) fn get_answer_time(&self) -> Duration {
-        self.unicast.as_ref().map_or(self.typical_round_trip, |unicast| unicast.get_answer_time())
+        match &self.unicast {
+            Some(unicast) => unicast.get_answer_time(),
+            None => self.typical_round_trip.max(self.compute_answer_delay()),
+        }
+    }
+
+    /// Returns how long a frame of an answer can wait for its grant. Over several hops all voters in range answer at once.
+    pub(super) fn compute_answer_delay(&self) -> Duration {
+        if !self.spans_several_hops() {
+            return Duration::ZERO;
+        }
+        let server_count = self.audible_fraction * f64::from(self.pacer.get_voter_count());
+        self.channel.get_frame_interval(MAX_ANSWER_FRAME_BYTES as f64).mul_f64(server_count)
+    }
+
+    /// Returns whether this node has no vote and has heard no voter's turn on a broadcast medium.
+    pub(super) fn is_remote(&self, now: Instant) -> bool {
+        self.own_voter.is_none()
+            && self.unicast.is_none()
+            && self.pool.table.get_voters().iter().all(|&voter| self.pool.peers.get_peer(voter).is_none())
+            && self.neighborhood.count_speakers(now, self.pool.period) == 0
+    }
+
+    /// Returns whether this node holds nearly all the events that the voters in range have created.
+    pub(super) fn is_level_with_voters(&self, now: Instant) -> bool {
+        let (table, period) = (&self.pool.table, self.pool.period);
+        // A backlog is usual while relayed events are on their way, and a restored checkpoint hides a real one.
+        if self.own_voter.is_none() && self.relay.is_active() && self.neighborhood.count_speakers(now, period) > 0 {
+            let has_current_neighbor = self.neighborhood.iter_current_voters(now, period).next().is_some();
+            return has_current_neighbor && table.is_level_with_neighbors(now.saturating_sub(2 * period));
+        }
+        let awaits_roster = self.is_remote(now) && now - self.readable_turn_times.1 < ROSTER_GROWTH_TIMEOUT;
+        !awaits_roster && !table.has_backlog()
+    }
+
+    /// Returns how long this node waits for a block before it syncs, at least. Members beyond the voters' range would
+    /// otherwise fill the channel by passing old blocks on, so each keeps to an equal part of the guaranteed airtime.
+    pub fn compute_min_sync_delay(&self, now: Instant) -> Duration {
+        match self.relay.is_active() && self.is_remote(now) {
+            true => compute_repayment_time(self.channel, Pull::MAX_ANSWER_BYTES, self.member_count),
+            false => Duration::ZERO,
+        }
+    }
+
+    /// Returns how long pulls that make progress may postpone a sync. Over several hops, that is the time in which
+    /// turns carry as many events as pulls reach. A stream per neighborhood would only send the same events again.
+    pub fn compute_max_repair_time(&self) -> Duration {
+        if self.spans_several_hops() { self.pacer.get_period() * self.pool.get_max_gap() } else { Duration::ZERO }
     }
 }

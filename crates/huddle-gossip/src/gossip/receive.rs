@@ -277,7 +277,7 @@ impl Gossip {
         match section {
             Section::CompactEvent(bytes) | Section::RelayedEvent(bytes) => {
                 let parsed = self.pool.parse_compact(&bytes);
-                self.puller.has_unreadable_answer |= parsed == Err(WireError::UnknownEpoch);
+                self.puller.has_unreadable_answer |= is_answer && parsed == Err(WireError::UnknownEpoch);
                 self.pool.insert_compact(now, origin, parsed?);
             }
             Section::ExplicitEvent(event) => self.pool.insert_explicit(now, origin, *event),
@@ -334,7 +334,7 @@ impl Gossip {
                 class = self.responder.charge_requester(now, peer, byte_count, self.channel, voter_count);
             }
             // A member at the edge of a group of several hops pulls for its whole neighborhood.
-            if self.is_multi_hop || self.relay.is_needed() {
+            if self.spans_several_hops() {
                 class = TrafficClass::Repair;
             }
             // A creator may be the only holder of its events, so it need not wait for other answers.
@@ -349,13 +349,14 @@ impl Gossip {
             } else if !self.serving_voters.iter().any(|&voter| server == Some(voter)) {
                 // The named server cannot hold an own event that every receiver has missed.
                 events.retain(|(event, _)| self.own_events.is_unacknowledged(event.id));
-                if events.is_empty() {
+                // With relays each pull names a random server, so an empty answer replaces this one's previous answer.
+                if events.is_empty() && !self.spans_several_hops() {
                     return;
                 }
             }
         }
         let parts = events.into_iter().map(|(event, detail)| AnswerPart::Event(event, detail)).collect();
-        let requested_at = now.saturating_sub(round_trip);
+        let requested_at = now.saturating_sub(round_trip.max(self.compute_answer_delay()));
         let is_unnamed = due_at > now;
         self.responder.push_answer(Answer { requester: Some(peer), class, is_unnamed, requested_at, due_at, parts });
     }

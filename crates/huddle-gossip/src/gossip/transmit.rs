@@ -22,7 +22,7 @@ const TURNS_PER_FEEDBACK: u32 = 4;
 /// An own event counts as overdue after this many round trips and four other turns.
 const OVERDUE_ROUND_TRIPS: f64 = 1.5;
 /// Another voter's turn may begin during a longer frame, and on a contended channel the waiting turns then collide.
-const MAX_ANSWER_FRAME_BYTES: usize = 700;
+pub(super) const MAX_ANSWER_FRAME_BYTES: usize = 700;
 
 /// A frame to send now.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -319,7 +319,9 @@ impl Gossip {
         // Beyond the voters' range, such members would pass ever older events on to each other.
         let is_remote = self.own_voter.is_none()
             && self.relay.is_needed()
-            && (self.audible_fraction == 0.0 || self.far_ahead.is_claimed(self.rates_updated_at));
+            && (self.audible_fraction == 0.0
+                || self.is_remote(self.rates_updated_at)
+                || self.far_ahead.is_claimed(self.rates_updated_at));
         let can_pull = !is_paused && !is_remote && !self.pool.table.get_voters().is_empty();
         can_pull.then(|| self.puller.get_pull_time(&self.get_pull_timing())).flatten()
     }
@@ -348,7 +350,7 @@ impl Gossip {
         {
             let peers = self.neighborhood.iter_current_voters(now, timing.period);
             pull.server =
-                peers.filter_map(|peer| self.pool.peers.get_voter(peer)).choose(&mut self.rng).or(pull.server);
+                peers.filter_map(|peer| self.pool.peers.get_probable_voter(peer)).choose(&mut self.rng).or(pull.server);
         }
         tracing::trace!(?pull, gap_count = self.pool.gaps.entries.len(), "pulling events");
         self.statistics.sent_requests += 1;

@@ -71,6 +71,8 @@ pub(crate) struct Chain {
     pub direct_at: Option<Instant>,
     /// The last sequence that was the first missing one when its pulls had failed.
     pub abandoned: Sequence,
+    /// The highest sequence that a held event cited before this node held it.
+    pub cited_ahead: Sequence,
     /// When an event of this voter last verified.
     pub verified_at: Option<Instant>,
 }
@@ -79,6 +81,11 @@ impl Chain {
     /// Returns whether one of the voter's latest events came from the voter itself.
     pub fn is_audible(&self) -> bool {
         self.direct_at.is_some() && self.direct.saturating_add(MAX_RANDOM_GAP) >= self.complete
+    }
+
+    /// Returns whether at most three of the events up to the last one heard from the voter are unverified.
+    fn is_level(&self) -> bool {
+        self.direct <= self.complete.saturating_add(3)
     }
 }
 
@@ -159,10 +166,15 @@ impl Table {
     /// Returns whether most voters have been heard since `start`, each with an event that verified or follows one.
     pub fn is_level_with_majority(&self, start: Instant) -> bool {
         let chains = self.get_voters().iter().filter_map(|&voter| self.get_chain(voter));
-        let level = chains.filter(|chain| {
-            chain.direct_at.min(chain.verified_at) > Some(start) && chain.direct <= chain.complete.saturating_add(3)
-        });
+        let level = chains.filter(|chain| chain.direct_at.min(chain.verified_at) > Some(start) && chain.is_level());
         2 * level.count() > self.get_voters().len()
+    }
+
+    /// Returns whether this node is level with most of the voters that it has heard since `start`, and has heard one.
+    pub fn is_level_with_neighbors(&self, start: Instant) -> bool {
+        let chains = self.get_voters().iter().filter_map(|&voter| self.get_chain(voter));
+        let heard = chains.filter(|chain| chain.direct_at >= Some(start));
+        2 * heard.clone().filter(|chain| chain.is_level()).count() > heard.count()
     }
 
     /// Returns whether several received events do not verify yet, for over a third of the voters that have been in range.
@@ -283,13 +295,22 @@ impl Table {
         let body = event.body();
         let mut clock = VectorClock::default();
         for parent in &body.parents {
-            match (self.find_record(parent), self.get_chain(parent.id.voter)) {
-                (Some(record), _) => clock.merge(&record.clock),
-                (None, Some(chain)) => clock.raise(chain.column, parent.id.sequence),
-                (None, None) => {}
+            if let Some(record) = self.find_record(parent) {
+                clock.merge(&record.clock);
+            } else if let Some(chain) = self.get_chain_mut(parent.id.voter) {
+                clock.raise(chain.column, parent.id.sequence);
+                chain.cited_ahead = chain.cited_ahead.max(parent.id.sequence);
             }
         }
         let (id, hash, timestamp_ms) = (body.id, event.hash(), body.timestamp_ms);
+        // An event with whole hashes verifies before its parents, so its clock lacks their ancestry until they arrive.
+        if let Some(chain) = self.chains.get(&id.voter).filter(|chain| id.sequence <= chain.cited_ahead)
+            && !self.records.contains_key(&id)
+        {
+            let records = self.records.values_mut().flatten();
+            let descendants = records.filter(|record| record.clock.get(chain.column) >= id.sequence);
+            descendants.for_each(|record| record.clock.merge(&clock));
+        }
         self.inserted_count += 1;
         self.insert_record(
             id,
@@ -347,5 +368,33 @@ impl Table {
     pub fn get_next_sequence(&self, self_parent: Option<&Record>, voter: VoterId) -> Sequence {
         let known = self_parent.zip(self.get_chain(voter)).map(|(record, chain)| record.clock.get(chain.column));
         known.unwrap_or(0).saturating_add(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_types::{GroupId, SecretKey};
+
+    use super::*;
+
+    fn sign_first_event(voter: VoterId, parents: Vec<EventRef>) -> Arc<Event> {
+        let id = EventId { voter, sequence: 1 };
+        let body = EventBody { id, timestamp_ms: 0, coin: false, parents, payload: Default::default() };
+        Arc::new(Event::sign(&GroupId([0; 32]), body, &SecretKey::from_seed([1; 32])))
+    }
+
+    #[test]
+    fn event_that_arrives_before_its_parent_gets_that_parents_ancestry() {
+        let voters = [0, 1, 2, 3].map(VoterId);
+        let mut events: Vec<Arc<Event>> = Vec::new();
+        for voter in voters {
+            events.push(sign_first_event(voter, Vec::from_iter(events.last().map(|parent| parent.to_ref()))));
+        }
+        let mut table = Table::default();
+        table.add_epoch(0, voters.to_vec());
+        [0, 2, 3, 1].into_iter().for_each(|index| table.insert_event(events[index].clone(), None));
+        for event in &events {
+            assert_eq!(table.get_next_sequence(table.find_record(&event.to_ref()), voters[0]), 2, "{:?}", event.id());
+        }
     }
 }

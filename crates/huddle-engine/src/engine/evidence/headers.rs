@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use huddle_gossip::compute_repayment_time;
 use huddle_store::{Result as StoreResult, Table};
 use huddle_types::{Event, EventId, ForkProof, Hash, Instant, MAX_VOTERS, Sequence, SignedHeader};
 use rand::RngExt;
@@ -22,6 +23,8 @@ const MAX_HEADER_COUNT: usize = 10;
 const ANNOUNCEMENT_COUNT: u32 = 4;
 /// The delay of the first announcement, which leaves the channel to the sync. It doubles with each one.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(4);
+/// Bounds how long a large or slow group of several hops leaves a fork unexposed.
+const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(120);
 /// Times the number of members, the interval between a node's answers. Announcements are not signed.
 const ANSWER_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(250);
 
@@ -84,12 +87,23 @@ impl Engine {
         self.save_headers();
     }
 
+    /// Over several hops nearly every member relays an announcement, and many members restore a checkpoint together.
+    fn compute_announcement_delay(&self) -> Duration {
+        if !self.gossip.spans_several_hops() {
+            return ANNOUNCEMENT_DELAY;
+        }
+        let (channel, voter_count) = (self.link.get_channel_estimate(), self.ledger.roster().voters.len());
+        let byte_count = self.evidence.headers.skipped_tips.len().min(MAX_TAG_COUNT) * size_of::<EventTag>();
+        let delay = compute_repayment_time(channel, byte_count, voter_count) * voter_count as u32;
+        delay.clamp(ANNOUNCEMENT_DELAY, MAX_ANNOUNCEMENT_DELAY)
+    }
+
     pub(super) fn announce_skipped_tips(&mut self) {
         if self.evidence.headers.skipped_tips.is_empty() || !self.is_current() || self.progress.is_stalled(self.now) {
             return;
         }
+        let delay = self.compute_announcement_delay() * (1 << self.evidence.headers.sent_count);
         let headers = &mut self.evidence.headers;
-        let delay = ANNOUNCEMENT_DELAY * (1 << headers.sent_count);
         let announce_at = *headers.announce_at.get_or_insert(self.now + delay);
         if !self.check_timer(announce_at) {
             return;

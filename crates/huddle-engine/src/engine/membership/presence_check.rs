@@ -96,6 +96,12 @@ impl Engine {
     /// A roster of two depends on the voter that it adds, so it must not order the request after an outage, when this node
     /// may be gone. A larger roster before version 4 would count a voter that departed while the group was idle.
     pub(super) fn check_voters_before_addition(&mut self) -> bool {
+        // A sent `Join` wakes the group, so a ledger that still looks idle is a neighbor's old one.
+        let is_join_unanswered = matches!(self.find_pending_membership_operation(), Some(Operation::Join(_)))
+            && self.carry_schedule.get_attempt_count() > 0;
+        if is_join_unanswered && self.link.is_broadcast() && !self.gossip.is_following(self.now) {
+            return false;
+        }
         let roster = self.ledger.roster();
         let voter_count = roster.voters.len();
         if self.is_addition_checked_by_ledger() || voter_count == 1 || roster.find_voter_by_key(&self.key).is_some() {
