@@ -7,7 +7,7 @@
 - **Fix.** `open` and `reopen` share `continue_stall_chain`: return the running stall that satisfies the request, or else name the vendor's latest one, whatever
   its state. Both directories hold the records. These now have the creation time, so a deleted stall no longer outranks a later one of another branch.
 - **Tests.** The seeded sequences of `huddle-node/tests/node/stall_chain.rs` now include takeovers, moves and blocks, and restore the records too.
-  `staff_without_a_vote_name_the_running_stall_and_not_an_earlier_deleted_one`.
-- **Cost.** A second small file per stall. Staff of a running stall can no longer found an unlinked one.
+- **Cost.** A second small file per stall. Naming another till's running stall caused bugs [294](bug-294-commands-selected-the-second-counter.md) and
+  [295](bug-295-no-stall-named-the-tills-own.md), so `open` no longer does that.
 - **Limit.** That of [bug 267](bug-267-restored-empty-stall-unlinked-its-successor.md): a stall names one predecessor. Among several branches, the founders' clocks choose it. A device with only the key, or
   with a backup from before a stall and no state directory, has no record of that stall.

@@ -21,15 +21,25 @@ fn has_same_vendor(status: &Status, other: &Status) -> bool {
     get_vendor(status).is_some() && get_vendor(status) == get_vendor(other)
 }
 
-/// Lists the `groups` that `selector` may mean. Only its id selects a stall that another has replaced.
+fn has_ended(status: &Status) -> bool {
+    matches!(status.phase, Phase::Left | Phase::Expelled | Phase::Dissolved)
+}
+
+fn is_till(status: &Status) -> bool {
+    status.stall.as_ref().is_some_and(|stall| stall.till == status.key)
+}
+
+/// Lists the `groups` that `selector` may mean. Only its id selects a stall that another has replaced. Another till's
+/// stall does not replace a running one of this till, which may still take payments.
 fn list_candidates<'a>(groups: &'a [Status], selector: Option<&str>) -> Vec<&'a Status> {
     let is_replaced = |status: &Status| {
-        let mut stalls = groups.iter().filter(|other| has_same_vendor(status, other)).flat_map(|other| &other.stall);
+        let can_replace = |other: &&Status| {
+            has_same_vendor(status, other) && (is_till(other) || !is_till(status) || has_ended(status))
+        };
+        let mut stalls = groups.iter().filter(can_replace).flat_map(|other| &other.stall);
         stalls.any(|stall| stall.previous_group == Some(status.group_id))
     };
-    let is_active = |status: &&Status| {
-        !matches!(status.phase, Phase::Left | Phase::Expelled | Phase::Dissolved) && !is_replaced(status)
-    };
+    let is_active = |status: &&Status| !has_ended(status) && !is_replaced(status);
     let active = Vec::from_iter(groups.iter().filter(is_active));
     let is_match = |status: &Status| match selector {
         Some(name) => {

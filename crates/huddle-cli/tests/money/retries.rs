@@ -152,6 +152,17 @@ async fn a_replaced_stall_does_not_become_the_default_when_its_replacement_close
 }
 
 #[tokio::test]
+async fn successor_of_another_till_is_not_the_default_on_a_working_till() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let (till, staff) = (network.start_phone("Till").await, network.start_phone("Sam").await);
+    till.run_line(format!("stall open {}", operator.run_text("issuer vendor Tacos --key issuer.key").await)).await;
+    staff.run_line(format!("join {}", till.run_text(&["invite"]).await)).await;
+    staff.run_line("stall reopen").await;
+    till.run_line(format!("join {} --name Tom", staff.run_text(&["invite"]).await)).await;
+    till.expect_error(&["dissolve"], "ambiguous_group").await;
+}
+
+#[tokio::test]
 async fn a_top_up_for_another_currency_is_refused() {
     let (operator, network) = (Operator::create().await, Network::start().await);
     let stall = operator.open_stall(&network, "Tacos", "Tia").await;

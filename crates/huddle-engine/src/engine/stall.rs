@@ -40,13 +40,6 @@ impl Engine {
         (genesis.get_takings_account().is_some() && !self.is_customer()).then_some(genesis.issuer)
     }
 
-    /// Returns whether this member has asked to leave, and has not seen that ordered. It is false for a backup that no
-    /// other member has checked.
-    pub fn has_unconfirmed_leave(&self) -> bool {
-        let is_intact = !self.signer.is_restored || self.signer.is_verified();
-        is_intact && self.local.is_leaving && self.has_ledger() && !self.is_account_closed()
-    }
-
     /// Returns whether a new group would have the same ledger rules as this one.
     pub fn has_latest_rules(&self) -> bool {
         self.ledger.genesis().is_v4()

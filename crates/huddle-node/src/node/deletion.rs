@@ -15,7 +15,7 @@ impl Node {
     ///
     /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
     /// but a cancelled join needs `should_discard_records`. Staff keep a stall's ticket blocks, and the statement of a
-    /// vendor's stall without a sale that dissolved or never confirmed their leave: see [`Self::list_ticket_evidence`].
+    /// vendor's stall that dissolved without a sale: see [`Self::list_ticket_evidence`].
     pub fn delete_group(&self, group_id: GroupId, should_discard_records: bool) -> Result<()> {
         let _is_open = self.lock_open_node(group_id)?;
         let group = self.get_group(group_id)?;
@@ -96,18 +96,17 @@ impl Node {
     }
 }
 
-/// Returns whether `engine` is that of staff of a vendor's stall that has stopped, and whose log has no sale. A stall that
-/// has confirmed a leave may sell afterwards, and an earlier statement would hide that its final one is missing.
+/// Returns whether `engine` is that of staff of a vendor's dissolved stall whose log has no sale. Any other stall may have
+/// sales that this device lacks, and an earlier statement would hide that its final one is missing.
 fn is_own_stall_without_sales(engine: &Engine, _: Instant) -> huddle_engine::Result<bool> {
-    let is_dissolved = engine.get_phase() == Phase::Dissolved;
     let is_vendor_staff = engine.get_vendor_key().is_some() && engine.get_own_stall_issuer().is_some();
-    if !(is_vendor_staff && (is_dissolved || engine.has_unconfirmed_leave())) {
+    if !is_vendor_staff || engine.get_phase() != Phase::Dissolved {
         return Ok(false);
     }
     let mut cursor = 0;
     loop {
         let page = engine.read_sales(PageQuery { cursor, limit: PageQuery::MAX_LIMIT, is_descending: false })?;
-        if !page.entries.is_empty() || is_dissolved && !page.is_current {
+        if !page.entries.is_empty() || !page.is_current {
             return Ok(false);
         } else if std::mem::replace(&mut cursor, page.next_cursor) == page.next_cursor {
             return Ok(true);

@@ -17,7 +17,8 @@ type StallRecords = BTreeMap<GroupId, StallRecord>;
 impl Node {
     /// Opens a stall under the operator-signed `identity`, with this device as its till. If this device is already the
     /// till or a voter of that vendor's open stall, this returns it, or fails if it cannot take payments now. It waits up
-    /// to 3 s for a quorum of several voters. Otherwise the new stall replaces the vendor's latest one on this device.
+    /// to 3 s for a quorum of several voters. Otherwise the new stall replaces the vendor's latest one that has ended
+    /// on this device or whose store is lost, and prefers the device's own.
     pub fn open_stall(&self, identity: &VendorIdentity) -> Result<Group> {
         self.continue_stall_chain(identity, None)
     }
@@ -38,22 +39,24 @@ impl Node {
     /// only that stall and its successors count.
     fn continue_stall_chain(&self, identity: &VendorIdentity, reopened_id: Option<GroupId>) -> Result<Group> {
         let guard = self.device.stall_opening_lock.lock();
-        let stalls = self.read_stalls(identity)?;
+        let mut stalls = self.read_stalls(identity)?;
+        if reopened_id.is_none() {
+            while let Some(head_id) = self.find_parallel_stall(&stalls)? {
+                stalls.remove(&head_id);
+            }
+        }
         let is_requested = |head_id: &GroupId| {
             reopened_id.is_none_or(|reopened_id| iter_chain(&stalls, *head_id).any(|id| id == reopened_id))
         };
-        let head_ids = Vec::from_iter(iter_chain_heads(&stalls).filter(is_requested));
+        let mut head_ids = Vec::from_iter(iter_chain_heads(&stalls).filter(is_requested));
+        head_ids.sort_by_key(|id| !stalls[id].is_till);
         for &head_id in &head_ids {
             let Some(group) = self.find_intact_group(head_id)? else { continue };
             if has_ended_permanently(&group)? {
                 continue;
             }
             let (status, record) = (group.get_status()?, stalls[&head_id]);
-            let satisfies_request = match reopened_id {
-                None => record.is_till || status.voters.contains(&status.key),
-                Some(reopened_id) => head_id != reopened_id,
-            };
-            if satisfies_request || is_retired(&status) {
+            if reopened_id != Some(head_id) || is_retired(&status) {
                 drop(guard);
                 return check_accepts_payments(&group).map(|()| group);
             }
@@ -73,14 +76,38 @@ impl Node {
         Ok(group)
     }
 
-    /// Returns the latest of `head_ids` by creation time. There are several if this device has no record of a stall between
-    /// them. Among the device's own stalls, such a gap shows the later one even if its clock was reset.
+    /// Returns a chain head of `stalls` that another till runs, and in which this device has no vote.
+    fn find_parallel_stall(&self, stalls: &StallRecords) -> Result<Option<GroupId>> {
+        for head_id in iter_chain_heads(stalls).filter(|id| !stalls[id].is_till) {
+            let Some(group) = self.find_intact_group(head_id)? else { continue };
+            let status = group.get_status()?;
+            if !(has_ended_permanently(&group)? || status.voters.contains(&status.key) || is_retired(&status)) {
+                return Ok(Some(head_id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether this device is a voter of the stall `group_id`, and its founder no longer is.
+    fn has_taken_over_vote(&self, group_id: GroupId) -> bool {
+        self.get_group(group_id).and_then(|group| group.get_status()).is_ok_and(
+            |Status { key, voters, stall, .. }| {
+                voters.contains(&key) && stall.is_some_and(|stall| !voters.contains(&stall.till))
+            },
+        )
+    }
+
+    /// Returns the latest of `head_ids` by creation time, and prefers a chain with a stall that this device founded or took
+    /// over. Among the device's own stalls, a gap in the records shows the later one even if its clock was reset.
     fn select_latest_stall(&self, stalls: &StallRecords, head_ids: &[GroupId]) -> Option<GroupId> {
         let has_own_gap = |id: GroupId| stalls[&id].is_till && has_unrecorded_predecessor(stalls, id);
         let is_before_gap =
             |id| stalls[&id].is_till && !has_own_gap(id) && head_ids.iter().any(|&other_id| has_own_gap(other_id));
-        let compute_rank =
-            |&id: &GroupId| (!self.is_discarded_branch(stalls, id), !is_before_gap(id), stalls[&id].created_ms);
+        let is_own_stall = |id| stalls.get(&id).is_some_and(|record| record.is_till) || self.has_taken_over_vote(id);
+        let compute_rank = |&id: &GroupId| {
+            let is_own_chain = iter_chain(stalls, id).any(is_own_stall);
+            (!self.is_discarded_branch(stalls, id), is_own_chain, !is_before_gap(id), stalls[&id].created_ms)
+        };
         head_ids.iter().copied().max_by_key(compute_rank)
     }
 

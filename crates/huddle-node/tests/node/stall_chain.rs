@@ -94,7 +94,11 @@ impl Scenario {
         let staff = Device::open(open_transport(LOOPBACK_UNICAST));
         join_staff(&staff, stall).await;
         let replacement = match self.rng.random() {
-            true => staff.node.open_stall(&issue_vendor_identity()).unwrap(),
+            true => {
+                dissolve_group(stall).await;
+                wait_for_phase(&staff.get_group(), Phase::Dissolved).await;
+                staff.node.open_stall(&issue_vendor_identity()).unwrap()
+            }
             false => staff.node.reopen_stall(&staff.get_group()).unwrap(),
         };
         assert_eq!(replacement.get_status().unwrap().stall.unwrap().previous_group, Some(stall.get_id()));

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use huddle_engine::Engine;
+use huddle_engine::{Engine, TicketStore};
 use huddle_ledger::DrawIndex;
 use huddle_ledger::testing::{FOUNDER, derive_key, issue_ticket};
-use huddle_types::{DoubleDrawProof, GroupDraw, GroupId, TicketRevocation};
+use huddle_types::{DoubleDrawProof, GroupDraw, GroupId, Item, TicketRevocation};
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -53,4 +53,17 @@ fn late_customer_fetches_every_block_and_the_archived_draws() {
         let draws = Vec::from_iter(index.iter_tickets().map(|(ticket, draws)| (ticket.key, draws[0].range.end)));
         assert_eq!(draws, [(issue_ticket(0, 5000).ticket.key, 700)]);
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 296")]
+fn queued_ticket_block_precedes_a_later_purchase() {
+    let mut stall = Stall::open("Tacos", &[0, 0], &Wallet::create(&[5000]));
+    let blocked_key = stall.wallet.list_tickets()[0].bearer.ticket.key;
+    let keys = (100..300).map(|index| issue_ticket(index, 100).ticket.key).chain([blocked_key]);
+    let items = keys.map(|key| Item::RevokeTicket(Box::new(TicketRevocation::sign(key, &derive_key(FOUNDER)))));
+    stall.network.devices[0].engine.queue_ticket_blocks(stall.network.now, items.collect());
+    stall.submit_purchase("lunch", 500, None);
+    let result = stall.wait_for_result("lunch");
+    assert_ne!(result, "applied", "bug 296: the purchase with the blocked ticket applied");
 }
