@@ -41,6 +41,11 @@ impl Ledger {
         self.state.planner.suspending.contains(&account)
     }
 
+    /// Returns whether the rate limit admits a `Resume` of `account` in the current block.
+    pub fn is_resume_allowed(&self, account: AccountId) -> bool {
+        self.state.planner.is_resume_allowed(account)
+    }
+
     pub(crate) fn is_voter(&self, account: AccountId) -> bool {
         self.get_membership(account).voter.is_some()
     }
@@ -50,7 +55,7 @@ impl Ledger {
         let is_recent =
             self.state.recent_checkpoints.contains(checkpoint) || *checkpoint == self.get_latest_fingerprint();
         ensure(is_recent, Rejection::StaleResume)?;
-        ensure(self.state.planner.is_resume_allowed(account), Rejection::ResumeRateExceeded)?;
+        ensure(self.is_resume_allowed(account), Rejection::ResumeRateExceeded)?;
         ensure(self.state.planner.waiting.len() < MAX_WAITING_ACCOUNTS, Rejection::GroupFull)
     }
 

@@ -94,7 +94,7 @@ impl Engine {
     }
 
     /// Returns whether no voter in range tells returning members what the group has ordered.
-    fn is_gossip_silent(&self) -> bool {
+    pub(super) fn is_gossip_silent(&self) -> bool {
         let is_audible = |voter| self.gossip.get_last_heard(voter).is_some_and(|time| self.now - time < GOSSIP_TIMEOUT);
         self.ledger.is_closed()
             || self.has_ledger()

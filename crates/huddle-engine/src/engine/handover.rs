@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use huddle_link::MemberId;
 use huddle_store::Table;
-use huddle_types::{Height, Instant, Item, RemovalReason, RosterChange, get_quorum};
+use huddle_types::{Checkpoint, Height, Instant, Item, RemovalReason, RosterChange, get_quorum};
 
 use super::Engine;
 use super::log_handover::LogHandover;
+use crate::signer::negotiation::Need;
 use crate::{Notification, Phase};
 
 /// Has a row from a request to leave until the others have confirmed the log. It is false once the first attempt
@@ -65,6 +67,10 @@ impl Engine {
     /// no quorum at `now` then shows only that it is out of range or has just restarted.
     pub fn is_needed_leaver(&self, now: Instant) -> bool {
         if self.lifecycle.phase != Phase::Leaving || self.ledger.roster().find_voter_by_key(&self.key).is_none() {
+            return false;
+        }
+        // No vote restarts a group that has lost too many stores.
+        if self.assess_renewal_need() == Need::Unsafe {
             return false;
         }
         let leave_height = self.store.get_row(&LEAVE_HEIGHT, &()).ok().flatten();
@@ -191,6 +197,21 @@ impl Engine {
         change.removed.values().any(|reason| matches!(reason, RemovalReason::Left | RemovalReason::Suspended))
             && (voter_count <= MAX_SMALL_VOTER_COUNT
                 || continuing_count < get_quorum(continuing_count + change.removed.len()))
+    }
+
+    /// Asks for the checkpoint that `leaver` waits for, if the last one removed it and [`Self::confirm_handover`] requested none.
+    pub(super) fn confirm_late_handover(&mut self, leaver: MemberId) {
+        let Some(certified) = self.store.get_certified_state() else { return };
+        let Checkpoint { roster, change, .. } = &certified.certificate.checkpoint;
+        let mut removed = roster.voters.iter().filter(|voter| change.removed.contains_key(&voter.id));
+        if removed.any(|voter| MemberId::from(&voter.key) == leaver)
+            && !self.needs_handover(change)
+            && self.ledger.roster().voters.len() <= MAX_SMALL_VOTER_COUNT
+            && self.creator.voter.is_some()
+            && self.ledger.get_pending_checkpoint().is_none()
+        {
+            self.submit_item(Item::RequestCheckpoint);
+        }
     }
 
     /// Asks for the checkpoint that a voter removed by `change` waits for.

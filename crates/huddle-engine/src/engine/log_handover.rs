@@ -82,6 +82,7 @@ impl Engine {
         }
         query.ranges.truncate(MAX_RANGE_COUNT);
         self.call_catch_up(|catch_up, context| catch_up.handle_departure(context, sender, &query));
+        self.confirm_late_handover(sender.member);
         if self.rng.random_range(0..self.ledger.roster().voters.len().max(1)) < RESPONDER_COUNT {
             query.ranges.iter_mut().for_each(|range| range.end = range.end.min(self.report.head.length));
             let mut ranges = self.gaps.synced.select_held_ranges(query.ranges);

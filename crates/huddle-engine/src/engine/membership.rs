@@ -26,6 +26,8 @@ const SLEEP_TIMEOUT: Duration = Duration::from_secs(5);
 const HOST_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a node that has left looks for the group after a wake.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
+/// The interval between `Resume` entries above the ledger's rate limit. In an idle group only they advance its block time.
+const RESUME_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const OLD_CUSTOMER_MESSAGE: &str = "this device is a customer of a group that an earlier release founded; a host must appoint it before it joins again";
 const OLD_MEMBER_MESSAGE: &str =
     "this device was a member of a group that an earlier release founded, and can return to it only with an invite";
@@ -44,6 +46,8 @@ pub(super) struct Lifecycle {
     /// When the `Leave` stops waiting for the blocks of tickets.
     pub ticket_block_deadline: Option<Instant>,
     host_deadline: Option<Instant>,
+    /// The earliest time of another `Resume` that the rate limit would reject.
+    resume_retry_at: Instant,
     pub sleep_deadline: Option<Instant>,
     presence_check: PresenceCheck,
     /// Present while a node that has left fetches later entries, such as refunds.
@@ -67,6 +71,7 @@ impl Default for Lifecycle {
             wait_reasons: BTreeMap::new(),
             ticket_block_deadline: None,
             host_deadline: None,
+            resume_retry_at: Instant::default(),
             sleep_deadline: None,
             presence_check: PresenceCheck::default(),
             refresh_deadline: None,
@@ -365,11 +370,16 @@ impl Engine {
             && !self.gossip.is_group_far_ahead(self.now);
         // It would not notice its admission in time, and the group would have to suspend it again.
         let is_behind = self.is_returning() || !is_idle && !self.gossip.is_following(self.now);
-        if is_needed && (is_behind || !self.check_voters_before_addition()) {
+        // A rejected `Resume` still makes this node current.
+        let is_rate_limited = self.now < self.lifecycle.resume_retry_at
+            && !self.needs_salted_entry()
+            && self.order.own_account.is_some_and(|account| !self.ledger.is_resume_allowed(account));
+        if is_needed && (is_behind || is_rate_limited || !self.check_voters_before_addition()) {
             self.lifecycle.outbox_retry_at = Some(self.now + self.gossip.get_period());
             self.set_deadline(self.lifecycle.outbox_retry_at);
         } else if is_needed {
             self.lifecycle.presence_check.reset_addition();
+            self.lifecycle.resume_retry_at = self.now + RESUME_RETRY_INTERVAL;
             let resume = self.create_resume();
             self.queue_operation(resume);
         }

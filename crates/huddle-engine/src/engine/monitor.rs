@@ -182,8 +182,11 @@ impl Engine {
                     && self.gossip.find_neighbor(voter.id).is_none()
                     && heard_at >= self.progress.get_presence_cutoff(heard_at, voters.len())
         };
+        let lost_key = self.find_lost_sole_voter();
         let is_missing = |voter: &&Voter| {
-            voter.key != self.key && !self.get_last_heard(voter).is_some_and(|heard_at| is_present(voter, heard_at))
+            Some(voter.key) == lost_key
+                || voter.key != self.key
+                    && !self.get_last_heard(voter).is_some_and(|heard_at| is_present(voter, heard_at))
         };
         voters.iter().filter(is_missing).filter(|_| self.is_radio_on() && !self.ledger.is_closed()).collect()
     }

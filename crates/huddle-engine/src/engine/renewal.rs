@@ -98,6 +98,11 @@ impl Engine {
         self.has_ledger() && !self.ledger.is_closed() && self.ledger.iter_renewal_voters().any(is_lost)
     }
 
+    /// Returns whether the roster and its pending additions hold no key but `key`.
+    pub(super) fn is_only_renewal_key(&self, key: &PublicKey) -> bool {
+        self.ledger.iter_renewal_voters().all(|voter| voter.key == *key)
+    }
+
     /// Returns this voter's view for an assessment, which needs neither its last event nor its salt.
     fn build_own_view(&self) -> LocalView<'_> {
         let resume = self.has_lost_voter_id().then(|| self.ledger.prepare_resume(Default::default()));
@@ -292,7 +297,7 @@ impl Engine {
     fn check_lost_voter_id(&mut self) -> bool {
         let (height, is_lost) = (self.ledger.height(), self.has_lost_voter_id());
         self.renewal.waiting_since.take_if(|(waiting_height, _)| !is_lost || *waiting_height != height);
-        if !is_lost || self.ledger.iter_renewal_voters().all(|voter| voter.key == self.key) {
+        if !is_lost || self.is_only_renewal_key(&self.key) {
             return false;
         }
         let (_, since) = *self.renewal.waiting_since.get_or_insert((height, self.now));

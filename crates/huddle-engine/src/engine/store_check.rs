@@ -2,19 +2,24 @@
 //!
 //! Such a voter signs no event until a quorum has answered that it knows of no later event under its id. Enough of those
 //! must have their own stores that every quorum which could have continued the group includes one.
+//!
+//! A sole voter that has lost its id negotiates no renewal, so it tells the other members in the same report.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use huddle_link::Recipient;
 use huddle_types::{EventId, GroupId, Hash, Instant, PublicKey, Signature};
 use rand::RngExt;
 
 use super::Engine;
-use crate::Result;
 use crate::message::{Message, StoreReport};
+use crate::{Notification, Result};
 
 /// A report names up to every voter, so it is sent less often than the announcement of a renewal by this factor.
 const INTERVAL_FACTOR: u32 = 3;
+/// How long a sole voter's report of its lost store applies. It spans several reports.
+const LOSS_REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct StoreCheck {
@@ -25,6 +30,10 @@ pub(super) struct StoreCheck {
     /// The other voters' requests since the last report.
     requests: BTreeMap<PublicKey, (EventId, [u8; 8])>,
     next_report_at: Instant,
+    /// The sole voter that has reported a lost store, and when that report expires.
+    loss_report: Option<(PublicKey, Instant)>,
+    /// Whether [`Engine::find_lost_sole_voter`] found one in the last step.
+    had_lost_sole_voter: bool,
 }
 
 fn hash_report(group: &GroupId, report: &StoreReport) -> Hash {
@@ -58,12 +67,16 @@ impl Engine {
         let is_voter = |key| roster.find_voter_by_key(key).is_some();
         if report.key == self.key
             || !is_voter(&report.key)
-            || !is_voter(&self.key)
+            || !is_voter(&self.key) && !self.is_only_renewal_key(&report.key)
             || !self.verifier.verify(&report.key, &digest, signature)
         {
             return;
         }
         let check = &mut self.store_check;
+        if !is_voter(&self.key) {
+            check.loss_report = (!report.has_store).then_some((report.key, self.now + LOSS_REPORT_TIMEOUT));
+            return;
+        }
         check.requests.extend(report.request.map(|request| (report.key, request)));
         let own_request = check.request.filter(|(id, _)| Some(id.voter) == self.creator.voter);
         if own_request.is_some_and(|request| report.approved_requests.contains(&hash_request(&request))) {
@@ -76,6 +89,13 @@ impl Engine {
         }
     }
 
+    /// Returns the key of the only voter, if that is another member and has reported a lost store. The report may come from
+    /// a copy of its store or be a replay, so it counts only while no device gossips under the voter id.
+    pub(super) fn find_lost_sole_voter(&self) -> Option<PublicKey> {
+        let (key, expiry) = self.store_check.loss_report?;
+        (self.now < expiry && self.is_only_renewal_key(&key) && self.is_gossip_silent()).then_some(key)
+    }
+
     /// Returns whether the voter of `id` is in the roster, and this node holds no later event of it.
     fn is_last_known_event(&self, id: EventId) -> bool {
         self.ledger.roster().find_voter(id.voter).is_some()
@@ -84,13 +104,18 @@ impl Engine {
     }
 
     pub(super) fn send_store_report(&mut self) {
+        let has_lost_sole_voter = self.find_lost_sole_voter().is_some();
+        if std::mem::replace(&mut self.store_check.had_lost_sole_voter, has_lost_sole_voter) != has_lost_sole_voter {
+            self.notifications.push_back(Notification::StatusChanged);
+        }
         let voter = self.creator.voter.filter(|_| self.signer.is_unconfirmed() && !self.ledger.is_closed());
         let last_event = voter.map(|voter| self.get_last_event_id(voter));
         if last_event != self.store_check.request.map(|(id, _)| id) {
             self.store_check.request = last_event.map(|id| (id, self.rng.random()));
             self.store_check.approvals.clear();
         }
-        let is_needed = voter.is_some() || !self.store_check.requests.is_empty();
+        let is_lost_sole_voter = self.has_lost_voter_id() && self.is_only_renewal_key(&self.key);
+        let is_needed = voter.is_some() || is_lost_sole_voter || !self.store_check.requests.is_empty();
         if !is_needed || !self.check_timer(self.store_check.next_report_at) {
             return;
         }
@@ -108,7 +133,7 @@ impl Engine {
             approved_requests: approved.map(|request| hash_request(&request)).collect(),
             has_store: !self.has_lost_voter_id(),
         };
-        if self.ledger.roster().voters.len() > 1 {
+        if self.ledger.roster().voters.len() > 1 || is_lost_sole_voter {
             let signature = self.secret_key.sign(&hash_report(self.ledger.group(), &report));
             self.send_message(Recipient::All, &Message::StoreReport(Box::new(report), signature));
         }

@@ -802,3 +802,43 @@ fn suspended_store_of_version_2_keeps_its_vote_after_its_copy_was_opened() {
     network.devices[0].engine.confirm_upgrade(network.now).unwrap();
     assert_eq!(network.deposit_alone("first"), SubmissionState::Applied);
 }
+
+#[test]
+fn staff_report_a_restored_sole_voter_until_its_latest_store_returns() {
+    let mut network = open_stall();
+    let backup = network.copy_store(0);
+    network.submit_transfer(0, "after-backup", 1, 1);
+    network.run_for(Duration::from_secs(3));
+    let latest_disk = network.replace_device(0, backup);
+    let id = network.submit_transfer(1, "pending", 0, 1);
+    network.run_for(Duration::from_secs(10));
+    for index in [1, 2].repeat(30) {
+        network.run_for(Duration::from_secs(1));
+        assert_eq!(network.get_notice_code(index).as_deref(), Some("too_few_intact_voters"));
+        assert_eq!(network.devices[index].engine.get_status(network.now).needed_voter_count, 1);
+    }
+    network.replace_device(0, latest_disk);
+    network.wait_until(1, |engine| engine.get_submission(&id).unwrap().position.is_some());
+    assert_eq!(network.get_notice_code(1), None);
+}
+
+#[test]
+fn staff_ignore_a_copy_of_a_sole_voter_that_still_votes() {
+    let mut network = open_stall();
+    network.add_second_device(0, network.copy_store(0));
+    for _ in 0..60 {
+        network.run_with_filter(Duration::from_secs(1), |source, destination| (source, destination) != (3, 0));
+        assert_eq!(network.get_notice_code(1), None);
+    }
+}
+
+#[test]
+fn restored_sole_voter_is_not_a_needed_leaver() {
+    let mut network = Network::form_group(1);
+    network.run_for(Duration::from_secs(3));
+    network.replace_device(0, network.copy_store(0));
+    network.devices[0].engine.leave(network.now).unwrap();
+    network.run_for(Duration::from_secs(10));
+    assert_eq!(network.devices[0].engine.get_phase(), Phase::Leaving);
+    assert!(!network.devices[0].engine.is_needed_leaver(network.now));
+}

@@ -125,3 +125,17 @@ fn group_ends_for_a_voter_whose_peer_vanishes_before_the_closing_certificate() {
         network.reopen_last_device();
     }
 }
+
+#[test]
+fn member_that_was_suspended_for_silence_leaves_an_idle_group_without_a_timeout() {
+    for (member_count, outage_s) in [(5, 15), (5, 30), (6, 20), (7, 25)] {
+        let (mut network, leaver) = (Network::form_group(member_count), member_count - 1);
+        network.run_for(Duration::from_secs(5));
+        network.devices[leaver].engine.leave(network.now).unwrap();
+        network.run_without_devices(&[leaver], outage_s);
+        assert_eq!(network.devices[0].engine.get_status(network.now).voters.len(), member_count - 1);
+        network.reopen_last_device();
+        network.run_for(Duration::from_secs(25));
+        assert_eq!(network.devices[leaver].engine.get_phase(), Phase::Left, "{member_count} members");
+    }
+}

@@ -3,13 +3,13 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use huddle_engine::{Engine, GroupSettings, NewGroup, Phase, SubmissionState};
+use huddle_engine::{Engine, GroupSettings, NewGroup, PageQuery, Phase, Request, SubmissionState};
 use huddle_store::Store;
 use huddle_types::{Genesis, GroupVersion};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
-use crate::network::{Disk, Network};
+use crate::network::{Disk, Network, derive_key};
 
 /// Returns a network with only the founder of a version-3 group.
 pub fn create_version_3_group(settings: GroupSettings) -> Network {
@@ -175,5 +175,27 @@ fn any_three_of_four_voters_order_amid_frequent_checkpoints_and_outages() {
                 });
             }
         }
+    }
+}
+
+#[test]
+fn rate_limited_resume_is_not_repeated_in_every_block() {
+    const WAKE_COUNT: u64 = 14;
+    for member_count in [1, 2, 5] {
+        let mut network = Network::form_group(member_count);
+        let request = Request::Deposit { account: derive_key(0).get_public_key(), amount: 1 };
+        network.devices[0].engine.submit(network.now, "first".parse().unwrap(), request).unwrap();
+        for _ in 0..WAKE_COUNT {
+            network.devices[0].engine.sleep(network.now).unwrap();
+            network.wait_for_phase(0, Phase::Asleep);
+            network.devices[0].engine.wake(network.now).unwrap();
+            network.run_for(Duration::from_secs(2));
+        }
+        network.run_for(Duration::from_secs(30));
+        let engine = &network.devices[0].engine;
+        assert_eq!(engine.get_phase(), Phase::Voting);
+        let page = engine.read_log(PageQuery { cursor: 0, limit: PageQuery::MAX_LIMIT, is_descending: false }).unwrap();
+        let rejection_count = page.entries.iter().filter(|entry| entry.reason.is_some()).count() as u64;
+        assert!((1..=2 * WAKE_COUNT).contains(&rejection_count), "{rejection_count} with {member_count} members");
     }
 }

@@ -11,6 +11,14 @@ use crate::signer::negotiation::{Need, Stage, is_from_known_device};
 const REMEDY: &str = "Unless members with a later roster come into range, export a statement and open a new group.";
 
 impl Engine {
+    /// Returns what the lost stores that this node knows of require.
+    pub(in crate::engine) fn assess_renewal_need(&self) -> Need {
+        match self.find_lost_sole_voter() {
+            Some(_) => Need::Unsafe,
+            None => self.renewal.negotiation.assess_need(&self.build_own_view(), &self.signer),
+        }
+    }
+
     /// Says why this node or its group waits, if a lost or restored store is the cause.
     pub(in crate::engine) fn build_store_notice(&self) -> Option<StoreNotice> {
         if self.ledger.is_closed() || !self.has_ledger() {
@@ -26,13 +34,14 @@ impl Engine {
             Vec::from_iter(accounts.map(|account| format!("{} (account {})", account.name, account.id.0))).join(", ")
         };
         let lost = negotiation.collect_resumes(&view);
-        let lost_names = list_names(&|key| lost.contains_key(key));
+        let lost_sole_voter = self.find_lost_sole_voter();
+        let lost_names = list_names(&|key| lost.contains_key(key) || Some(*key) == lost_sole_voter);
         let refusing_names = list_names(&|key| states.get(key).is_some_and(|state| state.is_refused));
-        let cause = match lost.is_empty() {
+        let cause = match lost_names.is_empty() {
             true => "A recovery from lost stores has started.".to_owned(),
             false => format!("The stores of {lost_names} were lost or restored."),
         };
-        let (code, message) = match negotiation.assess_need(&view, &self.signer) {
+        let (code, message) = match self.assess_renewal_need() {
             _ if self.is_replaced_device() && !self.is_renewing() && !states.contains_key(&self.key) => (
                 "store_replaced",
                 "Another device of this member has the vote. This one takes it over if that device stops.".to_owned(),
