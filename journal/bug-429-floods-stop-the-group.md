@@ -33,4 +33,4 @@ The first fix alone changed nothing measurable; the other three were measured to
 **Tests.** `a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_forks`, which allows 25 s, and `several_flooders_delay_no_payment_by_seconds` are expected to fail.
 
 **Later runs.** `flood` converged on seeds 5531 to 5533 at `cdc6b28`, and on 5561 with the later fixes of bug 426, with a p99 of 19 to 56 s. At `1f7a073`, 13 flooders of 40 at 500 kbit/s stall seed 3,
-with 4,113 transfers pending 60 s after the load. The checker reports that a third of a roster was dishonest, so an honest voter had been suspended.
+with 4,113 transfers pending 60 s after the load. The checker reports that a third of a roster was dishonest, so an honest voter had been suspended: [bug 478](bug-478-flooders-stall-a-roster-after-a-suspension.md).

@@ -146,36 +146,42 @@ fn newcomers_join_after_the_founder_has_left() {
     assert!(departed[..8].contains(&NodeId(0)), "{departed:?}");
 }
 
-/// Checks the group's size, and returns the number of joins and departures, and of sleeps.
-fn count_churn(seed: u64) -> (u32, u32) {
+/// Checks the group's size, and returns the number of joins and departures, that of sleeps, and a leave's mean duration.
+fn count_churn(seed: u64) -> (u32, u32, Duration) {
+    // A leave from a small roster takes this long if a newcomer fetches from the leaver.
+    const HANDOVER_DURATION_US: u64 = 10_000_000;
     let seed = format!("seed={seed}");
     let churn = "churn={hourly_ratio=60,silent_ratio=0,asleep_ratio=0.2,sleep_mean_s=10}";
     let (_, history) =
         record_history(&["duration_s=240", "group.members=10", "load.transfers_per_s=0", churn, &seed], 1);
     let (mut member_count, mut change_count, mut sleep_count) = (10, 0, 0);
-    let mut leaving_count = 0;
+    let mut leave_durations = std::collections::BTreeMap::new();
     let mut notice_times_us = std::collections::BTreeMap::new();
     for record in history.iter().skip_while(|record| record.content != Content::LoadStart) {
         match record.content {
             Content::Join { .. } => (member_count, change_count) = (member_count + 1, change_count + 1),
             Content::Phase { phase: huddle_engine::Phase::Leaving } => {
-                let is_first = i32::from(notice_times_us.insert(record.node, record.time_us).is_none());
-                (member_count, leaving_count) = (member_count - is_first, leaving_count + is_first);
+                member_count -= i32::from(notice_times_us.insert(record.node, record.time_us).is_none());
             }
             Content::Depart { is_permanent: true, .. } => {
-                assert!(record.time_us - notice_times_us[&record.node] < 30_000_000, "{record:?}");
-                (change_count, leaving_count) = (change_count + 1, leaving_count - 1);
+                let duration = Duration::from_micros(record.time_us - notice_times_us[&record.node]);
+                assert!(duration < Duration::from_secs(30), "{record:?}");
+                leave_durations.insert(record.node, duration);
+                change_count += 1;
             }
             Content::Return { .. } => sleep_count += 1,
             _ => {}
         }
         // A newcomer joins late while every host is away.
         assert!((8..=10).contains(&member_count), "{member_count} members have not given notice at {record:?}");
-        assert!(member_count + leaving_count <= 12, "{leaving_count} members are leaving at {record:?}");
+        // Notices arrive at random times, so any number of handovers can overlap.
+        let leavers = notice_times_us.iter().filter(|(node, _)| !leave_durations.contains_key(*node));
+        let overdue_count = leavers.filter(|&(_, time_us)| time_us + HANDOVER_DURATION_US < record.time_us).count();
+        assert!(member_count + overdue_count as i32 <= 12, "{overdue_count} leaves are overdue at {record:?}");
     }
     assert!((25..55).contains(&change_count), "expected about 40 joins and departures, found {change_count}");
     assert!((30..66).contains(&sleep_count), "expected about 48 sleeps, found {sleep_count}");
-    (change_count, sleep_count)
+    (change_count, sleep_count, leave_durations.values().sum::<Duration>() / leave_durations.len() as u32)
 }
 
 /// One run's counts have a standard deviation of 16%, and any change of the protocol draws them again.
@@ -186,6 +192,8 @@ fn churn_keeps_its_rates_and_the_size_of_the_group() {
     let sleep_count = counts.iter().map(|count| count.1).sum::<u32>() / 4;
     assert!((30..50).contains(&change_count), "expected about 40 joins and departures per run, found {change_count}");
     assert!((36..60).contains(&sleep_count), "expected about 48 sleeps per run, found {sleep_count}");
+    let leave_duration = counts.iter().map(|count| count.2).sum::<Duration>() / 4;
+    assert!(leave_duration < Duration::from_secs(8), "expected a mean leave of about 6.4 s, found {leave_duration:?}");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use huddle_bench::report::Report;
 use huddle_bench::scenario::Scenario;
 use huddle_bench::sim::create_driver;
 
@@ -9,13 +10,16 @@ fn parse_scenario(settings: &str, seed: u64) -> Scenario {
     Scenario::parse(&format!("name = 'test'\nseed = {seed}\n{settings}"), &[]).unwrap()
 }
 
+/// Runs the scenario of `settings`, and asserts that it violates no promise.
+fn simulate_scenario(settings: &str, seed: u64) -> Report {
+    let report = create_driver(&parse_scenario(settings, seed)).unwrap().run_scenario().unwrap();
+    assert!(report.findings.violations.is_empty(), "{report}");
+    report
+}
+
 /// Returns the first of `seed_count` seeds with which the scenario of `settings` forms and does not converge.
 fn find_stalled_seed(settings: &str, seed_count: u64) -> Option<u64> {
-    (1..=seed_count).find(|&seed| {
-        let report = create_driver(&parse_scenario(settings, seed)).unwrap().run_scenario().unwrap();
-        assert!(report.findings.violations.is_empty(), "{report}");
-        !report.is_converged
-    })
+    (1..=seed_count).find(|&seed| !simulate_scenario(settings, seed).is_converged)
 }
 
 #[test]
@@ -79,15 +83,40 @@ fn voters_that_only_joiners_connect_keep_ordering() {
     }
 }
 
+const FLOODED_GROUP_SETTINGS: &str = "
+    group.members = 40
+    radio.bitrate_bps = 500000
+    load.transfers_per_s = 75";
+
+/// The flooders are fewer than a third only if all 40 members vote when the flood starts. On a seed that suspends a voter
+/// even without flooders, `min_voters` ensures that. On the others, a suspension that the flood causes fails the test.
 #[test]
 fn a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_messages() {
-    let settings = "
-        duration_s = 60
-        group.members = 40
-        radio.bitrate_bps = 500000
-        load.transfers_per_s = 75
-        byzantine = [{ behavior = 'valid_flood', count = 13, at_s = 5 }]";
-    assert_eq!(find_stalled_seed(settings, 3), None);
+    for seed in 1..=3 {
+        let mut settings = format!(
+            "{FLOODED_GROUP_SETTINGS}
+            duration_s = 60
+            byzantine = [{{ behavior = 'valid_flood', count = 13, at_s = 5 }}]"
+        );
+        let control_report = simulate_scenario(&format!("{FLOODED_GROUP_SETTINGS}\nduration_s = 10"), seed);
+        if control_report.findings.false_suspension_count > 0 {
+            settings += "\ngroup.min_voters = 40";
+        }
+        let report = simulate_scenario(&settings, seed);
+        assert!(report.is_converged && !report.findings.is_fault_bound_exceeded, "{report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 478")]
+fn a_suspended_voter_returns_while_a_third_of_the_roster_floods() {
+    let settings = format!(
+        "{FLOODED_GROUP_SETTINGS}
+        duration_s = 15
+        fault = [{{ at_s = 1, kind = 'sleep', count = 1, duration_s = 10 }}]
+        byzantine = [{{ behavior = 'valid_flood', count = 13, at_s = 5 }}]"
+    );
+    assert_eq!(find_stalled_seed(&settings, 4), None, "bug 478: no convergence 60 s after the load");
 }
 
 #[test]
