@@ -5,4 +5,4 @@
 - **Fix.** As for bug 148: a join from a backup waits for the account's missed entries, and ends at a later `Join` or `Leave`. A request to join or leave
   also advances the rollback counter, so that an earlier backup does not pass for intact.
 - **Test.** `backup_does_not_repeat_a_finished_join`.
-- **Cost.** One counter write per request. A backup that holds no ledger cannot date the account's entries, so an earlier `Join` also ends its request.
+- **Cost.** One counter write per request. A backup that holds no ledger cannot date the account's entries, so an earlier `Join` also ends its request. Bug 153 narrows this.

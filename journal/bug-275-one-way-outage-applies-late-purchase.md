@@ -21,6 +21,16 @@
   | `market`, clock queries | 2 | 9,571 and 9,549 | 11,144 and 10,935 |
   | Mean bytes of a purchase at four idle tills | 16 | 11,027 | 10,397 |
 
+- **Cost,** on real nodes, as a tester of the fix, a model, measured it. Four staff served four customers for 60 s, and every purchase applied.
+  The builds are `cdc6b28` and `1f7a073`, which also differ in other fixes.
+
+  | Fault | Runs per build | p50 before, after | p90 before, after | Runs with `needed_voter_count` > 0 before, after |
+  | --- | --- | --- | --- | --- |
+  | None | 1 | 0.7, 0.8 s | 1.1, 1.4 s | 0, 0 |
+  | Inbound outage | 1 | 1.1, 1.2 s | 1.5, 1.9 s | 0, 1 |
+  | Kill, with 40% loss | 3 | 1.8 to 2.2, 2.5 to 2.6 s | 2.9 to 3.7, 4.4 to 4.8 s | 0, 3 (15 of 2,272 customer statuses) |
+
+  On `shared_unicast` both builds vary too much to compare, with a p50 of 2 to 9 s.
 - **Failed attempts.**
   - Requiring that a quorum cites an event from after the request raised the p50 of `busy_stall` to 1.43 s.
   - Commit `c0692e8` required that of an event from at most two carrier delays before it. Seed 922193651 of `busy_stall` then had a p99 of 95 s and

@@ -27,6 +27,11 @@ payment that a later checkpoint covered would have stayed pending.
 With two real nodes restored in turn, a payment by command line and one by wallet stayed pending before the change, and were applied
 after it. A lost id stayed pending. The tests are the three in `last_copy.rs` that have `new_prefix` in their names.
 
-**Open.** Other ids wait until a member with the entries is in range, and a leave waits behind them. So do refunds and ticket payments, which
+**The first payment after a restore.** A tester of the fix, a model, found that `huddle pay` drew its id before the node had installed the checkpoint,
+and so before the prefix existed. While the node has a store notice and is not current, the command now waits for the prefix, for at most 10 s or half of
+`--timeout`. The cost is that it has submitted nothing if it is interrupted meanwhile. The test, which covers only that delay, is
+`payment_on_a_restored_store_waits_for_the_id_prefix_and_is_submitted_after_a_timeout`.
+
+**Open.** An id gets no prefix if it is drawn before the node has one: after that delay, with `--no-wait`, or on a wiped store. Such ids and all others wait until a member with the entries is in range, and a leave waits behind them. So do refunds and ticket payments, which
 need the history under any id, and all requests of a customer. The wallet counts a waiting payment against the spendable balance. A leaver without its
 entries stays in `leaving`. `request_ends_although_no_member_holds_the_missed_own_entries` is expected to fail.

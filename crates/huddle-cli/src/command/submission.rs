@@ -16,6 +16,8 @@ use super::output::{Unsuccessful, build_error};
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a command whose timeout has passed waits for each answer that explains why.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+/// The maximum delay of a submission while a restored store fetches the ledger that determines its `new_id_prefix`.
+const ID_PREFIX_TIMEOUT_S: u32 = 10;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct WaitOptions {
@@ -34,6 +36,14 @@ impl WaitOptions {
             return Ok(None);
         }
         Ok(tokio::time::timeout(Duration::from_secs(self.timeout_s.into()), future).await.ok().transpose()?)
+    }
+
+    /// Waits for `future` for at most half of `timeout_s` or [`ID_PREFIX_TIMEOUT_S`], and deducts the time from `timeout_s`.
+    async fn run_before_submission<T>(&mut self, future: impl Future<Output = huddle_api::Result<T>>) {
+        let (start, timeout_s) = (tokio::time::Instant::now(), (self.timeout_s / 2).min(ID_PREFIX_TIMEOUT_S));
+        // The submission reports any error that persists.
+        _ = Self { timeout_s, ..*self }.run_with_timeout(future).await;
+        self.timeout_s -= timeout_s.min(start.elapsed().as_secs() as u32);
     }
 
     /// Prints `value`, which is still pending, with the cause that `status` shows.
@@ -124,6 +134,11 @@ async fn read_latest_status(group: &GroupContext) -> Status {
     try_refresh(group.client.get_status()).await.unwrap_or_else(|| group.status.clone())
 }
 
+/// Returns whether `status` may be that of a restored store that has yet to detect its missed entries.
+fn may_get_id_prefix(status: &Status) -> bool {
+    status.store_notice.is_some() && status.new_id_prefix.is_none() && !status.is_current && !status.is_customer
+}
+
 /// Refuses an `id` that only another group knows, because the command may have meant that group when it first ran.
 async fn check_id_in_other_groups(group: &GroupContext, id: &SubmissionId, request: &Request) -> Result<()> {
     for (other_id, client) in &group.other_groups {
@@ -163,12 +178,18 @@ pub struct SubmitOptions {
 
 impl SubmitOptions {
     /// Submits `request` and reports its outcome. `description` is a noun phrase, such as `5.00 EUR to Ben`.
-    pub async fn submit_request(self, group: &GroupContext, request: &Request, description: &str) -> Result<()> {
+    pub async fn submit_request(mut self, group: &GroupContext, request: &Request, description: &str) -> Result<()> {
         if let Some(id) = &self.id {
             check_id_in_other_groups(group, id, request).await?;
         }
-        let options =
-            Self { id: Some(self.select_id(group.status.new_id_prefix.as_deref().unwrap_or_default())?), ..self };
+        let mut prefix = group.status.new_id_prefix.clone();
+        let uses_prefix = self.id.is_none() && !matches!(request, Request::Purchase { .. } | Request::Refund { .. });
+        if uses_prefix && may_get_id_prefix(&group.status) {
+            let status = group.client.wait_for_status(|status| !may_get_id_prefix(status));
+            self.wait.run_before_submission(status).await;
+            prefix = read_latest_status(group).await.new_id_prefix;
+        }
+        let options = Self { id: Some(self.select_id(&prefix.unwrap_or_default())?), ..self };
         let submission = options.send_with_id(async |id| group.client.submit(&id, request).await).await?;
         self.wait.report_outcome(group, submission, description).await
     }

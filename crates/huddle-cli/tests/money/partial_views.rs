@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::common::{CommandOutput, Network, Phone, build_command};
+use crate::common::{CommandOutput, Network, Phone, build_command, wait_until};
 use crate::support::{Operator, get_remaining_value, start_customer};
 
 /// Opens a stall, and returns its till, another staff device, a customer with a ticket of 50.00 and the vendor identity.
@@ -88,6 +88,23 @@ async fn reading_commands_warn_only_on_a_node_that_is_not_current() {
         let output = ben.run_command(arguments).await;
         assert_eq!((output.exit_code, output.stderr.contains("NOT CURRENT")), (0, true), "{output:?}");
     }
+}
+
+#[tokio::test]
+async fn payment_on_a_restored_store_waits_for_the_id_prefix_and_is_submitted_after_a_timeout() {
+    let network = Network::start().await;
+    for mut phone in network.form_group(["Ann", "Ben"]).await {
+        phone.process.kill().await.unwrap();
+    }
+    std::fs::remove_dir_all(network.directory.path().join("Ben.state")).unwrap();
+    let (ben, start) = (network.start_phone("Ben").await, std::time::Instant::now());
+    let (output, submission_delay) = tokio::join!(ben.run_command(&["pay", "Ann", "1", "--timeout", "4"]), async {
+        let client = ben.connect_group().await;
+        wait_until(async || client.get_status().await.unwrap().pending_count == 1).await;
+        start.elapsed()
+    });
+    assert_eq!(output.exit_code, 4, "{output:?}");
+    assert!(submission_delay.as_secs() >= 2, "{submission_delay:?}");
 }
 
 #[tokio::test]

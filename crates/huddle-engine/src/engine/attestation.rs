@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use huddle_link::{Recipient, Sender};
 use huddle_store::{Result as StoreResult, Table};
-use huddle_types::{EntryRecord, EntryTag, Hash, Instant, Nonce, Operation, PublicKey, Signature, Voter, VoterId};
+use huddle_types::{
+    Admission, EntryRecord, EntryTag, Hash, Instant, Nonce, Operation, PublicKey, Rejection, Signature, Voter, VoterId,
+};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,10 @@ const REQUEST_ORIGIN: Table<(), RequestOrigin> = Table::new("engine.request_orig
 const QUERY_INTERVALS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(4));
 /// Limits the signatures that queries cost a voter.
 const MIN_REPLY_INTERVAL: Duration = Duration::from_millis(100);
+/// The `end_nonce` of a backup that cannot date the account's entries until one of them is its own `Join`.
+pub(super) const UNKNOWN_END_NONCE: Nonce = Nonce::MAX;
+/// Shows in the account's history that a client has cancelled an unsigned leave. Every other salt is random.
+const LEAVE_CANCELLATION: Operation = Operation::Barrier { salt: [0; 8] };
 
 /// Where the join and leave requests in [`LocalState`](crate::tables::LocalState) come from.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +67,18 @@ impl Engine {
     /// Like [`Self::is_unattested`], if the rollback counter has shown that another store existed.
     pub(super) fn is_unattested_backup(&self) -> bool {
         self.signer.is_restored && self.is_unattested()
+    }
+
+    /// Returns whether the pending join has another admission than `admission`, and its refusal awaits an attestation.
+    pub(super) fn has_other_refused_join(&self, admission: &Admission) -> bool {
+        let pending = self.local.join.as_ref().map(|join| &join.admission).filter(|&pending| pending != admission);
+        self.has_ledger()
+            && self.fault.is_none()
+            && self.is_unattested()
+            && self.outbox.iter_operations(self.get_final_nonce()).next().is_none()
+            && pending.is_some_and(|pending| {
+                self.ledger.check_join(&self.key, pending).is_err_and(|rejection| rejection != Rejection::AlreadyMember)
+            })
     }
 
     /// Completes the attestation once the ledger has reached the log lengths of a quorum of its own roster. Any later
@@ -147,6 +165,16 @@ impl Engine {
         !self.local.missed_ranges.is_empty() && self.has_restored_request()
     }
 
+    /// Keeps a backup from executing the leave that a join has just replaced, unless a `Join` entry will do that.
+    pub(super) fn queue_leave_cancellation(&mut self) {
+        if self.signer.is_verified()
+            && !self.has_pending_leave()
+            && self.get_own_account().is_some_and(|account| account.is_open())
+        {
+            self.queue_operation(LEAVE_CANCELLATION);
+        }
+    }
+
     /// Drops the join or leave from a backup if this account's `entry`, which completes no client request, shows that a
     /// later store has finished or cancelled it.
     pub(super) fn drop_superseded_request(&mut self, entry: &EntryRecord) -> StoreResult<()> {
@@ -156,11 +184,19 @@ impl Engine {
         let Some(RequestOrigin::Backup { end_nonce }) = self.store.get_row(&REQUEST_ORIGIN, &())? else {
             return Ok(());
         };
+        if end_nonce == UNKNOWN_END_NONCE {
+            let pending = self.local.join.as_ref().map(|join| &join.admission);
+            if !matches!(&entry.operation, Operation::Join(join) if Some(&join.admission) == pending) {
+                return Ok(());
+            }
+            self.replace_request_origin(Some(RequestOrigin::Backup { end_nonce: entry.nonce }));
+        }
         let is_later_entry = entry.nonce >= end_nonce;
         match entry.operation {
             Operation::Join(_) if self.local.join.is_some() => self.local.join = None,
             Operation::Join(_) => self.local.is_leaving = false,
             Operation::Leave if is_later_entry || self.local.is_leaving => self.local.join = None,
+            _ if is_later_entry && entry.operation == LEAVE_CANCELLATION => self.local.is_leaving = false,
             _ if entry.tag == EntryTag::NONE || !is_later_entry => return Ok(()),
             // A store that is leaving accepts no new request.
             _ => self.local.is_leaving &= self.outbox.iter_requests().any(|client| client.compute_tag() == entry.tag),

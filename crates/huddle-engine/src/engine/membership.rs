@@ -225,7 +225,8 @@ impl Engine {
         self.begin_call(now);
         let is_invite = matches!(admission.credential, Credential::Invite(_));
         let is_promotion = is_invite && self.is_customer();
-        if !(self.may_need_rejoin() || is_invite && self.may_lack_leave() || is_promotion && !self.has_ended()) {
+        let needs_invite = self.may_lack_leave() || self.has_other_refused_join(&admission);
+        if !(self.may_need_rejoin() || is_invite && needs_invite || is_promotion && !self.has_ended()) {
             return Ok(());
         }
         // Only a whole leave ends a member's role and hands over its history.
@@ -238,7 +239,11 @@ impl Engine {
         }
         self.check_former_role(&admission)?;
         let join = Join { name: Name::parse_typed(name).map_err(Error::for_parameter("name"))?, admission };
+        let was_leaving = self.local.is_leaving;
         self.save_membership_request(Some(join), false, None)?;
+        if was_leaving {
+            self.queue_leave_cancellation();
+        }
         self.restart_lifecycle();
         self.update_phase();
         Ok(())

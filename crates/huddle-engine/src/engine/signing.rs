@@ -10,7 +10,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::Engine;
-use super::attestation::RequestOrigin;
+use super::attestation::{RequestOrigin, UNKNOWN_END_NONCE};
 use crate::Result;
 use crate::signer::{CounterMark, Generation, Opening, Signer, hash_entry};
 use crate::tables::{RETIRED_VOTER, SIGNER, SIGNER_EXTENSION};
@@ -94,6 +94,9 @@ impl Engine {
                 self.outbox.handle_rollback();
                 let final_nonce = self.get_final_nonce();
                 let end_nonce = final_nonce + self.outbox.iter_operations(final_nonce).count() as Nonce;
+                // Without a mark, nothing shows that a later store has existed.
+                let is_undated = end_nonce == 0 && !self.has_ledger() && mark.is_none();
+                let end_nonce = if is_undated { UNKNOWN_END_NONCE } else { end_nonce };
                 self.replace_request_origin((!is_new).then_some(RequestOrigin::Backup { end_nonce }));
                 self.apply_roster();
             }

@@ -121,6 +121,10 @@ impl Scenario {
         self.network.replace_device(MEMBER, Disk { store, counter: self.network.devices[MEMBER].disk.counter.clone() });
     }
 
+    fn restore_without_counter(&mut self, store: MemoryDisk) {
+        self.network.replace_device(MEMBER, Disk { store, counter: Default::default() });
+    }
+
     /// Joins on an empty store with [`Self::used_invite`].
     fn wipe_store(&mut self, has_counter: bool) {
         let counter = self.network.devices.pop().filter(|_| has_counter).map(|device| device.disk.counter);
@@ -229,6 +233,70 @@ fn leave_after_a_restore_follows_the_rejoin_of_the_lost_store() {
     scenario.run_with_neighbor(20);
     assert_eq!(scenario.network.devices[MEMBER].engine.get_phase(), Phase::Leaving);
     scenario.assert_outcome(false);
+}
+
+#[test]
+fn valid_invite_replaces_a_used_one_whose_refusal_awaits_an_attestation() {
+    let mut scenario = Scenario::new();
+    scenario.wipe_store(false);
+    scenario.run_with_neighbor(20);
+    scenario.request_join();
+    scenario.assert_outcome(true);
+}
+
+#[test]
+fn backup_without_a_ledger_keeps_its_request_despite_earlier_entries() {
+    for is_join in [false, true] {
+        let mut scenario = Scenario::with_member();
+        scenario.complete_payment("earlier");
+        if is_join {
+            scenario.request_leave();
+            scenario.wait_for_phase(Phase::Left);
+        }
+        scenario.wipe_store(true);
+        if !is_join {
+            scenario.request_leave();
+        }
+        scenario.restore_without_counter(scenario.create_backup());
+        scenario.assert_outcome(is_join);
+    }
+}
+
+#[test]
+fn backup_without_a_ledger_or_counter_does_not_repeat_a_finished_join() {
+    let mut scenario = Scenario::new();
+    let backup = scenario.create_backup();
+    scenario.wait_for_phase(Phase::Voting);
+    scenario.request_leave();
+    scenario.wait_for_phase(Phase::Left);
+    scenario.restore_without_counter(backup);
+    scenario.assert_outcome(false);
+}
+
+#[test]
+#[should_panic(expected = "bug 153")]
+fn backup_without_a_ledger_keeps_its_leave_beside_a_newer_counter() {
+    let mut scenario = Scenario::with_member();
+    scenario.complete_payment("earlier");
+    scenario.wipe_store(true);
+    scenario.request_leave();
+    let backup = scenario.create_backup();
+    scenario.request_leave();
+    scenario.restore_backup(backup);
+    scenario.run_for(Duration::from_secs(60));
+    assert_eq!(scenario.network.devices[0].engine.list_members()[MEMBER].state, MemberState::Left, "bug 153");
+}
+
+#[test]
+fn backup_does_not_execute_a_cancelled_leave() {
+    let mut scenario = Scenario::with_member();
+    scenario.request_leave();
+    let backup = scenario.create_backup();
+    scenario.request_join();
+    scenario.leave_count = 0;
+    scenario.assert_outcome(true);
+    scenario.restore_backup(backup);
+    scenario.assert_outcome(true);
 }
 
 /// Runs random joins, payments and leaves with backups in between, and then a restore or wipe, twice.
