@@ -14,7 +14,6 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - The check of an id in other groups cannot see one that has not caught up.
 - `pay NAME` on a node that sleeps or hears no quorum misses a namesake who joined meanwhile.
 - Two orders without a price code count as one on the purchase card (241). Bug 527 may remain on a node that lacks part of the log.
-- `requests` and `members` print empty tables with no notice on a store that is not current.
 - In older groups a parties-only receipt shows an archived party's whole account.
 - A `wake` of a member that left showed `dissolved` before the commit, with an old balance marked not current, 3 times on an overloaded disk.
 - A member that had left was once `is_current` in `left` after a `wake`, without a final refund. Only its balance said that it was not current.
@@ -24,10 +23,12 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - In a dispute, the oldest of an account's over 32 refunds may count as unexplained credit.
 - Phase `asleep` may hide a missing second copy of the log.
 - A voter with only its key reads an empty `submitted-entries` while it joins.
+- `--output` through a dangling link replaces the link.
+- One purchase id that is sent to two stalls of a vendor at the same time may be paid at both. `Group::submit` skips the check of bug 281.
 
 ## Hangs and refusals
 
-- A restored sole till could not delete its stopped stall: `leave` stayed pending, and `delete` refused.
+- Three voters that only a customer connects stalled for over 20 s just after forming, in 3 of 5 runs.
 - On multicast with a path MTU of 1,280, a backfill of large frames took 72 s in one run on an overloaded machine.
 - At load averages of 400 to 800, one rejoin after store damage stayed `catching_up` for over 30 s, and one `stall reopen` timed out.
 - A full disk still refuses `statement` if the failed commit holds a certified checkpoint above the last reported block.
@@ -48,8 +49,9 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 ## Tests
 
 - The benchmark takes a transfer that is rejected as `account_archived` for its id's result, so it would report the entry that replaces it as a violation.
-- No tester has tried Swift, `--output` through a dangling link, concurrent `reissue` with two copies of the key, or disputes with over 32 refunds.
-- No tester has tried the fixes of 263, 266 to 268, 273, 276, 277, 463, 552, 555 and 560 to 564, nor variants of 111, 219, 220, 222, 316 and 322.
+- No tester has tried Swift, upgrades with fork proofs or pending purchases, or the output lock file across Unix users.
+- No tester has tried the fixes of 152 to 154, 283, 284, 293 to 295, 323, 426, 464, 468 to 472, 474, 555, 571 and 606, that of 120 with over 10 nodes, nor variants of
+  111, 219, 220, 222, 316 and 322.
 - Not tried: bug 442 for a stall's customer and its ticket value, a handover that only a replaced device confirms, revival in parts under faults, and a
   clock that is wrong at a restart.
 - Any change of the protocol draws the simulated runs again. `flood.rs`, `joiners_do_not_collapse_a_slow_shared_channel` (3 of 56 seeds) and the
