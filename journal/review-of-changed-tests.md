@@ -78,3 +78,30 @@ is one event behind its counter is repaired, so only one of two stores is lost, 
 In each, both members held all 81 payments at their positions, and a new payment by each applied. The eighth reported the refusal.
 
 The copy with three payments after the backup is stricter, since both voters must report the refusal. It passed four of four runs, and showed the original symptom in two of two on 167e1a3.
+
+## Third review: the changes after cdc6b28
+
+By a third reviewing tester, a model, that wrote none of them. It read the history up to 801b3b6, including tests that were added and then changed, and ran no test.
+
+### Weaker
+
+| Test | What it lost | Justification | Expected failure and README row |
+| --- | --- | --- | --- |
+| `a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_messages` | Seed 3 failed, and now runs with `min_voters = 40`, which prevents every suspension. Any seed whose control run suspends an honest voter gets that setting, so more false suspensions make the test easier. The check of the fault bound is new. | In part, and by no fix. 13 flooders of 39 do exceed the bound (bug 478), but the suspension of a present voter is unexplained. | Both for the stall, and neither for the false suspension |
+| `churn_keeps_its_rates_and_the_size_of_the_group` | It failed, and its limit of 12 members now ignores a leaver for 10 s. The mean leave takes about 6.4 s, so most no longer count. A limit of 8 s on that mean is new. | The test was wrong: random notices can overlap, and by the author's runs 4 of 16 seeds failed at cdc6b28 (bug 477). Slow leaves still fail it. | None is needed |
+| `second_voter_waits_for_the_records_that_it_missed_while_asleep` (bug 142) | It had five voters, and now has two or three. With four or five, another test requires `voting` with a gap. | f1d2dd7 undid that part of the fix for bug 463. The other voters "normally" hold the records, which no test checks. | Neither |
+| `spare_blob_yields_to_gossip` | On a busy channel the blob must take 1.67 s instead of 10 s. The two upper limits are new. | The fix of bug 120 gives backfill 12% instead of 1%, and records the cost. | Neither. The share is intended and documented. |
+| `group_forms_over_three_broadcast_hops_within_the_limit_on_every_seed` | This expected failure for seeds 1 to 40 is deleted. Its passing successor has seeds 1 to 5. | The fix of bug 427, which was measured on 20 seeds. The old test stopped at seed 1. | Neither, for three hops |
+| `covered_payment_applies_once_…`, now `covered_purchase_…` | Any transfer may be rejected as `draw_overlap` or `insufficient_funds`, even with no earlier rejection. The totals are still exact. | The fix of bug 558 was undone for transfers (bugs 567 and 568). `transfers_overlap_and_…` changed with it. | Both |
+| `leaver_keeps_the_statement_of_an_empty_stall_…` | The case of a lost till no longer passes. | The fix of bug 288 was undone, because bug 293 was worse. | Both |
+| `staff_without_a_vote_name_the_running_stall_…` | Replaced by its opposite. After a till is lost, `stall open` on staff without a vote does not name its stall. | That part of the fix of bug 285 was undone for bug 294. `stall reopen` names it. | Neither |
+
+### Other changes
+
+| Verdict | Tests |
+| --- | --- |
+| Stricter | `group_forms_over_three_broadcast_hops` (every seed instead of the median), `backfill_keeps_up_…` (passes with the same load and limit), `stall_chain.rs`, `store_files.rs`, the test of bug 307, and `audit/checker.py`, which has both edits of the first review |
+| As strict | `retries.test.js`, `devices.js`, `partial_views.rs`, the catch-up's `dishonest.rs` and `network.rs`, the engine's `blocks.rs` and `roster.rs`, the node's `tickets.rs`, the settlement's `evidence/mod.rs`, the cheat `rewrite_history` and the fuzz target `answer`. No inline test changed. |
+| As strict, for a new rule | `deleting_an_empty_stall_keeps_…` dissolves before it reopens (bug 287). `saved_receipt_is_kept_…` requires the old bytes in a copy instead of a refusal (bugs 141 and 560). The statement's test of bug 141 is unchanged. |
+| Still an expected failure | `thirty_members_form_a_group_over_six_hops` has 24 seeds instead of 12. A new test requires 4 of 12 to form. |
+| Earlier verdicts confirmed | `festival.test.js`, `tickets.test.js`, `harness.js`, `intruders.rs`, `recovery/sync.rs`, the link's `messages.rs`, and the ledger's `membership.rs` and `stalls.rs`. |
