@@ -322,7 +322,7 @@ fn form_group_without_newcomer_event() -> Network {
 
 impl Network {
     /// Starts device `index` on an empty store with its own counter, and joins with `invite`.
-    fn wipe_store(&mut self, index: usize, invite: &Invite) {
+    pub fn wipe_store(&mut self, index: usize, invite: &Invite) {
         let later_devices = self.devices.split_off(index + 1);
         let disk = Disk { store: MemoryDisk::new(), counter: self.devices.pop().unwrap().disk.counter };
         self.now += STEP;

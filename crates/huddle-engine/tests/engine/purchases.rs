@@ -6,6 +6,7 @@ mod faults;
 mod older_stalls;
 mod price_codes;
 mod rejoining;
+mod remote_voters;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};

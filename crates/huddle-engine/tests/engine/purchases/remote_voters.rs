@@ -1,0 +1,75 @@
+//! A voter returns at a position where only a customer is in range.
+
+use super::*;
+
+/// Short enough that the group never looks idle, which would end a returning voter's wait.
+const LOAD_INTERVAL: Duration = Duration::from_millis(10);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
+
+impl Stall {
+    /// Forms a group of `voter_count` voters with credit, and one customer. The last voter has paid once.
+    fn open_with_credit(voter_count: usize) -> Self {
+        let (mut network, issuer) = (Network::default(), Some(derive_key(FOUNDER).get_public_key()));
+        network.add_device(MemoryDisk::new(), |config, store, now| {
+            let settings = GroupSettings { credit_limit: 1_000_000, issuer, ..Default::default() };
+            let group = NewGroup::new(&config, settings)?;
+            Engine::create(config, store, group, now)
+        });
+        (1..voter_count).for_each(|_| _ = network.add_member());
+        network.complete_transfer(voter_count - 1, "before", 0, 1);
+        network.run_for(Duration::from_secs(5));
+        let mut stall = Self { network, customer: voter_count, wallet: Wallet::create(&[90]) };
+        stall.add_customer(Disk::default(), 0);
+        stall.network.wait_for_phase(voter_count, Phase::Following);
+        stall
+    }
+
+    /// Submits a transfer at device 0, and runs for [`LOAD_INTERVAL`] with only `neighbors` in range of the last voter.
+    fn run_load_step(&mut self, neighbors: &[usize]) {
+        let remote_voter = self.customer - 1;
+        self.network.submit_transfer(0, &self.network.now.0.to_string(), 1, 1);
+        self.network.run_with_filter(LOAD_INTERVAL, |source, destination| {
+            let endpoints = [source, destination];
+            !endpoints.contains(&remote_voter) || neighbors.iter().any(|index| endpoints.contains(index))
+        });
+    }
+
+    /// Returns whether a transfer of the last voter, which hears only the customer, applies within [`TRANSFER_TIMEOUT`].
+    fn try_remote_transfer(&mut self) -> bool {
+        let (remote_voter, deadline) = (self.customer - 1, self.network.now + TRANSFER_TIMEOUT);
+        let id = self.network.submit_transfer(remote_voter, "after", 0, 1);
+        while self.network.now < deadline {
+            self.run_load_step(&[self.customer]);
+            let state = self.network.devices[remote_voter].engine.get_submission(&id).unwrap().state;
+            if state != SubmissionState::Pending {
+                assert_eq!(state, SubmissionState::Applied);
+                return true;
+            }
+        }
+        false
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 479")]
+fn suspended_voter_pays_through_a_customer_after_a_restart() {
+    let mut stall = Stall::open_with_credit(5);
+    (0..60).for_each(|_| stall.run_load_step(&[0, 1, 2, 3, 5]));
+    let disk_at_crash = stall.network.devices[4].disk.create_copy();
+    (0..800).for_each(|_| stall.run_load_step(&[]));
+    assert_eq!(stall.network.devices[0].engine.get_status(stall.network.now).voter_count, 4);
+    stall.network.replace_device(4, disk_at_crash);
+    assert!(stall.try_remote_transfer(), "bug 479: the transfer is pending after {TRANSFER_TIMEOUT:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 480")]
+fn wiped_voter_pays_through_a_customer() {
+    let mut stall = Stall::open_with_credit(2);
+    let invite = stall.network.devices[0].engine.create_invite(stall.network.now).unwrap();
+    stall.network.wipe_store(1, &invite);
+    let is_applied = stall.try_remote_transfer();
+    // The same transfer applies once a voter is in range.
+    stall.network.complete_transfer(1, "after", 0, 1);
+    assert!(is_applied, "bug 480: the transfer is pending after {TRANSFER_TIMEOUT:?}");
+}
