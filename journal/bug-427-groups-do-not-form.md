@@ -58,7 +58,7 @@ The fixes were measured together, in the simulator.
 `campsite` and `market` were not run again, and no case was run on real processes.
 
 **Costs.** Over several hops, a fork that a checkpoint skipped is first announced after up to 2 minutes instead of 4 s. A member that hears no voter follows some seconds later, and after
-a start in a group that is never idle it can take 100 s longer to become current.
+a start in a group that is never idle it can take 100 s longer to become current and pay, unless the group has customers ([bug 479](bug-479-voter-behind-a-customer-waits.md)).
 
 **What remains.** Over six hops, voters at the end of the line are still suspended and admitted again, and each step of the roster takes 5 to 15 s.
 

@@ -374,7 +374,7 @@ impl Engine {
             && !self.consensus.has_unordered_payload()
             && !self.gossip.is_group_far_ahead(self.now);
         // It would not notice its admission in time, and the group would have to suspend it again.
-        let is_behind = self.is_returning() || !is_idle && !self.gossip.is_following(self.now);
+        let is_behind = self.is_returning() || !is_idle && !self.is_following_voters();
         // A rejected `Resume` still makes this node current.
         let is_rate_limited = self.now < self.lifecycle.resume_retry_at
             && !self.needs_salted_entry()
@@ -388,6 +388,13 @@ impl Engine {
             let resume = self.create_resume();
             self.queue_operation(resume);
         }
+    }
+
+    /// Returns whether this node follows a busy group closely enough to ask for a vote. In a group with customers it does
+    /// not wait for a neighbor to become a voter, because all its neighbors may be customers.
+    fn is_following_voters(&self) -> bool {
+        let has_customer = || self.ledger.iter_accounts().any(|account| self.ledger.is_customer(account.id));
+        self.gossip.is_following(self.now) && (!self.gossip.awaits_roster_growth(self.now) || has_customer())
     }
 
     /// Queues the `Leave` or `Suspend` that the client asked for.

@@ -266,8 +266,12 @@ impl Gossip {
             let has_current_neighbor = self.neighborhood.iter_current_voters(now, period).next().is_some();
             return has_current_neighbor && table.is_level_with_neighbors(now.saturating_sub(2 * period));
         }
-        let awaits_roster = self.is_remote(now) && now - self.readable_turn_times.1 < ROSTER_GROWTH_TIMEOUT;
-        !awaits_roster && !table.has_backlog()
+        !table.has_backlog()
+    }
+
+    /// Returns whether this node hears no voter, and has not yet waited `ROSTER_GROWTH_TIMEOUT` for a neighbor to become one.
+    pub fn awaits_roster_growth(&self, now: Instant) -> bool {
+        self.is_remote(now) && now - self.readable_turn_times.1 < ROSTER_GROWTH_TIMEOUT
     }
 
     /// Returns how long this node waits for a block before it syncs, at least. Members beyond the voters' range would

@@ -99,7 +99,7 @@ impl Engine {
         // A sent `Join` wakes the group, so a ledger that still looks idle is a neighbor's old one.
         let is_join_unanswered = matches!(self.find_pending_membership_operation(), Some(Operation::Join(_)))
             && self.carry_schedule.get_attempt_count() > 0;
-        if is_join_unanswered && self.link.is_broadcast() && !self.gossip.is_following(self.now) {
+        if is_join_unanswered && self.link.is_broadcast() && !self.is_following_voters() {
             return false;
         }
         let roster = self.ledger.roster();

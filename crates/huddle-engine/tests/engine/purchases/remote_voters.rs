@@ -51,7 +51,6 @@ impl Stall {
 }
 
 #[test]
-#[should_panic(expected = "bug 479")]
 fn suspended_voter_pays_through_a_customer_after_a_restart() {
     let mut stall = Stall::open_with_credit(5);
     (0..60).for_each(|_| stall.run_load_step(&[0, 1, 2, 3, 5]));
