@@ -32,6 +32,7 @@ const OLD_CUSTOMER_MESSAGE: &str = "this device is a customer of a group that an
 const OLD_MEMBER_MESSAGE: &str =
     "this device was a member of a group that an earlier release founded, and can return to it only with an invite";
 const OLD_TILL_MESSAGE: &str = "an earlier release opened this stall, so it would end for the other staff if its till left; reopen the stall on another staff device, and then dissolve this one";
+const OLD_PAYEE_MESSAGE: &str = "release 0.1.0 founded this group, so leaving would delete this account's unpaid requests; wait until they are paid, or withdraw them first";
 
 pub(super) struct Lifecycle {
     pub phase: Phase,
@@ -165,6 +166,10 @@ impl Engine {
             }
             if self.ledger.would_abandon_staff(&self.key) {
                 return Err(Error::for_parameter("group")(OLD_TILL_MESSAGE));
+            }
+            // A node that cannot submit could not withdraw them.
+            if self.would_drop_requests() && self.check_can_submit().is_ok() {
+                return Err(Error::for_parameter("group")(OLD_PAYEE_MESSAGE));
             }
             self.save_pending_handover();
             let origin = is_unattested.then_some(RequestOrigin::LeaveAfterRestore);

@@ -1,11 +1,11 @@
 //! Payment requests, splits and refunds.
 
-use huddle_ledger::testing::{FOUNDER, TestGroup};
+use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis};
 use huddle_ledger::{PrepareError, split_expense};
-use huddle_types::{AccountId, MAX_AMOUNT, Memo, Operation, Position, Rejection, Transfer};
+use huddle_types::{AccountId, Genesis, GroupVersion, MAX_AMOUNT, Memo, Operation, Position, Rejection, Transfer};
 use proptest::prelude::*;
 
-use crate::support::{ALICE, BOB, CAROL, create_funded_group, list_balances};
+use crate::support::{ALICE, BOB, CAROL, create_funded_group, list_balances, serve_customers};
 
 /// Has `ALICE` split 100 with `BOB` and `CAROL`, and returns the request's position.
 fn request_split(group: &mut TestGroup) -> Result<Position, Rejection> {
@@ -44,6 +44,20 @@ fn open_requests_are_bounded_and_outlast_their_payee() {
     assert_eq!(group.ledger.iter_open_requests().count(), 16);
     let share = group.ledger.prepare_share_payment(positions[1], BOB).unwrap();
     assert_eq!(group.submit_operation(BOB, Operation::Transfer(share)), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "bug 280")]
+fn request_in_a_version_2_group_stays_open_after_its_payee_is_archived() {
+    let mut group = TestGroup::new(Genesis { version: GroupVersion::V2, ..create_genesis(0) });
+    for _ in [ALICE, BOB, CAROL] {
+        group.join_by_invite();
+    }
+    let position = request_split(&mut group).unwrap();
+    assert!(group.ledger.get_open_request(position).is_some());
+    serve_customers(&mut group, 170);
+    assert!(group.ledger.is_archived(ALICE));
+    assert!(group.ledger.get_open_request(position).is_some(), "bug 280: archiving the payee deleted its request");
 }
 
 #[test]

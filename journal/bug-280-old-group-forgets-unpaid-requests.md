@@ -1,0 +1,13 @@
+# Bug 280: a group of 0.1.0 forgets a payee's unpaid requests
+
+- **Found by** the operator tester, a model. **Still open for an archived payee.**
+- **Symptom.** In a kitty that 0.1.0 founded, a member split 90.00 among three and left. The two unpaid shares of 30.00 were in no statement or settlement.
+- **Cause.** The ledger rules of version 2 delete the requests of an account that closes or is archived. An old log must replay unchanged, so the rule stays.
+- **Fix.** In such a group, `leave` is refused while the account has an open or pending request. A pending withdrawal suffices, so a payee can still leave and
+  delete a group that has lost its quorum.
+- **Measured.** On real processes, the settlement of that kitty lists both shares. After one was paid and the other withdrawn, the payee left.
+- **Cost.** Such a payee must wait for payment or withdraw the request. It can `sleep` instead of leaving.
+- **Tests.** `payee_leaves_a_version_2_group_only_after_its_pending_request_is_paid` and `payee_leaves_a_version_2_group_while_its_withdrawal_is_pending` fail without the fix.
+- **What remains.** The ledger archives an absent account without any entry of that account, once a group has over 112 active accounts or has had over 512. No node
+  can prevent that, or an expulsion. A restored node that has not yet learned of its request can also leave. The log keeps the request in each case.
+  `request_in_a_version_2_group_stays_open_after_its_payee_is_archived` is expected to fail.
