@@ -604,6 +604,21 @@ fn split_among_all_does_not_get_the_result_of_a_split_among_some_during_backfill
 }
 
 #[test]
+fn split_among_all_after_a_restore_waits_for_backfill_and_gets_the_result_of_a_split_that_listed_all() {
+    let mut network = Network::form_group(5);
+    let store = network.devices[1].disk.store.create_copy();
+    let participants = (0..5).map(|index| Participant { account: get_key(index), weight: 1 }).collect();
+    network.start_request(1, "taxi", Request::Split { total: 300, participants, reference: String::new() });
+    let position = network.expect_applied(1, "taxi");
+    network.suspend_device(1);
+    network.complete_transfers(2, 3, 200);
+    network.replace_device(1, Disk { store, counter: network.devices[1].disk.counter.create_copy() });
+    network.wait_until(1, |engine| engine.find_log_gap().is_some());
+    network.start_request(1, "taxi", Request::SplitAmongAll { total: 300, reference: String::new() });
+    assert_eq!(network.expect_applied(1, "taxi"), position);
+}
+
+#[test]
 fn split_among_all_conflicts_with_the_id_of_a_split_among_some() {
     let mut network = Network::form_group(3);
     let participants = (0..2).map(|index| Participant { account: get_key(index), weight: 1 }).collect();
