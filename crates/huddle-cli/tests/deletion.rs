@@ -117,7 +117,7 @@ async fn export_of_an_empty_or_outdated_store_replaces_no_longer_file() {
 
 #[tokio::test]
 async fn saved_statement_is_replaced_only_by_a_later_one_of_its_group() {
-    let network = Network::start().await;
+    let mut network = Network::start().await;
     let [mut ann] = network.form_group(["Ann"]).await;
     let group_id = ann.run_json(&["status"]).await["group_id"].as_str().unwrap().to_owned();
     let store_path = ann.data_directory.join(format!("groups/{group_id}.redb"));
@@ -137,6 +137,9 @@ async fn saved_statement_is_replaced_only_by_a_later_one_of_its_group() {
     ann.process.kill().await.unwrap();
 
     std::fs::write(&store_path, backup).unwrap();
+    // The first radio can still deliver the killed node's frames, from which the restored one would learn of the dissolution.
+    let empty_network = Network::start().await;
+    network.direct_transport = Some(empty_network.get_transport());
     network.start_phone("Ann").await.expect_error(&arguments, "file_exists").await;
     let [ben] = network.form_group(["Ben"]).await;
     ben.run_json(&["dissolve"]).await;

@@ -139,6 +139,20 @@ impl Phone {
         body["error"]["message"].as_str().unwrap().to_owned()
     }
 
+    /// Runs `sleep`, and repeats it after a wake if the suspension exceeds the node's timeout of 5 s.
+    pub async fn suspend_voter(&self) {
+        wait_until(async || {
+            let output = self.run_command(&["sleep"]).await;
+            if output.stdout.contains("did not order its suspension in time") {
+                self.run_text(&["wake"]).await;
+                return false;
+            }
+            output.expect_text(0);
+            true
+        })
+        .await;
+    }
+
     /// Returns a client for the node's first group.
     pub async fn connect_group(&self) -> GroupClient {
         let client = self.process.client();

@@ -30,7 +30,7 @@ async fn absent_member_learns_its_outcomes_and_fetches_the_same_statement_then_t
     let network = Network::start().await;
     let [ann, ben, cleo, dev, mut eva] = network.form_group(["Ann", "Ben", "Cleo", "Dev", "Eva"]).await;
     ann.run_line("pay Eva 7").await;
-    eva.run_line("sleep").await;
+    eva.suspend_voter().await;
     eva.run_line("pay Ben 1 --id late --no-wait").await;
     eva.process.kill().await.unwrap();
     ann.run_line("pay Eva 2").await;

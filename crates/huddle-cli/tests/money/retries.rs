@@ -236,6 +236,7 @@ async fn an_id_of_a_lost_store_does_not_pay_in_the_next_default_group() {
     let ben = network.start_phone("Ben").await;
     ben.wait_for_status(|status| status.phase == Phase::Dissolved).await;
     wait_until(async || ben.run_command(&["history"]).await.stdout.contains("5.00")).await;
+    ann.wait_for_status(|status| status.phase == Phase::Dissolved).await;
     ann.run_line("create Ride --credit-limit 100").await;
     ben.run_line(format!("join {} --name Ben", ann.run_text(&["invite"]).await)).await;
     let payee = ann.run_line("status").await["key"].take();
@@ -253,7 +254,7 @@ fn copy_directory(source: &std::path::Path, target: &std::path::Path) {
 async fn a_name_is_ambiguous_right_after_a_wake_if_a_namesake_has_joined() {
     let network = Network::start().await;
     let [ann, _ben, cy, _di, _ed] = network.form_group(["Ann", "Ben", "Cy", "Di", "Ed"]).await;
-    cy.run_line("sleep").await;
+    cy.suspend_voter().await;
     let new_phone = network.start_phone("NewPhone").await;
     new_phone.run_line(format!("join {} --name Ben", ann.run_text(&["invite"]).await)).await;
     ann.run_line("pay Cy 20").await;
@@ -267,7 +268,7 @@ async fn sleeping_node_does_not_pay_a_name_that_has_become_ambiguous() {
     let network = Network::start().await;
     let [ann, _ben, cy, _di, _ed] = network.form_group(["Ann", "Ben", "Cy", "Di", "Ed"]).await;
     ann.run_line("pay Cy 20").await;
-    cy.run_line("sleep").await;
+    cy.suspend_voter().await;
     let new_phone = network.start_phone("NewPhone").await;
     new_phone.run_line(format!("join {} --name Ben", ann.run_text(&["invite"]).await)).await;
     cy.run_command(&["pay", "Ben", "20", "--id", "lunch", "--no-wait"]).await;

@@ -148,6 +148,23 @@ export class Device {
     return waitUntil(async () => isExpected(await this.runJson("status")));
   }
 
+  /**
+   * Runs `sleep`, and repeats it after a wake if the suspension exceeds the node's timeout of 5 s.
+   * @returns {Promise<void>}
+   */
+  suspendVoter() {
+    return waitUntil(() =>
+      this.runLine("sleep").then(
+        () => true,
+        async (error) => {
+          if (!error.stdout?.includes("did not order its suspension in time")) throw error;
+          await this.runLine("wake");
+          return false;
+        },
+      ),
+    );
+  }
+
   /** @returns {Promise<Page>} */
   async openWallet() {
     const page = await openPage(await this.runLine("wallet"), { hasTouch: true });

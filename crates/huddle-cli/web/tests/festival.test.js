@@ -13,6 +13,7 @@ import {
   payStall,
   pointCameraAt,
   readOrder,
+  retryBarrierTimeouts,
   runCommand,
   saveScreenshot,
   selectTab,
@@ -90,6 +91,7 @@ test("a customer sees its remainder and its purchases, and nothing of the group"
 });
 
 test("the form refuses more than the tickets hold, and one payment uses two tickets", async () => {
+  await retryBarrierTimeouts(bo);
   await payStall(bo, till, "9");
   await bo.getByRole("alert").getByText("You can spend at most 7.00 EUR").waitFor();
   await clickButton(bo, "Close");

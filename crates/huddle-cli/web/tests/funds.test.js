@@ -5,7 +5,15 @@ import { cp, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { findLastPayment, formGroup, openStall, payCode, waitForDialogText, waitForText } from "./devices.js";
-import { clickButton, pasteCode, readOrder, sendPayment, submitForm, waitForItem } from "./harness.js";
+import {
+  clickButton,
+  pasteCode,
+  readOrder,
+  retryBarrierTimeouts,
+  sendPayment,
+  submitForm,
+  waitForItem,
+} from "./harness.js";
 
 test("a sleeping member's form refuses more than it can spend", async (context) => {
   const { Ann } = await formGroup(context, ["Ann", "Ben"]);
@@ -49,6 +57,7 @@ test("a ticket that its replacement blocks counts for nothing", async (context) 
   await waitForText(page, "Left on your tickets25.00 EUR");
   await payCode(page, code, "20");
   await readOrder(page, "20.00 EUR");
+  await retryBarrierTimeouts(page);
   await payCode(page, code, "25");
   await waitForDialogText(page, "You can spend at most 5.00 EUR");
 });
@@ -97,9 +106,10 @@ test("the pay form counts a payment that is final and has not arrived yet", asyn
   const page = await Ann.openWallet();
   Ann.isIsolated = true;
   await Ben.runLine("pay Ann 50");
+  await retryBarrierTimeouts(page);
   await page.route("**/balance?barrier=true", (route) => {
     Ann.isIsolated = false;
-    return Ann.runLine("request Ben 1").then(() => route.continue());
+    return Ann.runLine("request Ben 1").then(() => route.fallback());
   });
   await sendPayment(page, { payee: "Ben", amount: "230", memo: "" });
   await waitForItem(page, "Activity", "−230.00 EUR", "Final");

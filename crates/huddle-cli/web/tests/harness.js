@@ -87,6 +87,21 @@ export async function openPage(url, options = {}) {
 }
 
 /**
+ * Repeats each balance request of `page` whose barrier exceeds the node's timeout of 3 s, as it can on a loaded machine.
+ * The wallet would treat the group as out of range.
+ * @param {Page} page
+ * @returns {Promise<void>}
+ */
+export async function retryBarrierTimeouts(page) {
+  await page.route("**/balance?barrier=true", async (route) => {
+    for (;;) {
+      const response = await route.fetch();
+      if ((await response.json()).error?.code !== "not_caught_up") return route.fulfill({ response });
+    }
+  });
+}
+
+/**
  * @param {string} name
  * @param {string} transport
  * @returns {Promise<ChildProcess>}

@@ -28,7 +28,7 @@ test("the second of four members to sleep is warned that the group stops", async
 test("a vote to dissolve outlasts its member's restart and suspension", async (context) => {
   const { Ann, Ben, Cleo, Dev, Eve } = await formGroup(context, ["Ann", "Ben", "Cleo", "Dev", "Eve"]);
   for (const voter of [Ben, Cleo]) await voter.runLine("dissolve");
-  await Ben.runLine("sleep");
+  await Ben.suspendVoter();
   await Ann.waitForStatus((status) => status.voter_count === 4);
   await Ben.killNode();
   await Ben.startNode();

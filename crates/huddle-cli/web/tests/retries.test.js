@@ -398,7 +398,7 @@ test("a payment is named behind a gap in the history, and behind more than a pag
   const { group_id: groupId, key } = await Di.runJson("status");
   const groupPath = `/v1/groups/${groupId}`;
   await Di.runLine("pay Ann 60");
-  await Di.runLine("sleep");
+  await Di.suspendVoter();
   const creditCount = 1100;
   for (let index = 0; index < creditCount; index++) {
     await Ann.callApi("PUT", `${groupPath}/submissions/credit-${index}`, { transfer: { payee: key, amount: 1 } });
