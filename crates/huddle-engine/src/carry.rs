@@ -154,18 +154,27 @@ impl ItemQueue {
     }
 
     /// Moves the oldest queued items into `payload`. Drops those for which `has_effect` is false, and runs whose
-    /// nonces are in an event that `is_live`.
+    /// nonces are in an event that `is_live`. An item stays queued while `find_prerequisite` returns another one that
+    /// `payload` must hold first.
     pub fn fill_payload(
         &mut self,
         payload: &mut Payload,
         has_effect: impl Fn(&Item) -> bool,
         is_live: impl Fn(EventId) -> bool,
+        find_prerequisite: impl Fn(&Item, &Payload) -> Option<Item>,
     ) {
         self.carried_runs.retain(|&(_, id)| is_live(id));
         while let Some(item) = self.items.pop_front_if(|_| has_capacity(payload)) {
-            // An item that exceeds the limits on its own would block the queue.
-            if is_needed(&self.carried_runs, &item, &has_effect)
-                && let Err(item) = payload.try_push(item)
+            if !is_needed(&self.carried_runs, &item, &has_effect) {
+                continue;
+            }
+            if let Some(prerequisite) = find_prerequisite(&item, payload) {
+                self.items.push_front(item);
+                if payload.try_push(prerequisite).is_err() {
+                    return;
+                }
+            } else if let Err(item) = payload.try_push(item)
+                // An item that exceeds the limits on its own would block the queue.
                 && !payload.is_empty()
             {
                 return self.items.push_front(item);
@@ -339,7 +348,7 @@ mod tests {
         let is_early = |item: &Item| item.get_carried_run().is_some_and(|run| run.nonces.start > 0);
         queue.release_items(START + 3 * DELAY, |_, _| Instant(u64::MAX), is_early, |_| false, |_| true, |_| true);
         let mut payload = Payload::default();
-        queue.fill_payload(&mut payload, |_| true, |_| true);
+        queue.fill_payload(&mut payload, |_| true, |_| true, |_, _| None);
         payload.items
     }
 

@@ -125,6 +125,15 @@ impl Ledger {
         }
     }
 
+    /// Returns the entries that `item` carries: the inverse of [`Self::abridge_entries`].
+    pub fn expand_entries(&self, item: &Item) -> Option<SignedEntries> {
+        match item {
+            Item::Carried(signed) => Some((**signed).clone()),
+            Item::CarriedPurchases(run) => self.expand_purchases(run),
+            _ => None,
+        }
+    }
+
     fn expand_purchases(&self, run: &AbridgedPurchases) -> Option<SignedEntries> {
         run.expand(self.get_account(run.account)?)
     }

@@ -10,7 +10,7 @@ use huddle_engine::{
     Engine, Notification, Phase, PriceCodeView, Request, StallView, Status, SubmissionId, SubmissionState,
     SubmissionView,
 };
-use huddle_types::{GroupId, Instant, Invite, PaymentCode, PublicKey};
+use huddle_types::{GroupId, Instant, Invite, Item, PaymentCode, PublicKey};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
@@ -89,12 +89,16 @@ impl Group {
     }
 
     /// Starts driving `engine`.
-    pub(crate) fn start(&self, mut engine: Engine) {
+    pub(crate) fn start(&self, mut engine: Engine, ticket_blocks: Vec<Item>) {
         let runtime = &self.0.runtime;
         engine.set_ticket_store(runtime.tickets.clone());
         let counter_path = runtime.state_directory.get_counter_path(self.0.id);
         if let Err(error) = engine.set_failure_store(Box::new(FailureFiles { counter_path })) {
             tracing::error!(%error, "failed to copy the stored failures to the state directory");
+        }
+        // Before the first frame, which may hold a draw on one of these tickets.
+        if !ticket_blocks.is_empty() {
+            engine.queue_ticket_blocks(runtime.clock.read_monotonic(), ticket_blocks);
         }
         engine.delegate_commits();
         runtime.stalls.0.lock().extend(engine.get_vendor_key().map(|vendor| (vendor, Arc::downgrade(&self.0))));

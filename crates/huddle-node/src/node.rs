@@ -308,7 +308,7 @@ impl Node {
         // Under the write lock, so that the timer thread finds the group when its first deadline fires.
         let mut groups = self.device.groups.write();
         let group = Group::new(group_id, runtime.clone());
-        group.start(engine);
+        group.start(engine, Vec::new());
         groups.insert(group_id, group.clone());
         Ok(group)
     }

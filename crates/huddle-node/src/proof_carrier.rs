@@ -182,11 +182,14 @@ impl ProofCarrier {
         revocations.chain(proofs).collect()
     }
 
+    /// Lists the revocations and proofs that `engine` has neither ordered nor queued.
+    pub fn list_missing_blocks(&self, engine: &Engine) -> Vec<Item> {
+        self.list_items(|issuer, key| engine.needs_ticket_block(issuer, key))
+    }
+
     /// Passes `group` the proofs and blocks that it lacks.
     pub fn submit_proofs(&self, group: &Group) {
-        let list_needed =
-            |engine: &Engine, _| Ok(self.list_items(|issuer, key| engine.needs_ticket_block(issuer, key)));
-        let items = group.read(list_needed).unwrap_or_default();
+        let items = group.read(|engine, _| Ok(self.list_missing_blocks(engine))).unwrap_or_default();
         if !items.is_empty() {
             // It fails only if the group has stopped since.
             let _ = group.update(|engine, now| {

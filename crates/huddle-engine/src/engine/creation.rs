@@ -232,7 +232,10 @@ impl Engine {
             }
         }
         let is_live = |id| is_event_live(&self.ledger, id);
-        self.items.fill_payload(&mut payload, |item| self.ledger.can_carry(item), is_live);
+        let mut items = std::mem::take(&mut self.items);
+        let find_block = |item: &Item, payload: &Payload| self.find_required_ticket_block(item, payload);
+        items.fill_payload(&mut payload, |item| self.ledger.can_carry(item), is_live, find_block);
+        self.items = items;
         payload
     }
 

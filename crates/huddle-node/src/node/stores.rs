@@ -96,7 +96,10 @@ impl Device {
             self.groups_awaiting_space.lock().remove(&group.get_id());
         }
         self.schedule_reopening();
-        result.map(|engine| group.start(engine)).inspect_err(|error| group.stop(&error.to_string()))
+        let engine = result.inspect_err(|error| group.stop(&error.to_string()))?;
+        let ticket_blocks = self.proof_carrier.lock().list_missing_blocks(&engine);
+        group.start(engine, ticket_blocks);
+        Ok(())
     }
 
     /// Starts `group` if it is not running. Fails if a storage fault prevents that, because the store may be intact.

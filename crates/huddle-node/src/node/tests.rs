@@ -1,17 +1,36 @@
-//! What needs the node's private clock.
+//! What needs the node's private state.
+
+use huddle_types::{Item, SecretKey, TicketRevocation};
 
 use super::*;
 use crate::TransportConfig;
 
+fn open_node(directory: &tempfile::TempDir, name: &str) -> Node {
+    let state_directory = Some(directory.path().join("state"));
+    let config = NodeConfig { state_directory, ..NodeConfig::new(directory.path().join(name)) };
+    Node::open(config, "unicast:127.0.0.1:0".parse::<TransportConfig>().unwrap().open().unwrap()).unwrap()
+}
+
+#[test]
+fn restarted_group_has_the_stored_ticket_blocks_before_any_timer_runs() {
+    let directory = tempfile::tempdir().unwrap();
+    let (node, issuer) = (open_node(&directory, "till"), SecretKey::from_seed([1; 32]));
+    let revocation = TicketRevocation::sign(SecretKey::from_seed([2; 32]).get_public_key(), &issuer);
+    let stall = node.create_group(GroupSettings { issuer: Some(revocation.issuer), ..Default::default() }).unwrap();
+    let Runtime { timer, stall_files, .. } = &*node.device.runtime;
+    timer.close();
+    stall.stop("it is restarting");
+    stall_files.write_blocks(&[Item::RevokeTicket(Box::new(revocation.clone()))]).unwrap();
+    *node.device.proof_carrier.lock() = ProofCarrier::load_blocks(stall_files);
+
+    node.device.restart_group(&stall).unwrap();
+    assert!(!stall.read(|engine, _| Ok(engine.needs_ticket_block(&revocation.issuer, &revocation.key))).unwrap());
+}
+
 #[tokio::test]
 async fn balance_is_not_current_after_a_suspend_until_the_group_has_ordered_again() {
     let directory = tempfile::tempdir().unwrap();
-    let open_node = |name| {
-        let state_directory = Some(directory.path().join("state"));
-        let config = NodeConfig { state_directory, ..NodeConfig::new(directory.path().join(name)) };
-        Node::open(config, "unicast:127.0.0.1:0".parse::<TransportConfig>().unwrap().open().unwrap()).unwrap()
-    };
-    let (founder, member) = (open_node("founder"), open_node("member"));
+    let (founder, member) = (open_node(&directory, "founder"), open_node(&directory, "member"));
     let invite = founder.create_group(GroupSettings::default()).unwrap().create_invite().unwrap();
     let group = member.join_group(&invite, "member").unwrap();
     let wait_for_voting =

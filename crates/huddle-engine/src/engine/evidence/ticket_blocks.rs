@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_types::{Instant, Item, PublicKey};
+use huddle_types::{Credential, Instant, Item, Operation, Payload, PublicKey};
 
 use crate::engine::Engine;
 
@@ -72,6 +72,24 @@ impl Engine {
             self.evidence.ticket_blocks.resubmit_at = Some(self.now + RESUBMISSION_INTERVAL);
             self.set_deadline(self.evidence.ticket_blocks.resubmit_at);
         }
+    }
+
+    /// Returns a queued block that must execute before the carried `item`, and that `payload` lacks.
+    ///
+    /// A draw follows its ticket's block. A sole voter orders all its blocks before an invited member's `Join`, because
+    /// that member may become a carrier, and may not hold them.
+    pub(in crate::engine) fn find_required_ticket_block(&self, item: &Item, payload: &Payload) -> Option<Item> {
+        let queue = Some(&self.evidence.ticket_blocks.queue).filter(|queue| !queue.is_empty())?;
+        let operations = self.ledger.expand_entries(item)?.entries.operations;
+        let is_sole_voter = self.ledger.roster().voters.len() == 1;
+        let is_required = |key: &PublicKey| {
+            operations.iter().any(|operation| match operation {
+                Operation::Join(join) => is_sole_voter && matches!(join.admission.credential, Credential::Invite(_)),
+                _ => operation.get_draws().iter().any(|draw| draw.ticket.key == *key),
+            })
+        };
+        let mut blocks = queue.iter().filter(|(key, _)| is_required(key)).map(|(_, block)| block);
+        blocks.find(|block| !payload.items.contains(block) && self.ledger.has_effect(block)).cloned()
     }
 
     pub(in crate::engine) fn has_unordered_ticket_block(&self) -> bool {
