@@ -1,5 +1,6 @@
 // What the wallet shows of a chosen ticket, a lapsed purchase and a refund after leaving.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { openStall } from "./devices.js";
 import {
@@ -81,4 +82,22 @@ test("a staff phone that is catching up blocks a ticket once it hears the till",
   await Promise.all([page.waitForResponse(/revoked-tickets/), pasteCode(page, "Block a lost ticket", order)]);
   await stall.till.startNode();
   await page.getByRole("heading", { name: "Ticket blocked" }).waitFor();
+});
+
+test("a working till blocks a ticket at its own stall after joining the stall that reopened it", async (context) => {
+  const stall = await openStall(context, []);
+  const staff = await stall.addDevice();
+  await staff.runLine(`join ${await stall.till.runLine("invite")} --name=Sam`);
+  await staff.runLine("stall reopen");
+  await stall.till.runLine(`join ${await staff.runLine("invite")} --name=Tia`);
+  const lost = JSON.parse(await stall.issueCode("ticket", "25", "--json"));
+  const page = await stall.till.openWallet();
+  const ownStalls = page.getByRole("list", { name: "Your groups" }).getByText("Your stall");
+  await ownStalls.nth(1).click();
+  const blockUrls = new Set();
+  page.on("request", (request) => request.url().endsWith("/revoked-tickets") && blockUrls.add(request.url()));
+  await selectTab(page, "More");
+  await pasteCode(page, "Block a lost ticket", await stall.issueCode("block", lost.ticket_key));
+  await page.getByRole("heading", { name: "Ticket blocked" }).waitFor();
+  assert.equal(blockUrls.size, 2);
 });

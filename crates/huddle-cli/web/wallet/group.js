@@ -28,9 +28,15 @@ export function isOpenPhase(phase) {
  * @param {Schemas["Status"][]} groups
  * @param {string} groupId
  * @returns {Schemas["Status"] | undefined} The stall among `groups` that replaces `groupId`, if this device is of its staff.
+ *   Another till's stall does not replace one in which this till still takes payments.
  */
 export function findReplacement(groups, groupId) {
-  return groups.find(({ stall, is_customer: isCustomer }) => !isCustomer && stall?.previous_group === groupId);
+  const isTill = (/** @type {Schemas["Status"]} */ { stall, key }) => stall?.till === key;
+  const status = groups.find(({ group_id: id }) => id === groupId);
+  const isWorkingTill = status?.phase === "voting" && status.needed_voter_count === 0 && isTill(status);
+  return groups.find(
+    (other) => !other.is_customer && other.stall?.previous_group === groupId && (isTill(other) || !isWorkingTill),
+  );
 }
 
 /**

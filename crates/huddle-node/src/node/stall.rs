@@ -19,6 +19,9 @@ impl Node {
     /// till or a voter of that vendor's open stall, this returns it, or fails if it cannot take payments now. It waits up
     /// to 3 s for a quorum of several voters. Otherwise the new stall replaces the vendor's latest one that has ended
     /// on this device or whose store is lost, and prefers the device's own.
+    ///
+    /// On staff without a vote, it opens a second counter beside the running stall. It fails if that stall does not answer
+    /// and could be the predecessor, because only [`Self::reopen_stall`] names the stall of a lost till.
     pub fn open_stall(&self, identity: &VendorIdentity) -> Result<Group> {
         self.continue_stall_chain(identity, None)
     }
@@ -39,7 +42,8 @@ impl Node {
     /// only that stall and its successors count.
     fn continue_stall_chain(&self, identity: &VendorIdentity, reopened_id: Option<GroupId>) -> Result<Group> {
         let guard = self.device.stall_opening_lock.lock();
-        let mut stalls = self.read_stalls(identity)?;
+        let all_stalls = self.read_stalls(identity)?;
+        let mut stalls = all_stalls.clone();
         if reopened_id.is_none() {
             while let Some(head_id) = self.find_parallel_stall(&stalls)? {
                 stalls.remove(&head_id);
@@ -71,7 +75,14 @@ impl Node {
                 }
             }
         }
-        let group = self.found_stall(identity, self.select_latest_stall(&stalls, &head_ids).or(reopened_id))?;
+        let previous_group = self.select_latest_stall(&stalls, &head_ids).or(reopened_id);
+        // A parallel stall needs a working till, because settlement does not learn of it from the new one.
+        for head_id in iter_chain_heads(&all_stalls).filter(|id| !stalls.contains_key(id)) {
+            if previous_group.is_none_or(|previous_id| iter_chain(&all_stalls, head_id).any(|id| id == previous_id)) {
+                check_accepts_payments(&self.get_group(head_id)?)?;
+            }
+        }
+        let group = self.found_stall(identity, previous_group)?;
         self.carry_proofs_to(std::slice::from_ref(&group));
         Ok(group)
     }

@@ -259,12 +259,59 @@ async fn second_counter_does_not_name_the_running_stall() {
 }
 
 #[tokio::test]
-async fn working_till_returns_its_stall_after_joining_the_successor() {
+async fn staff_of_a_lost_till_open_no_stall_that_omits_it() {
+    for has_predecessor in [false, true] {
+        let (till, _, staff) = open_vendor_stall();
+        let mut joined = join_staff(&staff, &till.get_group()).await;
+        if has_predecessor {
+            dissolve_group(&joined).await;
+            wait_for_phase(&till.get_group(), Phase::Dissolved).await;
+            joined = join_staff(&staff, &open_stall(&till)).await;
+        }
+        till.node.close();
+        let message = staff.node.open_stall(&issue_vendor_identity()).unwrap_err().to_string();
+        assert!(message.contains(&joined.get_id().to_string()) && message.contains("reopen"), "{message}");
+
+        let replacement = staff.node.reopen_stall(&joined).unwrap();
+        assert_eq!(open_stall(&staff).get_id(), replacement.get_id());
+        dissolve_group(&replacement).await;
+        assert_eq!(get_previous_group(&open_stall(&staff)), Some(replacement.get_id()));
+    }
+}
+
+/// A fix needs a genesis that names several predecessors.
+#[tokio::test]
+#[should_panic(expected = "bug 285")]
+async fn new_stall_names_both_an_own_stall_and_that_of_a_lost_till() {
+    let (till, _, staff) = open_vendor_stall();
+    dissolve_group(&open_stall(&staff)).await;
+    join_staff(&staff, &till.get_group()).await;
+    till.node.close();
+    let previous_ids = staff.node.list_previous_stalls(&open_stall(&staff)).unwrap();
+    assert_eq!(previous_ids.len(), 2, "bug 285: the new stall names one of two branches");
+}
+
+/// Has staff reopen a working stall, and its till join the successor. Returns whether `open_stall` on that till returns its own.
+async fn open_stall_after_joining_successor(is_successor_dissolved: bool) -> bool {
     let (till, _, staff) = open_vendor_stall();
     let first = till.get_group();
     let second = staff.node.reopen_stall(&join_staff(&staff, &first).await).unwrap();
-    join_staff(&till, &second).await;
-    assert_eq!(open_stall(&till).get_id(), first.get_id());
+    let joined = join_staff(&till, &second).await;
+    if is_successor_dissolved {
+        dissolve_group(&joined).await;
+    }
+    open_stall(&till).get_id() == first.get_id()
+}
+
+#[tokio::test]
+async fn working_till_returns_its_stall_after_joining_the_successor() {
+    assert!(open_stall_after_joining_successor(false).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 294")]
+async fn working_till_returns_its_stall_after_the_successor_has_dissolved() {
+    assert!(open_stall_after_joining_successor(true).await, "bug 294: the till founded a third stall");
 }
 
 #[tokio::test]
