@@ -11,3 +11,13 @@
   [295](bug-295-no-stall-named-the-tills-own.md), so `open` no longer does that.
 - **Limit.** That of [bug 267](bug-267-restored-empty-stall-unlinked-its-successor.md): a stall names one predecessor. Among several branches, the founders' clocks choose it. A device with only the key, or
   with a backup from before a stall and no state directory, has no record of that stall.
+
+## Staff without a vote whose till is lost
+
+- **Symptom.** `stall open` opened a second counter that did not name the lost till's stall.
+- **Fix.** It first waits up to 3 s for that stall to answer, and otherwise fails and advises `stall reopen`. It does not name a silent stall by itself: the
+  till may only be out of range, which would bring back bug 294.
+- **Test.** `staff_of_a_lost_till_open_no_stall_that_omits_it`.
+- **Cost.** Staff open a second counter only in range of the first, and that adds a barrier entry to its log.
+- **Still open.** The check is skipped if the device has a branch of its own, because `reopen` would leave that one unnamed. Naming both needs another genesis
+  format, which 0.4.0 could not read. `new_stall_names_both_an_own_stall_and_that_of_a_lost_till` is expected to fail.

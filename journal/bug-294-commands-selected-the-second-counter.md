@@ -10,5 +10,8 @@
   `successor_of_another_till_is_not_the_default_on_a_working_till`. The first replaces a test that required the opposite. In the seeded sequences of
   `stall_chain.rs`, a stall now dissolves before its staff run `stall open`.
 - **Cost.** Staff without a vote name a lost till's stall only with `stall reopen`.
-- **Limit.** After `stall reopen`, the wallet still labels A as replaced on a till that has joined B, and `stall open` there continues from B if the till votes
-  in B or B has ended.
+- **The wallet** had the same mistake: on A's till it hid A's code, and sent a block order only to B. It now treats A as open while the till votes there with a
+  quorum. The test is "a working till blocks a ticket at its own stall after joining the stall that reopened it".
+- **Still open.** After `stall reopen`, `stall open` on A's till continues from B if the till votes in B or B has ended. The chain still reaches A and B. No fix
+  was tried: the device cannot tell whether A is still in use, and the seeded sequences require that choice after a takeover.
+  `working_till_returns_its_stall_after_the_successor_has_dissolved` is expected to fail.

@@ -8,3 +8,6 @@
   member's join, because that member may become a carrier without holding them. A restarted engine gets the device's blocks before its first frame.
 - **Tests.** `queued_ticket_block_precedes_a_later_purchase`, `purchase_follows_blocks_that_exceed_one_payload`,
   `sole_voter_orders_its_queued_blocks_before_a_staff_join` and `restarted_group_has_the_stored_ticket_blocks_before_any_timer_runs`.
+- **Result.** On real processes with 600 blocks and 10% loss, 0.4.0 took five of five blocked tickets: at the opening, after a kill, and with four voters.
+  The fix took none.
+- **Cost.** In that run the first staff join took 3.4 s instead of 1.6 s. Purchases that arrive behind such a join wait with it.
