@@ -89,18 +89,32 @@ fn covers_proof(new: &VerifiedProof, old: &VerifiedProof) -> bool {
     }
 }
 
-/// Fails if `path` holds a proof for which `is_covered` is false, or one that this build cannot evaluate. That may be its
-/// only copy, since the store can have been restored, damaged or deleted since.
+/// Returns whether `content` is a secret key, or a batch of tickets, vendor identities or top-ups.
+fn is_issuer_file(content: &[u8]) -> bool {
+    let header = content.split(|byte| b"\r\n".contains(byte)).next().unwrap_or_default();
+    let mut column_names = header.split(|byte| b",;\t\"".contains(byte));
+    hex::decode_to_slice(content.trim_ascii(), &mut [0; 32]).is_ok()
+        || !content.starts_with(b"{")
+            && !content.starts_with(b"[")
+            && column_names.any(|name| matches!(name, b"ticket" | b"vendor" | b"top_up"))
+}
+
+/// Fails if `path` holds an issuer's file, a proof for which `is_covered` is false, or one that this build cannot
+/// evaluate. That may be its only copy, since the store can have been restored, damaged or deleted since.
 fn check_replaceable(path: &Path, is_covered: impl FnOnce(&VerifiedProof) -> bool) -> Result<()> {
     if !path.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() <= MAX_FILE_BYTES) {
         return Ok(());
     }
-    let cause = match verify_proof_file(&read_file(path)?, None, &DirectVerifier) {
-        Ok(old) if !is_covered(&old) => format!("the new file does not cover ({old})"),
-        Err(error @ (ProofError::Version(_) | ProofError::ReplayTimeout(_))) => format!("cannot be compared ({error})"),
+    let content = read_file(path)?;
+    let cause = match verify_proof_file(&content, None, &DirectVerifier) {
+        Ok(old) if !is_covered(&old) => format!("a proof that the new file does not cover ({old})"),
+        Err(error @ (ProofError::Version(_) | ProofError::ReplayTimeout(_))) => {
+            format!("a proof that cannot be compared ({error})")
+        }
+        Err(_) if is_issuer_file(&content) => "a secret key or an issued batch".to_owned(),
         _ => return Ok(()),
     };
-    Err(build_error("file_exists", format!("{} holds a proof that {cause}; choose another path", path.display())))
+    Err(build_error("file_exists", format!("{} holds {cause}; choose another path", path.display())))
 }
 
 /// Writes the proof `content`, unless `path` holds a proof that it does not cover. A receipt replaces any receipt, which

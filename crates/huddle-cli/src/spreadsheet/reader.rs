@@ -104,7 +104,8 @@ fn decode_text(bytes: &[u8]) -> (String, bool) {
     let valid_count =
         bytes.utf8_chunks().flat_map(|chunk| chunk.valid().chars()).filter(|character| !character.is_ascii()).count();
     let (text, encoding, _) = if invalid_count > valid_count { WINDOWS_1252 } else { UTF_8 }.decode(bytes);
-    (text.replace("\r\n", "\n").replace('\r', "\n"), encoding == WINDOWS_1252)
+    // In concatenated files, each part starts with its byte order mark.
+    (text.replace("\r\n", "\n").replace('\r', "\n").replace("\n\u{feff}", "\n"), encoding == WINDOWS_1252)
 }
 
 /// Returns whether `title` is `name`, alone or with one of `units`: `Amount (EUR)`, `Amount in €`, `amount_eur`.

@@ -341,6 +341,8 @@ async fn rule_header_and_row_count_of_a_table_are_not_issued_as_vendors() {
         ("| name | food |\n|:-:|--:|\n| Tacos | a |\n", 2),
         ("name\n────\nTacos\n", 2),
         ("Name,food\nTacos,a\nName,food\nBeer,b\n", 3),
+        ("\u{feff}name\r\nTacos\r\n\u{feff}name\r\nBeer\r\n", 3),
+        ("\u{feff}\"name\"\r\nTacos\r\n\u{feff}\"name\"\r\nBeer\r\n", 3),
         ("name\nTacos\nBeer\n(2 rows)\n", 4),
         ("name\nTacos\n1 row selected.\n", 3),
         ("name\nTacos\nBeer\n2 rows in set (0.00 sec)\n", 4),
@@ -353,6 +355,26 @@ async fn rule_header_and_row_count_of_a_table_are_not_issued_as_vendors() {
     }
     operator.write_file("names.csv", "name\n- Tacos -\n🌮\nNo Name\n2 Rows\n(Beer)\n");
     assert_eq!(operator.run_text(line).await, "Issued 5 vendor identities to vendors.csv.");
+}
+
+#[tokio::test]
+async fn saved_records_replace_no_key_and_no_issued_batch() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let [ann] = network.form_group(["Ann"]).await;
+    operator.write_file("orders.csv", "name,amount\nTacos,5\n");
+    operator.run_text(ISSUE_TICKETS).await;
+    operator.run_text("issuer vendor --csv orders.csv --output vendors.csv --key issuer.key").await;
+    for command in [&["statement"][..], &["receipt", "0"], &["export"]] {
+        for file_name in ["issuer.key", "tickets.csv", "vendors.csv"] {
+            let path = operator.get_path(file_name);
+            let expected = std::fs::read(&path).unwrap();
+            ann.expect_error(&[command, &["--output", path.to_str().unwrap()]].concat(), "file_exists").await;
+            assert_eq!(std::fs::read(&path).unwrap(), expected);
+        }
+        let path = operator.get_path(command[0]);
+        ann.run_text(&["export", "--output", path.to_str().unwrap()]).await;
+        ann.run_text(&[command, &["--output", path.to_str().unwrap()]].concat()).await;
+    }
 }
 
 #[tokio::test]

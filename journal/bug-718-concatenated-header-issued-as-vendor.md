@@ -1,0 +1,7 @@
+# Bug 718: a second file's header was issued as a vendor
+
+- **Found by** the clients tester, a model.
+- **Symptom.** For two concatenated files from a spreadsheet, `issuer vendor --csv` signed an identity named `name`.
+- **Cause.** The second header starts with a byte order mark, so the check of bug 580 did not match it.
+- **Fix.** The reader removes that mark at the start of every line, for all commands. The repeated header is then refused with its row number.
+- **Test.** Two cases in `rule_header_and_row_count_of_a_table_are_not_issued_as_vendors`.
