@@ -32,6 +32,8 @@ pub struct Context<'a> {
     pub is_behind: bool,
     /// Whether the node fetches other members' records too. A customer needs only its own.
     pub keeps_whole_log: bool,
+    /// Whether it fetches them without `keeps_whole_log`, for a member that has no holder in range.
+    pub is_backfill_proxy: bool,
     /// Whether its user waits for backfill, which then goes before that of other members.
     pub is_restoring_log: bool,
     /// Sends the symbols.

@@ -404,7 +404,7 @@ fn is_page_useful(context: &Context, query: &LogPageQuery) -> bool {
 }
 
 fn list_fetched_gaps<'a>(context: &'a Context) -> &'a [Range<Position>] {
-    if context.keeps_whole_log && !context.store.are_foreign_records_discarded() {
+    if (context.keeps_whole_log || context.is_backfill_proxy) && !context.store.are_foreign_records_discarded() {
         context.store.get_log_gaps()
     } else {
         &[]

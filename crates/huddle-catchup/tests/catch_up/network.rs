@@ -72,6 +72,7 @@ impl Node {
             is_stalled,
             is_behind: !self.is_following,
             keeps_whole_log: true,
+            is_backfill_proxy: false,
             is_restoring_log: false,
             link,
             store,

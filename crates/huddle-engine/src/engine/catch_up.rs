@@ -69,6 +69,7 @@ impl Engine {
             is_stalled: self.contact.is_stalled,
             is_behind: self.contact.is_behind,
             keeps_whole_log: !self.is_customer(),
+            is_backfill_proxy: self.is_backfill_proxy(),
             is_restoring_log: self.is_restoring_log(),
             ledger: self.has_ledger().then_some(&self.ledger),
             link: &mut self.link,

@@ -20,6 +20,8 @@ use crate::message::Message;
 const MAX_FAILURE_COUNT: u64 = 2;
 /// The time between two gap queries: a base and a term per voter.
 const QUERY_INTERVAL: (Duration, Duration) = (Duration::from_secs(3), Duration::from_millis(500));
+/// For how long a customer runs backfill after a reply to another member's gap query.
+const PROXY_BACKFILL_DURATION: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct LogRestore {
@@ -30,6 +32,8 @@ pub(super) struct LogRestore {
     next_query_at: Instant,
     /// The voters that have replied since that change that they hold no part of the gaps.
     lacking_voters: BTreeSet<MemberId>,
+    /// Until this time, a customer fetches the log for a member that may have no other neighbor.
+    proxy_backfill_until: Instant,
 }
 
 impl Engine {
@@ -58,6 +62,11 @@ impl Engine {
         let roster = self.ledger.roster();
         (roster.find_voter_by_key(&self.key))
             .is_some_and(|own| roster.voters.iter().filter(|voter| voter.account < own.account).count() < 2)
+    }
+
+    /// Returns whether this customer fetches other members' records, so that a restoring neighbor can fetch them from it.
+    pub(super) fn is_backfill_proxy(&self) -> bool {
+        self.now < self.gaps.restore.proxy_backfill_until
     }
 
     pub(super) fn is_backfill_stalled(&self) -> bool {
@@ -108,7 +117,13 @@ impl Engine {
 
     pub(super) fn handle_gap_reply(&mut self, sender: Sender, gaps: &[Range<Position>], held: Vec<Range<Position>>) {
         let is_voter = self.ledger.roster().voters.iter().any(|voter| MemberId::from(&voter.key) == sender.member);
-        if !is_voter || !self.is_restoring_log() || gaps != self.list_queried_gaps() {
+        if !is_voter || held.len() > MAX_RANGE_COUNT {
+            return;
+        }
+        if self.is_customer() && self.gaps.synced.select_held_ranges(held.clone()) != held {
+            // The requester's neighbors have not answered, and backfill travels one hop. Customers may be its only path.
+            self.gaps.restore.proxy_backfill_until = self.now + PROXY_BACKFILL_DURATION;
+        } else if !self.is_restoring_log() || gaps != self.list_queried_gaps() {
             return;
         }
         if held.is_empty() {

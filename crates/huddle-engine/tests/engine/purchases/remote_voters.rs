@@ -62,7 +62,6 @@ fn suspended_voter_pays_through_a_customer_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "bug 480")]
 fn wiped_voter_pays_through_a_customer() {
     let mut stall = Stall::open_with_credit(2);
     let invite = stall.network.devices[0].engine.create_invite(stall.network.now).unwrap();
@@ -71,4 +70,20 @@ fn wiped_voter_pays_through_a_customer() {
     // The same transfer applies once a voter is in range.
     stall.network.complete_transfer(1, "after", 0, 1);
     assert!(is_applied, "bug 480: the transfer is pending after {TRANSFER_TIMEOUT:?}");
+}
+
+#[test]
+fn customer_runs_backfill_only_for_a_wiped_voter_that_hears_no_voter() {
+    for (neighbors, is_backfill_expected) in [(&[2][..], true), (&[0, 2], false)] {
+        let mut stall = Stall::open_with_credit(2);
+        let invite = stall.network.devices[0].engine.create_invite(stall.network.now).unwrap();
+        stall.network.wipe_store(1, &invite);
+        let deadline = stall.network.now + TRANSFER_TIMEOUT;
+        while stall.network.now < deadline {
+            stall.run_load_step(neighbors);
+        }
+        let [_, voter, customer] = &stall.network.devices[..] else { unreachable!() };
+        assert_eq!((voter.engine.get_phase(), voter.engine.find_log_gap()), (Phase::Voting, None));
+        assert_eq!(customer.engine.find_log_gap().is_none(), is_backfill_expected);
+    }
 }
