@@ -6,3 +6,5 @@
 - **Fix.** Among up to three voters, every gap of the two oldest counts. A limit of nine caused [bug 463](bug-463-wake-waits-for-backfill.md).
 - **Cost.** They show `catching_up` after a wake until backfill ends. They vote and pay meanwhile.
 - **Test.** `second_voter_waits_for_the_records_that_it_missed_while_asleep`.
+- **Open.** With four or more voters, a voter shows `voting` after a wake while it lacks records. `wake` waits for that phase, so showing `catching_up` would bring back bug 463.
+  `second_of_four_voters_shows_voting_only_with_a_complete_log` is expected to fail. A fix must give `wake` another condition, and change the test of bug 463 to use it.

@@ -355,6 +355,12 @@ fn second_of_four_or_more_voters_wakes_without_waiting_for_backfill() {
 }
 
 #[test]
+#[should_panic(expected = "bug 142")]
+fn second_of_four_voters_shows_voting_only_with_a_complete_log() {
+    assert!(!has_gap_after_wake(1), "bug 142: the phase is `voting` while the log has a gap");
+}
+
+#[test]
 fn wait_for_a_restored_log_ends_if_no_voter_can_prove_its_records() {
     let mut network = create_group_with_past_epochs();
     network.run_for(Duration::from_secs(10));
