@@ -60,6 +60,15 @@ pub struct TicketEvidence {
     pub file: String,
 }
 
+/// Selects ticket evidence.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct EvidenceQuery {
+    /// List only the closing statements that have every account. The others may lack sales.
+    pub closing_only: bool,
+}
+
 /// A top-up to submit to the group that it names.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use huddle_api::{
-    GroupSubmission, InviteView, NewTicket, StallPayment, TicketBlock, TicketBlockOrder, TicketEvidence,
+    EvidenceQuery, GroupSubmission, InviteView, NewTicket, StallPayment, TicketBlock, TicketBlockOrder, TicketEvidence,
     TopUpRedemption,
 };
 use huddle_engine::{Request, TicketView, resolve_payment_code};
@@ -12,7 +12,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::{ApiError, ApiResult};
-use super::extract::{GroupPath, Json, SelectedGroup};
+use super::extract::{GroupPath, Json, Query, SelectedGroup};
 
 pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new()
@@ -117,9 +117,12 @@ async fn revoke_ticket(
 }
 
 /// List the statements which prove that groups gave value back to the device's tickets
-#[utoipa::path(get, path = "/v1/ticket-evidence", tag = "tickets", responses((status = OK, body = Vec<TicketEvidence>)))]
-async fn list_ticket_evidence(State(node): State<Node>) -> ApiResult<Json<Vec<TicketEvidence>>> {
-    Ok(Json(
-        node.list_ticket_evidence()?.into_iter().map(|(group_id, file)| TicketEvidence { group_id, file }).collect(),
-    ))
+#[utoipa::path(get, path = "/v1/ticket-evidence", tag = "tickets", params(EvidenceQuery),
+    responses((status = OK, body = Vec<TicketEvidence>)))]
+async fn list_ticket_evidence(
+    State(node): State<Node>,
+    Query(query): Query<EvidenceQuery>,
+) -> ApiResult<Json<Vec<TicketEvidence>>> {
+    let files = if query.closing_only { node.list_closing_evidence() } else { node.list_ticket_evidence() }?;
+    Ok(Json(files.into_iter().map(|(group_id, file)| TicketEvidence { group_id, file }).collect()))
 }

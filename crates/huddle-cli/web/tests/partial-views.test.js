@@ -4,7 +4,16 @@ import assert from "node:assert/strict";
 import { rm } from "node:fs/promises";
 import { test } from "node:test";
 import { formGroup, openStall, payCode, showPriceCode, waitForDialogText, waitForText, waitUntil } from "./devices.js";
-import { clickButton, createIssuer, readOrder, runCommand, sendPayment, submitForm, waitForItem } from "./harness.js";
+import {
+  clickButton,
+  createIssuer,
+  readOrder,
+  runCommand,
+  sendPayment,
+  submitForm,
+  verifyDownload,
+  waitForItem,
+} from "./harness.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -135,6 +144,39 @@ test("the statement dialog offers deleted stalls and the stalls before them", as
     assert.match(await runCommand("verify", await download.path(), `--group=${id}`), /^Verified/);
   }
 });
+
+for (const variant of ["in range", "out of range", "with only a proof of a refund"]) {
+  test(`staff that left the earlier stall get no stale statement without a notice, ${variant}`, async (context) => {
+    const { till, customer: staff, code, addDevice, issueCode } = await openStall(context);
+    const { position } = await staff.runJson(`buy ${code} 3`);
+    await till.runLine(`refund ${position} 1`);
+    await waitUntil(async () => (await staff.runJson("ticket list"))[0].remaining === 4800);
+    await staff.runLine(`join ${await till.runLine("invite")} --name=Sam`);
+    await staff.runLine("leave");
+    const { group_id: earlierId } = await staff.runJson("status");
+    const balancePath = `/v1/groups/${earlierId}/balance`;
+    await waitUntil(async () => !(await (await staff.callApi("GET", balancePath)).json()).is_refreshing);
+    if (!variant.endsWith("range")) await staff.runLine("delete --discard-records");
+    const customer = await addDevice();
+    await customer.runLine(`ticket add ${await issueCode("ticket", "50")}`);
+    await customer.runLine(`buy ${code} 40`);
+    await till.runLine("dissolve");
+    await till.waitForStatus((status) => status.phase === "dissolved");
+    const { group_id: laterId } = await till.runJson("stall reopen");
+    await staff.runLine(`join ${await till.runLine("invite")} --name=Sam`);
+    await till.runLine("dissolve");
+    await waitUntil(async () => (await staff.runJson(`status --group=${laterId}`)).phase === "dissolved");
+
+    staff.isIsolated = variant === "out of range";
+    const page = await staff.openWallet();
+    if (variant.endsWith("range")) await (await waitForItem(page, "Your groups", laterId.slice(0, 8))).click();
+    await clickButton(page, "Closing statement");
+    if (!variant.endsWith("range")) return waitForDialogText(page, "Save it on a device that was of its staff");
+    const finding = await verifyDownload(page, "Save the earlier statement");
+    assert.equal(finding.includes("NOT CLOSED"), staff.isIsolated, finding);
+    assert.equal(await page.getByText("The earlier statement is not closed").isVisible(), staff.isIsolated);
+  });
+}
 
 for (const isOwnIssuer of [true, false]) {
   test(`a joined stall of ${isOwnIssuer ? "the ticket's issuer is" : "another issuer is not"} shown as verified`, async (context) => {

@@ -1,10 +1,10 @@
 // Dissolution, statements and receipts.
 
 import { createButton, createElement } from "../common/dom.js";
-import { formatCount, quoteMemo } from "../common/format.js";
-import { fetchJson, sendRequest } from "../common/http.js";
+import { formatCount, formatError, quoteMemo } from "../common/format.js";
+import { fetchJson, sendRequest, waitForDelay } from "../common/http.js";
 import { createNotice, createRow, saveFile } from "./components.js";
-import { loadDialog, openForm, runAction } from "./dialog.js";
+import { createAlert, loadDialog, openForm, runAction } from "./dialog.js";
 import { openSubmissionForm } from "./payments.js";
 
 /** @import { Schemas } from "../common/http.js" */
@@ -12,6 +12,14 @@ import { openSubmissionForm } from "./payments.js";
 
 /** A new payment has no receipt until the group has certified a later checkpoint. */
 const RECEIPT_RETRY_COUNT = 20;
+const REFRESH_POLL_INTERVAL_MS = 200;
+/** @type {Parameters<typeof createNotice>[0]} */
+const UNCLOSED_STALL_NOTICE = {
+  tone: "pending",
+  icon: "warning",
+  title: "The earlier statement is not closed",
+  text: "It lacks any sale that this device has missed. Also hand in that of the stall’s till, or of its other staff if the till is lost.",
+};
 
 /**
  * @param {Group} group
@@ -150,20 +158,36 @@ async function createEarlierStatementControls(group) {
   /** @type {string[]} */
   const previousIds = await fetchJson("GET", `${group.path}/previous-stalls`);
   /** @type {Schemas["TicketEvidence"][]} Includes the statements of deleted stalls that had no sale. */
-  const keptStatements = await fetchJson("GET", "/v1/ticket-evidence").catch(() => []);
+  const keptStatements = await fetchJson("GET", "/v1/ticket-evidence?closing_only=true").catch(() => []);
   return previousIds.flatMap((groupId) => {
-    const hasStore = groups.some((status) => status.group_id === groupId);
-    const keptStatement = hasStore ? undefined : keptStatements.find((each) => each.group_id === groupId);
+    const status = groups.find((each) => each.group_id === groupId && !each.is_customer);
+    const keptStatement = status ? undefined : keptStatements.find((each) => each.group_id === groupId);
     const text = `The operator also needs the statement of stall ${groupId.slice(0, 8)}, which was reopened.`;
-    if (!hasStore && !keptStatement)
-      return [createElement("p", {}, text, " Save it on a device that was of its staff.")];
+    if (!status && !keptStatement) return [createElement("p", {}, text, " Save it on a device that was of its staff.")];
     const save = async () =>
       saveStatement(groupId, keptStatement ?? (await fetchJson("GET", `/v1/groups/${groupId}/statement`)));
-    return [
-      createElement("p", {}, text),
-      createButton("Save the earlier statement", () => runAction("Statement", save), "primary"),
-    ];
+    const button = createButton("Save the earlier statement", () => runAction("Statement", save), "primary");
+    if (!status) return [createElement("p", {}, text), button];
+    const placeholder = createElement("p", { role: "status" }, "Fetching its latest sales…");
+    fetchLatestStatement(status).then(
+      ({ is_closed: isClosed }) =>
+        placeholder.replaceWith(...(isClosed ? [] : [createNotice(UNCLOSED_STALL_NOTICE)]), button),
+      (error) => placeholder.replaceWith(createAlert(formatError(error))),
+    );
+    return [createElement("p", {}, text), placeholder];
   });
+}
+
+/**
+ * A member that has left first fetches the entries since, which takes 10 s if no member is in range.
+ * @param {Schemas["Status"]} status
+ * @returns {Promise<Schemas["StatementView"]>}
+ */
+async function fetchLatestStatement(status) {
+  const groupPath = `/v1/groups/${status.group_id}`;
+  if (status.phase === "left") await fetchJson("POST", `${groupPath}/wake`);
+  while ((await fetchJson("GET", `${groupPath}/balance`)).is_refreshing) await waitForDelay(REFRESH_POLL_INTERVAL_MS);
+  return fetchJson("GET", `${groupPath}/statement`);
 }
 
 /**

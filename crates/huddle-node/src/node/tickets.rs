@@ -6,6 +6,7 @@ use huddle_engine::{
     Engine, EntryPage, Error as EngineError, HeldTicket, PageQuery, Phase, Request, SubmissionId, SubmissionState,
     SubmissionView, TicketStore,
 };
+use huddle_ledger::{Proof, verify_proof_file};
 use huddle_types::{
     Admission, BearerTicket, DirectVerifier, DoubleDrawProof, Genesis, GroupId, Invite, PublicKey, TicketRevocation,
     parse_ticket_text,
@@ -55,6 +56,16 @@ impl Node {
     /// the holder at settlement if the group claims that value after all.
     pub fn list_ticket_evidence(&self) -> Result<BTreeMap<GroupId, String>> {
         self.device.runtime.tickets.list_evidence()
+    }
+
+    /// Returns the closing statements in [`Self::list_ticket_evidence`] that have every account. The others may lack sales.
+    pub fn list_closing_evidence(&self) -> Result<BTreeMap<GroupId, String>> {
+        let mut files = self.list_ticket_evidence()?;
+        files.retain(|_, file| match verify_proof_file(file.as_bytes(), None, &DirectVerifier) {
+            Ok(Proof::Statement(statement)) => statement.is_closed() && statement.get_missing_account_count() == 0,
+            _ => false,
+        });
+        Ok(files)
     }
 
     fn store_ticket(&self, bearer: BearerTicket, revocation: Option<TicketRevocation>) -> Result<HeldTicket> {
