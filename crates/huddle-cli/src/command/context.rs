@@ -41,7 +41,7 @@ pub struct GroupContext {
     pub is_selection_implicit: bool,
     pub currency: Currency,
     pub output: Output,
-    /// Set once [`Self::refresh_names`] has run.
+    /// Set once [`Self::fetch_latest_joins`] has run.
     name_refresh: OnceCell<()>,
 }
 
@@ -88,21 +88,18 @@ impl GroupContext {
         })
     }
 
-    /// Prints [`NOT_CURRENT_NOTICE`] on standard error, also with `--json`, unless the node was current at the command's start.
-    pub fn warn_if_not_current(&self) {
-        if !self.status.is_current {
+    /// Prints [`NOT_CURRENT_NOTICE`] on standard error, also with `--json`, if the group may have later entries.
+    pub async fn warn_if_not_current(&self) -> Result<()> {
+        // `status.is_current` stays true on a closed account, whose radio is off.
+        if !self.status.is_current || !self.client.get_balance().await?.is_current {
             eprintln!("{NOT_CURRENT_NOTICE}");
         }
+        Ok(())
     }
 
     /// Converts typed major units to minor units.
     pub fn parse_amount(&self, text: &str) -> Result<u64> {
         self.currency.parse_amount(text).map_err(|error| build_error("invalid_amount", error))
-    }
-
-    /// Fetches the joins that may make a name ambiguous. It does not delay a payment on a node that hears no quorum.
-    async fn refresh_names(&self) -> Result<()> {
-        if self.status.needed_voter_count > 0 { Ok(()) } else { self.fetch_latest_joins().await }
     }
 
     /// Waits until a returning node holds every join that is final at any member. It gives up after a barrier's timeout if
@@ -127,7 +124,7 @@ impl GroupContext {
         }
         let account_id = parse_account_id(selector);
         if account_id.is_none() {
-            self.name_refresh.get_or_try_init(|| self.refresh_names()).await?;
+            self.name_refresh.get_or_try_init(|| self.fetch_latest_joins()).await?;
         }
         let deadline = Instant::now() + ACCOUNT_FETCH_TIMEOUT;
         let mut has_passed_barrier = false;

@@ -125,7 +125,7 @@ impl AnswerOptions {
 /// Lists the open requests, or shows the one at `position` with every share.
 pub async fn list_requests(context: &Context, position: Option<u64>) -> Result<()> {
     let group = context.connect_group().await?;
-    group.warn_if_not_current();
+    group.warn_if_not_current().await?;
     let Some(position) = position else {
         let views = group.client.list_payment_requests().await?;
         return context.output.print_value(&views, format_requests(&group, &views));

@@ -188,14 +188,32 @@ fn describe_retention(status: &Status) -> String {
 pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
     let group = context.connect_group().await?;
     group.client.wake().await?;
+    let mut unconfirmed_status = None;
     let wait_until_awake = async {
         while group.client.get_balance().await?.is_refreshing {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         let has_ended = |status: &Status| matches!(status.phase, Phase::Left | Phase::Dissolved);
-        group.client.wait_for_status(|status| is_participating(status) || has_ended(status)).await
+        // Only a wake from `Asleep` starts a new proof of being current. Any other node keeps its phase out of range.
+        let mut has_caught_up = group.status.phase == Phase::Asleep;
+        loop {
+            let status = group.client.wait_for_status(|status| is_participating(status) || has_ended(status)).await?;
+            if has_caught_up || has_ended(&status) {
+                return Ok(status);
+            }
+            unconfirmed_status = Some(status);
+            has_caught_up = match group.client.list_accounts_after_barrier().await {
+                Err(error) if error.get_code() == huddle_engine::Error::NotCaughtUp.get_code() => false,
+                result => result.map(|_| true)?,
+            };
+            unconfirmed_status = None;
+        }
     };
     let Some(status) = wait.run_with_timeout(wait_until_awake).await? else {
+        if let Some(status) = unconfirmed_status {
+            let text = "Pending: this device is awake, but no quorum has confirmed that it has caught up.";
+            return wait.report_pending(&group, &status, &status, text.to_owned());
+        }
         return wait.report_pending_status(&group).await;
     };
     let text = match status.phase {

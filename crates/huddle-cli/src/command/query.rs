@@ -36,7 +36,7 @@ pub async fn show_balance(context: &Context, timeout: TimeoutOption) -> Result<(
 
 pub async fn show_status(context: &Context) -> Result<()> {
     let group = context.connect_group().await?;
-    group.warn_if_not_current();
+    group.warn_if_not_current().await?;
     let status = group.status;
     let roster = format!(
         "{} in epoch {}; the quorum is {}, and {} may be dishonest",
@@ -60,7 +60,7 @@ pub async fn show_status(context: &Context) -> Result<()> {
 pub async fn list_members(context: &Context) -> Result<()> {
     let group = context.connect_group().await?;
     let members = group.client.list_members().await?;
-    group.warn_if_not_current();
+    group.warn_if_not_current().await?;
     let rows = members.iter().map(|member| {
         let state = format_code(&member.state) + if member.is_host { ", host" } else { "" };
         let balance = format_money(&group.currency, member.balance);

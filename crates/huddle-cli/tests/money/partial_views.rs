@@ -98,7 +98,7 @@ async fn payment_on_a_restored_store_waits_for_the_id_prefix_and_is_submitted_af
     }
     std::fs::remove_dir_all(network.directory.path().join("Ben.state")).unwrap();
     let (ben, start) = (network.start_phone("Ben").await, std::time::Instant::now());
-    let (output, submission_delay) = tokio::join!(ben.run_command(&["pay", "Ann", "1", "--timeout", "4"]), async {
+    let (output, submission_delay) = tokio::join!(ben.run_command(&["pay", "@0", "1", "--timeout", "4"]), async {
         let client = ben.connect_group().await;
         wait_until(async || client.get_status().await.unwrap().pending_count == 1).await;
         start.elapsed()
@@ -126,4 +126,39 @@ async fn concurrent_receipts_with_one_output_file_are_all_kept() {
         findings.insert(ann.run_text(&["verify", file]).await);
     }
     assert_eq!(findings.len(), RECEIPT_COUNT);
+}
+
+#[tokio::test]
+async fn reading_commands_warn_after_a_leave() {
+    let network = Network::start().await;
+    let [_ann, ben] = network.form_group(["Ann", "Ben"]).await;
+    ben.run_line("leave").await;
+    for command in ["members", "requests", "status", "history", "export", "balance", "statement"] {
+        let output = ben.run_command(&[command]).await;
+        let text = format!("{}{}", output.stdout, output.stderr).to_lowercase();
+        assert_eq!((output.exit_code, text.contains("not current")), (0, true), "{command}: {output:?}");
+    }
+}
+
+#[tokio::test]
+async fn wake_of_a_running_node_succeeds_only_with_a_quorum() {
+    let network = Network::start().await;
+    let [mut ann, ben] = network.form_group(["Ann", "Ben"]).await;
+    ann.process.kill().await.unwrap();
+    let text = ben.run_command(&["wake", "--timeout", "4"]).await.expect_text(4);
+    assert!(text.starts_with("Pending"), "{text}");
+    let _ann = network.start_phone("Ann").await;
+    assert_eq!(ben.run_text(&["wake"]).await.trim(), "Awake and caught up.");
+}
+
+#[tokio::test]
+async fn name_is_ambiguous_directly_after_a_restart_if_a_namesake_has_joined() {
+    let network = Network::start().await;
+    let [ann, _ben, mut cy, _di, _ed] = network.form_group(["Ann", "Ben", "Cy", "Di", "Ed"]).await;
+    ann.run_line("pay Cy 20").await;
+    cy.process.kill().await.unwrap();
+    let namesake = network.start_phone("Namesake").await;
+    namesake.run_line(format!("join {} --name Ben", ann.run_text(&["invite"]).await)).await;
+    let cy = network.start_phone("Cy").await;
+    assert_eq!(cy.expect_rejection("pay Ben 20").await, "ambiguous_account");
 }
