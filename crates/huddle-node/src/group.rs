@@ -48,19 +48,36 @@ struct Shared {
     reclamation_count: AtomicUsize,
 }
 
-/// The device's stalls, each with its vendor's key.
+/// The device's stalls.
 #[derive(Default)]
-pub(crate) struct Stalls(Mutex<Vec<(PublicKey, Weak<Shared>)>>);
+pub(crate) struct Stalls {
+    /// Each stall with its vendor's key.
+    groups: Mutex<Vec<(PublicKey, Weak<Shared>)>>,
+    /// Held from a purchase's check of the other stalls until its own stall has queued it.
+    purchase_lock: Mutex<()>,
+}
 
 impl Stalls {
-    /// Prepares the other stalls of `vendor` for a new purchase at `group_id`, which they may refuse.
-    pub fn supersede_purchases(&self, vendor: PublicKey, group_id: GroupId) -> Result<()> {
+    /// Prepares the other stalls of `vendor` for the new purchase `id` at `group_id`. They refuse it if they have a
+    /// pending purchase, or if their submission `id` is or may be applied.
+    pub fn supersede_purchases(&self, vendor: PublicKey, group_id: GroupId, id: &SubmissionId) -> Result<()> {
         let stalls = Vec::from_iter(
-            self.0.lock().iter().filter(|(key, _)| *key == vendor).filter_map(|(_, stall)| stall.upgrade()),
+            self.groups.lock().iter().filter(|(key, _)| *key == vendor).filter_map(|(_, stall)| stall.upgrade()),
         );
-        for stall in stalls.into_iter().filter(|stall| stall.id != group_id) {
+        let stalls = Vec::from_iter(stalls.into_iter().filter(|stall| stall.id != group_id).map(Group));
+        for stall in &stalls {
             // A group that is not running cannot be left, so it does not hold the purchase back.
-            Group(stall).drive_engine(Engine::supersede_purchases).unwrap_or(Ok(()))?;
+            stall.drive_engine(Engine::supersede_purchases).unwrap_or(Ok(()))?;
+        }
+        for stall in &stalls {
+            match stall.read(|engine, _| Ok(engine.get_submission(id)?.state)) {
+                Ok(SubmissionState::Pending | SubmissionState::Applied) => {
+                    return Err(Error::PurchaseAtOtherStall { id: id.clone(), group_id: stall.get_id() });
+                }
+                Ok(_)
+                | Err(Error::Engine(huddle_engine::Error::UnknownSubmission(_)) | Error::GroupUnavailable { .. }) => {}
+                Err(error) => return Err(error),
+            }
         }
         Ok(())
     }
@@ -101,7 +118,7 @@ impl Group {
             engine.queue_ticket_blocks(runtime.clock.read_monotonic(), ticket_blocks);
         }
         engine.delegate_commits();
-        runtime.stalls.0.lock().extend(engine.get_vendor_key().map(|vendor| (vendor, Arc::downgrade(&self.0))));
+        runtime.stalls.groups.lock().extend(engine.get_vendor_key().map(|vendor| (vendor, Arc::downgrade(&self.0))));
         *self.0.known_suspend.lock() = runtime.clock.measure_suspend(runtime.clock.read_monotonic());
         *self.0.engine.lock() = Ok(engine);
         if let Err(error) = self.add_addresses(&[]).and(self.record_stall()) {
@@ -199,15 +216,22 @@ impl Group {
             Err(Error::Engine(huddle_engine::Error::NotCaughtUp)) => {}
             result => result?,
         }
+        self.queue_submission(&id, &request)?;
+        self.wait_until(|engine| engine.get_acknowledgement(&id, &request)).await
+    }
+
+    /// Queues `request`. For a new purchase, that is atomic with the check of the vendor's other stalls.
+    fn queue_submission(&self, id: &SubmissionId, request: &Request) -> Result<()> {
+        let stalls = &self.0.runtime.stalls;
+        let purchase_guard = matches!(request, Request::Purchase { .. }).then(|| stalls.purchase_lock.lock());
         let find_vendor =
-            |engine: &Engine, _| Ok(engine.get_vendor_key().filter(|_| engine.get_submission(&id).is_err()));
-        if matches!(request, Request::Purchase { .. })
+            |engine: &Engine, _| Ok(engine.get_vendor_key().filter(|_| engine.get_submission(id).is_err()));
+        if purchase_guard.is_some()
             && let Some(vendor) = self.read(find_vendor)?
         {
-            self.0.runtime.stalls.supersede_purchases(vendor, self.0.id)?;
+            stalls.supersede_purchases(vendor, self.0.id, id)?;
         }
-        self.update(|engine, now| engine.queue_submission(now, id.clone(), request.clone()))?;
-        self.wait_until(|engine| engine.get_acknowledgement(&id, &request)).await
+        self.update(|engine, now| engine.queue_submission(now, id.clone(), request.clone()))
     }
 
     /// Signs a single-use invite, and adds the addresses at which the transport reaches the group. In a vendor's

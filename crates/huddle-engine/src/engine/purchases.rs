@@ -123,7 +123,10 @@ impl Engine {
     /// spans both, and this stall may never answer, so only the customer can decide to pay again: by leaving it. A
     /// purchase that is not signed by then never is.
     pub fn supersede_purchases(&mut self, now: Instant) -> Result<()> {
-        if !self.has_ended() && self.list_pending_submissions().iter().any(|view| view.request.is_purchase()) {
+        // A purchase that awaits its sync counts too, although clients do not see it yet.
+        let has_pending_purchase = self.outbox.iter_requests().any(|client| client.request.is_purchase())
+            || self.iter_unreported_results().any(|view| view.request.is_purchase());
+        if !self.has_ended() && has_pending_purchase {
             return Err(Error::PurchasePending(*self.ledger.group()));
         }
         if !self.cancel_waiting_purchases(Cancellation::Superseded) || self.fault.is_some() {

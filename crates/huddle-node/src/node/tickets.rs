@@ -170,7 +170,7 @@ impl Node {
             return group.submit_async(id, if is_transfer { existing.request } else { request }).await;
         }
         if let Some(vendor) = &code.genesis.extension.vendor {
-            self.device.runtime.stalls.supersede_purchases(vendor.key, code.genesis.compute_group_id())?;
+            self.device.runtime.stalls.supersede_purchases(vendor.key, code.genesis.compute_group_id(), &id)?;
         }
         if let Some(group_id) = self.find_purchase_at_other_stall(&code.genesis, &id, &request)? {
             return Err(Error::PurchaseAtOtherStall { id, group_id });
@@ -182,7 +182,7 @@ impl Node {
         Ok(submission)
     }
 
-    /// Returns another stall of the vendor of `genesis` in which submission `id` is applied, or may be. The vendor of a
+    /// Returns another stall of the vendor of `genesis` in which a lost store may have paid under `id`. The vendor of a
     /// group without a readable store is unknown, so such a group counts if `genesis` replaces a stall.
     fn find_purchase_at_other_stall(
         &self,
@@ -198,18 +198,15 @@ impl Node {
             let Ok(status) = group.get_status() else { continue };
             candidates.insert(status.group_id, false);
             let Some(stall) = status.stall.filter(|stall| stall.vendor == Some(vendor.key)) else { continue };
-            let may_be_applied = match group.read(|engine, _| engine.get_submission(id)) {
-                Err(Error::Engine(EngineError::UnknownSubmission(_))) => {
-                    candidates.insert(status.group_id, true);
-                    let mut request = request.clone();
-                    if let Request::Purchase { payee, .. } = &mut request {
-                        *payee = stall.till;
-                    }
-                    group.read(|engine, _| engine.has_submission(id.clone(), request))?
-                }
-                result => matches!(result?.state, SubmissionState::Pending | SubmissionState::Applied),
-            };
-            if may_be_applied {
+            if group.read(|engine, _| engine.get_submission(id)).is_ok() {
+                continue;
+            }
+            candidates.insert(status.group_id, true);
+            let mut request = request.clone();
+            if let Request::Purchase { payee, .. } = &mut request {
+                *payee = stall.till;
+            }
+            if group.read(|engine, _| engine.has_submission(id.clone(), request))? {
                 return Ok(Some(status.group_id));
             }
         }

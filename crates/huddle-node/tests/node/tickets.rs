@@ -1,7 +1,7 @@
 //! What a customer's device brings to a stall: its code, and the blocks of tickets.
 
 use huddle_node::Group;
-use huddle_node::engine::{GroupSettings, Phase, SubmissionState};
+use huddle_node::engine::{GroupSettings, Phase, Request, SubmissionState};
 use huddle_node::types::{
     BearerTicket, Currency, Genesis, Invite, KeySeed, ReplacementTicket, SecretKey, TicketRevocation, VendorIdentity,
 };
@@ -143,5 +143,42 @@ async fn blocks_reach_the_stall_before_their_carrier_stops_sleeps_or_leaves() {
         }
         customer.node.close();
         assert!(lost_indices.into_iter().all(|index| is_blocked(&till, index)), "{departure}");
+    }
+}
+
+#[tokio::test]
+async fn purchase_id_sent_concurrently_to_two_stalls_of_a_vendor_is_accepted_by_one() {
+    let ((_first_till, first_code, customer), (_second_till, second_code, _)) =
+        (open_vendor_stall(), open_vendor_stall());
+    let stalls = [
+        (complete_purchase(&customer, &first_code, "first").await, first_code),
+        (complete_purchase(&customer, &second_code, "second").await, second_code),
+    ];
+    for round in 0..10 {
+        let id: huddle_node::engine::SubmissionId = format!("order-{round}").parse().unwrap();
+        let send_purchase = |(group, code): &(Group, Invite)| {
+            let (payee, amount, reference) = (code.genesis.founder, 1, String::new());
+            match round % 2 {
+                0 => customer.node.pay_stall(code, "customer", id.clone(), amount, reference),
+                _ => group
+                    .submit(id.clone(), Request::Purchase { payee, amount, reference, ticket: None, timeout_s: None }),
+            }
+        };
+        let start_barrier = std::sync::Barrier::new(stalls.len());
+        let send_after_barrier = |stall| {
+            start_barrier.wait();
+            send_purchase(stall)
+        };
+        let results = std::thread::scope(|scope| {
+            stalls
+                .each_ref()
+                .map(|stall| scope.spawn(move || send_after_barrier(stall)))
+                .map(|thread| thread.join().unwrap())
+        });
+        assert_ne!(results[0].is_ok(), results[1].is_ok(), "round {round}: {results:?}");
+        let accepted_index = usize::from(results[1].is_ok());
+        let submission = await_with_timeout(stalls[accepted_index].0.wait_for_submission(&id)).await.unwrap();
+        assert_eq!(submission.state, SubmissionState::Applied);
+        assert_eq!(send_purchase(&stalls[1 - accepted_index]).unwrap_err().get_code(), "ambiguous_group");
     }
 }
