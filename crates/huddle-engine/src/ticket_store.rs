@@ -179,4 +179,9 @@ pub trait TicketStore: Send + Sync {
 
     /// Syncs `statement`, the proof file which shows that `group` gave ticket value back. It replaces the group's last.
     fn save_evidence(&self, group: &GroupId, statement: &str) -> Result<()>;
+
+    /// Returns whether the device's key may have paid on another device, with tickets that this store lacks.
+    fn has_imported_key(&self) -> bool {
+        false
+    }
 }

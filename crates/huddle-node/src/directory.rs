@@ -144,13 +144,14 @@ impl DataDirectory {
 pub(crate) struct StateDirectory(PathBuf);
 
 impl StateDirectory {
-    /// Creates the directory of `key` in `root`, or in the platform's state directory.
-    pub fn open(root: Option<PathBuf>, key: &PublicKey) -> Result<Self> {
+    /// Creates the directory of `key` in `root`, or in the platform's state directory. Also returns whether it is new.
+    pub fn open(root: Option<PathBuf>, key: &PublicKey) -> Result<(Self, bool)> {
         let default_root = || Some(dirs::state_dir().filter(|_| cfg!(target_os = "linux"))?.join("huddle"));
         let path = root.or_else(default_root).ok_or(Error::NoStateDirectory)?.join(key.to_string());
+        let is_new = !check_existence(&path)?;
         // A counter that a power loss removed would make an intact store look restored.
         create_directory_durably(&path)?;
-        Ok(Self(path))
+        Ok((Self(path), is_new))
     }
 
     pub fn get_ticket_counter_path(&self) -> PathBuf {
@@ -278,6 +279,12 @@ pub fn load_key(path: &Path) -> Result<SecretKey> {
 /// Writes `secret_key` to `path` in the form that [`load_or_create_key`] reads, replacing any file there.
 pub fn store_key(path: &Path, secret_key: &SecretKey) -> Result<()> {
     write_private_file(path, format!("{}\n", hex::encode(secret_key.to_seed())).as_bytes())
+}
+
+/// Records in `state_directory` that `key`, which the caller has generated for [`store_key`], was never used on another
+/// device. Otherwise its first purchase at a stall lapses only once that stall answers.
+pub fn register_new_key(state_directory: &Path, key: &PublicKey) -> Result<()> {
+    StateDirectory::open(Some(state_directory.to_owned()), key).map(drop)
 }
 
 /// Atomically and durably replaces `path` with a file that holds `contents` and that only its owner can access.

@@ -26,7 +26,7 @@ mod ticket_file;
 mod timer;
 pub mod transport;
 
-pub use directory::{KEY_FILE_NAME, load_key, load_or_create_key, store_key, write_private_file};
+pub use directory::{KEY_FILE_NAME, load_key, load_or_create_key, register_new_key, store_key, write_private_file};
 pub use error::{Error, Result};
 pub use group::Group;
 pub use huddle_engine as engine;

@@ -103,8 +103,14 @@ impl Node {
     /// A group whose store cannot be opened does not fail this call: its own calls return the cause.
     pub fn open(config: NodeConfig, transport: Arc<dyn Transport>) -> Result<Self> {
         let directory = DataDirectory::open(&config.data_directory)?;
-        let secret_key = load_or_create_key(&config.data_directory.join(KEY_FILE_NAME))?;
-        let state_directory = StateDirectory::open(config.state_directory, &secret_key.get_public_key())?;
+        let key_path = config.data_directory.join(KEY_FILE_NAME);
+        let has_stored_key = key_path.exists();
+        let secret_key = load_or_create_key(&key_path)?;
+        let (state_directory, is_first_start) =
+            StateDirectory::open(config.state_directory, &secret_key.get_public_key())?;
+        if has_stored_key && is_first_start {
+            TicketFile::record_key_import(&config.data_directory, &state_directory.get_ticket_counter_path())?;
+        }
         let (timer, counters) = Default::default();
         let tickets = Arc::new(TicketFile::open(&config.data_directory, state_directory.get_ticket_counter_path()));
         let runtime = Arc::new(Runtime {

@@ -21,6 +21,8 @@ use crate::directory::{create_private_file, write_private_file};
 use crate::error::{PathContext, Result};
 
 const FILE_NAME: &str = "tickets";
+/// An empty file in the state directory, which makes [`TicketStore::has_imported_key`] true.
+const IMPORT_MARKER_NAME: &str = "imported-key";
 /// Holds one statement for each group that gave value back to a ticket.
 const EVIDENCE_DIRECTORY_NAME: &str = "ticket-evidence";
 const VERSION: u8 = 2;
@@ -30,6 +32,7 @@ const REPLACEMENT_ADVICE: &str = "have the issuer replace the tickets";
 pub(crate) struct TicketFile {
     path: PathBuf,
     counter_path: PathBuf,
+    has_imported_key: bool,
     /// The error says why the tickets are unavailable.
     state: Mutex<Result<State, String>>,
 }
@@ -160,10 +163,24 @@ fn verify_log_length(statement: &str) -> Option<u64> {
 impl TicketFile {
     /// Tickets that cannot be loaded are unavailable, and their files stay as they are. The device's groups still run.
     pub fn open(data_directory: &Path, counter_path: PathBuf) -> Self {
-        let file = Self { path: data_directory.join(FILE_NAME), counter_path, state: Mutex::new(Err(String::new())) };
+        let has_imported_key = counter_path.with_file_name(IMPORT_MARKER_NAME).try_exists().unwrap_or(true);
+        let file = Self {
+            path: data_directory.join(FILE_NAME),
+            counter_path,
+            has_imported_key,
+            state: Mutex::new(Err(String::new())),
+        };
         let state = file.load_state().inspect_err(|error| tracing::warn!(%error, "the tickets are unavailable"));
         *file.state.lock() = state.map_err(|error| error.to_string());
         file
+    }
+
+    /// Records that the key comes from another device, unless its tickets came with it: they then show that themselves.
+    pub fn record_key_import(data_directory: &Path, counter_path: &Path) -> Result<()> {
+        if data_directory.join(FILE_NAME).exists() {
+            return Ok(());
+        }
+        write_private_file(&counter_path.with_file_name(IMPORT_MARKER_NAME), &[])
     }
 
     /// Refuses all later changes, and lets another node use the tickets.
@@ -307,6 +324,10 @@ impl TicketFile {
 }
 
 impl TicketStore for TicketFile {
+    fn has_imported_key(&self) -> bool {
+        self.has_imported_key
+    }
+
     fn list_tickets(&self) -> Vec<HeldTicket> {
         self.state.lock().as_ref().map_or_else(|_| Vec::new(), |state| state.tickets.clone())
     }

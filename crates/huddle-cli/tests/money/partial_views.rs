@@ -162,3 +162,36 @@ async fn name_is_ambiguous_directly_after_a_restart_if_a_namesake_has_joined() {
     let cy = network.start_phone("Cy").await;
     assert_eq!(cy.expect_rejection("pay Ben 20").await, "ambiguous_account");
 }
+
+#[tokio::test]
+async fn first_purchase_out_of_range_lapses_only_on_a_device_that_generated_its_key() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let mut till = network.start_phone("Till").await;
+    till.run_json(&["stall", "open", &operator.run_text("issuer vendor Tacos --key issuer.key").await]).await;
+    let issue_ticket = async || operator.run_text("issuer ticket 50 --key issuer.key").await;
+    let mut old_device = start_customer(&network, "Ada", &issue_ticket().await).await;
+    let code = till.run_text(&["invite", "--stall"]).await;
+    let mut arguments = vec!["buy", code.trim(), "9", "--id", "order", "--lapse-after", "20"];
+    let position = old_device.run_json(&arguments).await["position"].clone();
+    for phone in [&mut till, &mut old_device] {
+        phone.process.kill().await.unwrap();
+    }
+    let new_directory = network.directory.path().join("Moved");
+    std::fs::create_dir(&new_directory).unwrap();
+    let key_name = huddle_node::KEY_FILE_NAME;
+    std::fs::copy(old_device.data_directory.join(key_name), new_directory.join(key_name)).unwrap();
+    // The record of the import must outlast a restart.
+    network.start_phone("Moved").await.process.kill().await.unwrap();
+    let new_device = start_customer(&network, "Moved", &issue_ticket().await).await;
+    let other_customer = start_customer(&network, "Ben", &issue_ticket().await).await;
+
+    arguments.push("--no-wait");
+    for phone in [&new_device, &other_customer] {
+        phone.run_json(&arguments).await;
+    }
+    assert_eq!(other_customer.run_command(&["wait", "order", "--timeout", "100"]).await.exit_code, 3);
+    new_device.run_command(&["wait", "order", "--timeout", "1"]).await.expect_text(4);
+    let _till = network.start_phone("Till").await;
+    assert_eq!(new_device.run_line("wait order --timeout 100").await["position"], position);
+    assert_eq!(get_remaining_value(&new_device).await, 5000);
+}

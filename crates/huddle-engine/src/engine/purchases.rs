@@ -301,7 +301,11 @@ impl Engine {
     }
 
     fn may_lack_own_entries(&self) -> bool {
-        let is_first_visit = || self.local.unknown_entries_end == 0 && !self.has_ticket_with_unknown_usage();
+        let is_first_visit = || {
+            self.local.unknown_entries_end == 0
+                && !self.has_ticket_with_unknown_usage()
+                && !self.ticket_store.as_ref().is_some_and(|store| store.has_imported_key())
+        };
         self.has_unknown_entries()
             || self.may_lack_signed_entries()
             || !(self.recovery.is_fresh || self.signer.is_verified() || is_first_visit())
