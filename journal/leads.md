@@ -18,13 +18,11 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - A `wake` of a member that left showed `dissolved` before the commit, with an old balance marked not current, 3 times on an overloaded disk.
 - A member that had left was once `is_current` in `left` after a `wake`, without a final refund. Only its balance said that it was not current.
 - In an idle group, a voter that has moved from direct range to two hops may be listed as missing.
-- For about 0.4 s after a restart, `refresh_names` skips its barrier, so `pay NAME` may miss a new namesake.
 - A purchase that got `not_synced` on a full disk failed as `store_restored` after a restart, with no restore.
 - In a dispute, the oldest of an account's over 32 refunds may count as unexplained credit.
 - Phase `asleep` may hide a missing second copy of the log.
 - A voter with only its key reads an empty `submitted-entries` while it joins.
 - `--output` through a dangling link replaces the link.
-- One purchase id that is sent to two stalls of a vendor at the same time may be paid at both. `Group::submit` skips the check of bug 281.
 
 ## Hangs and refusals
 
