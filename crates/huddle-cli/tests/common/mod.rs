@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use huddle_api::{GroupClient, NodeLaunch, NodeProcess};
 use huddle_engine::{Phase, Status};
@@ -16,6 +16,8 @@ use tokio::process::{Child, Command};
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_huddle");
 /// Bounds every wait, so that a hang fails the test. It is not a speed target.
 pub const TIMEOUT: Duration = Duration::from_secs(90);
+/// How long a node waits for its group before it acts as if out of range. A faster command cannot have done that.
+pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(TIMEOUT, future).await.expect("timed out")
@@ -132,18 +134,32 @@ impl Phone {
         self.run_command(&[arguments, &["--json"]].concat()).await.expect_json(0)
     }
 
-    /// Runs a command that must fail with `expected_code`, and returns the message.
+    /// Runs a command that must fail with `expected_code`, and returns the message. Repeats it if its barrier timed out,
+    /// after which the node cannot refuse it at once.
     pub async fn expect_error(&self, arguments: &[&str], expected_code: &str) -> String {
-        let body = self.run_command(&[arguments, &["--json"]].concat()).await.expect_json(1);
+        let body = run_with_timeout(async {
+            loop {
+                let started_at = Instant::now();
+                let output = self.run_command(&[arguments, &["--json"]].concat()).await;
+                let body: Value = serde_json::from_str(&output.stdout).unwrap_or_default();
+                let is_deferred = body["reason"] == expected_code
+                    || body["error"]["code"] == "not_caught_up" && expected_code != "not_caught_up";
+                if !is_deferred || started_at.elapsed() < BARRIER_TIMEOUT {
+                    break output.expect_json(1);
+                }
+            }
+        })
+        .await;
         assert_eq!(body["error"]["code"], expected_code, "{arguments:?} gave {body}");
         body["error"]["message"].as_str().unwrap().to_owned()
     }
 
-    /// Runs `sleep`, and repeats it after a wake if the suspension exceeds the node's timeout of 5 s.
+    /// Runs `sleep`, and repeats it after a wake if the node is still a voter. On a loaded machine the suspension can exceed
+    /// its timeout of 5 s, or another voter can be suspended for silence first.
     pub async fn suspend_voter(&self) {
         wait_until(async || {
             let output = self.run_command(&["sleep"]).await;
-            if output.stdout.contains("did not order its suspension in time") {
+            if output.stdout.contains("asleep but still a voter") {
                 self.run_text(&["wake"]).await;
                 return false;
             }

@@ -149,7 +149,8 @@ export class Device {
   }
 
   /**
-   * Runs `sleep`, and repeats it after a wake if the suspension exceeds the node's timeout of 5 s.
+   * Runs `sleep`, and repeats it after a wake if the node is still a voter. On a loaded machine the suspension can exceed
+   * its timeout of 5 s, or another voter can be suspended for silence first.
    * @returns {Promise<void>}
    */
   suspendVoter() {
@@ -157,7 +158,7 @@ export class Device {
       this.runLine("sleep").then(
         () => true,
         async (error) => {
-          if (!error.stdout?.includes("did not order its suspension in time")) throw error;
+          if (!error.stdout?.includes("asleep but still a voter")) throw error;
           await this.runLine("wake");
           return false;
         },
