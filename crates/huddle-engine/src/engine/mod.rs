@@ -349,7 +349,7 @@ impl Engine {
             Ok(Message::ChainMissing { is_waiting }) => self.handle_missing_chain(sender, is_waiting),
             Ok(Message::HandoverQuery(query)) => self.handle_handover_query(sender, query),
             Ok(Message::HandoverReply(held)) => self.handle_handover_reply(&held),
-            Ok(Message::StoreReport(report, signature)) => self.handle_store_report(&report, &signature),
+            Ok(Message::StoreReport(report, signature)) => self.handle_store_report(sender, &report, &signature),
             Ok(Message::Beacon(beacon)) => self.handle_beacon(beacon),
             Ok(Message::GapQuery(gaps)) => self.handle_gap_query(gaps),
             Ok(Message::GapReply { gaps, held }) => self.handle_gap_reply(sender, &gaps, held),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use huddle_store::{CounterOrder, Direction, MAX_COUNTER_BYTES, Result as StoreResult};
+use huddle_store::{CounterOrder, Direction, MAX_COUNTER_BYTES, Result as StoreResult, Store, Table};
 use huddle_types::{
     Event, EventBody, EventId, Hash, Instant, Nonce, Operation, Position, RecordBody, Signature, VoterId, codec,
 };
@@ -12,13 +12,26 @@ use serde::{Deserialize, Serialize};
 use super::Engine;
 use super::attestation::{RequestOrigin, UNKNOWN_END_NONCE};
 use crate::Result;
-use crate::signer::{CounterMark, Generation, Opening, Signer, hash_entry};
+use crate::outbox::Outbox;
+use crate::signer::{CounterMark, Generation, Opening, Signer, SignerExtension, hash_entry};
 use crate::tables::{RETIRED_VOTER, SIGNER, SIGNER_EXTENSION};
 
 /// The counter's file holds the newest ancestors of an own event as far as the write stays within one page. In a small
 /// group that is all that the store's commit adds, and no other voter in reach may hold them.
 const REDO_BYTES: usize = 4000;
 const HISTORY_PAGE_LENGTH: usize = 256;
+
+const UNMATCHED_SIGNER: Table<(), UnmatchedSigner> = Table::new("engine.unmatched_signer");
+
+/// The state of an only voter before it was opened with a counter that did not match. No renewal can give it a new id, so
+/// it continues from this state if it is opened with the matching counter again.
+#[derive(Serialize, Deserialize)]
+struct UnmatchedSigner {
+    signer: Signer,
+    extension: SignerExtension,
+    /// The outbox had assigned the nonces below this one.
+    end_nonce: Nonce,
+}
 
 #[derive(Serialize, Deserialize)]
 struct CounterValue {
@@ -70,6 +83,26 @@ fn encode_counter(value: &CounterValue, extension: &CounterExtension) -> Vec<u8>
     bytes
 }
 
+/// Restores the [`UnmatchedSigner`] if the counter shows that the device has released no event since. This must precede the
+/// replay of the journal, which identifies own events by the signer's ids.
+pub(super) fn restore_unmatched_signer(store: &mut Store) -> StoreResult<()> {
+    let mark = store.get_initial_counter().and_then(decode_counter).map(|(value, _)| value.mark);
+    if let Some(saved) = store.get_row(&UNMATCHED_SIGNER, &())?
+        && store.get_row(&SIGNER, &())?.is_some_and(|signer| !signer.is_verified())
+        && saved.signer.clone().compare_counter(mark, None) != Opening::RolledBack
+    {
+        // A copy of this store may also hold its `Resume`, and would claim the same voter id.
+        let mut outbox = Outbox::load(store)?;
+        outbox.revoke_nonces_from(saved.end_nonce);
+        outbox.save_changes(store);
+        store.put_row(&SIGNER, &(), &saved.signer);
+        store.put_row(&SIGNER_EXTENSION, &(), &saved.extension);
+        store.delete_row(&UNMATCHED_SIGNER, &());
+        store.commit()?;
+    }
+    Ok(())
+}
+
 impl Engine {
     /// Compares the store, whose journal has been replayed, with its counter, and makes the result durable.
     pub(super) fn verify_store(&mut self, is_new: bool) -> StoreResult<()> {
@@ -84,6 +117,7 @@ impl Engine {
             self.signer = create_signer(Generation::from_le_bytes(generation), self.local.min_voter_id);
         }
         let mark = self.signer.select_mark(counter.as_ref().map(|value| (value.mark, is_provisional)), is_new);
+        let signer = self.signer.clone();
         match self.signer.compare_counter(mark, unverified) {
             Opening::Intact => {}
             Opening::Redo => self.redo_events(counter.map_or_else(Vec::new, |value| value.events))?,
@@ -94,6 +128,10 @@ impl Engine {
                 self.outbox.handle_rollback();
                 let final_nonce = self.get_final_nonce();
                 let end_nonce = final_nonce + self.outbox.iter_operations(final_nonce).count() as Nonce;
+                if signer.is_verified() && self.is_only_renewal_voter() {
+                    let extension = signer.extension;
+                    self.store.put_row(&UNMATCHED_SIGNER, &(), &UnmatchedSigner { signer, extension, end_nonce });
+                }
                 // Without a mark, nothing shows that a later store has existed.
                 let is_undated = end_nonce == 0 && !self.has_ledger() && mark.is_none();
                 let end_nonce = if is_undated { UNKNOWN_END_NONCE } else { end_nonce };
@@ -103,6 +141,10 @@ impl Engine {
         }
         self.watermark.is_loaded = true;
         if self.signer.has_changes() { self.sync_store() } else { Ok(()) }
+    }
+
+    fn is_only_renewal_voter(&self) -> bool {
+        self.has_ledger() && self.ledger.iter_renewal_voters().all(|voter| voter.key == self.key)
     }
 
     fn redo_events(&mut self, events: Vec<(EventBody, Signature)>) -> StoreResult<()> {
@@ -289,8 +331,7 @@ impl Engine {
     /// vouches in no renewal. The only voter of a roster keeps its id, since no other device could get one.
     pub fn retire_store(&mut self, now: Instant) -> Result<()> {
         self.begin_call(now);
-        let is_only_voter = self.has_ledger() && self.ledger.iter_renewal_voters().all(|voter| voter.key == self.key);
-        if is_only_voter || self.ledger.is_closed() {
+        if self.is_only_renewal_voter() || self.ledger.is_closed() {
             return Ok(());
         }
         if let Some(voter) = self.creator.voter

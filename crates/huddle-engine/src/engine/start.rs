@@ -105,7 +105,8 @@ impl Engine {
     }
 
     /// Restarts on a `store` that [`create`](Self::create) or [`join`](Self::join) initialized. The engine starts awake.
-    pub fn open(config: Config, store: Store, now: Instant) -> Result<Self> {
+    pub fn open(config: Config, mut store: Store, now: Instant) -> Result<Self> {
+        super::signing::restore_unmatched_signer(&mut store)?;
         Self::start_on_store(config, store, now, false)
     }
 

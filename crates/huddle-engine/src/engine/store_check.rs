@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_link::Recipient;
+use huddle_link::{Recipient, Sender};
 use huddle_types::{EventId, GroupId, Hash, Instant, PublicKey, Signature};
 use rand::RngExt;
 
@@ -21,6 +21,15 @@ const INTERVAL_FACTOR: u32 = 3;
 /// How long a sole voter's report of its lost store applies. It spans several reports.
 const LOSS_REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A sole voter's report of its lost store.
+#[derive(Clone, Copy)]
+struct LossReport {
+    key: PublicKey,
+    received_at: Instant,
+    /// Whether it came from the address that is bound to the voter id.
+    is_from_voter_address: bool,
+}
+
 #[derive(Default)]
 pub(super) struct StoreCheck {
     /// This run's request. An approval of its salt cannot be a replay.
@@ -30,8 +39,7 @@ pub(super) struct StoreCheck {
     /// The other voters' requests since the last report.
     requests: BTreeMap<PublicKey, (EventId, [u8; 8])>,
     next_report_at: Instant,
-    /// The sole voter that has reported a lost store, and when that report expires.
-    loss_report: Option<(PublicKey, Instant)>,
+    loss_report: Option<LossReport>,
     /// Whether [`Engine::find_lost_sole_voter`] found one in the last step.
     had_lost_sole_voter: bool,
 }
@@ -62,7 +70,7 @@ impl Engine {
         self.report.request_sync(self.now);
     }
 
-    pub(super) fn handle_store_report(&mut self, report: &StoreReport, signature: &Signature) {
+    pub(super) fn handle_store_report(&mut self, sender: Sender, report: &StoreReport, signature: &Signature) {
         let (roster, digest) = (self.ledger.roster(), hash_report(self.ledger.group(), report));
         let is_voter = |key| roster.find_voter_by_key(key).is_some();
         if report.key == self.key
@@ -74,7 +82,10 @@ impl Engine {
         }
         let check = &mut self.store_check;
         if !is_voter(&self.key) {
-            check.loss_report = (!report.has_store).then_some((report.key, self.now + LOSS_REPORT_TIMEOUT));
+            let neighbor = roster.find_voter_by_key(&report.key).and_then(|voter| self.gossip.find_neighbor(voter.id));
+            let is_from_voter_address = neighbor.is_some_and(|(peer, _)| peer == sender.peer);
+            let loss_report = LossReport { key: report.key, received_at: self.now, is_from_voter_address };
+            check.loss_report = (!report.has_store).then_some(loss_report);
             return;
         }
         check.requests.extend(report.request.map(|request| (report.key, request)));
@@ -90,10 +101,14 @@ impl Engine {
     }
 
     /// Returns the key of the only voter, if that is another member and has reported a lost store. The report may come from
-    /// a copy of its store or be a replay, so it counts only while no device gossips under the voter id.
+    /// a copy of its store or be a replay, so it counts only while no other device gossips under the voter id, and the
+    /// reporting device has signed no event since.
     pub(super) fn find_lost_sole_voter(&self) -> Option<PublicKey> {
-        let (key, expiry) = self.store_check.loss_report?;
-        (self.now < expiry && self.is_only_renewal_key(&key) && self.is_gossip_silent()).then_some(key)
+        let LossReport { key, received_at, is_from_voter_address } = self.store_check.loss_report?;
+        let has_signed =
+            self.gossip.get_last_event_time(self.ledger.roster().find_voter_by_key(&key)?.id) > Some(received_at);
+        let is_silent = self.is_gossip_silent() || is_from_voter_address && !has_signed;
+        (self.now < received_at + LOSS_REPORT_TIMEOUT && self.is_only_renewal_key(&key) && is_silent).then_some(key)
     }
 
     /// Returns whether the voter of `id` is in the roster, and this node holds no later event of it.

@@ -130,6 +130,53 @@ fn intact_store_keeps_its_vote_after_its_backup_was_opened() {
     assert_eq!(network.deposit_alone("third"), SubmissionState::Applied);
 }
 
+#[test]
+fn only_voter_keeps_its_vote_after_starts_without_its_counter() {
+    for (start_count, has_request) in [(1, false), (1, true), (3, false), (3, true)] {
+        let mut network = Network::form_group(1);
+        for round in 0..2 {
+            assert_eq!(network.deposit_alone(&format!("before-{round}")), SubmissionState::Applied);
+            let disk = network.devices[0].disk.clone();
+            for _ in 0..start_count {
+                network.replace_device(0, disk.store.clone().into());
+                network.run_for(Duration::from_secs(10));
+                network.restore_store(0, disk.store.clone());
+            }
+            let id = format!("unmatched-{round}");
+            assert!(!has_request || network.deposit_alone(&id) == SubmissionState::Pending);
+            network.replace_device(0, disk.clone());
+            network.replace_device(0, disk);
+            assert_eq!(network.deposit_alone(&id), SubmissionState::Applied);
+        }
+    }
+}
+
+#[test]
+fn copy_of_an_only_voter_that_ran_without_a_counter_gets_no_vote_once_the_original_has_signed() {
+    let mut network = Network::form_group(1);
+    let original = network.replace_device(0, network.copy_store(0));
+    network.run_for(Duration::from_secs(10));
+    let copy = network.replace_device(0, original);
+    ["first", "second"].into_iter().for_each(|id| assert_eq!(network.deposit_alone(id), SubmissionState::Applied));
+    network.restore_store(0, copy.store);
+    assert_eq!(network.deposit_alone("on-copy"), SubmissionState::Pending);
+}
+
+#[test]
+fn only_voter_that_returns_to_its_counter_shares_no_voter_id_with_its_copy() {
+    let mut network = open_stall();
+    let original = network.replace_device(0, network.copy_store(0));
+    network.run_for(Duration::from_secs(10));
+    let copy = network.replace_device(0, Disk { store: network.copy_store(0).store, counter: original.counter });
+    network.wait_for_phase(0, Phase::Voting);
+    network.run_for(Duration::from_secs(10));
+    let second_index = network.add_second_device(0, copy);
+    network.run_for(Duration::from_secs(30));
+    assert_eq!(network.get_notice_code(second_index).as_deref(), Some("too_few_intact_voters"));
+    let id = network.submit_transfer(1, "beside-copy", 0, 1);
+    network.wait_until(1, |engine| engine.get_submission(&id).unwrap().position.is_some());
+}
+
 /// The founder of two moves to a second device, pays there and returns to the first. Returns the other member's backup
 /// from before the move.
 fn pay_on_second_device(network: &mut Network, should_retire: bool) -> Disk {
@@ -818,6 +865,35 @@ fn staff_report_a_restored_sole_voter_until_its_latest_store_returns() {
         assert_eq!(network.devices[index].engine.get_status(network.now).needed_voter_count, 1);
     }
     network.replace_device(0, latest_disk);
+    network.wait_until(1, |engine| engine.get_submission(&id).unwrap().position.is_some());
+    assert_eq!(network.get_notice_code(1), None);
+}
+
+#[test]
+fn staff_report_a_restored_sole_voter_without_interruption_on_unicast() {
+    let restart_on_unicast = |network: &mut Network, index: usize, disk: Disk| {
+        let later_devices = network.devices.split_off(index).split_off(1);
+        network.now += STEP;
+        network.add_device(disk, |config, store, now| {
+            Engine::open(huddle_engine::Config { medium: huddle_types::Medium::Unicast, ..config }, store, now)
+        });
+        network.devices.extend(later_devices);
+    };
+    let mut network = open_stall();
+    let disks = Vec::from_iter(network.devices.iter().map(|device| device.disk.clone()));
+    disks.iter().enumerate().for_each(|(index, disk)| restart_on_unicast(&mut network, index, disk.clone()));
+    let backup = network.copy_store(0);
+    let id = network.submit_transfer(0, "after-backup", 1, 1);
+    network.wait_until(0, |engine| engine.get_submission(&id).unwrap().position.is_some());
+    network.run_for(Duration::from_secs(3));
+    restart_on_unicast(&mut network, 0, backup);
+    let id = network.submit_transfer(1, "pending", 0, 1);
+    network.run_for(Duration::from_secs(10));
+    for index in [1, 2].repeat(30) {
+        network.run_for(Duration::from_secs(1));
+        assert_eq!(network.get_notice_code(index).as_deref(), Some("too_few_intact_voters"));
+    }
+    restart_on_unicast(&mut network, 0, disks[0].clone());
     network.wait_until(1, |engine| engine.get_submission(&id).unwrap().position.is_some());
     assert_eq!(network.get_notice_code(1), None);
 }
