@@ -21,7 +21,7 @@ Two browser tests had [failed that way](bug-606-closed-dialog-stayed-in-the-page
 | `invalid_payments_are_refused_and_change_nothing` | After a barrier's timeout the payment is stored, and fails for the same reason. | `expect_error` repeats such a command. 20 of 20 pass. |
 | `a_name_is_ambiguous_right_after_a_wake_if_a_namesake_has_joined` | **The product was wrong** (bug 713): after a longer sleep the command skipped its barrier. Separately, a node that hears no quorum for 3 s is out of range (bug 249). | Only the second case is repeated. 6 of 20 runs fail without the fix of bug 713, and 0 of 24 with it. |
 | `valid_flood::is_tolerated_by_processes` | The run counted no ordered event of the attacker. | A run whose attack did not arrive is repeated, at most twice. Each must be free of violations. |
-| `reads_tilted_and_inverted_photos_of_an_invite` | By reading: decoding stops after 2 s. | None. |
+| `reads_tilted_and_inverted_photos_of_an_invite` | By reading: decoding stops after 2 s. | A failed scan that took that long is repeated. |
 
 **Still open.** The site tests, the attacks on processes and `run_survives_disk_faults_and_measures_its_processes` follow a fixed schedule, and two tests of the emulator bound the fastest of
 several trials. Apart from the attack above, none failed in five runs. The emulator's tests have no child process, and ran without pauses. Other tests can meet the node's timeouts too.
