@@ -21,19 +21,50 @@ its retired store shows that it has voted, and has vouched for nobody since. If 
 
 **Cost.** After a move without `retire-device`, a small group whose other voters have all restarted or slept needs one command. Restarts, wipes and restores on the same device stay automatic.
 
-**Still open.**
+**Third fix: a voter that had already signed.** Of three voters, Cy moves, and only Ann signs that cut. Ann moves too, Ben vouches for a second cut, and a payment becomes final.
+Ann's old device then meets backups of Ben and Cy on new devices, which sign her cut and reverse the payment.
 
-- An old device that keeps running out of range counts as the latest: `device_that_ran_out_of_range_while_its_replacement_ran_does_not_vouch` is expected to fail. It sees exactly what
-  it would in a plain move, so a fix would make every such move wait for a user.
-- A voter that stopped before another voter cited its first event under an id signs unasked. The first version asked there too, and an interrupted join or renewal then no longer
-  recovered by itself, as the tests of bugs 104 and 411 require. Expected failure: `newcomer_that_stopped_before_its_first_event_does_not_vouch_after_its_replacement_ran`.
-- Two members who have both moved, and both return to their old devices, renew unasked: `old_devices_of_two_members_that_have_both_moved_do_not_renew`. The first version asked unless the
-  counter held exactly the roster's id, and passed that test. But one member's return to an old device after the other's restart has the same bytes, and the reproduction of bug 104
-  then stopped at the notice in three of three runs.
-- A voter that has already signed a cut repeats its signatures after a restart. With three voters that each switch devices during two renewals, the random check completed both cuts:
-  `cut_that_an_old_device_signed_earlier_does_not_complete_after_another_renewal`. Asking again would not close it, since the signatures have left the device. That was not built.
+An intact store signs one cut. So two cuts complete only if a lost store signs one that counts its key as intact, and it learns such a cut only from a signer's agreement. A signer that
+has restarted or paused now withholds the agreement until each other intact key of the cut has answered, and shows `device_unconfirmed` if one answers from a new device.
+Signatures that have already left the device do not matter. No message changed.
+
+- **Tests.** `old_device_does_not_complete_its_signed_cut_after_another_renewal`, the test after it, and `cut_that_an_old_device_signed_earlier_does_not_complete_after_another_renewal`.
+  With 10,000 runs each of 3 and 5 voters, that check completed a cut in 7,421 and two in none. On real processes 0.4.0 reversed the payment in three of three runs, and this build in none.
+- **Cost.** One command, if a signer restarts and a second voter moves during one renewal.
+- **Limit.** A signer of 0.4.0 still repeats its agreement. The fix is checked at random, and not proven: an answer can be outdated if its voter signs another cut and changes devices right after it.
+
+**Fourth fix: the group went on confirming after a reversal.** A developer, a model, let a holder of the reversed payment meet the renewed group, in 96 simulated combinations of
+group size, holder and log lengths. In 24 a payment still became final a minute later. Only the side that is behind syncs, and it halted without a word. Both renewals give the same
+roster, so the search for branches found none either.
+
+A node now sends its latest certificate, in an existing message, while it is halted for a conflict. With up to 9 voters it also does after a stall of 10 s, or with a fork proof against
+its own key. The other side halts once it has verified a proof.
+
+- **Test.** `group_halts_and_is_not_settled_once_it_meets_a_holder_of_a_reversed_payment`. None of the 96 confirms now. On real processes 0.4.0 confirmed, and this build halts, on the radio
+  emulator and on unicast. Given a statement of each side, `settle` withheld the group in all 96, before and after the fix, and in 18 combinations with backups of 0.1.0.
+- **Cost.** One message every 8 s, or every 2 s per voter if that is longer. A halted node sends it until the group is deleted.
+- **Limits.** Both sides have signed under the same ids, so an honest member can be expelled before the halt (3 of 96). A holder halts alone if no certificate of its own contradicts the
+  other side, as after one uncertified payment under backups of 0.1.0, or if that side no longer trusts its signers. A halted node discovers no new unicast peers. `settle` cannot see
+  a reversal in the files of one side.
+
+**Still open.** In each case two executions leave the same stores and counters on the devices that meet, and these hear only each other. So any rule decides both alike. The first needs
+a renewal with no user (REC-7). In the second a renewal reverses a payment (P1).
+
+| Case | First execution | Second execution adds | Test that compares the bytes |
+| --- | --- | --- | --- |
+| Out of range | Ann runs and hears nobody. Ben starts a backup on a new device. | Meanwhile a copy of Ann renews with Ben's first device and pays, and both are lost. | `running_device_and_a_backup_hold_the_same_bytes_whether_or_not_a_replacement_paid_out_of_range` |
+| Before the first vote | Ben stops as he is admitted. Ann moves, and Ben starts. | While he is off, a copy of him renews with Ann's first device and is paid, and both are lost. | `stopped_newcomer_and_a_backup_hold_the_same_bytes_whether_or_not_its_replacement_was_paid` |
+| Two old devices | Ann moves and returns to her old device. Ben restarts. | While he is off, a copy of him renews with Ann's new device and pays, and both are lost. | `two_old_devices_hold_the_same_bytes_whether_one_member_or_both_have_moved` |
+
+Only asking the user could close them, and that stops the first execution too:
+
+- Out of range, it is every plain move. Expected failure: `device_that_ran_out_of_range_while_its_replacement_ran_does_not_vouch`.
+- Before the first vote, it is the reproduction of bug 411. The first version of the second fix asked there, and the tests of bugs 104 and 411 failed. Expected failure:
+  `newcomer_that_stopped_before_its_first_event_does_not_vouch_after_its_replacement_ran`.
+- With two old devices, it is the reproduction of bug 104. Asking unless the counter holds exactly the roster's id was tried twice, and each time that reproduction waited for a payment in
+  three of three runs. Expected failure: `old_devices_of_two_members_that_have_both_moved_do_not_renew`.
 
 **Backups of 0.1.0 that a whole quorum restores** still approve each other, and reverse what followed them. They are the bytes of an ordinary upgrade, so only a user can tell.
 An attempt counted an approval as that of an intact voter only once its own store was confirmed. It worked, also on four real processes. But every group of 0.1.0 then waited
 until `n - q + 1` voters had run `huddle confirm-upgrade`, and the reproduction of bug 105 requires an ordinary upgrade to continue by itself. So it was undone, and this case stays a
-stated limit. `version_2_backups_of_a_whole_quorum_do_not_approve_each_other` is expected to fail.
+stated limit. `version_2_backups_of_a_whole_quorum_do_not_approve_each_other` is expected to fail. It starts the upgrade (STO-7) and the restore (P1) from the same files.

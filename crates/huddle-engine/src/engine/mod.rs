@@ -167,7 +167,7 @@ impl Engine {
             self.advance();
         }
         if self.fault.is_some() {
-            return None;
+            return self.poll_halted_transmit();
         }
         self.commits.released.pop_front().or_else(|| if self.commits.is_running() { None } else { self.poll_link() })
     }
@@ -229,6 +229,7 @@ impl Engine {
         if !(is_ending && can_report && self.report.head.length < self.ledger.log().length()) {
             self.update_phase();
         }
+        self.announce_certificate();
         self.resume_backfill();
         self.record_service();
         self.resume_handover();

@@ -54,6 +54,7 @@ impl Engine {
     pub(super) fn expire_freshness(&mut self) {
         let Recovery { is_ready, target_length, .. } = self.recovery;
         self.recovery = Recovery { is_ready, target_length, ..Recovery::default() };
+        self.expire_announcements();
         self.report.mark_outdated();
         (self.lifecycle.is_outbox_stale, self.creator.is_rule_stale) = (true, true);
     }

@@ -57,9 +57,11 @@ pub(super) struct RenewalState {
     /// Whether the order has shown this node to be current, and it has run without a pause since. No other device of its
     /// key can then have replaced it, if they run one at a time.
     is_latest_device: bool,
-    /// The hash of the cut that this voter signs only after [`Engine::confirm_device`], and of the one that it confirmed.
+    /// The hash of the cut that this voter signs or repeats only after [`Engine::confirm_device`], and of the one that it confirmed.
     unconfirmed_cut: Option<Hash>,
     confirmed_cut: Option<Hash>,
+    /// Whether the announcements omit the signed agreement.
+    is_agreement_withheld: bool,
     /// The notice after the last step.
     notice: Option<StoreNotice>,
     /// The last height at which the announcements left no quorum that could sign events.
@@ -246,18 +248,14 @@ impl Engine {
         let is_awaited = |other: &VoterState| other.stage == Stage::Stopped && other.resume.is_none();
         let is_due =
             state.stage != Stage::Voting || state.is_refused || negotiation.iter_states(view.height).any(is_awaited);
-        // A join or a renewal that stopped before the others cited this voter's first event continues without its user.
-        let is_cited = |voter| self.get_ordered_sequence(voter) > 0 || self.consensus.is_chain_cited(voter);
-        let has_voted = self.creator.voter.is_some_and(is_cited);
         let cut = agreement.as_ref().map(|(_, agreement)| &agreement.cut);
         self.renewal.unconfirmed_cut = cut
-            .filter(|_| has_voted && !self.renewal.is_latest_device)
             .filter(|cut| negotiation.requires_latest_device(&view, &self.signer, cut))
-            .map(|cut| cut.compute_hash(view.group))
-            .filter(|&hash| Some(hash) != self.renewal.confirmed_cut);
+            .and_then(|cut| self.hash_unconfirmed_cut(cut));
         if let Some((ballot, agreement)) = agreement.filter(|_| self.renewal.unconfirmed_cut.is_none()) {
             self.sign_renewal(ballot, agreement)?;
         }
+        self.update_withheld_agreement();
         self.creator.is_rule_stale = true;
         if self.signer.has_changes() {
             self.report.request_sync(self.now);
@@ -271,6 +269,33 @@ impl Engine {
             self.notifications.push_back(Notification::StatusChanged);
         }
         Ok(())
+    }
+
+    /// Returns the hash of `cut`, unless this device counts as its key's latest for it.
+    fn hash_unconfirmed_cut(&self, cut: &Cut) -> Option<Hash> {
+        // A join or a renewal that stopped before the others cited this voter's first event continues without its user.
+        let is_cited = |voter| self.get_ordered_sequence(voter) > 0 || self.consensus.is_chain_cited(voter);
+        (self.creator.voter.is_some_and(is_cited) && !self.renewal.is_latest_device)
+            .then(|| cut.compute_hash(self.ledger.group()))
+            .filter(|&hash| Some(hash) != self.renewal.confirmed_cut)
+    }
+
+    /// Applies [`Negotiation::can_repeat_agreement`] to a device that may have been replaced since it signed.
+    fn update_withheld_agreement(&mut self) {
+        let cut_hash = self.signer.get_signed_agreement().and_then(|(_, each)| self.hash_unconfirmed_cut(&each.cut));
+        let can_repeat = self.renewal.negotiation.can_repeat_agreement(&self.build_own_view(), &self.signer);
+        self.renewal.is_agreement_withheld = cut_hash.is_some() && can_repeat != Some(true);
+        if can_repeat == Some(false) {
+            self.renewal.unconfirmed_cut = self.renewal.unconfirmed_cut.or(cut_hash);
+        }
+    }
+
+    /// Makes a signer forget the announcements from before a pause, since their keys may have changed devices.
+    pub(super) fn expire_announcements(&mut self) {
+        if self.signer.get_signed_agreement().is_some() {
+            self.renewal.negotiation = Negotiation::default();
+            self.renewal.announcement.iter_mut().for_each(|own| own.agreement = None);
+        }
     }
 
     /// Records the user's statement that this member has run the group on no other device since it last ran on this one. It
@@ -396,7 +421,8 @@ impl Engine {
             state.signatures = signing.signatures[&self.key].clone();
             if !self.has_lost_voter_id() {
                 state.stage = Stage::Signed;
-                agreement = self.signer.get_signed_agreement().map(|(ballot, agreement)| (ballot, agreement.clone()));
+                let signed = self.signer.get_signed_agreement().filter(|_| !self.renewal.is_agreement_withheld);
+                agreement = signed.map(|(ballot, agreement)| (ballot, agreement.clone()));
             }
         }
         let signature = self.secret_key.sign(&hash_state(self.ledger.group(), &state));

@@ -259,6 +259,30 @@ impl Negotiation {
             && intact_signers.count() <= view.keys.len().saturating_sub(1) / 3
     }
 
+    /// Returns whether this voter may send its signed agreement although another device of its key may have run since.
+    ///
+    /// Two cuts complete only if a lost store signs one that counts its key as intact, for which it needs the agreement.
+    /// So each other such key must have answered: from a known device, or from an intact store that has signed no other cut.
+    /// Returns `None` while that depends on a missing answer.
+    pub fn can_repeat_agreement(&self, view: &LocalView, signer: &Signer) -> Option<bool> {
+        let Some((_, Agreement { cut, .. })) = signer.get_signed_agreement().filter(|_| view.resume.is_none()) else {
+            return Some(true);
+        };
+        // The others need the agreement to find that too many stores are lost, and no voter completes it then.
+        if self.assess_need(view, signer) == Need::Unsafe {
+            return Some(true);
+        }
+        let cut_hash = cut.compute_hash(view.group);
+        let is_other_intact = |key: &PublicKey| *key != view.key && !cut.resumes.contains_key(key);
+        let states = Vec::from_iter(self.iter_states(view.height).filter(|state| is_other_intact(&state.key)));
+        let is_safe = states.iter().all(|state| match &state.resume {
+            Some(resume) => is_from_known_device(resume),
+            None => state.stage < Stage::Signed || state.endorsement.is_some_and(|(hash, _)| hash == cut_hash),
+        });
+        let has_all_states = states.len() >= view.keys.iter().filter(|key| is_other_intact(key)).count();
+        (!is_safe || has_all_states).then_some(is_safe)
+    }
+
     /// Updates the pledge of `signer` for the `held` events. Returns the state to announce, and the agreement to sign.
     pub fn run_step(
         &self,

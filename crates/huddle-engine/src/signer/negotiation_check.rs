@@ -123,7 +123,8 @@ impl NegotiationModel {
         signer.start_commit(0);
         let signed = signer.get_signed_agreement().filter(|_| signer.owns_voter_id(id));
         state.stage = signed.map_or(state.stage.min(Stage::Stopped), |_| Stage::Signed);
-        (state, signed.map(|(ballot, agreement)| (ballot, agreement.clone())))
+        let can_send = is_latest_device || negotiation.can_repeat_agreement(&view, signer) == Some(true);
+        (state, signed.filter(|_| can_send).map(|(ballot, agreement)| (ballot, agreement.clone())))
     }
 
     /// Returns whether the devices with `indices`, once connected, all sign one cut or leave a quorum free to vote.
@@ -363,9 +364,9 @@ fn old_devices_that_wait_for_a_confirmation_sign_no_other_cut_after_a_renewal() 
 }
 
 #[test]
-#[should_panic(expected = "bug 103")]
 fn cut_that_an_old_device_signed_earlier_does_not_complete_after_another_renewal() {
-    assert_eq!(count_completed_runs(&[0, 1, 2], true).conflict_count, 0, "bug 103");
+    let counts = count_completed_runs(&[0, 1, 2], true);
+    assert!(counts.complete_count > 0 && counts.conflict_count == 0, "{counts:?}");
 }
 
 #[test]

@@ -40,6 +40,7 @@ fn wait_for_proof(clones: &mut Network) -> String {
     restart_victim(clones);
     let engine = &mut clones.devices[VICTIM].engine;
     assert_eq!(engine.get_status(clones.now).fault.unwrap().code, "conflicting_certificates");
+    assert!(engine.poll_transmit(clones.now).is_some(), "a halted node announces its certificate");
     assert_eq!(engine.poll_transmit(clones.now), None);
     let file = engine.export_conflict_proof().unwrap().unwrap();
     let proof = verify_proof_file(file.as_bytes(), None, &DirectVerifier).unwrap();

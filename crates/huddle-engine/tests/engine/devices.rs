@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use huddle_engine::{Engine, EntryKind, PageQuery, Phase, Request, SubmissionState};
+use huddle_ledger::verify_proof_file;
+use huddle_settlement::{Terms, settle};
 use huddle_store::{CounterOrder, MemoryDisk, Store, Table};
-use huddle_types::{Hash, Invite, RosterPin, VoterId, codec};
+use huddle_types::{DirectVerifier, Hash, Invite, RosterPin, VoterId, codec};
 
 use crate::network::{Disk, Network, derive_key};
+use crate::settlement::verify_file;
 use crate::stall::open_stall;
 
 const STEP: Duration = Duration::from_millis(10);
@@ -312,13 +315,19 @@ fn device_that_ran_out_of_range_while_its_replacement_ran_does_not_vouch() {
     assert_eq!(network.count_renewals(0), 0, "bug 103");
 }
 
-#[test]
-#[should_panic(expected = "bug 103")]
-fn newcomer_that_stopped_before_its_first_event_does_not_vouch_after_its_replacement_ran() {
+/// Returns a group of two whose second voter has not heard of its admission.
+fn form_group_with_isolated_newcomer() -> Network {
     let mut network = Network::form_group(1);
     network.start_member();
     network.wait_until(0, |engine| engine.list_members().len() == 2);
     network.run_with_filter(Duration::from_secs(10), |_, _| false);
+    network
+}
+
+#[test]
+#[should_panic(expected = "bug 103")]
+fn newcomer_that_stopped_before_its_first_event_does_not_vouch_after_its_replacement_ran() {
+    let mut network = form_group_with_isolated_newcomer();
     let backup = network.copy_store(0);
     let old_device = network.replace_device(1, network.copy_store(1));
     network.complete_transfer(0, "rent", 1, 40);
@@ -326,6 +335,58 @@ fn newcomer_that_stopped_before_its_first_event_does_not_vouch_after_its_replace
     network.replace_device(1, old_device);
     network.run_for(Duration::from_secs(30));
     assert_eq!(network.count_renewals(1), 0, "bug 103");
+}
+
+/// Returns three voters, of which the last has moved. Only the founder has heard every endorsement, and has signed.
+fn sign_cut_on_founder_only() -> Network {
+    let mut network = form_idle_group(3);
+    network.replace_device(2, network.copy_store(2));
+    while network.get_notice_code(0).is_none() {
+        network.run_for(STEP);
+    }
+    network.run_with_filter(Duration::from_secs(3), |source, _| source != 0);
+    network
+}
+
+#[test]
+fn old_device_does_not_complete_its_signed_cut_after_another_renewal() {
+    let mut network = sign_cut_on_founder_only();
+    let backups = [1, 2].map(|index| (index, network.copy_store(index)));
+    let old_device = network.replace_device(0, network.copy_store(0));
+    network.complete_transfer(0, "rent", 1, 40);
+    for (index, disk) in backups.into_iter().chain([(0, old_device)]) {
+        network.replace_device(index, disk);
+    }
+    network.assert_device_unconfirmed(0);
+    assert_eq!([0, 1, 2].map(|index| network.count_renewals(index)), [0; 3]);
+    assert!(network.devices[1].engine.get_status(network.now).store_notice.unwrap().message.contains("confirm-device"));
+}
+
+#[test]
+fn interrupted_signer_completes_its_cut_unasked_unless_another_intact_voter_has_moved() {
+    for is_restart in [false, true] {
+        for change in ["none", "restart", "restore", "move"] {
+            let mut network = sign_cut_on_founder_only();
+            match is_restart {
+                true => network.restart_device(0),
+                false => network.devices[0].engine.handle_suspend(network.now),
+            }
+            match change {
+                "restart" => network.restart_device(1),
+                "restore" => {
+                    let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+                    network.wipe_store(1, &invite);
+                }
+                "move" => {
+                    network.replace_device(1, network.copy_store(1));
+                    network.assert_device_unconfirmed(0);
+                    network.devices[0].engine.confirm_device(network.now).unwrap();
+                }
+                _ => {}
+            }
+            network.complete_transfer(2, "second", 0, 1);
+        }
+    }
 }
 
 #[test]
@@ -411,9 +472,108 @@ fn unretired_device_and_a_backup_on_a_new_device_hold_the_same_bytes_as_after_a_
             network.complete_transfer(0, "rent", 1, 40);
         }
         drop(network);
-        disks.map(|disk| (disk.store.to_bytes(), disk.counter.to_bytes()))
+        disks.map(|disk| disk.to_bytes())
     });
     assert!(plain_move == after_payment);
+}
+
+impl Disk {
+    fn to_bytes(&self) -> [Vec<u8>; 2] {
+        [self.store.to_bytes(), self.counter.to_bytes()]
+    }
+}
+
+#[test]
+fn running_device_and_a_backup_hold_the_same_bytes_whether_or_not_a_replacement_paid_out_of_range() {
+    let [plain_move, after_payment] = [false, true].map(|has_payment| {
+        let mut network = form_idle_group(2);
+        let backup = network.copy_store(1);
+        let mut remote = Network { now: network.now, devices: Vec::new() };
+        remote.add_device(network.copy_store(0), Engine::open);
+        remote.devices.extend(network.devices.pop());
+        if has_payment {
+            remote.complete_transfer(0, "rent", 1, 40);
+        }
+        network.run_for(Duration::from_secs(20));
+        network.add_device(backup, Engine::open);
+        network.run_for(Duration::from_secs(1));
+        [0, 1].map(|index| network.devices[index].disk.to_bytes())
+    });
+    assert!(plain_move == after_payment);
+}
+
+#[test]
+fn stopped_newcomer_and_a_backup_hold_the_same_bytes_whether_or_not_its_replacement_was_paid() {
+    let [plain_move, after_payment] = [false, true].map(|has_payment| {
+        let mut network = form_group_with_isolated_newcomer();
+        let disks = [network.copy_store(0), network.devices[1].disk.clone()];
+        if has_payment {
+            network.replace_device(1, network.copy_store(1));
+            network.complete_transfer(0, "rent", 1, 40);
+        }
+        drop(network);
+        disks.map(|disk| disk.to_bytes())
+    });
+    assert!(plain_move == after_payment);
+}
+
+#[test]
+fn two_old_devices_hold_the_same_bytes_whether_one_member_or_both_have_moved() {
+    let [one_move, two_moves] = [false, true].map(|has_second_move| {
+        let mut network = form_idle_group(2);
+        let old_device = network.replace_device(0, network.copy_store(0));
+        network.complete_transfer(0, "on-new-device", 1, 1);
+        let disks = [old_device, network.devices[1].disk.clone()];
+        if has_second_move {
+            network.replace_device(1, network.copy_store(1));
+            network.complete_transfer(1, "rent", 0, 40);
+        }
+        drop(network);
+        disks.map(|disk| disk.to_bytes())
+    });
+    assert!(one_move == two_moves);
+}
+
+/// Returns a group whose founder has wrongly confirmed its old device, and a device that holds the reversed payment: that
+/// of a later member if `has_newcomer`, or else the founder's other one.
+fn reverse_payment(member_count: usize, has_newcomer: bool) -> (Network, Disk) {
+    let mut network = form_idle_group(member_count);
+    let backups = Vec::from_iter((1..member_count).map(|index| (index, network.copy_store(index))));
+    let old_device = network.replace_device(0, network.copy_store(0));
+    network.complete_transfer(0, "rent", 1, 40);
+    let newcomer = has_newcomer.then(|| {
+        network.add_member();
+        network.complete_transfer(member_count, "by-newcomer", 1, 1);
+        network.devices.pop().unwrap().disk
+    });
+    let new_device = network.replace_device(0, old_device);
+    backups.into_iter().for_each(|(index, disk)| _ = network.replace_device(index, disk));
+    network.assert_device_unconfirmed(0);
+    network.devices[0].engine.confirm_device(network.now).unwrap();
+    (network, newcomer.unwrap_or(new_device))
+}
+
+#[test]
+fn group_halts_and_is_not_settled_once_it_meets_a_holder_of_a_reversed_payment() {
+    for (member_count, has_newcomer) in [(2, false), (2, true), (3, false), (3, true)] {
+        for payment_count in [1, 8, 120] {
+            let (mut network, holder) = reverse_payment(member_count, has_newcomer);
+            (0..payment_count).for_each(|number| network.complete_transfer(1, &number.to_string(), 0, 7));
+            match has_newcomer {
+                true => network.add_device(holder, Engine::open),
+                false => _ = network.add_second_device(0, holder),
+            }
+            network.run_for(Duration::from_secs(30));
+            let case = format!("{member_count} members, has_newcomer {has_newcomer}, {payment_count} payments");
+            assert_eq!(network.devices[1].engine.get_phase(), Phase::Halted, "{case}");
+            let proof = network.devices[1].engine.export_conflict_proof().unwrap().expect(&case);
+            verify_proof_file(proof.as_bytes(), None, &DirectVerifier).expect(&case);
+            let views = [1, member_count].map(|index| network.devices[index].engine.export_statement(network.now));
+            let statements = views.map(|view| verify_file(&view.unwrap().file).unwrap());
+            let settlement = settle(statements.into(), &Terms::default());
+            assert_eq!((settlement.groups.len(), settlement.withheld_groups.len()), (0, 1), "{case}");
+        }
+    }
 }
 
 #[test]
@@ -657,10 +817,7 @@ fn renewal_with_an_unordered_fork_is_refused_and_says_so() {
 
 #[test]
 fn moved_voter_serves_the_checkpoint_that_admitted_a_newcomer() {
-    let mut network = Network::form_group(1);
-    network.start_member();
-    network.wait_until(0, |engine| engine.list_members().len() == 2);
-    network.run_with_filter(Duration::from_secs(10), |_, _| false);
+    let mut network = form_group_with_isolated_newcomer();
     assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 2);
     network.replace_device(0, network.copy_store(0));
     network.replace_device(1, network.devices[1].disk.clone());

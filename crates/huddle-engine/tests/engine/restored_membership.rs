@@ -355,3 +355,16 @@ fn leave_on_a_device_with_only_the_key_closes_the_account() {
     scenario.run_for(Duration::from_secs(30));
     assert_eq!(scenario.network.devices[0].engine.list_members()[MEMBER].state, MemberState::Left, "bug 151");
 }
+
+#[test]
+fn backup_without_a_ledger_does_not_execute_a_cancelled_leave() {
+    let mut scenario = Scenario::with_member();
+    scenario.wipe_store(true);
+    scenario.request_leave();
+    let backup = scenario.create_backup();
+    scenario.request_join();
+    scenario.leave_count = 0;
+    scenario.complete_payment("later");
+    scenario.restore_backup(backup);
+    scenario.assert_outcome(true);
+}

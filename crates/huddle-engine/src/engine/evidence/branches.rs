@@ -4,25 +4,30 @@
 //! One voter per checkpoint announces its roster. If that differs from the other side's of the same epoch, the sides
 //! search for their last common roster, exchange the certificates that follow it, and halt. If the fields of the
 //! certificates could belong to one history, the side with the longer log compares the Merkle roots at the shorter one's length.
+//!
+//! A branch that is ahead never syncs from one that has halted or stalled, so that one announces its certificate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use huddle_ledger::LogConflict;
 use huddle_ledger::merkle::Subtrees;
 use huddle_link::Recipient;
 use huddle_store::Result as StoreResult;
-use huddle_types::{Certificate, CertificateConflict, Epoch, Genesis, Hash, Height, Instant, Roster, codec};
+use huddle_types::{Certificate, CertificateConflict, Epoch, Genesis, Hash, Height, Instant, Roster, Transmit, codec};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use crate::engine::Engine;
+use crate::engine::handover::MAX_SMALL_VOTER_COUNT;
 use crate::message::{BranchMessage, Message, RosterTag};
 
 /// Each answer divides the epochs in which the branches may have parted into this many intervals.
 const INTERVAL_COUNT: Epoch = 32;
 /// Limits the answers to unsigned announcements. A node also waits this long to halt, so that its answer gets out.
 const ANSWER_INTERVAL: Duration = Duration::from_secs(2);
+/// The least interval between a node's announcements of its certificate, and the duration of a stall before the first.
+const CERTIFICATE_INTERVAL: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Branches {
@@ -34,6 +39,9 @@ pub(super) struct Branches {
     /// A common roster, and the last valid certificate that it endorses and whose log exceeded this node's.
     longer_successor: Option<(Roster, Certificate)>,
     halt_at: Option<Instant>,
+    next_certificate_at: Instant,
+    /// The datagrams of a halted node's announcement.
+    halted_transmits: VecDeque<Transmit>,
 }
 
 fn compute_tag(roster: &Roster) -> RosterTag {
@@ -72,6 +80,46 @@ impl Engine {
             self.evidence.branches.next_announcement_at = self.now + interval;
             self.send_branch_message(BranchMessage::Rosters(vec![compute_tag(self.ledger.roster())]));
         }
+    }
+
+    /// Returns from when this node has reason to suspect another branch, which may have the same rosters as its own.
+    fn get_suspicion_time(&self) -> Option<Instant> {
+        match &self.fault {
+            Some(fault) => matches!(&*fault.code, "conflicting_certificates" | "state_mismatch").then_some(self.now),
+            // Most stalls have another cause, and larger or more certificates would prolong them.
+            None if self.is_customer() || self.ledger.roster().voters.len() > MAX_SMALL_VOTER_COUNT => None,
+            None if !self.is_radio_on() || self.ledger.is_closed() => None,
+            None if self.evidence.proofs.contains_key(&self.key) => Some(self.now),
+            None => self.progress.get_stall_time().map(|time| time + CERTIFICATE_INTERVAL),
+        }
+    }
+
+    /// Sends the latest certificate if it is due, so that a branch which contradicts it halts.
+    pub(in crate::engine) fn announce_certificate(&mut self) {
+        let due_at = self.get_suspicion_time().map(|time| time.max(self.evidence.branches.next_certificate_at));
+        if self.commits.is_running() || self.commits.error.is_some() || !self.check_timer(due_at) {
+            return;
+        }
+        let Some(certificate) = self.store.get_certified_state().map(|state| state.certificate.clone()) else { return };
+        let interval = CERTIFICATE_INTERVAL.max(ANSWER_INTERVAL * self.ledger.roster().voters.len() as u32);
+        self.evidence.branches.next_certificate_at = self.now + interval;
+        self.set_deadline(Some(self.now + interval));
+        let message = BranchMessage::Successor(certificate.checkpoint.roster.epoch, certificate.into());
+        if self.fault.is_none() {
+            return self.send_branch_message(message);
+        }
+        // No commit may cover the datagrams that the link has held since the halt.
+        while self.link.poll_transmit().is_some() {}
+        let payload = codec::encode(&Message::Branch(message));
+        if let Err(error) = self.link.send_unscheduled_message(self.now, Recipient::All, &payload) {
+            tracing::warn!(%error, "dropped the announcement of the certificate");
+        }
+        self.evidence.branches.halted_transmits = std::iter::from_fn(|| self.link.poll_transmit()).collect();
+    }
+
+    /// Returns the next datagram of [`Self::announce_certificate`], which is all that a halted node sends.
+    pub(in crate::engine) fn poll_halted_transmit(&mut self) -> Option<Transmit> {
+        self.evidence.branches.halted_transmits.pop_front()
     }
 
     pub(super) fn send_branch_message(&mut self, message: BranchMessage) {
@@ -166,6 +214,9 @@ impl Engine {
     }
 
     fn check_successor(&mut self, epoch: Epoch, other: Certificate) -> StoreResult<()> {
+        // The other branch may have had more epochs than this one.
+        let epoch =
+            self.store.get_certified_state().map_or(epoch, |own| epoch.min(own.certificate.checkpoint.roster.epoch));
         let Some(common) = self.find_common_roster(epoch, &other)? else { return Ok(()) };
         let (group, length) = (*self.ledger.group(), other.checkpoint.log_length);
         let mut own_chain = self.list_successors(&common)?.into_iter();

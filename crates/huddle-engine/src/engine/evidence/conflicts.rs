@@ -167,7 +167,8 @@ impl Engine {
 
     pub(super) fn halt_for_conflict(&mut self) {
         let message = "the group's voters made two different histories final, so at least a third of them are \
-                       dishonest; save this node's statement and proofs, which settlement accepts";
+                       dishonest, or continued from old devices or backups; save this node's statement and \
+                       proofs, which settlement accepts";
         self.halt("conflicting_certificates", message.to_owned());
     }
 }

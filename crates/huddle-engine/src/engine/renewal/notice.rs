@@ -70,7 +70,11 @@ impl Engine {
             ),
             Need::Renewal => {
                 let missing = list_names(&|key| *key != self.key && !states.contains_key(key));
-                let is_unsigned = |key: &PublicKey| states.get(key).is_some_and(|state| state.stage != Stage::Signed);
+                let get_cut_hash = |key: &PublicKey| Some(states.get(key)?.endorsement?.0);
+                let is_unsigned = |key: &PublicKey| {
+                    let has_other_cut = get_cut_hash(key) != get_cut_hash(&self.key);
+                    states.get(key).is_some_and(|state| state.stage != Stage::Signed || has_other_cut)
+                };
                 let unsigned = list_names(&|key| *key != self.key && !lost.contains_key(key) && is_unsigned(key));
                 let ending = if !missing.is_empty() {
                     format!("Missing: {missing}")
