@@ -7,3 +7,5 @@
 - **Cost.** A join to an open account makes no `Join`. So such a backup repeats its request on a new device, even if a later store has reversed it.
 - **Open.** The request is still dropped if the counter shows a later store, or if the join reuses the invite or ticket of an earlier one. The entries may then
   be either earlier or later. `backup_without_a_ledger_keeps_its_leave_beside_a_newer_counter` is expected to fail.
+- **Attempt.** Applying the fix beside a counter too passed that test. But a backup then no longer respected that a later store had cancelled its leave:
+  `backup_without_a_ledger_does_not_execute_a_cancelled_leave` failed. A dropped leave can be repeated, so the attempt was undone.
