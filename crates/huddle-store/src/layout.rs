@@ -27,6 +27,8 @@ const CREATED_MARKER: &[u8; 8] = b"created\0";
 const LENGTH_OFFSET: u64 = 24;
 /// Holds the version from which the file was migrated, or zero.
 const ORIGINAL_VERSION_OFFSET: u64 = 32;
+/// Holds the bitwise complement of the version. It is zero until a release after 0.4.0 has opened the file.
+const VERSION_COMPLEMENT_OFFSET: u64 = 36;
 /// Holds a sequence number of the write-ahead log below which every commit is durable. It has a sector to itself.
 pub(crate) const DURABLE_SEQUENCE_OFFSET: u64 = 512;
 /// For each extent of the file, 1 plus its index in the address space as a `u16`. A zero ends the map.
@@ -124,7 +126,13 @@ impl MappedDisk {
         }
         let version = u32::from_le_bytes(read_field(&*file, VERSION_OFFSET)?);
         if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
-            return Err(StoreError::UnknownVersion(version));
+            let expected = read_field(&*file, VERSION_COMPLEMENT_OFFSET).map(|bytes| !u32::from_le_bytes(bytes));
+            return Err(match expected {
+                Ok(expected @ MIN_FORMAT_VERSION..=FORMAT_VERSION) => {
+                    StoreError::Corrupt(format!("the format version is {version}, but was written as {expected}"))
+                }
+                _ => StoreError::UnknownVersion(version),
+            });
         }
         let stored_version = u32::from_le_bytes(read_field(&*file, ORIGINAL_VERSION_OFFSET)?);
         let original_version = if stored_version == 0 { version } else { stored_version };
@@ -152,6 +160,8 @@ impl MappedDisk {
         let file = &*self.file;
         rewrite_range(file, 0..ORIGINAL_VERSION_OFFSET + 4)?;
         rewrite_range(file, MAP_OFFSET..MAP_OFFSET + 2 * (self.lock_map().extents.len() as u64 + 1))?;
+        // This is durable before a new version is, so that an older build never takes a migrated file for a damaged one.
+        file.write(VERSION_COMPLEMENT_OFFSET, &(!FORMAT_VERSION).to_le_bytes())?;
         if u32::from_le_bytes(read_field(file, VERSION_OFFSET)?) < FORMAT_VERSION {
             file.write(ORIGINAL_VERSION_OFFSET, &self.original_version.to_le_bytes())?;
             sync_disk(file)?;

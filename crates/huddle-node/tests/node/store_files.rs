@@ -70,6 +70,7 @@ async fn joining_again_keeps_the_store_of_a_newer_release() {
     let (mut device, invite, store_path) = create_closed_device().await;
     let mut bytes = fs::read(&store_path).unwrap();
     bytes[12] += 1;
+    bytes[36] -= 1;
     fs::write(&store_path, &bytes).unwrap();
     device.restart_node(LOOPBACK_UNICAST);
     let error = device.node.join_group(&invite, "member").unwrap_err();
@@ -78,6 +79,19 @@ async fn joining_again_keeps_the_store_of_a_newer_release() {
     assert!(fs::read(&store_path).unwrap() == bytes);
     device.node.delete_group(device.get_group().get_id(), true).unwrap();
     assert!(!store_path.exists());
+}
+
+#[tokio::test]
+async fn joining_again_replaces_a_store_with_a_damaged_format_version() {
+    for (offset, mask) in [(12, 1), (12, 4), (15, 128)] {
+        let (mut device, invite, store_path) = create_closed_device().await;
+        let mut bytes = fs::read(&store_path).unwrap();
+        bytes[offset] ^= mask;
+        fs::write(&store_path, &bytes).unwrap();
+        device.restart_node(LOOPBACK_UNICAST);
+        device.node.join_group(&invite, "member").unwrap();
+        assert!(fs::read(store_path.with_extension("failed")).unwrap() == bytes);
+    }
 }
 
 #[tokio::test]

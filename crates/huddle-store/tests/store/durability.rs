@@ -147,12 +147,15 @@ fn unknown_version_and_foreign_file_are_refused_unchanged() {
     drop(Store::open_file(&path).unwrap());
     let mut newer = std::fs::read(&path).unwrap();
     newer[12] += 1;
+    newer[36] -= 1;
     let open_bytes = |bytes: &[u8]| {
         std::fs::write(&path, bytes).unwrap();
         let error = Store::open_file(&path).err();
         assert!(std::fs::read(&path).unwrap() == bytes);
         error
     };
+    assert_eq!(open_bytes(&newer), Some(StoreError::UnknownVersion(FORMAT_VERSION + 1)));
+    newer[36..40].fill(0);
     assert_eq!(open_bytes(&newer), Some(StoreError::UnknownVersion(FORMAT_VERSION + 1)));
     assert!(matches!(open_bytes(b"text"), Some(StoreError::Corrupt(_))));
     assert!(matches!(open_bytes(&[0; 8192]), Some(StoreError::Corrupt(_))));
