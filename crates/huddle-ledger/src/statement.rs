@@ -220,6 +220,13 @@ impl VerifiedStatement {
         self.source.exporter.map(|(key, _)| key)
     }
 
+    /// Returns whether the file is a receipt, or its exporter is not shown to be staff. Files of version 1 name no exporter.
+    pub fn is_customer_file(&self) -> bool {
+        let is_staff = |account: &Account| !account.extension.is_customer || self.state.hosts.contains_key(&account.id);
+        let is_staff_key = |key| self.list_accounts().iter().any(|account| account.key == key && is_staff(account));
+        self.receipt_record.is_some() || !self.get_exporter().is_none_or(is_staff_key)
+    }
+
     /// Returns whether only the founder signed this statement, and dissolved its history before anybody else could vote. Only
     /// the founder's key can then have started a history that contradicts it.
     pub fn is_closed_without_other_voters(&self) -> bool {

@@ -43,6 +43,8 @@ pub struct Terms {
     pub registered_groups: BTreeSet<GroupId>,
     /// The vendors that got an identity, so that those with no statement are reported.
     pub vendors: Vec<Vendor>,
+    /// The stalls whose staff can no longer save a statement. Any file of such a stall counts as its statement.
+    pub lost_groups: BTreeSet<GroupId>,
     /// Tickets that may appear in no statement, so that their whole value is listed as leftover.
     pub issued_tickets: Vec<Ticket>,
     /// The tickets that replaced each lost one, by the lost ticket's key. Each of them is valid.
@@ -58,11 +60,42 @@ pub struct Settlement {
     pub groups: Vec<GroupSettlement>,
     /// The groups that are not paid, or only in part.
     pub withheld_groups: Vec<WithheldGroup>,
-    /// The [`Terms::vendors`] of which no statement was collected.
+    /// The [`Terms::vendors`] whose staff handed in no statement. What their customers' files show is still paid.
     pub missing_vendors: Vec<Vendor>,
     /// For each group of [`Terms::issuer`], the fingerprints of the tickets that its missing accounts used.
     #[serde(skip)]
     pub missing_credentials: BTreeMap<GroupId, BTreeSet<Fingerprint>>,
+}
+
+impl Settlement {
+    /// Reports the vendors and stalls whose statement is missing. A customer's file ends at that customer's last visit, so it
+    /// shows all sales of its stall only if it is closed, and never shows whether the vendor opened a later stall.
+    fn report_missing_statements(
+        &mut self,
+        copies_by_group: &BTreeMap<GroupId, Vec<VerifiedStatement>>,
+        stalls: &vendors::VendorStalls,
+        terms: &Terms,
+    ) {
+        let is_collected =
+            |copy: &VerifiedStatement| !copy.is_customer_file() || terms.lost_groups.contains(copy.group());
+        let mut expected_groups: BTreeMap<_, _> =
+            terms.registered_groups.iter().map(|&group| (group, Name::default())).collect();
+        expected_groups.extend(stalls.iter_replaced_groups());
+        for vendor in &terms.vendors {
+            expected_groups.extend(stalls.iter_groups(&vendor.key).map(|group| (group, vendor.name.clone())));
+            if !stalls.iter_groups(&vendor.key).flat_map(|group| &copies_by_group[&group]).any(is_collected) {
+                self.missing_vendors.push(vendor.clone());
+            }
+        }
+        for (group, name) in expected_groups {
+            let (name, reason) = match copies_by_group.get(&group) {
+                None => (name, WithholdingReason::NoStatement),
+                Some(copies) if copies.iter().any(|copy| copy.is_closed() || is_collected(copy)) => continue,
+                Some(copies) => (copies[0].genesis().name.clone(), WithholdingReason::OnlyCustomerFiles),
+            };
+            self.withheld_groups.push(WithheldGroup { group, name, reason });
+        }
+    }
 }
 
 /// Settles each group at its latest statement.
@@ -75,14 +108,7 @@ pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
         copies_by_group.entry(*statement.group()).or_default().push(statement);
     }
     let (mut settlement, mut selected) = (Settlement::default(), Vec::new());
-    let mut expected_groups: BTreeMap<_, _> =
-        terms.registered_groups.iter().map(|&group| (group, Name::default())).collect();
-    expected_groups.extend(stalls.iter_replaced_groups());
-    for (group, name) in expected_groups.into_iter().filter(|(group, _)| !copies_by_group.contains_key(group)) {
-        settlement.withheld_groups.push(WithheldGroup { group, name, reason: WithholdingReason::NoStatement });
-    }
-    settlement.missing_vendors =
-        terms.vendors.iter().filter(|vendor| !stalls.has_vendor(&vendor.key)).cloned().collect();
+    settlement.report_missing_statements(&copies_by_group, &stalls, terms);
     let get_claimant = |group: &GroupId| stalls.get_claimant(group, terms);
     let requires_registration = !(terms.registered_groups.is_empty() && terms.vendors.is_empty() && stalls.is_empty());
     for (group, copies) in copies_by_group {

@@ -11,6 +11,11 @@ pub enum MissingEvidence {
     /// A registered or reopened stall has no statement.
     #[error("no statement of stall {0}")]
     Stall(GroupId),
+    /// A stall has only files that may end before its last sale.
+    #[error(
+        "only receipts and customers' files of stall {0}, which omit its later sales; add a statement from its staff, or pass --lost-stall {0} if no staff device has that stall any more"
+    )]
+    StaffStatement(GroupId),
     /// A vendor has no statement.
     #[error("no statement of \"{0}\"")]
     Vendor(Name),
@@ -36,13 +41,17 @@ pub fn compute_remainder(
 ) -> Result<Remainder, MissingEvidence> {
     let terms = Terms { issuer: Some(ticket.issuer), issued_tickets: vec![ticket.clone()], ..terms };
     let settlement = settle(statements, &terms);
-    if let Some(stall) = settlement.withheld_groups.iter().find(|each| each.reason == WithholdingReason::NoStatement) {
+    let find_withheld = |reason| settlement.withheld_groups.iter().find(|each| each.reason == reason);
+    if let Some(stall) = find_withheld(WithholdingReason::NoStatement) {
         return Err(MissingEvidence::Stall(stall.group));
     }
     for (group, credentials) in &settlement.missing_credentials {
         if credentials.contains(&Fingerprint::compute(group, &ticket.key.0)) {
             return Err(MissingEvidence::Account(*group));
         }
+    }
+    if let Some(stall) = find_withheld(WithholdingReason::OnlyCustomerFiles) {
+        return Err(MissingEvidence::StaffStatement(stall.group));
     }
     if let Some(vendor) = settlement.missing_vendors.first() {
         return Err(MissingEvidence::Vendor(vendor.name.clone()));

@@ -49,6 +49,11 @@ pub enum WithholdingReason {
     /// The group is registered, and no valid statement of it was collected.
     #[error("no valid statement was collected")]
     NoStatement,
+    /// The stall's statement is expected, and only receipts and customers' files from before its end were collected.
+    #[error(
+        "only receipts and customers' files were collected; the sales that they show are settled, and any later ones need a statement from its staff"
+    )]
+    OnlyCustomerFiles,
     /// The group drew the operator's tickets, and is not among [`Terms::registered_groups`].
     #[error("it drew {0} from tickets, but is not a registered stall; add it to --stalls only if you know its vendor")]
     Unregistered(String),

@@ -47,8 +47,9 @@ impl VendorStalls {
         self.0.values().filter_map(|stall| Some((stall.previous_group?, stall.vendor.name.clone())))
     }
 
-    pub fn has_vendor(&self, key: &PublicKey) -> bool {
-        self.0.values().any(|stall| stall.vendor.key == *key)
+    /// Iterates over the ids of the stalls of the vendor with `key`.
+    pub fn iter_groups(&self, key: &PublicKey) -> impl Iterator<Item = GroupId> {
+        self.0.iter().filter(move |(_, stall)| stall.vendor.key == *key).map(|(&group, _)| group)
     }
 
     pub fn get_claimant(&self, group: &GroupId, terms: &Terms) -> Claimant {

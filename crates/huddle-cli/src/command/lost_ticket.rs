@@ -4,12 +4,15 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use huddle_settlement::{Remainder, Terms, compute_remainder, read_statements};
-use huddle_types::{BearerTicket, KeySeed, PublicKey, ReplacementTicket, Ticket, TicketRevocation, parse_ticket_text};
+use huddle_types::{
+    BearerTicket, GroupId, KeySeed, PublicKey, ReplacementTicket, Ticket, TicketRevocation, parse_ticket_text,
+};
 use rustix::fs::{FlockOperation, flock};
 use serde_json::json;
 
 use super::context::Context;
 use super::files::{EncodingOption, lock_parent_directory, write_file};
+use super::issuer::parse_id;
 use super::membership::render_qr_code;
 use super::output::build_error;
 use super::settle::{find_statement_files, read_stall_ids, read_vendors};
@@ -78,6 +81,9 @@ pub struct ReissueCommand {
     /// Likewise for the stalls that have no vendor identity: a CSV file with their ids in a column named "group"
     #[arg(long, value_name = "FILE")]
     stalls: Option<PathBuf>,
+    /// A stall that no staff device has any more, so that its customers' files count as its statement; may be repeated
+    #[arg(long = "lost-stall", value_name = "GROUP_ID", value_parser = parse_id::<GroupId>)]
+    lost_stalls: Vec<GroupId>,
 }
 
 impl ReissueCommand {
@@ -155,7 +161,8 @@ impl ReissueCommand {
         }
         let registered_groups = self.stalls.as_deref().map(read_stall_ids).transpose()?.unwrap_or_default();
         let vendors = read_vendors(&self.vendors, Some(lost.issuer))?;
-        compute_remainder(statements, Terms { registered_groups, vendors, ..Terms::default() }, lost)
+        let lost_groups = self.lost_stalls.iter().copied().collect();
+        compute_remainder(statements, Terms { registered_groups, vendors, lost_groups, ..Terms::default() }, lost)
             .map_err(|missing| build_error("invalid_argument", format!("--statements has {missing}")))
     }
 }

@@ -1,6 +1,7 @@
 //! More evidence never loses a proven sale, and nobody's file moves another's money.
 
 mod balance_tally;
+mod missing_statements;
 mod tally;
 mod unproven;
 
