@@ -93,16 +93,27 @@ fn get_valid_funds(account: &Account, finding: &Finding) -> i128 {
 ///
 /// Refused draws, and credits that no record explains, flow along the net payments to the nearest accounts that still
 /// hold received funds. So an account passes on no more of them than it got, and no detour through others hides any.
-/// Refused draws first take the payments that drew on their tickets, and only then what their account paid from its balance.
+/// Refused draws first take the payments that drew on their tickets, and only then what their account paid from its balance,
+/// as far as those payments and its purchases cannot hold them.
 fn exempt_valid_credit(exposures: &mut [Exposure], accounts: &AccountStates, payments: &PaymentSums) {
     let (mut capacities, mut deferred_capacities) = (Capacities::new(), Capacities::new());
     let (mut paid_totals, mut received_totals) = (BTreeMap::<_, i128>::new(), BTreeMap::<_, i128>::new());
+    let mut uncertain_credits = BTreeMap::<_, i128>::new();
+    let spent_refusals = BTreeMap::from_iter(accounts.keys().zip(exposures.iter().map(Exposure::get_spent_refused)));
+    let get_payee_vertex = |id| {
+        if spent_refusals.get(&id).is_some_and(|&amount| amount > 0) {
+            Vertex::Balance(id)
+        } else {
+            Vertex::Account(id)
+        }
+    };
     for (&(payer, payee), totals) in payments {
         if accounts.contains_key(&payer) && accounts.contains_key(&payee) {
             let net_amount = totals.paid - payments.get(&(payee, payer)).map_or(0, |opposite| opposite.paid);
-            capacities.insert((Vertex::Account(payer), Vertex::Account(payee)), net_amount.max(0));
+            capacities.insert((Vertex::Account(payer), get_payee_vertex(payee)), net_amount.max(0));
             *paid_totals.entry(payer).or_default() += totals.paid - totals.paid_with_unknown_refunds;
             *received_totals.entry(payee).or_default() += totals.paid;
+            *uncertain_credits.entry(payee).or_default() += totals.paid_with_unknown_refunds;
         }
     }
     let get_proven_credit = |id| received_totals.get(&id).copied().unwrap_or(0);
@@ -111,22 +122,33 @@ fn exempt_valid_credit(exposures: &mut [Exposure], accounts: &AccountStates, pay
         let untraced_debit = i128::from(account.spent_total) - paid_totals.get(&id).unwrap_or(&0);
         let untraced_credit =
             account.get_received_total() - get_proven_credit(id) - untraced_debit.max(account.get_returned_total());
-        let spent_refused = exposure.refused.iter().sum::<i128>() - exposure.unspent;
+        let spent_refused = spent_refusals[&id];
         capacities.insert((Vertex::Source, Vertex::Account(id)), spent_refused.max(0) + untraced_credit.max(0));
         capacities.insert((Vertex::Account(id), Vertex::Sink), exposure.received);
+        if spent_refused <= 0 {
+            continue;
+        }
+        // After the loop: a lower bound of the account's net purchases and net payments that no record shows.
+        let mut purchase_total =
+            get_proven_credit(id) - uncertain_credits.get(&id).unwrap_or(&0) - account.get_net_transfers();
+        let mut refused_remainder = spent_refused;
         // A record's range is cumulative, so the records together can show more than the account drew.
         let mut valid_remainder = finding.valid - finding.disputable;
         // A refused draw reaches the payee of its payment, whatever that payee paid the account before.
         for (&(_, payee), totals) in payments.range((id, AccountId(0))..=(id, AccountId(u32::MAX))) {
-            let edge = (Vertex::Account(id), Vertex::Account(payee));
-            if let Some(capacity) = capacities.get_mut(&edge).filter(|_| spent_refused > 0) {
+            purchase_total -= totals.paid;
+            if let Some(capacity) = capacities.get_mut(&(Vertex::Account(id), get_payee_vertex(payee))) {
                 let net_amount = std::mem::replace(capacity, totals.unreturned_draws.min(spent_refused));
                 let other_amount = (net_amount - *capacity).max(0);
                 let valid_amount = other_amount.min(totals.valid_draws).min(valid_remainder);
                 valid_remainder -= valid_amount;
-                deferred_capacities.insert(edge, other_amount - valid_amount);
+                refused_remainder -= net_amount - other_amount;
+                deferred_capacities.insert((Vertex::Balance(id), get_payee_vertex(payee)), other_amount - valid_amount);
             }
         }
+        let refused_balance = (refused_remainder - purchase_total.max(0)).max(0) + untraced_credit.max(0);
+        capacities.insert((Vertex::Account(id), Vertex::Balance(id)), refused_balance);
+        capacities.insert((Vertex::Balance(id), Vertex::Account(id)), get_proven_credit(id));
     }
     let mut capacities = compute_residual_capacities(capacities);
     for (edge, capacity) in deferred_capacities {
@@ -157,6 +179,13 @@ struct Exposure {
     valid_credit: i128,
     /// The account's refused draws, by [`Cause`].
     refused: [i128; 2],
+}
+
+impl Exposure {
+    /// Returns the refused draws that the account no longer holds, or at most 0 if it holds them all.
+    fn get_spent_refused(&self) -> i128 {
+        self.refused.iter().sum::<i128>() - self.unspent
+    }
 }
 
 /// A group whose payouts are not final yet.

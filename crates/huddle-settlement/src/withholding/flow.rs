@@ -8,6 +8,8 @@ use huddle_types::AccountId;
 pub(super) enum Vertex {
     Source,
     Account(AccountId),
+    /// What an account with refused draws receives, and pays without drawing on their tickets.
+    Balance(AccountId),
     Sink,
 }
 

@@ -451,3 +451,60 @@ fn payee_of_a_valid_ticket_does_not_bear_the_payers_purchase_with_a_copied_one()
     pay_account(&mut stalls[1], [cheat, payee], &issue_ticket(2, 30), 0..30, 30);
     assert_eq!(summarize_settlement(&stalls.each_mut().map(close_with_member_payments)), (30, 30, 30, false));
 }
+
+#[test]
+fn payee_of_a_valid_balance_does_not_bear_the_payers_later_double_draw() {
+    for (is_top_up, is_direct_purchase) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut stalls, bearer) = ([0, 1].map(open_stall), issue_ticket(0, 30));
+        spend_ticket(&mut stalls[0], &bearer, FOUNDER);
+        let stall = &mut stalls[1];
+        let [payee, accomplice] = [1, 2].map(|index| stall.join_by_ticket(&issue_ticket(index, 1)).unwrap());
+        let cheat = join_with_top_up(stall, &bearer, if is_top_up { 20 } else { 1 });
+        if !is_top_up {
+            spend_ticket(stall, &issue_ticket(3, 19), cheat);
+        }
+        transfer_amount(stall, [cheat, payee], 20);
+        pay_account(stall, [cheat, if is_direct_purchase { FOUNDER } else { accomplice }], &bearer, 0..30, 30);
+        if !is_direct_purchase {
+            transfer_amount(stall, [accomplice, FOUNDER], 30);
+        }
+        let summary = summarize_settlement(&stalls.each_mut().map(close_with_member_payments));
+        assert_eq!(summary, (30, 20, 30, false), "is_top_up {is_top_up}, is_direct_purchase {is_direct_purchase}");
+    }
+}
+
+/// Colluding customers with top-ups pay each other and the stall at random. Two of them draw from copied tickets, also more
+/// than they pay.
+#[test]
+fn takings_bear_no_more_than_the_colluding_customers_bought() {
+    for seed in 0..200 {
+        let (mut stalls, mut random) = ([0, 1].map(open_stall), super::tally::Random(Hash::compute("seed", &seed)));
+        let bearers = [0, 1, 2, 3].map(|index| issue_ticket(index, 6));
+        for bearer in &bearers[..2] {
+            spend_ticket(&mut stalls[0], bearer, FOUNDER);
+        }
+        let stall = &mut stalls[1];
+        spend_ticket(stall, &issue_ticket(9, 50), FOUNDER);
+        let customers = bearers.each_ref().map(|bearer| join_with_top_up(stall, bearer, 1 + random.pick_below(4)));
+        let (mut drawn_ends, mut sale_total) = ([0; 4], 0);
+        for _ in 0..12 {
+            let [payer_index, payee_index] = [(); 2].map(|()| random.pick_below(4) as usize);
+            let payer = customers[payer_index];
+            let payee = if payer_index == payee_index { FOUNDER } else { customers[payee_index] };
+            let drawn = if payer_index < 2 { random.pick_below(7 - drawn_ends[payer_index]) } else { 0 };
+            let funds = stall.get_account(payer).balance as Amount + drawn;
+            let amount = funds.min(1 + random.pick_below(if payee == FOUNDER { 2 } else { 12 }));
+            if drawn > 0 {
+                drawn_ends[payer_index] += drawn;
+                pay_account(stall, [payer, payee], &bearers[payer_index], 0..drawn_ends[payer_index], amount);
+            } else if amount > 0 {
+                transfer_amount(stall, [payer, payee], amount);
+            }
+            sale_total += if payee == FOUNDER { amount } else { 0 };
+        }
+        let settlement = settle(stalls.each_mut().map(close_with_member_payments).into(), &create_terms());
+        assert_eq!(settlement.currencies[0].totals.disputed, drawn_ends.iter().sum::<Amount>().into(), "seed {seed}");
+        let disputed: Amount = settlement.groups.iter().map(|group| group.accounts[0].disputed).sum();
+        assert!(disputed <= sale_total, "seed {seed}: the takings bear {disputed}, above sale_total {sale_total}");
+    }
+}

@@ -1,0 +1,11 @@
+# Bug 712: the payee of a valid balance bore the payer's later double draw
+
+- **Found by** the clients tester, a model.
+- **Symptom.** A cheat paid Ben 30.00 from a top-up or a received payment, and then bought for 30.00 with a copied ticket. Ben got 0 and the vendor 80.00, not 30.00 and 50.00.
+- **Cause.** Sales are no edges of the flow, so refused value that had gone into a sale took any other payment of its account. The fix of bug 291 exempted only valid draws.
+  The same happened if the cheat paid the copied ticket to an accomplice who bought with it.
+- **Fix.** An account's own refused value enters its payments from the balance only as far as it exceeds its net purchases, which follow from its totals, and its net payments
+  with refused draws. Refused value that it received still passes. The disputed total, and so the operator's loss, is unchanged.
+- **Cost.** A modified app can draw more than a purchase costs, pay an accomplice from that, and buy from a top-up. The takings then bear as much as it bought, as if it had bought with the copied ticket.
+- **Limit.** A record holds a cumulative range, so the limits of bugs 277 and 291 remain.
+- **Tests.** `payee_of_a_valid_balance_does_not_bear_the_payers_later_double_draw`. `takings_bear_no_more_than_the_colluding_customers_bought` guards the vendor's side, and passed on 5,000 seeds.
