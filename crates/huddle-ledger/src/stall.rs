@@ -1,8 +1,8 @@
 //! The rules of a stall: its sales go to one account, which any of its hosts can refund from.
 
 use huddle_types::{
-    Account, AccountId, Amount, Balance, Credential, Fingerprint, Hash, Operation, Price, PurchaseTerms, RecordBody,
-    Rejection, Transfer,
+    Account, AccountId, Amount, Balance, Credential, Fingerprint, Hash, Operation, Price, PublicKey, PurchaseTerms,
+    RecordBody, Rejection, Transfer,
 };
 
 use crate::Ledger;
@@ -44,6 +44,11 @@ impl Ledger {
     /// Returns whether the balance of `account` belongs to a vendor, and not to the account's key.
     pub(crate) fn is_vendor_account(&self, account: AccountId) -> bool {
         self.genesis.extension.vendor.is_some() && self.genesis.get_takings_account() == Some(account)
+    }
+
+    /// Returns whether the account of `key` holds a vendor's takings, and so can pay nothing but refunds.
+    pub fn holds_vendor_takings(&self, key: &PublicKey) -> bool {
+        *key == self.genesis.founder && self.is_vendor_account(AccountId(0))
     }
 
     /// Returns whether a payment to `account` can apply. A vendor's account outlasts the device that opened it.

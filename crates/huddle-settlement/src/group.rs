@@ -22,7 +22,7 @@ pub struct GroupSettlement {
     pub name: Name,
     /// The key that owes `deposited + drawn`.
     pub issuer: PublicKey,
-    /// The key that is paid for account 0, if the issuer signed a vendor identity for this stall.
+    /// The key that is paid the takings in account 0, if the issuer signed a vendor identity for this stall.
     pub vendor: Option<PublicKey>,
     /// The unit of the amounts.
     pub currency: Currency,
@@ -79,6 +79,9 @@ pub struct AccountSettlement {
     pub balance: Balance,
     /// The part of the balance that the issuer pays.
     pub owed_by_issuer: Amount,
+    /// The sum of the account's deposits and top-ups.
+    #[serde(skip)]
+    pub deposited: i128,
     /// The part that the issuer refuses as drawn twice. [`GroupSettlement::payments`] cover the rest.
     pub disputed: Amount,
     /// The part that the issuer refuses because the group had given it back to a ticket.
@@ -119,6 +122,7 @@ impl GroupSettlement {
                 is_expelled: account.is_expelled(),
                 balance: account.balance,
                 owed_by_issuer: cleared.owed_by_issuer,
+                deposited: account.get_deposited_total(),
                 disputed: 0,
                 charged_back: 0,
                 uncertified_change: changes.get(&account.id).copied().unwrap_or(0),

@@ -165,19 +165,29 @@ impl IssuerBooks {
         let book = self.by_issuer.entry((group.issuer, group.currency.clone())).or_default();
         book.totals.deposited += group.deposited;
         book.totals.disputed += group.unassigned;
-        for account in group.accounts.iter().filter(|account| account.owed_by_issuer + account.disputed > 0) {
-            let amount = i128::from(account.owed_by_issuer);
-            let vendor = group.vendor.filter(|_| account.account == AccountId(0));
-            let (key, is_vendor) = (vendor.unwrap_or(account.key), vendor.is_some());
-            // The issuer signed the stall's name, whereas an account chooses its own whenever it joins.
-            let name = if is_vendor { &group.name } else { &account.name }.clone();
-            let new_payout = Payout { key, name, is_vendor, amount: 0, unclosed_amount: 0, disputed: 0 };
-            let payout = book.payouts.entry((key, is_vendor)).or_insert(new_payout);
-            payout.amount += amount;
-            payout.unclosed_amount += if group.is_closed { 0 } else { amount };
-            payout.disputed += i128::from(account.disputed);
-            book.totals.owed += amount;
-            book.totals.disputed += i128::from(account.disputed);
+        let mut add_payout = |key, name: &Name, is_vendor, amount: i128, disputed: i128| {
+            if amount + disputed > 0 {
+                let new_payout =
+                    Payout { key, name: name.clone(), is_vendor, amount: 0, unclosed_amount: 0, disputed: 0 };
+                let payout = book.payouts.entry((key, is_vendor)).or_insert(new_payout);
+                payout.amount += amount;
+                payout.unclosed_amount += if group.is_closed { 0 } else { amount };
+                payout.disputed += disputed;
+                book.totals.owed += amount;
+                book.totals.disputed += disputed;
+            }
+        };
+        for account in &group.accounts {
+            let (amount, disputed) = (i128::from(account.owed_by_issuer), i128::from(account.disputed));
+            if let Some(vendor) = group.vendor.filter(|_| account.account == AccountId(0)) {
+                // The issuer signed these top-ups for the device's key, and this account cannot spend them.
+                let top_up_total = account.deposited.min(amount);
+                add_payout(account.key, &account.name, false, top_up_total, 0);
+                // The issuer signed the stall's name, whereas an account chooses its own whenever it joins.
+                add_payout(vendor, &group.name, true, amount - top_up_total, disputed);
+            } else {
+                add_payout(account.key, &account.name, false, amount, disputed);
+            }
         }
     }
 

@@ -75,7 +75,7 @@ impl Engine {
         let unassigned = self.outbox.iter_unassigned().map(|(_, client)| self.estimate_debit(&client.request));
         let unreported = self.iter_unreported_results().map(|view| self.get_unreported_debit(view));
         let pending_outgoing = assigned.chain(unassigned).chain(unreported).fold(0, Amount::saturating_add);
-        let available = self.ledger.genesis().credit_limit.saturating_add_signed(final_balance);
+        let available = self.compute_available_funds(final_balance);
         let is_unfetched = self.order.own_account.is_some() && self.find_own_account_state().is_none();
         let can_pay = !is_unfetched && !self.is_account_closed() && !self.ledger.is_dissolved();
         let spendable = if can_pay { available.saturating_sub(pending_outgoing) } else { 0 };
@@ -92,8 +92,14 @@ impl Engine {
         if self.ledger.is_dissolved() || !self.needs_rejoin() {
             return balance.spendable;
         }
-        let available = self.ledger.genesis().credit_limit.saturating_add_signed(balance.final_balance);
-        available.saturating_sub(balance.pending_outgoing)
+        self.compute_available_funds(balance.final_balance).saturating_sub(balance.pending_outgoing)
+    }
+
+    fn compute_available_funds(&self, final_balance: i64) -> Amount {
+        if self.ledger.holds_vendor_takings(&self.key) {
+            return 0;
+        }
+        self.ledger.genesis().credit_limit.saturating_add_signed(final_balance)
     }
 
     /// Returns the accounts that are not archived, by id.

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use huddle_engine::{Engine, NewGroup, Phase};
+use huddle_engine::{Engine, NewGroup, Phase, Request};
 use huddle_store::MemoryDisk;
-use huddle_types::{Currency, KeySeed, SecretKey, VendorIdentity};
+use huddle_types::{Currency, KeySeed, SecretKey, TopUp, VendorIdentity};
 
 use crate::network::{Network, derive_key};
 
@@ -36,6 +36,27 @@ fn follower_fetches_missed_entries_from_other_staff_once_the_till_is_gone() {
     network.run_with_filter(Duration::from_secs(60), |_, _| false);
     network.run_with_filter(Duration::from_secs(20), |source, destination| source != 0 && destination != 0);
     assert_eq!(get_head(&network, 2), get_head(&network, 1));
+}
+
+#[test]
+fn takings_account_has_nothing_spendable_and_takes_no_top_up() {
+    let mut network = open_stall();
+    let (now, operator) = (network.now, SecretKey::from_seed([1; 32]));
+    let [till_result, staff_result] = [0, 1].map(|index| {
+        let engine = &mut network.devices[index].engine;
+        let top_up =
+            TopUp::issue(engine.get_status(now).group_id, derive_key(index).get_public_key(), 20, 1, &operator);
+        engine.submit(now, "top-up".parse().unwrap(), Request::TopUp { top_up })
+    });
+    assert_eq!(till_result.unwrap_err().get_code(), "invalid_argument");
+    staff_result.unwrap();
+    network.wait_until(1, |engine| engine.get_balance().spendable == 20);
+    network.complete_transfer(1, "sale", 0, 7);
+    network.wait_until(0, |engine| engine.get_balance().final_balance == 7);
+    assert_eq!(network.devices[0].engine.get_balance().spendable, 0);
+    network.devices[0].engine.leave(network.now).unwrap();
+    network.wait_for_phase(0, Phase::Left);
+    assert_eq!(network.devices[0].engine.get_purchase_funds(), 0);
 }
 
 #[test]

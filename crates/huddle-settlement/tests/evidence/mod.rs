@@ -315,3 +315,16 @@ fn history_that_only_the_founders_key_signed_does_not_withhold_a_kitty() {
 fn history_with_members_that_the_founder_invented_does_not_withhold_a_kitty() {
     assert_eq!(settle_kitty_with_second_history(2), [60], "bug 316: the kitty is withheld");
 }
+
+#[test]
+fn top_up_of_the_takings_account_is_paid_to_its_device_and_not_to_the_vendor() {
+    let mut stall = open_stall(0);
+    spend_ticket(&mut stall, &issue_ticket(0, 7), FOUNDER);
+    let device_key = stall.get_account(FOUNDER).key;
+    let top_up = TopUp::issue(*stall.ledger.group(), device_key, 20, 1, &derive_operator_key());
+    stall.submit_operation(FOUNDER, Operation::Deposit(Box::new(top_up.deposit))).unwrap();
+    let mut payouts = settle_checked(&[close_group(&mut stall, FOUNDER)]).currencies.remove(0).payouts;
+    payouts.sort_by_key(|payout| payout.is_vendor);
+    let rows = Vec::from_iter(payouts.iter().map(|payout| (payout.key, payout.is_vendor, payout.amount)));
+    assert_eq!(rows, [(device_key, false, 20), (issue_identity("Tacos").get_key(), true, 7)]);
+}
