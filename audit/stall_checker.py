@@ -54,7 +54,13 @@ def check_settlements(model: Model) -> Iterator[str]:
     """A settlement pays for a prefix with every purchase that a customer saw as final, and devices show the rest."""
     totals = compute_spent_totals(model)
     for record in model.get_records("settle", "settle_without_staff"):
-        if record.response["exit_status"]:
+        outcome = (
+            record.response["exit_status"],
+            [group["reason"] for group in record.response.get("withheld_groups", [])],
+            len(record.response.get("missing_vendors", [])),
+            record.response.get("refused_files"),
+        )
+        if outcome != ((0, [], 0, []) if record.operation == "settle" else (3, ["only_customer_files"], 1, [])):
             yield f"{record.operation} failed with {record.response}"
             continue
         min_length = len(model.log)
