@@ -89,9 +89,10 @@ pub(crate) struct Router {
     seen_order: VecDeque<u64>,
 }
 
-/// A message to all members follows several to neighbors that failed, and in a small group a flood costs little.
-fn compute_flood_probability(recipient: Recipient, topology: Topology) -> f64 {
-    if recipient == Recipient::All && topology.medium == Medium::Broadcast {
+/// A message without a route, to all members or to one, follows several to neighbors that failed, and in a small group a
+/// flood costs little.
+fn compute_flood_probability(has_route: bool, topology: Topology) -> f64 {
+    if !has_route && topology.medium == Medium::Broadcast {
         (ALWAYS_FLOODED_VOTER_COUNT / topology.voter_count as f64).powi(2).clamp(UNCERTAIN_FLOOD_PROBABILITY, 1.0)
     } else {
         UNCERTAIN_FLOOD_PROBABILITY
@@ -122,6 +123,7 @@ impl Router {
     pub fn originate_message(&mut self, now: Instant, recipient: Recipient, topology: Topology) -> Forwarding {
         let header = self.create_header(recipient);
         let route = self.find_route(now, recipient);
+        let flood_probability = compute_flood_probability(route.is_some(), topology);
         let is_neighbor = route.is_some_and(|route| recipient == Recipient::Member(route.next_hop));
         // A forged origin can capture a route, so a bypass also applies to an apparent neighbor.
         // The sender of a message to any voter names one in its later retries instead.
@@ -130,9 +132,7 @@ impl Router {
         if let Some(route) = route.filter(|_| is_neighbor) {
             Forwarding { header, destination: Destination::Peer(route.peer), copy_count: 1 }
         } else if matches!(recipient, Recipient::Neighbors | Recipient::Requesters)
-            || (route.is_none()
-                && !topology.has_hidden_voters()
-                && !self.rng.random_bool(compute_flood_probability(recipient, topology)))
+            || (route.is_none() && !topology.has_hidden_voters() && !self.rng.random_bool(flood_probability))
         {
             Forwarding { header, destination: Destination::Broadcast, copy_count: 1 }
         } else {

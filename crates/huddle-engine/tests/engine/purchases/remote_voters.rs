@@ -1,4 +1,4 @@
-//! A voter returns at a position where only a customer is in range.
+//! A member returns or joins at a position where only customers are in range.
 
 use super::*;
 
@@ -86,4 +86,22 @@ fn customer_runs_backfill_only_for_a_wiped_voter_that_hears_no_voter() {
         assert_eq!((voter.engine.get_phase(), voter.engine.find_log_gap()), (Phase::Voting, None));
         assert_eq!(customer.engine.find_log_gap().is_none(), is_backfill_expected);
     }
+}
+
+#[test]
+fn customers_with_many_neighbors_join_from_beyond_the_range_of_the_till() {
+    const NEARBY_CUSTOMER_COUNT: usize = 5;
+    let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[90]));
+    let is_in_range = |source: usize, destination: usize| {
+        source.min(destination) > 0 || source.max(destination) <= NEARBY_CUSTOMER_COUNT
+    };
+    for index in 2..=2 * NEARBY_CUSTOMER_COUNT {
+        (stall.customer, stall.wallet) = (index, Wallet::create(&vec![90; index]));
+        // Each ticket admits one key.
+        stall.wallet.tickets.lock().unwrap().drain(..index - 1);
+        stall.add_customer(Disk::default(), 0);
+    }
+    stall.network.run_with_filter(TRANSFER_TIMEOUT, is_in_range);
+    let phases = Vec::from_iter(stall.network.devices[1..].iter().map(|device| device.engine.get_phase()));
+    assert_eq!(phases, [Phase::Following; 2 * NEARBY_CUSTOMER_COUNT]);
 }
