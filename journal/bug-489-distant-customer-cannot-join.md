@@ -2,7 +2,7 @@
 
 **Found by** a developer, a model, in a simulated stall of two hops.
 
-**How it showed.** On real processes, four customers joined from behind five others. In three runs, 8 of the 12 joins took over 60 s, and 4 had not finished
+**How it showed.** On real processes, four customers joined from behind five others. In three runs, 8 of the 12 joins took over 60 s, and 4 of those had not finished
 after 120 s. In range of the till each took 1 s.
 
 **Cause.** Every second retry of a carry request names a voter. The joiner has no path to it, and with over three neighbors the link presumed all voters to be

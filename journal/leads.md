@@ -26,7 +26,9 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Hangs and refusals
 
-- Three voters that only a customer connects stalled for over 20 s just after forming, in 3 of 5 runs.
+- Three voters that only a customer connects take 13 to 36 s for the first transfer of an idle group, up to 53 s for the second, and then up to 13 s (8 runs on real processes).
+  One cause is that an idle customer waits 10 s per block before it probes. Having it probe once it hears a voter's probe cut 11 s to about 2.5 s in lossless engine runs.
+  On real processes with loss, 2 of 5 runs still exceeded 20 s, against 3 of 5, and the p99 of a partitioned stall rose by up to 4 s, so that change was dropped.
 - On multicast with a path MTU of 1,280, a backfill of large frames took 72 s in one run on an overloaded machine.
 - At load averages of 400 to 800, one rejoin after store damage stayed `catching_up` for over 30 s, and one `stall reopen` timed out.
 - A full disk still refuses `statement` if the failed commit holds a certified checkpoint above the last reported block.
