@@ -153,6 +153,11 @@ impl Link {
         self.channel.get_topology().neighbor_count + 1
     }
 
+    /// Returns when a probe last arrived from `peer`. Its later turns are queued behind the rest of that train.
+    pub fn get_last_probe_time(&self, peer: PeerId) -> Option<Instant> {
+        self.channel.get_last_probe_time(peer)
+    }
+
     /// Processes a datagram. Pass every datagram that the device hears to the link of each of its groups: other
     /// groups' traffic is rejected cheaply, and counts toward the channel's load. Returns whether it is this group's.
     pub fn handle_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) -> bool {

@@ -29,6 +29,10 @@ impl<T: Default> PeerTable<T> {
         state
     }
 
+    pub(crate) fn get(&self, peer: PeerId) -> Option<&T> {
+        self.entries.get(&peer).map(|(_, state)| state)
+    }
+
     pub(crate) fn get_mut(&mut self, peer: PeerId) -> Option<&mut T> {
         self.entries.get_mut(&peer).map(|(_, state)| state)
     }

@@ -88,20 +88,22 @@ const FLOODED_GROUP_SETTINGS: &str = "
     radio.bitrate_bps = 500000
     load.transfers_per_s = 75";
 
-/// The flooders are fewer than a third only if all 40 members vote when the flood starts. On a seed that suspends a voter
-/// even without flooders, `min_voters` ensures that. On the others, a suspension that the flood causes fails the test.
+#[test]
+fn voters_whose_turns_queue_behind_probe_trains_are_not_suspended() {
+    for seed in 1..=4 {
+        let report = simulate_scenario(&format!("{FLOODED_GROUP_SETTINGS}\nduration_s = 10"), seed);
+        assert_eq!(report.findings.false_suspension_count, 0, "{report}");
+    }
+}
+
 #[test]
 fn a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_messages() {
+    let settings = format!(
+        "{FLOODED_GROUP_SETTINGS}
+        duration_s = 60
+        byzantine = [{{ behavior = 'valid_flood', count = 13, at_s = 5 }}]"
+    );
     for seed in 1..=3 {
-        let mut settings = format!(
-            "{FLOODED_GROUP_SETTINGS}
-            duration_s = 60
-            byzantine = [{{ behavior = 'valid_flood', count = 13, at_s = 5 }}]"
-        );
-        let control_report = simulate_scenario(&format!("{FLOODED_GROUP_SETTINGS}\nduration_s = 10"), seed);
-        if control_report.findings.false_suspension_count > 0 {
-            settings += "\ngroup.min_voters = 40";
-        }
         let report = simulate_scenario(&settings, seed);
         assert!(report.is_converged && !report.findings.is_fault_bound_exceeded, "{report}");
     }

@@ -62,6 +62,11 @@ impl Engine {
         *self.monitor.heard_at.get(&MemberId::from(&voter.key))?
     }
 
+    /// Overlapping probe trains can delay their senders' turns by more than the timeout of [`SilenceDetector`].
+    fn get_last_probe_time(&self, voter: &Voter) -> Option<Instant> {
+        self.link.get_last_probe_time(self.gossip.find_neighbor(voter.id)?.0)
+    }
+
     pub(super) fn get_last_heard(&self, voter: &Voter) -> Option<Instant> {
         self.gossip.get_last_heard(voter.id).max(self.get_last_message_time(voter))
     }
@@ -77,7 +82,7 @@ impl Engine {
             if voter.key == self.key {
                 Some(self.now)
             } else {
-                self.gossip.get_last_heard(voter.id).max(next_message_at)
+                self.gossip.get_last_heard(voter.id).max(next_message_at).max(self.get_last_probe_time(voter))
             }
         };
         let last_heard =

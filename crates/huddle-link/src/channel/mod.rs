@@ -112,6 +112,8 @@ pub(crate) struct TrainPlan {
 struct Neighbor {
     reports: ReportHistory,
     train: Option<TrainReceiver>,
+    /// When its last probe arrived.
+    probed_at: Option<Instant>,
     /// Datagrams sent to this neighbor alone, modulo 2^16.
     sent_count: u16,
     /// When it last sent a pull, an answer or a message.
@@ -349,9 +351,14 @@ impl ChannelEstimator {
 
     pub fn handle_probe(&mut self, now: Instant, peer: PeerId, header: ProbeHeader, datagram_bytes: usize) {
         self.recovery.record_probe(now, false);
-        let train = &mut self.neighbors.get_or_insert(now, peer).train;
-        let train = train.get_or_insert_with(|| TrainReceiver::new(header, datagram_bytes));
+        let neighbor = self.neighbors.get_or_insert(now, peer);
+        neighbor.probed_at = Some(now);
+        let train = neighbor.train.get_or_insert_with(|| TrainReceiver::new(header, datagram_bytes));
         train.record_probe(now, header, datagram_bytes, self.heard);
+    }
+
+    pub fn get_last_probe_time(&self, peer: PeerId) -> Option<Instant> {
+        self.neighbors.get(peer)?.probed_at
     }
 
     pub fn handle_report(&mut self, now: Instant, peer: PeerId, report: Report) {
