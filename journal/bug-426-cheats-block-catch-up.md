@@ -36,7 +36,7 @@ All figures are simulated. Some of the runs after the fixes used a prototype in 
 
 | Scenario | Before | After |
 | --- | --- | --- |
-| `dishonest` | Seeds 5531 and 5532 converge, and 5533 does not. | 5533 converges. 5551 does not, with 1,563 transfers pending; it was not traced. |
+| `dishonest` | Seeds 5531 and 5532 converge, and 5533 does not. | 5533 converges. 5551 did not, with 1,563 transfers pending, but that [did not repeat](#seed-5551). |
 | `dishonest_recovery` | 5532 and 5533 converge, and 5531 does not. | 5531 and 5541 converge. |
 | A lost store among 5 forgers and 3 flooders of 28, seed 1 | No convergence 240 s after the load | 79 s |
 | The expected-failure test, time after the load | 13 to 92 s on seeds 1 to 7 | 11 to 82 s on 11 of 12 seeds, and over 100 s on seed 11 |
@@ -53,3 +53,16 @@ Two honest members with different rosters can both claim rank 0, and then pass f
 | During a flood with a stream, turns get only the guaranteed airtime | The test's 12 seeds converged in 9 to 43 s. But the flooders kept their votes, a restarted server did not mark them, and `dishonest_recovery` 5531 had a p99 of 156 s and did not converge. |
 | Turns get half of their share instead | 9 to 85 s. `dishonest_recovery` 5541 did not converge. |
 | With the first: four times the retained events, pulls during a sync, and orphans kept for 45 s | No gain on four seeds |
+
+## Seed 5551
+
+The failure of `dishonest` on seed 5551 did not repeat on a committed build, so it probably came from a prototype, and its cause is unknown.
+
+| Build | Pending | p99 | Slowest transfer | Slowest arrival |
+| --- | --- | --- | --- | --- |
+| `5f43492`, which has the fixes above | 0 | 3.3 s | 30 s | 58 s |
+| Release 0.4.0, with or without the fix of bug 478 | 0 | 2.9 s | 5.6 s | 14 s |
+
+The first run was traced. As the attacks began, one honest voter decoded wrong events, got forged answers to its pulls, and fell behind. It was suspended, and
+installed a checkpoint 26 s after its first request. The slower newcomer's first two attempts timed out after 16 and 33 s, and the third, with a named voter, took 8 s.
+No further fix was tried.

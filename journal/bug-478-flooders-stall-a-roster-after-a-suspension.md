@@ -1,18 +1,24 @@
 # Bug 478: flooders stall a roster after an honest voter's suspension
 
-**Found by** `a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_messages`, on seed 3. **The stall is still open.**
+**Found by** `a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_messages`, on seed 3. The suspension is fixed. **The stall is still open.**
 
-**Cause.** Nearly all voters reported one honest voter as silent, about 1.2 s before the flood began. The same seed suspends a voter without any
-flooder. That left 13 flooders among 39 voters, which exceeds the fault bound. The quorum is 27, the 26 honest voters do not cite flooders,
-and so the suspended voter's `Resume` is never ordered.
+**How it showed.** A present, honest voter was suspended just before the flood began, and also without any flooder. That left 13 flooders among 39 voters,
+which exceeds the fault bound. The quorum is 27, the 26 honest voters do not cite flooders, and so the suspended voter's `Resume` is never ordered.
 
-**No regression was measured.** Seeds 1 to 9 all converge at `cdc6b28`, with a p99 of 14 to 52 s. Now the other eight do, with 11 to 41 s. Seed 3 already differs during
-formation, and only it exceeds the bound.
+**Cause of the suspension.** On a slow channel, a probe train becomes due at all voters at once. Five started one within 85 ms, before they had heard each other.
+Their turns queued behind their probes, which shared the airtime that the other voters left. The largest train took over 720 ms. The others received
+its probes, but only gossip frames and messages counted as hearing a voter, so they reported its sender as silent.
 
-**The test** assumed a full roster at the start of the flood. If a seed suspends a voter even without flooders, it now sets `min_voters` to 40.
-Seeds 1 to 6 converge with that setting. The test also fails if the flood itself makes the roster exceed the bound. Its seeds, load and limits are unchanged.
+**Fix.** A probe counts as hearing its sender. No timeout or message changed. A voter that sends only probes is still suspended once none of its events is ordered.
+The simulated run of seed 3 now suspends nobody, and under the flood it converges with a p99 of 23 s. The case was not repeated on real processes.
+
+**Test.** `voters_whose_turns_queue_behind_probe_trains_are_not_suspended`. Commit `c6aae15` had given seed 3 of the flood test `min_voters = 40`. That is undone,
+and the test keeps its added check of the fault bound.
+
+**What remains.** Before the fix, 40 honest members had a false suspension on 1 of 28 seeds at 500 kbit/s, and on 8 of 28 at 250 kbit/s. Six of those eight were run
+again, and still have one. In the one that was traced, seed 19, no majority reported anyone: the founder lost its vote just after a formation that filled the channel.
 
 **Failed attempt.** One voter appeared to cite a long uncited chain of a flooder, which all others then pulled from it. A limit on such citations left
 seed 3 stalled, and five other seeds unchanged.
 
-**Expected to fail:** `a_suspended_voter_returns_while_a_third_of_the_roster_floods`.
+**Expected to fail:** `a_suspended_voter_returns_while_a_third_of_the_roster_floods`, in which a voter sleeps, and `no_present_voter_of_forty_is_suspended_at_250_kbit_per_s`.

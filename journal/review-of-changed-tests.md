@@ -87,7 +87,7 @@ By a third reviewing tester, a model, that wrote none of them. It read the histo
 
 | Test | What it lost | Justification | Expected failure and README row |
 | --- | --- | --- | --- |
-| `a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_messages` | Seed 3 failed, and now runs with `min_voters = 40`, which prevents every suspension. Any seed whose control run suspends an honest voter gets that setting, so more false suspensions make the test easier. The check of the fault bound is new. | In part, and by no fix. 13 flooders of 39 do exceed the bound (bug 478), but the suspension of a present voter is unexplained. | Both for the stall, and neither for the false suspension |
+| `a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_messages` | Seed 3 failed, and now runs with `min_voters = 40`, which prevents every suspension. Any seed whose control run suspends an honest voter gets that setting, so more false suspensions make the test easier. The check of the fault bound is new. | In part, and by no fix. 13 flooders of 39 do exceed the bound (bug 478), but the suspension of a present voter was unexplained. It has since been fixed, and the setting removed. | Both for the stall |
 | `churn_keeps_its_rates_and_the_size_of_the_group` | It failed, and its limit of 12 members now ignores a leaver for 10 s. The mean leave takes about 6.4 s, so most no longer count. A limit of 8 s on that mean is new. | The test was wrong: random notices can overlap, and by the author's runs 4 of 16 seeds failed at cdc6b28 (bug 477). Slow leaves still fail it. | None is needed |
 | `second_voter_waits_for_the_records_that_it_missed_while_asleep` (bug 142) | It had five voters, and now has two or three. With four or five, another test requires `voting` with a gap. | f1d2dd7 undid that part of the fix for bug 463. The other voters "normally" hold the records, which no test checks. | Neither |
 | `spare_blob_yields_to_gossip` | On a busy channel the blob must take 1.67 s instead of 10 s. The two upper limits are new. | The fix of bug 120 gives backfill 12% instead of 1%, and records the cost. | Neither. The share is intended and documented. |

@@ -88,12 +88,25 @@ const FLOODED_GROUP_SETTINGS: &str = "
     radio.bitrate_bps = 500000
     load.transfers_per_s = 75";
 
+/// Returns the first of `seed_count` seeds with which the scenario of `settings` suspends a present voter.
+fn find_false_suspension_seed(settings: &str, seed_count: u64) -> Option<u64> {
+    (1..=seed_count).find(|&seed| simulate_scenario(settings, seed).findings.false_suspension_count > 0)
+}
+
 #[test]
 fn voters_whose_turns_queue_behind_probe_trains_are_not_suspended() {
-    for seed in 1..=4 {
-        let report = simulate_scenario(&format!("{FLOODED_GROUP_SETTINGS}\nduration_s = 10"), seed);
-        assert_eq!(report.findings.false_suspension_count, 0, "{report}");
-    }
+    assert_eq!(find_false_suspension_seed(&format!("{FLOODED_GROUP_SETTINGS}\nduration_s = 10"), 4), None);
+}
+
+#[test]
+#[should_panic(expected = "bug 478")]
+fn no_present_voter_of_forty_is_suspended_at_250_kbit_per_s() {
+    let settings = "
+        duration_s = 10
+        group.members = 40
+        radio.bitrate_bps = 250000
+        load.transfers_per_s = 37";
+    assert_eq!(find_false_suspension_seed(settings, 20), None, "bug 478: a present voter was suspended");
 }
 
 #[test]
