@@ -234,6 +234,10 @@ pub(crate) struct CarrySchedule {
     sent_bytes: usize,
     /// The requests since the last progress.
     attempt_count: u32,
+    /// The first nonce of the last retry, and the number of retries from that nonce since an event last carried entries.
+    /// Unlike `attempt_count`, a pipelined request between two retries does not reset it.
+    retried_nonce: Nonce,
+    retransmission_count: u32,
     /// From 0 to 1.
     jitter: f64,
 }
@@ -282,8 +286,14 @@ impl CarrySchedule {
 
     /// Records a request for `nonces`, and returns how many unanswered ones preceded it.
     pub fn record_sent(&mut self, now: Instant, nonces: &Range<Nonce>, sent_bytes: usize, jitter: f64) -> u32 {
-        let retry_count = if self.is_complete(nonces) { 0 } else { self.attempt_count };
+        let is_retry = !self.is_complete(nonces);
+        let mut retry_count = if is_retry { self.attempt_count } else { 0 };
         let attempt_count = retry_count.saturating_add(1);
+        if is_retry {
+            let earlier_count = if self.retried_nonce == nonces.start { self.retransmission_count } else { 0 };
+            (self.retried_nonce, self.retransmission_count) = (nonces.start, earlier_count.saturating_add(1));
+            retry_count = retry_count.max(earlier_count);
+        }
         *self = Self {
             sent_at: now,
             sent_start: nonces.start,
@@ -299,6 +309,7 @@ impl CarrySchedule {
     /// Records that an event carries this account's entries below the nonce `end`.
     pub fn record_carried(&mut self, end: Nonce) {
         self.carried_end = self.carried_end.max(end);
+        self.retransmission_count = 0;
         self.attempt_count = u32::from(end < self.sent_end).min(self.attempt_count);
     }
 }
@@ -407,6 +418,20 @@ mod tests {
             schedule.record_sent(START, &(1..2), 500, 0.0);
             assert_eq!(schedule.get_send_time(&backlog) - START, expected);
         }
+    }
+
+    #[test]
+    fn pipelined_requests_do_not_reset_the_retry_count_of_unanswered_entries() {
+        let mut schedule = CarrySchedule::default();
+        let backlog = Backlog { has_backups: true, ..create_backlog(1..30, None) };
+        let send_request = |schedule: &mut CarrySchedule| {
+            let first_nonce = schedule.get_first_nonce(&backlog);
+            (first_nonce, schedule.record_sent(START, &(first_nonce..first_nonce + 8), 1200, 0.0))
+        };
+        let requests = Vec::from_iter((0..12).map(|_| send_request(&mut schedule)));
+        assert_eq!(requests[8..], [(1, 3), (9, 0), (1, 4), (9, 0)]);
+        schedule.record_carried(17);
+        assert_eq!(schedule.record_sent(START, &(1..9), 1200, 0.0), 0);
     }
 
     #[test]

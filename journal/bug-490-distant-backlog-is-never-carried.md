@@ -1,0 +1,19 @@
+# Bug 490: a distant customer with many pending payments waited for good
+
+**Found by** a developer, a model, in a simulated stall of two hops, where 192 of 415 transfers were pending 900 s after the load.
+
+**How it showed.** On real processes, a customer that heard four voters only through another customer submitted 25 transfers. All were pending after 130 s,
+in 3 of 3 runs. In range they took 1.3 s.
+
+**Cause.** A carry request is relayed only after three unanswered broadcasts. With three or more voters and more entries than one request holds, a pipelined
+request followed each retry, and reset that count.
+
+**Fix.** The sender also counts its retries from one nonce. That count selects only the routing, so the retry intervals are unchanged.
+
+**Result.** The 25 transfers applied in 31 to 35 s, and the simulated stall drained. `busy_stall` and `walk_up` had the same latencies and airtime as in 0.4.0.
+The p99 of a partitioned stall changed by -1.6 to +3.1 s on four seeds, from 20 to 24 s.
+
+**Limit.** Each batch still waits for three broadcasts, so a distant customer that keeps paying can fall behind. With 16 members over two hops, 5 transfers/s and wiped stores,
+two of four seeds had transfers pending 60 s after the load, and one of them rejected 19.
+
+**Test.** `pipelined_requests_do_not_reset_the_retry_count_of_unanswered_entries`.
