@@ -30,12 +30,12 @@ fn is_till(status: &Status) -> bool {
 }
 
 /// Lists the `groups` that `selector` may mean. Only its id selects a stall that another has replaced. Another till's
-/// stall does not replace a running one of this till, which may still take payments.
+/// stall does not replace a running one that this device founded or took over, which may still take payments.
 fn list_candidates<'a>(groups: &'a [Status], selector: Option<&str>) -> Vec<&'a Status> {
     let is_replaced = |status: &Status| {
-        let can_replace = |other: &&Status| {
-            has_same_vendor(status, other) && (is_till(other) || !is_till(status) || has_ended(status))
-        };
+        let is_own_stall = is_till(status) || status.voters == [status.key];
+        let can_replace =
+            |other: &&Status| has_same_vendor(status, other) && (is_till(other) || !is_own_stall || has_ended(status));
         let mut stalls = groups.iter().filter(can_replace).flat_map(|other| &other.stall);
         stalls.any(|stall| stall.previous_group == Some(status.group_id))
     };

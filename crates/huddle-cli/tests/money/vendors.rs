@@ -139,3 +139,18 @@ async fn second_customer_cannot_pay_a_paid_price_code() {
     assert_eq!(ben.expect_rejection(format!("buy {code} 4.50")).await, "price_code_paid");
     ben.run_line(format!("buy {} 50", till.run_line("stall price 50").await["code"].as_str().unwrap())).await;
 }
+
+#[tokio::test]
+async fn successor_is_not_the_default_on_a_device_that_took_over_the_vote() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let till = network.start_phone("Till").await;
+    let (sam, kim) = (network.start_phone("Sam").await, network.start_phone("Kim").await);
+    till.run_json(&["stall", "open", &operator.run_text("issuer vendor Tacos --key issuer.key").await]).await;
+    let key = sam.run_line(format!("join {}", till.run_text(&["invite"]).await)).await["key"].take();
+    till.run_line("leave --no-wait").await;
+    wait_until(async || sam.run_line("status").await["voters"] == serde_json::json!([key])).await;
+    kim.run_line(format!("join {}", sam.run_text(&["invite"]).await)).await;
+    kim.run_line("stall reopen").await;
+    sam.run_line(format!("join {}", kim.run_text(&["invite"]).await)).await;
+    sam.expect_error(&["dissolve"], "ambiguous_group").await;
+}

@@ -33,7 +33,8 @@ export function isOpenPhase(phase) {
 export function findReplacement(groups, groupId) {
   const isTill = (/** @type {Schemas["Status"]} */ { stall, key }) => stall?.till === key;
   const status = groups.find(({ group_id: id }) => id === groupId);
-  const isWorkingTill = status?.phase === "voting" && status.needed_voter_count === 0 && isTill(status);
+  const isWorkingTill =
+    status?.phase === "voting" && status.needed_voter_count === 0 && (isTill(status) || status.voters.length === 1);
   return groups.find(
     (other) => !other.is_customer && other.stall?.previous_group === groupId && (isTill(other) || !isWorkingTill),
   );

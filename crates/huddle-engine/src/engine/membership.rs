@@ -18,6 +18,7 @@ use super::attestation::RequestOrigin;
 use super::handover::Handover;
 use super::submissions::prerequisites::Prerequisites;
 use crate::outbox::SubmissionIndex;
+use crate::signer::negotiation::Need;
 use crate::{Error, Notification, Phase, Result, SubmissionId, WaitReason};
 
 /// How long a node that gave notice of sleep waits for its suspension.
@@ -164,7 +165,8 @@ impl Engine {
             if !self.local.is_leaving && !is_unattested {
                 self.check_can_submit()?;
             }
-            if self.ledger.would_abandon_staff(&self.key) {
+            // A stall that has lost too many stores orders nothing, and only a leaver can delete it.
+            if self.ledger.would_abandon_staff(&self.key) && self.assess_renewal_need() != Need::Unsafe {
                 return Err(Error::for_parameter("group")(OLD_TILL_MESSAGE));
             }
             // A node that cannot submit could not withdraw them.

@@ -415,6 +415,12 @@ impl Engine {
         }
         self.begin_call(now);
         self.check_can_submit()?;
+        if !self.ledger.genesis().is_v3() && revocation.issuer == self.ledger.genesis().issuer {
+            return Err(Error::for_parameter("group")(
+                "release 0.1.0 founded this group, so it cannot order a block and still accepts the ticket; dissolve it \
+                 and open a new stall",
+            ));
+        }
         self.ledger.check_revocation(revocation).map_err(PrepareError::from)?;
         self.recovery.is_ready.then_some(()).ok_or(Error::NotCaughtUp)?;
         self.submit_item(Item::RevokeTicket(Box::new(revocation.clone())));

@@ -13,6 +13,11 @@ use crate::network::{Disk, Network, derive_key};
 
 /// Returns a network with only the founder of a version-3 group.
 pub fn create_version_3_group(settings: GroupSettings) -> Network {
+    create_group_with_genesis(settings, |genesis| Genesis { version: GroupVersion::V3, ..genesis })
+}
+
+/// Returns a network with only the founder of a group whose genesis is the result of `edit_genesis`.
+pub fn create_group_with_genesis(settings: GroupSettings, edit_genesis: impl FnOnce(Genesis) -> Genesis) -> Network {
     let (mut network, disk) = (Network::default(), Disk::default());
     network.add_device(disk.clone(), |config, store, now| {
         let group = NewGroup::new(&config, settings)?;
@@ -22,7 +27,7 @@ pub fn create_version_3_group(settings: GroupSettings) -> Network {
     network.devices.clear();
     let mut store = Store::open_memory(&disk.store).unwrap();
     let (genesis, &key) = store.get_identity().unwrap();
-    store.initialize(Genesis { version: GroupVersion::V3, ..genesis.clone() }, key);
+    store.initialize(edit_genesis(genesis.clone()), key);
     store.commit().unwrap();
     drop(store);
     network.add_device(disk, Engine::open);

@@ -1,6 +1,6 @@
 //! Opens stalls, and previews their codes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_engine::{
     CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Phase, StallView, Status, parse_payment_code,
@@ -87,12 +87,14 @@ impl Node {
         Ok(group)
     }
 
-    /// Returns a chain head of `stalls` that another till runs, and in which this device has no vote.
+    /// Returns a chain head of `stalls` that another till runs, and in which this device has no vote. With several voters
+    /// all staff vote, so a device outside such a roster is only suspended or joining.
     fn find_parallel_stall(&self, stalls: &StallRecords) -> Result<Option<GroupId>> {
         for head_id in iter_chain_heads(stalls).filter(|id| !stalls[id].is_till) {
             let Some(group) = self.find_intact_group(head_id)? else { continue };
             let status = group.get_status()?;
-            if !(has_ended_permanently(&group)? || status.voters.contains(&status.key) || is_retired(&status)) {
+            let has_vote = status.voters.contains(&status.key) || status.voters.len() > 1;
+            if !(has_ended_permanently(&group)? || has_vote || is_retired(&status)) {
                 return Ok(Some(head_id));
             }
         }
@@ -109,15 +111,20 @@ impl Node {
     }
 
     /// Returns the latest of `head_ids` by creation time, and prefers a chain with a stall that this device founded or took
-    /// over. Among the device's own stalls, a gap in the records shows the later one even if its clock was reset.
+    /// over. Of two branches, it prefers the one that also has such a stall after their common predecessor.
+    /// Among the device's own stalls, a gap in the records shows the later one even if its clock was reset.
     fn select_latest_stall(&self, stalls: &StallRecords, head_ids: &[GroupId]) -> Option<GroupId> {
         let has_own_gap = |id: GroupId| stalls[&id].is_till && has_unrecorded_predecessor(stalls, id);
         let is_before_gap =
             |id| stalls[&id].is_till && !has_own_gap(id) && head_ids.iter().any(|&other_id| has_own_gap(other_id));
         let is_own_stall = |id| stalls.get(&id).is_some_and(|record| record.is_till) || self.has_taken_over_vote(id);
+        let collect_own_ids = |head_id| BTreeSet::from_iter(iter_chain(stalls, head_id).filter(|&id| is_own_stall(id)));
+        let own_ids = BTreeMap::from_iter(head_ids.iter().map(|&id| (id, collect_own_ids(id))));
         let compute_rank = |&id: &GroupId| {
-            let is_own_chain = iter_chain(stalls, id).any(is_own_stall);
-            (!self.is_discarded_branch(stalls, id), is_own_chain, !is_before_gap(id), stalls[&id].created_ms)
+            let ids = &own_ids[&id];
+            let is_proper_subset = own_ids.values().any(|other_ids| ids != other_ids && ids.is_subset(other_ids));
+            let ownership_rank = (!ids.is_empty(), !is_proper_subset);
+            (!self.is_discarded_branch(stalls, id), ownership_rank, !is_before_gap(id), stalls[&id].created_ms)
         };
         head_ids.iter().copied().max_by_key(compute_rank)
     }
@@ -161,7 +168,7 @@ impl Node {
     /// Returns whether `head_id` ends one of several branches of `stalls`, and each stall of that branch was deleted
     /// without a sale. A new stall can name only one branch, and prefers any other.
     fn is_discarded_branch(&self, stalls: &StallRecords, head_id: GroupId) -> bool {
-        let statements = self.list_ticket_evidence().unwrap_or_default();
+        let statements = self.list_closing_evidence().unwrap_or_default();
         let count_successors = |previous| stalls.values().filter(|record| record.previous_group == previous).count();
         let has_sibling = |id| stalls.get(&id).is_some_and(|record| count_successors(record.previous_group) > 1);
         iter_chain(stalls, head_id).take_while(|id| statements.contains_key(id)).any(has_sibling)

@@ -203,14 +203,43 @@ async fn stall_of_a_sleeping_till_is_not_reported_as_open() {
 
 /// Returns the till and the other staff of a stall without a sale.
 async fn open_stall_with_four_voters() -> (Device, [Device; 3]) {
+    open_stall_with_voting_staff().await
+}
+
+async fn open_stall_with_voting_staff<const STAFF_COUNT: usize>() -> (Device, [Device; STAFF_COUNT]) {
     let (till, ..) = open_vendor_stall();
-    let staff = [(); 3].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
+    let staff = [(); STAFF_COUNT].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
     let create_invite = || till.get_group().create_invite().unwrap();
     for group in staff.each_ref().map(|device| device.node.join_group(&create_invite(), "staff").unwrap()) {
         wait_for_phase(&group, Phase::Voting).await;
     }
-    wait_for_engine(&till.get_group(), |engine, now| engine.get_status(now).voter_count == 4).await;
+    wait_for_engine(&till.get_group(), |engine, now| engine.get_status(now).voters.len() == STAFF_COUNT + 1).await;
     (till, staff)
+}
+
+#[tokio::test]
+async fn suspended_voter_opens_no_second_counter() {
+    let (till, [mut staff, _others @ ..]) = open_stall_with_voting_staff::<4>().await;
+    let (stall, key) = (till.get_group(), staff.node.get_public_key());
+    staff.node.enter_background().await;
+    wait_for_engine(&stall, |engine, now| !engine.get_status(now).voters.contains(&key)).await;
+    staff.restart_node(LOOPBACK_UNICAST);
+    match staff.node.open_stall(&issue_vendor_identity()) {
+        Ok(group) => assert_eq!(group.get_id(), stall.get_id()),
+        Err(error) => assert_eq!(error.get_code(), "not_caught_up", "{error}"),
+    }
+}
+
+#[tokio::test]
+async fn new_stall_names_the_tills_own_counter_of_two_with_one_predecessor() {
+    let (till, _, staff) = open_vendor_stall();
+    let joined = join_staff(&staff, &till.get_group()).await;
+    dissolve_group(&till.get_group()).await;
+    wait_for_phase(&joined, Phase::Dissolved).await;
+    let [own, other] = [&till, &staff].map(open_stall);
+    dissolve_group(&join_staff(&till, &other).await).await;
+    dissolve_group(&own).await;
+    assert_eq!(get_previous_group(&open_stall(&till)), Some(own.get_id()));
 }
 
 #[tokio::test]

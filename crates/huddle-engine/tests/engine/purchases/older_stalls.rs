@@ -1,7 +1,9 @@
 //! What the nodes of a version-3 stall do, whose ledger rules cannot change.
 
+use huddle_types::{Currency, Genesis, GroupVersion, KeySeed, TicketRevocation, VendorIdentity};
+
 use super::*;
-use crate::roster::create_version_3_group;
+use crate::roster::{create_group_with_genesis, create_version_3_group};
 
 fn open_version_3_stall(wallet: &Arc<Wallet>) -> Stall {
     let issuer = Some(derive_key(FOUNDER).get_public_key());
@@ -78,4 +80,48 @@ fn each_ticket_gets_back_what_it_paid_if_both_had_paid_before() {
     let remaining = refund_divided_purchase(&[0, 1]);
     assert_eq!(remaining.iter().sum::<u64>(), 5000);
     assert_eq!(remaining, [500, 4500], "bug 227: a ticket got the other ticket's part");
+}
+
+#[test]
+fn till_with_staff_can_leave_only_once_its_store_is_restored() {
+    let (name, issuer) = ("Tacos".parse().unwrap(), derive_key(FOUNDER));
+    let identity = VendorIdentity::issue(name, Currency::default(), 4000, KeySeed([2; 32]), &issuer);
+    let settings = GroupSettings { issuer: Some(identity.issuer), ..Default::default() };
+    let mut network = create_group_with_genesis(settings, |genesis| {
+        identity.sign_stall(Genesis { version: GroupVersion::V3, ..genesis }, None)
+    });
+    network.start_member();
+    network.wait_for_phase(1, Phase::Following);
+    network.devices[0].engine.leave(network.now).unwrap_err();
+
+    network.replace_device(0, network.devices[0].disk.store.create_copy().into());
+    network.run_for(Duration::from_secs(5));
+    network.devices[0].engine.leave(network.now).unwrap();
+    network.run_for(Duration::from_secs(60));
+    assert_eq!(network.devices[0].engine.get_phase(), Phase::Leaving);
+    assert!(!network.devices[0].engine.is_needed_leaver(network.now));
+    assert!(!network.devices[1].engine.has_ended());
+}
+
+fn revoke_ticket_at_version_2_stall() -> huddle_engine::Result<bool> {
+    let revocation = TicketRevocation::sign(issue_ticket(0, 100).ticket.key, &derive_key(FOUNDER));
+    let settings = GroupSettings { issuer: Some(revocation.issuer), ..Default::default() };
+    let mut network = create_group_with_genesis(settings, |genesis| Genesis {
+        version: GroupVersion::V2,
+        extension: Default::default(),
+        ..genesis
+    });
+    network.devices[0].engine.submit_revocation(network.now, &revocation)
+}
+
+#[test]
+fn version_2_stall_reports_that_it_cannot_block_a_ticket() {
+    let message = revoke_ticket_at_version_2_stall().unwrap_err().to_string();
+    assert!(message.contains("still accepts the ticket"), "{message}");
+}
+
+#[test]
+#[should_panic(expected = "bug 706")]
+fn version_2_stall_blocks_a_ticket() {
+    revoke_ticket_at_version_2_stall().expect("bug 706");
 }
