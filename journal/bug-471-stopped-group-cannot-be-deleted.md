@@ -8,4 +8,6 @@ Found by the core tester, a model. `dissolve` and `leave` stayed pending, and `d
 
 **Test.** `restored_sole_voter_is_not_a_needed_leaver`.
 
-**Costs and dropped attempts.** The till of a stall from before version 4 with other staff still refuses `leave`, and therefore `delete`.
+**Stalls from before version 4.** Their till refuses `leave` while it has other staff, so a restored one could still not delete. That refusal no longer applies
+once too many stores are lost. The test is `till_with_staff_can_leave_only_once_its_store_is_restored`. On real processes with a stall of 0.2.0, the till left
+and deleted it, and the staff kept both sales and reopened.
