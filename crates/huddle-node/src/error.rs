@@ -44,6 +44,11 @@ pub enum Error {
     #[error("this device is still a member of the group; delete it once a leave or a dissolution is complete")]
     GroupActive,
     #[error(
+        "the group may still need this device's vote or its copy of the log; wake the group in range of its members \
+         until the leave and the handover are complete, or delete it 24 hours after its last block"
+    )]
+    LeaverNeeded,
+    #[error(
         "deleting the group discards this device's history, receipts and statement; save what you need, then confirm"
     )]
     GroupHasRecords,
@@ -69,7 +74,7 @@ impl Error {
             Self::GroupUnavailable { .. } => "group_unavailable",
             Self::StallQuorumTimeout(_) => huddle_engine::Error::NotCaughtUp.get_code(),
             Self::PurchaseAtOtherStall { .. } => "ambiguous_group",
-            Self::GroupActive => "group_active",
+            Self::GroupActive | Self::LeaverNeeded => "group_active",
             Self::GroupHasRecords => "group_has_records",
             Self::QuotaExceeded { .. } => "quota_exceeded",
         }
@@ -84,6 +89,7 @@ impl Error {
             Self::DirectoryInUse(_)
             | Self::PurchaseAtOtherStall { .. }
             | Self::GroupActive
+            | Self::LeaverNeeded
             | Self::GroupHasRecords
             | Self::QuotaExceeded { .. } => ErrorClass::Conflict,
             _ => ErrorClass::Internal,

@@ -36,6 +36,8 @@ pub(super) struct Barriers {
     pub last_passed: u64,
     /// The log's length when `last_passed` was passed.
     passed_length: u64,
+    /// The last passed barrier that has a proof. A closed account passes its own without one.
+    last_proven: u64,
     /// The last barrier whose entries clients see.
     last_reported: u64,
     /// The barriers that clients wait for, oldest first.
@@ -141,6 +143,9 @@ impl Engine {
                 return;
             }
             (self.barriers.last_passed, self.barriers.last_covered) = (last_covered, None);
+            if self.ledger.is_dissolved() || !self.is_closed_nonvoter() {
+                self.barriers.last_proven = last_covered;
+            }
             self.barriers.passed_length = self.ledger.log().length();
             // An own event may have just ordered a refund, which the tickets must show before a request is judged.
             self.return_ticket_value();
@@ -152,7 +157,7 @@ impl Engine {
     /// Notifies the clients whose barriers were passed or have timed out.
     pub(super) fn report_barriers(&mut self) {
         if self.is_current() && self.report.head.length >= self.barriers.passed_length {
-            self.barriers.last_reported = self.barriers.last_passed;
+            self.barriers.last_reported = self.barriers.last_proven;
         }
         while let Some(&Barrier { number, deadline }) = self.barriers.awaited.front()
             && (number <= self.barriers.last_reported || self.check_timer(deadline))

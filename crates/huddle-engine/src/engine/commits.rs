@@ -107,10 +107,13 @@ impl Engine {
         }
     }
 
+    pub(super) fn has_storage_fault(&self) -> bool {
+        self.fault.as_ref().is_some_and(|fault| fault.code == STORAGE_FAULT_CODE)
+    }
+
     /// Returns whether only a storage fault keeps this account from taking part in its group.
     pub fn is_member_awaiting_storage(&self) -> bool {
-        self.fault.as_ref().is_some_and(|fault| fault.code == STORAGE_FAULT_CODE)
-            && !(self.ledger.is_closed() || self.local.is_leaving || self.is_account_closed())
+        self.has_storage_fault() && !(self.ledger.is_closed() || self.local.is_leaving || self.is_account_closed())
     }
 
     pub(super) fn sync_if_due(&mut self) -> StoreResult<()> {

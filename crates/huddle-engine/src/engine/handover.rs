@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use huddle_link::MemberId;
 use huddle_store::Table;
-use huddle_types::{Checkpoint, Height, Instant, Item, RemovalReason, RosterChange, get_quorum};
+use huddle_types::{Checkpoint, Height, Instant, Item, RemovalReason, RosterChange, TimestampMs, get_quorum};
 
 use super::Engine;
 use super::log_handover::LogHandover;
@@ -16,6 +16,8 @@ use crate::{Notification, Phase};
 const PENDING_HANDOVER: Table<(), bool> = Table::new("engine.pending_handover");
 /// The ledger's height at the last request to leave.
 const LEAVE_HEIGHT: Table<(), Height> = Table::new("engine.leave_height");
+/// The wall clock's reading at the last request to leave.
+const LEAVE_TIME: Table<(), TimestampMs> = Table::new("engine.leave_time");
 
 /// How long a node that is no longer needed still answers requests, so that slower members can finish the last block.
 const HANDOVER_TIME: Duration = Duration::from_secs(2);
@@ -39,6 +41,8 @@ pub(super) struct Handover {
     pub log: Option<LogHandover>,
     /// Whether `log` is running in [`Phase::Left`], which keeps the radio on.
     pub is_resumed: bool,
+    /// Whether a leave has cancelled a join, which may have interrupted the [`HANDOVER_TIME`] of an earlier leave.
+    pub has_cancelled_join: bool,
     /// How many catch-up requests this node has served, and until when their senders may send more.
     service: (u64, Instant),
 }
@@ -59,24 +63,48 @@ impl Engine {
     pub(super) fn save_pending_handover(&mut self) {
         self.store.put_row(&PENDING_HANDOVER, &(), &true);
         self.store.put_row(&LEAVE_HEIGHT, &(), &self.ledger.height());
+        self.store.put_row(&LEAVE_TIME, &(), &self.get_wall_time_ms());
     }
 
-    /// Returns whether the group may need the vote of this node, which has asked to leave and is still in the roster.
+    /// Returns whether the group may need the vote or the records of this node, which has asked to leave.
     ///
-    /// A group that has ordered a block since the request had a quorum, and has retained this voter. That the node hears
-    /// no quorum at `now` then shows only that it is out of range or has just restarted.
+    /// A group that has ordered a block since the request had a quorum. That the node hears no quorum at `now` then shows
+    /// only that it is out of range or has just restarted. A node with a storage fault hears nothing.
     pub fn is_needed_leaver(&self, now: Instant) -> bool {
-        if self.lifecycle.phase != Phase::Leaving || self.ledger.roster().find_voter_by_key(&self.key).is_none() {
+        let is_leaver = match self.lifecycle.phase {
+            Phase::Halted => self.has_storage_fault() && self.has_ended() && !self.ledger.is_closed(),
+            phase => matches!(phase, Phase::Leaving | Phase::Left),
+        };
+        if !is_leaver || !(self.has_needed_vote() || self.has_unconfirmed_log()) {
             return false;
         }
-        // No vote restarts a group that has lost too many stores.
-        if self.assess_renewal_need() == Need::Unsafe {
-            return false;
-        }
-        let leave_height = self.store.get_row(&LEAVE_HEIGHT, &()).ok().flatten();
-        let is_retained = self.is_account_closed() || leave_height.is_some_and(|height| height < self.ledger.height());
-        let block_age_ms = self.get_wall_time_ms().saturating_sub(self.ledger.ordering().block_time_ms);
-        is_retained && Duration::from_millis(block_age_ms) < ABANDONMENT_TIMEOUT || self.count_needed_voters(now) == 0
+        let now_ms = self.wall_clock.get_unix_time_ms(now);
+        let is_recent = |age_ms| Duration::from_millis(age_ms) < ABANDONMENT_TIMEOUT;
+        let has_recent_block = is_recent(now_ms.saturating_sub(self.ledger.ordering().block_time_ms));
+        let has_later_block =
+            matches!(self.store.get_row(&LEAVE_HEIGHT, &()), Ok(Some(height)) if height < self.ledger.height());
+        // This bounds the age of a later block even if the wall clock is ahead of the group's.
+        let has_recent_request =
+            matches!(self.store.get_row(&LEAVE_TIME, &()), Ok(Some(time_ms)) if is_recent(now_ms.abs_diff(time_ms)));
+        has_recent_block && (has_later_block || self.is_account_closed() || self.has_storage_fault())
+            || has_recent_request && has_later_block
+            || self.lifecycle.phase == Phase::Leaving && self.count_needed_voters(now) == 0
+    }
+
+    /// Returns whether this key is in the roster or a pending checkpoint adds it, unless the group has lost too many stores.
+    fn has_needed_vote(&self) -> bool {
+        let added = self.ledger.get_pending_checkpoint().into_iter().flat_map(|checkpoint| &checkpoint.change.added);
+        self.lifecycle.phase != Phase::Left
+            && self.ledger.roster().voters.iter().chain(added).any(|voter| voter.key == self.key)
+            && self.assess_renewal_need() != Need::Unsafe
+    }
+
+    /// Returns whether this former member has yet to complete its handover to a group that continues.
+    fn has_unconfirmed_log(&self) -> bool {
+        self.is_account_closed()
+            && !self.is_customer()
+            && !self.ledger.is_dissolved()
+            && self.store.get_row(&PENDING_HANDOVER, &()) != Ok(None)
     }
 
     /// Returns whether this node, which has reached the terminal `phase`, has served the others for long enough.
@@ -95,7 +123,8 @@ impl Engine {
                 && matches!(self.lifecycle.phase, Phase::Voting | Phase::Suspending | Phase::Leaving)
                 && self.ledger.roster().voters.len() > 1;
             let handover = &mut self.lifecycle.handover;
-            handover.deadline = Some(self.now + if is_serving { HANDOVER_TIME } else { Duration::ZERO });
+            let should_serve = is_serving || handover.has_cancelled_join;
+            handover.deadline = Some(self.now + if should_serve { HANDOVER_TIME } else { Duration::ZERO });
             handover.closing_deadline = is_closing.then_some(self.now + CLOSING_TIME);
         }
         if self.check_timer(self.lifecycle.handover.closing_deadline) {

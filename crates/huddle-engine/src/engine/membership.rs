@@ -1,6 +1,7 @@
 //! Joining, sleeping, resuming and leaving.
 
 mod dissolve_vote;
+mod fallback_invites;
 mod presence_check;
 
 use std::collections::BTreeMap;
@@ -155,10 +156,16 @@ impl Engine {
     }
 
     /// Closes the account after its pending submissions. The phase ends at [`Phase::Left`], at once if this
-    /// cancels a join that the group has not answered.
+    /// cancels a newcomer's join that the group has not answered. It also cancels a former member's.
     pub fn leave(&mut self, now: Instant) -> Result<()> {
         self.begin_call(now);
         self.end_sleep()?;
+        if self.has_unsigned_rejoin() {
+            self.save_membership_request(None, true, None)?;
+            self.lifecycle.handover.has_cancelled_join = true;
+            self.update_phase();
+            return Ok(());
+        }
         // A lost store may have reopened an account that this one shows as leaving or closed.
         let is_unattested = self.is_unattested_backup();
         if !self.local.is_leaving || is_unattested || self.may_have_superseded_request() {
@@ -182,6 +189,14 @@ impl Engine {
             self.update_phase();
         }
         Ok(())
+    }
+
+    /// Returns whether the account is closed, and its pending join has no entry and no request that waits for it.
+    fn has_unsigned_rejoin(&self) -> bool {
+        self.local.join.is_some()
+            && self.outbox.list_indices().is_empty()
+            && self.find_own_account_state().is_some_and(|account| account.status == AccountStatus::Left)
+            && !(self.is_unattested() || self.has_restored_request() || self.ledger.is_dissolved())
     }
 
     /// Makes a client's request to join or leave durable, or else leaves the stored request unchanged.
@@ -234,7 +249,7 @@ impl Engine {
         let is_promotion = is_invite && self.is_customer();
         let needs_invite = self.may_lack_leave() || self.has_other_refused_join(&admission);
         if !(self.may_need_rejoin() || is_invite && needs_invite || is_promotion && !self.has_ended()) {
-            return Ok(());
+            return if is_invite { self.save_fallback_invite(admission) } else { Ok(()) };
         }
         // Only a whole leave ends a member's role and hands over its history.
         let is_demotion = !self.is_customer() && self.ledger.genesis().admits_as_customer(&admission.credential);
@@ -247,6 +262,9 @@ impl Engine {
         self.check_former_role(&admission)?;
         let join = Join { name: Name::parse_typed(name).map_err(Error::for_parameter("name"))?, admission };
         let was_leaving = self.local.is_leaving;
+        if self.local.join.is_none() || was_leaving {
+            self.delete_fallback_invites();
+        }
         self.save_membership_request(Some(join), false, None)?;
         if was_leaving {
             self.queue_leave_cancellation();
@@ -300,6 +318,8 @@ impl Engine {
         let result = self.ledger.check_join(&self.key, &join.admission);
         let is_premature = result == Err(Rejection::InvalidInvite) && self.may_lack_host(&join.admission);
         let is_fresh = self.recovery.is_fresh || self.recovery.has_ordered_entry;
+        // Requests between two leaves need the join between them.
+        let must_reopen = !self.local.is_leaving || self.outbox.iter_unassigned().next().is_some();
         match if is_premature { Ok(()) } else { result } {
             Ok(()) if self.find_pending_membership_operation().is_none() => {
                 self.queue_operation(Operation::Join(Box::new(join)));
@@ -307,7 +327,7 @@ impl Engine {
             Ok(()) => {}
             // The ledger may precede a `Leave` from a store that was deleted since.
             Err(Rejection::AlreadyMember) if !is_fresh && !self.local.is_leaving => {}
-            Err(Rejection::AlreadyMember) if self.has_pending_leave() && !self.local.is_leaving => {}
+            Err(Rejection::AlreadyMember) if self.has_pending_leave() && must_reopen => {}
             Err(Rejection::AlreadyMember | Rejection::SenderClosed) => {
                 self.local.join = None;
                 self.save_local_state();
@@ -319,11 +339,26 @@ impl Engine {
                 self.recovery.attestation.is_join_refused = true;
                 return false;
             }
+            Err(_) if self.use_fallback_invite() => return self.queue_join(),
             Err(rejection) if self.get_own_account().is_some() => self.cancel_rejoin(&Error::Refused(rejection.into())),
             Err(rejection) => {
                 self.fail_unexecuted_submissions(&Error::Refused(rejection.into()));
                 self.halt("join_rejected", format!("the group refuses the join: {rejection}"));
             }
+        }
+        true
+    }
+
+    /// Gives the pending join the first of `admissions` that the ledger accepts, and returns whether there is one.
+    pub(super) fn replace_join_admission(&mut self, admissions: Vec<Admission>) -> bool {
+        let admission = admissions.into_iter().find(|admission| self.ledger.check_join(&self.key, admission).is_ok());
+        let Some((join, admission)) = self.local.join.as_mut().zip(admission) else { return false };
+        join.admission = admission;
+        self.save_local_state();
+        // The refused `Join` of an existing account consumes its nonce, and the later entries execute.
+        if self.order.own_account.is_none() {
+            self.outbox.revoke_nonces_from(0);
+            self.carry_schedule = Default::default();
         }
         true
     }

@@ -131,15 +131,19 @@ impl Engine {
     /// Returns whether the order holds something that this node signed after the proof started, or can hold nothing more
     /// for this account.
     pub(super) fn check_freshness(&mut self) -> bool {
-        // A leaver that the roster retains can still have an event ordered.
-        let is_voter = self.creator.voter.is_some() && self.get_own_account().is_some_and(|own| !own.is_expelled());
-        if self.recovery.has_ordered_entry || self.ledger.is_dissolved() || self.is_closure_confirmed() && !is_voter {
+        if self.recovery.has_ordered_entry || self.ledger.is_dissolved() || self.is_closed_nonvoter() {
             return true;
         }
         let Some(next_event) = self.create_barrier() else { return false };
         self.recovery.barrier.take_if(|barrier| barrier.voter != next_event.voter);
         let barrier = *self.recovery.barrier.get_or_insert(next_event);
         self.is_sole_voter() || self.check_barrier(barrier)
+    }
+
+    /// Returns whether the group orders nothing that this node signs. It does order the events of a retained leaver.
+    pub(super) fn is_closed_nonvoter(&self) -> bool {
+        let is_voter = self.creator.voter.is_some() && self.get_own_account().is_some_and(|own| !own.is_expelled());
+        self.is_closure_confirmed() && !is_voter
     }
 
     /// Returns whether this node, which has no voter id, can become current only through another salted entry.

@@ -105,15 +105,10 @@ impl Engine {
 
     /// Continues a join, whose ticket the group refuses for good, with another ticket. Returns false if it refuses all.
     pub(super) fn replace_join_ticket(&mut self) -> bool {
-        let admission = (self.list_accepted_tickets().iter().filter(|held| !held.is_blocked))
+        let admissions = (self.list_accepted_tickets().iter().filter(|held| !held.is_blocked))
             .map(|held| Admission::from_ticket(self.ledger.group(), &self.key, &held.bearer))
-            .find(|admission| self.ledger.check_join(&self.key, admission).is_ok());
-        let Some((join, admission)) = self.local.join.as_mut().zip(admission) else { return false };
-        join.admission = admission;
-        self.save_local_state();
-        self.outbox.revoke_nonces_from(0);
-        self.carry_schedule = Default::default();
-        true
+            .collect();
+        self.replace_join_admission(admissions)
     }
 
     /// Returns the draws that `transfer` would get now, and records none.

@@ -7,6 +7,7 @@ mod gaps;
 mod handover;
 mod lag;
 mod last_copy;
+mod leaving;
 mod network;
 mod newcomers;
 mod older_groups;

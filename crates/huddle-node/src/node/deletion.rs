@@ -10,7 +10,7 @@ use crate::error::{Error, PathContext, Result};
 
 impl Node {
     /// Deletes the files of a group that this node has left or asked to leave, or that has ended, halted for good or failed
-    /// to open. The other members are not told. It refuses a leaver whose vote the group may need, and a store that
+    /// to open. The other members are not told. It refuses a leaver whose vote or log the group may need, and a store that
     /// does not open, unless it is damaged or has an unknown format.
     ///
     /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
@@ -28,9 +28,11 @@ impl Node {
                 phase => matches!(phase, Phase::Leaving | Phase::Left | Phase::Expelled | Phase::Dissolved),
             })
         });
-        let is_needed_voter = matches!(group.read(|engine, now| Ok(engine.is_needed_leaver(now))), Ok(true));
-        if matches!(is_deletable, Ok(false)) || is_needed_voter {
+        if matches!(is_deletable, Ok(false)) {
             return Err(Error::GroupActive);
+        }
+        if matches!(group.read(|engine, now| Ok(engine.is_needed_leaver(now))), Ok(true)) {
+            return Err(Error::LeaverNeeded);
         }
         let empty_status = status.filter(|status| status.log_head.length == 0 && status.pending_count == 0);
         let has_failed_store = !self.device.runtime.directory.list_failed_stores(group_id)?.is_empty();

@@ -1,0 +1,12 @@
+# Bug 722: `delete` during a handover destroyed the only copy of final entries
+
+- **Found by** the core tester, a model.
+- **Symptom.** A founder's `leave` timed out while the only other member was fetching the log, and its user deleted the group. 5,457 of
+  6,013 entries were then on no device.
+- **Cause.** `delete` asked whether the group needs the leaver's vote, but not whether it needs its records.
+- **Fix.** One rule covers both: `delete` refuses a leaver that is a voter or whose handover is incomplete, also if that has timed out.
+- **Cost.** A leaver that goes out of range before the confirmation can delete the group only after a `wake` in range, or 24 hours after
+  the last block. Customers hand over nothing, and are not affected.
+- **Not covered.** A dissolution has no handover, so `delete` of a dissolved group does not wait for members that still fetch its log.
+- **Tests.** `leaver_is_needed_until_a_member_confirms_its_log`, `unconfirmed_log_of_an_abandoned_group_is_not_needed` and
+  `no_leaver_is_needed_after_all_members_have_left`.

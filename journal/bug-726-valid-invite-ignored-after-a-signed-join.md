@@ -1,0 +1,10 @@
+# Bug 726: a valid invite was ignored once the `Join` was signed
+
+- **Found by** the core tester, a model.
+- **Symptom.** Two newcomers used one invite without a quorum, and the second then joined with a new one. It halted with `join_rejected`,
+  and its payment failed as `invite_used`.
+- **Cause.** The fix of bug 152 replaced only an unsigned join that the ledger already refused. Otherwise `join` discarded the invite.
+- **Fix.** The node stores each further invite. Once the refusal of the pending join is final, it signs a `Join` with the first that the
+  ledger accepts. Replacing the join at once would be wrong: it may still execute, and the new invite may be the used one.
+- **Cost.** A new table in the store, `engine.fallback_invites`.
+- **Test.** `newcomer_joins_with_any_valid_one_of_its_invites`.
