@@ -48,3 +48,13 @@ The first two campaigns were stopped with runs in progress, which are likelier t
 
 **Two lossy hops.** At `cdc6b28`, seeds 1 to 3 of the expected-failure test took 76 s, 295 s and over 300 s. Members at the ends never see a full channel, so they mark no flooder and serve them. Members in the middle
 also mark honest newcomers. In seed 3, suspensions left a third of a roster dishonest. No fix for the marking was tried.
+
+**Last campaigns.** None of 1,022 completed runs had a violation or was stuck, and 16 were slow. Most of them had small groups. No slow run was traced.
+
+| Build | Members | Runs | Slow | Slowest, after the load |
+| --- | --- | --- | --- | --- |
+| Release 0.4.0, from seed 66100000 | Any | 98 | 5 | 66100022: 472 s, with 8 flooders among 60 members and 40% loss |
+| With the fix of bug 478, from 662130000 | 13 | 170 | 7 | 662130100: 334 s, with a flood on a shared unicast channel |
+| The same, from 66270000 | 7 | 754 | 4 | 66270534: 142 s, at 250 kbit/s |
+
+Seeds 66100006 and 66100073 were still running when the first campaign was stopped, 18 minutes after its time limit. They may be stuck.
