@@ -4,4 +4,5 @@
 - **Symptom.** For two concatenated files from a spreadsheet, `issuer vendor --csv` signed an identity named `name`.
 - **Cause.** The second header starts with a byte order mark, so the check of bug 580 did not match it.
 - **Fix.** The reader removes that mark at the start of every line, for all commands. The repeated header is then refused with its row number.
-- **Test.** Two cases in `rule_header_and_row_count_of_a_table_are_not_issued_as_vendors`.
+- **Second fix.** The tester of the client fixes, a model, joined the files without a line break. A cell that ends in that mark and the first column's title is refused too.
+- **Test.** Three cases in `rule_header_and_row_count_of_a_table_are_not_issued_as_vendors`.

@@ -5,4 +5,5 @@
 - **Cause.** `statement`, `receipt` and `export` protected only proofs.
 - **Fix.** They refuse with `file_exists` to replace a key file, or a CSV file with a column `ticket`, `vendor` or `top_up`.
 - **Rejected.** Refusing every existing file would break repeated exports to one path, and the replacement of a truncated statement.
+- **Limit.** They replace any other file that `--output` names, also one in a node's data directory.
 - **Test.** `saved_records_replace_no_key_and_no_issued_batch`.

@@ -197,8 +197,12 @@ fn fit_row(mut row: Row, format: &RowFormat) -> Result<Row> {
     };
     let is_misaligned =
         delimiter == b',' && row.cells.len() != columns.len() && row.cells.windows(2).any(may_split_number);
+    let is_first_title =
+        |text: &str| is_column_title(&text.trim_matches('"').to_lowercase(), &columns[0], format.units);
     let cause = if row.cells.iter().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
         "the text is not UTF-8; save the file as \"CSV UTF-8\""
+    } else if row.cells.iter().filter_map(|cell| cell.rsplit_once('\u{feff}')).any(|(_, rest)| is_first_title(rest)) {
+        "it ends in the header of another file; put a line break between the files, and delete that header"
     } else if has_ditto_marks(&row, last_named_index + 1, delimiter) {
         "a double quote that is a whole cell hides the following cells; close its double quote, or replace a ditto mark with its value"
     } else if has_surplus || is_misaligned {

@@ -353,6 +353,8 @@ async fn rule_header_and_row_count_of_a_table_are_not_issued_as_vendors() {
         assert!(output.stderr.contains(&format!("row {row_number}: it is a table's")), "{content}: {output:?}");
         assert!(!operator.get_path("vendors.csv").exists());
     }
+    operator.write_file("names.csv", "\u{feff}name\r\nTacos\u{feff}Name\r\nBeer");
+    assert!(operator.run_command(line).await.stderr.contains("row 2: it ends in the header of another file"));
     operator.write_file("names.csv", "name\n- Tacos -\n🌮\nNo Name\n2 Rows\n(Beer)\n");
     assert_eq!(operator.run_text(line).await, "Issued 5 vendor identities to vendors.csv.");
 }
