@@ -24,7 +24,8 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use self::stores::{OpenError, add_counter};
 use crate::clock::Clock;
 use crate::directory::{
-    DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, SubmissionFiles, create_private_file, load_or_create_key,
+    DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, SubmissionFiles, check_existence, create_private_file,
+    generate_key, load_key, store_key,
 };
 use crate::error::{Error, PathContext, Result};
 use crate::group::{Group, MIN_PAUSE};
@@ -104,12 +105,15 @@ impl Node {
     pub fn open(config: NodeConfig, transport: Arc<dyn Transport>) -> Result<Self> {
         let directory = DataDirectory::open(&config.data_directory)?;
         let key_path = config.data_directory.join(KEY_FILE_NAME);
-        let has_stored_key = key_path.exists();
-        let secret_key = load_or_create_key(&key_path)?;
+        let has_stored_key = check_existence(&key_path)?;
+        let secret_key = if has_stored_key { load_key(&key_path)? } else { generate_key() };
         let (state_directory, is_first_start) =
             StateDirectory::open(config.state_directory, &secret_key.get_public_key())?;
-        if has_stored_key && is_first_start {
-            TicketFile::record_key_import(&config.data_directory, &state_directory.get_ticket_counter_path())?;
+        if !has_stored_key {
+            // If the key were stored before its state directory, a failed start would make it look imported.
+            store_key(&key_path, &secret_key)?;
+        } else if is_first_start {
+            TicketFile::record_key_import(&state_directory.get_ticket_counter_path())?;
         }
         let (timer, counters) = Default::default();
         let tickets = Arc::new(TicketFile::open(&config.data_directory, state_directory.get_ticket_counter_path()));

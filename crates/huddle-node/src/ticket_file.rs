@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use huddle_engine::{Error as EngineError, HeldTicket, TicketStore, TicketUsage};
 use huddle_ledger::{Proof, verify_proof_file};
@@ -32,7 +33,7 @@ const REPLACEMENT_ADVICE: &str = "have the issuer replace the tickets";
 pub(crate) struct TicketFile {
     path: PathBuf,
     counter_path: PathBuf,
-    has_imported_key: bool,
+    has_imported_key: AtomicBool,
     /// The error says why the tickets are unavailable.
     state: Mutex<Result<State, String>>,
 }
@@ -167,7 +168,7 @@ impl TicketFile {
         let file = Self {
             path: data_directory.join(FILE_NAME),
             counter_path,
-            has_imported_key,
+            has_imported_key: has_imported_key.into(),
             state: Mutex::new(Err(String::new())),
         };
         let state = file.load_state().inspect_err(|error| tracing::warn!(%error, "the tickets are unavailable"));
@@ -175,11 +176,8 @@ impl TicketFile {
         file
     }
 
-    /// Records that the key comes from another device, unless its tickets came with it: they then show that themselves.
-    pub fn record_key_import(data_directory: &Path, counter_path: &Path) -> Result<()> {
-        if data_directory.join(FILE_NAME).exists() {
-            return Ok(());
-        }
+    /// Records that the key may come from another device, until [`Self::confirm_upgrade`].
+    pub fn record_key_import(counter_path: &Path) -> Result<()> {
         write_private_file(&counter_path.with_file_name(IMPORT_MARKER_NAME), &[])
     }
 
@@ -198,9 +196,15 @@ impl TicketFile {
     }
 
     /// Makes the tickets from release 0.1 spendable. The user must know that the file is not a backup that precedes a
-    /// payment, or else the device signs value over twice.
+    /// payment, or else the device signs value over twice. That release had no state directory, so its key looks imported.
     pub fn confirm_upgrade(&self) -> Result<()> {
-        Ok(self.update_tickets(&mut |tickets| tickets.iter_mut().for_each(|held| held.is_unconfirmed = false))?)
+        self.update_tickets(&mut |tickets| tickets.iter_mut().for_each(|held| held.is_unconfirmed = false))?;
+        let marker_path = self.counter_path.with_file_name(IMPORT_MARKER_NAME);
+        if marker_path.exists() {
+            std::fs::remove_file(&marker_path).with_path(&marker_path)?;
+        }
+        self.has_imported_key.store(false, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Blocks the tickets that one of `revocations` names.
@@ -325,7 +329,7 @@ impl TicketFile {
 
 impl TicketStore for TicketFile {
     fn has_imported_key(&self) -> bool {
-        self.has_imported_key
+        self.has_imported_key.load(Ordering::Relaxed)
     }
 
     fn list_tickets(&self) -> Vec<HeldTicket> {
