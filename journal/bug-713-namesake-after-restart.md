@@ -7,3 +7,10 @@
   does not supply the delay that it asserts.
 - **Cost.** On such a node out of range, a command with a name is stored 3 s later, also with `--no-wait`. `@id` and keys do not wait.
 - **Limit.** Bug 249 remains for a node that sleeps, has not noticed an outage, or hears no quorum within those 3 s.
+
+## Follow-up
+
+Found by the tester of the client fixes, a model, before the release.
+
+- **Still open, as part of bug 249.** At 1200 ms of one-way delay, `pay Ben` directly after a restart paid the old namesake in 2 of 2 runs. At 800 ms it did not.
+  A longer wait would delay every such payment out of range, and was not tried.

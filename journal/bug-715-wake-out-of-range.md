@@ -6,3 +6,12 @@
 - **Test.** `wake_of_a_running_node_succeeds_only_with_a_quorum`.
 - **Cost.** One round of ordering for a `wake` of a node that is awake.
 - **Limit.** `is_current` stays true on a running node out of range, so its reads give no notice.
+
+## Follow-up
+
+Found by the tester of the client fixes, a model, before the release.
+
+- **Regression.** If ordering took over 3 s, `wake` exited with 4 although payments became final. Each retry started a new barrier, which timed out too.
+- **Fix.** The retries pass the new query parameter `wait_ms`, which extends a barrier's timeout to 20 s.
+- **Test.** `wake_succeeds_if_a_round_trip_exceeds_the_default_barrier_timeout`.
+- **Cost.** A running node of 0.4.0 refuses that parameter, so there this release's `wake` fails with an error after 3 s without a quorum.

@@ -77,7 +77,13 @@ impl GroupClient {
 
     /// Like [`Self::list_accounts`], once the node holds every entry that is final at any member now.
     pub async fn list_accounts_after_barrier(&self) -> Result<AccountList> {
-        fetch_json(self.build_request(Method::GET, "/accounts").query(&crate::AccountsQuery { barrier: true })).await
+        self.list_accounts_with_barrier_timeout(None).await
+    }
+
+    /// Like [`Self::list_accounts_after_barrier`]. `wait_ms` extends its timeout of 3 s.
+    pub async fn list_accounts_with_barrier_timeout(&self, wait_ms: Option<u64>) -> Result<AccountList> {
+        let query = crate::AccountsQuery { barrier: true, wait_ms };
+        fetch_json(self.build_request(Method::GET, "/accounts").query(&query)).await
     }
 
     /// Signs a single-use invite.

@@ -152,6 +152,8 @@ impl WaitQuery {
 pub struct AccountsQuery {
     /// Wait for every entry that is final at any member, or fail with `not_caught_up` after 3 s. It wakes an idle group.
     pub barrier: bool,
+    /// Extends the timeout of `barrier` to this many milliseconds, at most 20000.
+    pub wait_ms: Option<u64>,
 }
 
 /// Selects a prefix of the log.

@@ -196,17 +196,20 @@ pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
         let has_ended = |status: &Status| matches!(status.phase, Phase::Left | Phase::Dissolved);
         // Only a wake from `Asleep` starts a new proof of being current. Any other node keeps its phase out of range.
         let mut has_caught_up = group.status.phase == Phase::Asleep;
+        let mut wait_ms = None;
         loop {
             let status = group.client.wait_for_status(|status| is_participating(status) || has_ended(status)).await?;
             if has_caught_up || has_ended(&status) {
                 return Ok(status);
             }
             unconfirmed_status = Some(status);
-            has_caught_up = match group.client.list_accounts_after_barrier().await {
+            has_caught_up = match group.client.list_accounts_with_barrier_timeout(wait_ms).await {
                 Err(error) if error.get_code() == huddle_engine::Error::NotCaughtUp.get_code() => false,
                 result => result.map(|_| true)?,
             };
             unconfirmed_status = None;
+            // On a slow link, no barrier passes within the default timeout.
+            wait_ms = Some(huddle_api::WaitQuery::MAX_WAIT_MS);
         }
     };
     let Some(status) = wait.run_with_timeout(wait_until_awake).await? else {

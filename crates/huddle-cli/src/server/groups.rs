@@ -1,12 +1,14 @@
 //! Routes for one group's state and membership.
 
+use std::time::{Duration, Instant};
+
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use huddle_api::{AccountsQuery, DeletionQuery, InviteView};
+use huddle_api::{AccountsQuery, DeletionQuery, InviteView, WaitQuery};
 use huddle_engine::{AccountList, Balance, Engine, EventView, ForkProofView, MemberView, PendingJoin, Status};
 use huddle_ledger::Proof;
-use huddle_node::Node;
+use huddle_node::{Group, Node};
 use huddle_types::PublicKey;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -15,7 +17,9 @@ use utoipa_axum::routes;
 
 use super::error::{ApiError, ApiResult};
 use super::extract::{GroupPath, Json, Path, Query, SelectedGroup};
+use super::submissions::parse_timeout;
 
+const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RECENT_EVENT_COUNT: usize = 400;
 
 #[derive(Deserialize, IntoParams)]
@@ -49,6 +53,26 @@ async fn get_status(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Statu
     Ok(Json(group.get_status()?))
 }
 
+async fn wait_for_requested_barrier(group: &Group, query: AccountsQuery) -> ApiResult<()> {
+    let timeout = parse_timeout(WaitQuery { wait_ms: query.wait_ms.unwrap_or(0) })?;
+    if !query.barrier {
+        return Ok(());
+    }
+    if timeout.is_zero() {
+        return Ok(group.wait_for_barrier().await?);
+    }
+    let deadline = Instant::now() + timeout;
+    let barrier = group.update(|engine, now| Ok(engine.request_barrier(now)))?;
+    // The engine sends no notification for a barrier that passes after its own timeout.
+    loop {
+        match group.read(|engine, _| Ok(engine.has_passed_barrier(barrier)))? {
+            Ok(true) => return Ok(()),
+            Err(error) if Instant::now() >= deadline => return Err(huddle_node::Error::from(error).into()),
+            _ => tokio::time::sleep(BARRIER_POLL_INTERVAL).await,
+        }
+    }
+}
+
 /// Get the account's final and spendable balance
 #[utoipa::path(get, path = "/v1/groups/{group_id}/balance", tag = "group", params(GroupPath, AccountsQuery),
     responses((status = OK, body = Balance)))]
@@ -56,9 +80,7 @@ async fn get_balance(
     SelectedGroup(group): SelectedGroup,
     Query(query): Query<AccountsQuery>,
 ) -> ApiResult<Json<Balance>> {
-    if query.barrier {
-        group.wait_for_barrier().await?;
-    }
+    wait_for_requested_barrier(&group, query).await?;
     Ok(Json(group.read(|engine, _| Ok(engine.get_balance()))?))
 }
 
@@ -78,9 +100,7 @@ async fn list_accounts(
     SelectedGroup(group): SelectedGroup,
     Query(query): Query<AccountsQuery>,
 ) -> ApiResult<Json<AccountList>> {
-    if query.barrier {
-        group.wait_for_barrier().await?;
-    }
+    wait_for_requested_barrier(&group, query).await?;
     Ok(Json(group.update(Engine::list_accounts)?))
 }
 

@@ -116,7 +116,7 @@ async fn list_submissions(
     }))
 }
 
-fn parse_timeout(WaitQuery { wait_ms }: WaitQuery) -> ApiResult<Duration> {
+pub(super) fn parse_timeout(WaitQuery { wait_ms }: WaitQuery) -> ApiResult<Duration> {
     if wait_ms > WaitQuery::MAX_WAIT_MS {
         let message = format!("wait_ms is {wait_ms}; the limit is {}", WaitQuery::MAX_WAIT_MS);
         return Err(ApiError::from_invalid_argument(message));

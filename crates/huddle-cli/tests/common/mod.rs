@@ -76,7 +76,11 @@ pub struct Network {
 
 impl Network {
     pub async fn start() -> Self {
-        let mut command = build_command(&["radio", "--json", "--listen=127.0.0.1:0", "--latency-ms=5", "--loss=0.05"]);
+        Self::start_with_radio_options(&["--latency-ms=5", "--loss=0.05"]).await
+    }
+
+    pub async fn start_with_radio_options(options: &[&str]) -> Self {
+        let mut command = build_command(&[&["radio", "--json", "--listen=127.0.0.1:0"], options].concat());
         let mut radio = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(radio.stdout.take().unwrap()).lines();
         let banner: Value = serde_json::from_str(&run_with_timeout(lines.next_line()).await.unwrap().unwrap()).unwrap();

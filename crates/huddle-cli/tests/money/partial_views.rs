@@ -152,6 +152,15 @@ async fn wake_of_a_running_node_succeeds_only_with_a_quorum() {
 }
 
 #[tokio::test]
+async fn wake_succeeds_if_a_round_trip_exceeds_the_default_barrier_timeout() {
+    let network = Network::start_with_radio_options(&["--latency-ms=1600", "--loss=0"]).await;
+    let (ann, ben) = (network.start_phone("Ann").await, network.start_phone("Ben").await);
+    ann.run_line("create Ride --name Ann").await;
+    ben.run_line(format!("join {} --name Ben --timeout 100", ann.run_text(&["invite"]).await)).await;
+    assert_eq!(ben.run_text(&["wake", "--timeout", "100"]).await.trim(), "Awake and caught up.");
+}
+
+#[tokio::test]
 async fn name_is_ambiguous_directly_after_a_restart_if_a_namesake_has_joined() {
     let network = Network::start().await;
     let [ann, _ben, mut cy, _di, _ed] = network.form_group(["Ann", "Ben", "Cy", "Di", "Ed"]).await;
