@@ -11,3 +11,12 @@
 - **What remains.** The ledger archives an absent account without any entry of that account, once a group has over 112 active accounts or has had over 512. No node
   can prevent that, or an expulsion. A restored node that has not yet learned of its request can also leave. The log keeps the request in each case.
   `request_in_a_version_2_group_stays_open_after_its_payee_is_archived` is expected to fail.
+
+## Follow-up
+
+Found by the tester of the client fixes, a model, before the release.
+
+- **Regression.** Without a quorum, one pending `request` made `leave` and `delete` fail indefinitely. It had no position, so it could not be withdrawn.
+- **Fix.** A pending request does not count while the group is stalled. A final one still needs its withdrawal.
+- **Test.** `payee_leaves_a_version_2_group_while_its_request_is_pending_without_a_quorum`.
+- **Cost.** If the quorum returns, that request is ordered and the leave deletes it, as in 0.4.0. The log keeps it.

@@ -119,7 +119,8 @@ impl Engine {
     }
 
     /// Returns whether a `Leave` would delete a request of this account, as it does in a group of version 2. Pending requests
-    /// and withdrawals count as applied, so that a payee can also leave a group that has lost its quorum.
+    /// and withdrawals count as applied. A payee must be able to leave a group that has lost its quorum, so a stalled
+    /// request does not count: it has no position by which to withdraw it.
     pub(super) fn would_drop_requests(&self) -> bool {
         if self.ledger.genesis().is_v3() {
             return false;
@@ -129,12 +130,13 @@ impl Engine {
         self.ledger
             .iter_open_requests()
             .any(|(position, open)| open.payee == self.get_own_id() && !is_withdrawn(position))
-            || iter_pending().any(|request| {
-                matches!(
-                    request,
-                    Request::RequestPayment { .. } | Request::Split { .. } | Request::SplitAmongAll { .. }
-                )
-            })
+            || !self.is_stalled()
+                && iter_pending().any(|request| {
+                    matches!(
+                        request,
+                        Request::RequestPayment { .. } | Request::Split { .. } | Request::SplitAmongAll { .. }
+                    )
+                })
     }
 
     /// Returns the amount of this account's unpaid share of the request at `position`.

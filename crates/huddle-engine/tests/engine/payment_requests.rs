@@ -102,6 +102,16 @@ fn payee_leaves_a_version_2_group_while_its_withdrawal_is_pending() {
 }
 
 #[test]
+fn payee_leaves_a_version_2_group_while_its_request_is_pending_without_a_quorum() {
+    let mut network = open_version_2_group();
+    let request = Request::SplitAmongAll { total: 600, reference: String::new() };
+    network.devices[1].engine.submit(network.now, "split".parse().unwrap(), request).unwrap();
+    network.run_with_filter(Duration::from_secs(10), |_, _| false);
+    network.devices[1].engine.leave(network.now).unwrap();
+    network.wait_for_phase(1, Phase::Left);
+}
+
+#[test]
 fn debtor_leaves_a_version_2_group_and_its_share_stays_on_the_statement() {
     let mut network = open_version_2_group();
     split_expense(&mut network);
