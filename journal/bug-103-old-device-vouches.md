@@ -68,3 +68,12 @@ Only asking the user could close them, and that stops the first execution too:
 An attempt counted an approval as that of an intact voter only once its own store was confirmed. It worked, also on four real processes. But every group of 0.1.0 then waited
 until `n - q + 1` voters had run `huddle confirm-upgrade`, and the reproduction of bug 105 requires an ordinary upgrade to continue by itself. So it was undone, and this case stays a
 stated limit. `version_2_backups_of_a_whole_quorum_do_not_approve_each_other` is expected to fail. It starts the upgrade (STO-7) and the restore (P1) from the same files.
+
+**Review.** A reviewer, a model, read the four arguments and their tests. Each holds against an automatic fix: the devices that meet have the same input in both executions. The tests
+only illustrate that, since two of them compare disks that are switched off. None shows that no fix exists. Asking the user would close each case, given a correct answer, so all four
+are open by a choice of automatic recovery over P1.
+
+- **Out of range** is the strongest: a fix would ask at every move without `retire-device` that needs a renewal.
+- **Before the first vote** and **two old devices** are weaker. A fix would ask only after an interrupted join or a return to an old device, and the second fix accepted such a cost.
+  Their attempts failed on tests that require recovery with no user, not on safety.
+- **Backups of 0.1.0** had a working fix, which was undone for its cost: `confirm-upgrade` on `n - q + 1` voters, once per group.

@@ -15,12 +15,12 @@ Two browser tests had [failed that way](bug-606-closed-dialog-stayed-in-the-page
 | Test | Cause | Change |
 | --- | --- | --- |
 | "a ticket that its replacement blocks counts for nothing" | After a barrier's 3 s the wallet leaves the refusal to the node, which gave it. An outage of 4.5 s reproduces that. | `retryBarrierTimeouts`, also in two similar tests. 20 of 20 runs pass. |
-| "a vote to dissolve outlasts its member's restart and suspension" | `sleep` gives up after 5 s. Also, a fourth vote is refused once a suspension for silence has lowered the quorum to 3. | `sleep` is repeated until the voter is suspended, also in five similar tests. The last vote may fail only at a quorum of 3. 40 of 40 pass. |
+| "a vote to dissolve outlasts its member's restart and suspension" | `sleep` gives up after 5 s. Also, a fourth vote is refused once a suspension for silence has lowered the quorum to 3. | `sleep` is repeated until the voter is suspended, also in four similar tests. The last vote may fail only at a quorum of 3. 40 of 40 pass. |
 | `saved_statement_is_replaced_only_by_a_later_one_of_its_group` | A paused emulator delivered the dissolution to the restored node, which wrote the identical file. | That node gets a new emulator. 20 of 20 pass. |
 | `an_id_of_a_lost_store_does_not_pay_in_the_next_default_group` | The first group was still closing, so `invite` required `--group`. | It waits for the close. 20 of 20 pass. |
 | `invalid_payments_are_refused_and_change_nothing` | After a barrier's timeout the payment is stored, and fails for the same reason. | `expect_error` repeats such a command. 20 of 20 pass. |
-| `a_name_is_ambiguous_right_after_a_wake_if_a_namesake_has_joined` | **The product was wrong** (bug 713): after a longer sleep the command skipped its barrier. Separately, a node that hears no quorum for 3 s is out of range (bug 249). | Only the second case is repeated. 6 of 20 runs fail without the fix of bug 713, and 0 of 24 with it. |
-| `valid_flood::is_tolerated_by_processes` | The run counted no ordered event of the attacker. | A run whose attack did not arrive is repeated, at most twice. Each must be free of violations. |
+| `a_name_is_ambiguous_right_after_a_wake_if_a_namesake_has_joined` | **The product was wrong** (bug 713): after a longer sleep the command skipped its barrier. Separately, a node that hears no quorum for 3 s is out of range (bug 249). | With the second case repeated, 6 of 20 runs failed without the fix of bug 713, and 0 of 24 with it. The [review](review-of-changed-tests.md) removed the repetition, so that case fails the test. |
+| `valid_flood::is_tolerated_by_processes` | The run counted no ordered event of the attacker. | None: the review removed a repetition of such runs. |
 | `reads_tilted_and_inverted_photos_of_an_invite` | By reading: decoding stops after 2 s. | A failed scan that took that long is repeated. |
 
 **Still open.** The site tests, the attacks on processes and `run_survives_disk_faults_and_measures_its_processes` follow a fixed schedule, and two tests of the emulator bound the fastest of

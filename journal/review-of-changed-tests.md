@@ -105,3 +105,29 @@ By a third reviewing tester, a model, that wrote none of them. It read the histo
 | As strict, for a new rule | `deleting_an_empty_stall_keeps_…` dissolves before it reopens (bug 287). `saved_receipt_is_kept_…` requires the old bytes in a copy instead of a refusal (bugs 141 and 560). The statement's test of bug 141 is unchanged. |
 | Still an expected failure | `thirty_members_form_a_group_over_six_hops` has 24 seeds instead of 12. A new test requires 4 of 12 to form. |
 | Earlier verdicts confirmed | `festival.test.js`, `tickets.test.js`, `harness.js`, `intruders.rs`, `recovery/sync.rs`, the link's `messages.rs`, and the ledger's `membership.rs` and `stalls.rs`. |
+
+## Fourth review: the changes after e2637f9
+
+By a reviewer, a model, that wrote none of them. It read the changes up to bf15879. Each restored test passed 20 of 20 runs on b4a4474, on a loaded machine without injected pauses.
+
+### Weaker
+
+All but the last come from [bug 604](bug-604-tests-reuse-released-ports.md).
+
+| Test or helper | What it lost | Verdict |
+| --- | --- | --- |
+| `a_name_is_ambiguous_right_after_a_wake_…` | It discarded up to three runs that accepted a payment to the old namesake after 3 s. | Not justified: that is a wrong answer (bug 249), and a wake that is often slow would pass. Restored to one run. |
+| `member_sleeps_is_paid_wakes_and_leaves` | The test of `sleep` itself repeated the command for up to 90 s. | Not justified: it would pass if every first `sleep` failed. Restored. |
+| The 14 `is_tolerated_by_processes` | The attack had to arrive in one of three runs, instead of in the first. | Not justified: it reran a fault test, and could hide a run that serves no catch-up under a flood, or suspends no silent voter. Restored. |
+| Other uses of `suspend_voter` and `suspendVoter`, and the last vote to dissolve | They tolerate a slow suspension, and the suspension of another running voter. | Justified as setup: the assertions after them remain. They no longer notice a false suspension (bug 478). |
+| `expect_error` and `retryBarrierTimeouts` | They repeat a request whose barrier timed out. | Justified: no success is repeated, and the exact refusal is still required. They no longer notice a barrier that times out once without a cause. |
+| `reads_tilted_and_inverted_photos_of_an_invite` | It repeats a failed scan that took 2 s. | Justified: it injects no fault, and wrong text or a quick failure still fails it. Only a bound on speed is lost. |
+| The audit's `settle_without_staff` | It requires status 3 instead of 0. | Justified by bug 701. It requires the exact reason, and keeps its checks of the amounts. |
+
+### Other changes
+
+| Verdict | Tests |
+| --- | --- |
+| Stricter | `a_third_of_the_voters_cannot_stop_…` (no `min_voters`), the audit's `settle`, and the former expected failures of bugs 103, 296 and 480. The negotiation's model calls the engine's new rule. |
+| As strict, for a new rule | `conflicts.rs` (a halted node sends exactly one frame), the two tests of a newer store (bug 475), `payment_on_a_restored_store_…` (bug 713), and the benchmark's `register_new_key` (bug 717) |
+| As strict | `saved_statement_is_replaced_…` and `an_id_of_a_lost_store_…`, whose setup had a race, and the extracted helpers. No scenario changed. |

@@ -70,7 +70,6 @@ async fn member_sleeps_is_paid_wakes_and_leaves() {
     let network = Network::start().await;
     let phones = network.form_group(["Ann", "Ben", "Cleo", "Dev", "Eva"]).await;
     let [ann, .., eva] = &phones;
-    eva.suspend_voter().await;
     assert_eq!(eva.run_json(&["sleep"]).await["phase"], "asleep");
     ann.wait_for_status(|status| status.voter_count == 4).await;
     let retention = phones[1].run_command(&["sleep"]).await.expect_text(4);

@@ -19,12 +19,11 @@ use crate::{assert_clean, parse_scenario, simulate_scenario};
 /// Two newcomers catch up during the attack.
 const JOINS: &str = "fault=[{kind='join',at_s=3,count=2,spread_s=2}]";
 
-/// Returns counts that are all positive if the attack reached the honest nodes.
-fn list_arrival_counts(behavior: Behavior, report: &Report) -> Vec<u64> {
+fn assert_attack_arrived(behavior: Behavior, report: &Report) {
     let get_honest_count = |name| report.engine.counters.get(name).copied().unwrap_or(0);
     let get_attacker_count = |name| report.attackers.counters.get(name).copied().unwrap_or(0);
     let ordered_count = get_attacker_count("engine_attack_ordered_events");
-    match behavior {
+    let counts = match behavior {
         Behavior::Equivocate | Behavior::DoubleSpend | Behavior::Collude | Behavior::ForkBomb => {
             assert_eq!(report.findings.unexposed_count, 0, "{report}");
             vec![report.findings.exposed_count as u64]
@@ -43,20 +42,16 @@ fn list_arrival_counts(behavior: Behavior, report: &Report) -> Vec<u64> {
         Behavior::Censor => vec![ordered_count, get_attacker_count("engine_attack_omitted_parents")],
         Behavior::FalseFeedback => vec![ordered_count, get_attacker_count("engine_attack_false_reports")],
         Behavior::Withhold | Behavior::FalseTimestamp | Behavior::ForgeEntries => vec![ordered_count],
-    }
+    };
+    assert!(counts.iter().all(|&count| count > 0), "expected only positive counts, found {counts:?}\n{report}");
 }
 
-/// Requires every run to tolerate the attack, and the attack to arrive in one of `max_run_count` runs.
-fn check_attack(behavior: Behavior, max_run_count: usize, run_scenario: fn(&[&str]) -> Report) {
+fn check_attack(behavior: Behavior, run_scenario: fn(&[&str]) -> Report) {
     let attack = format!("byzantine=[{{behavior={},at_s=1}}]", serde_json::json!(behavior));
     let duration = if behavior == Behavior::Silent { "duration_s=20" } else { "duration_s=8" };
     let report = run_scenario(&[duration, JOINS, &attack]);
     assert_eq!(report.findings.transfers.applied, report.findings.transfers.submitted, "{report}");
-    let counts = list_arrival_counts(behavior, &report);
-    if counts.contains(&0) {
-        assert!(max_run_count > 1, "expected only positive counts, found {counts:?}\n{report}");
-        check_attack(behavior, max_run_count - 1, run_scenario);
-    }
+    assert_attack_arrived(behavior, &report);
 }
 
 macro_rules! define_attack_tests {
@@ -66,7 +61,7 @@ macro_rules! define_attack_tests {
 
             #[test]
             fn is_tolerated_in_simulation() {
-                check_attack(Behavior::$behavior, 1, |overrides| {
+                check_attack(Behavior::$behavior, |overrides| {
                     let report = simulate_scenario(overrides);
                     assert_eq!(report.findings.false_suspension_count, 0, "{report}");
                     report
@@ -75,8 +70,7 @@ macro_rules! define_attack_tests {
 
             #[test]
             fn is_tolerated_by_processes() {
-                // On a loaded machine a run can end before the attack has arrived.
-                check_attack(Behavior::$behavior, 3, run_processes);
+                check_attack(Behavior::$behavior, run_processes);
             }
         }
     )*};

@@ -1,7 +1,6 @@
 //! A command means the same whenever it runs, and an unknown outcome shows its id.
 
 use std::net::TcpStream;
-use std::time::Instant;
 
 use huddle_api::{Scope, StreamQuery};
 use huddle_engine::Phase;
@@ -9,7 +8,7 @@ use huddle_types::TopUp;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use crate::common::{BARRIER_TIMEOUT, Network, Phone, run_with_timeout, wait_until};
+use crate::common::{Network, Phone, run_with_timeout, wait_until};
 use crate::support::{Operator, start_customer};
 
 fn send_signal(phone: &Phone, signal: Signal) {
@@ -253,23 +252,14 @@ fn copy_directory(source: &std::path::Path, target: &std::path::Path) {
 
 #[tokio::test]
 async fn a_name_is_ambiguous_right_after_a_wake_if_a_namesake_has_joined() {
-    const MAX_ATTEMPT_COUNT: usize = 4;
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        let network = Network::start().await;
-        let [ann, _ben, cy, _di, _ed] = network.form_group(["Ann", "Ben", "Cy", "Di", "Ed"]).await;
-        cy.suspend_voter().await;
-        let new_phone = network.start_phone("NewPhone").await;
-        new_phone.run_line(format!("join {} --name Ben", ann.run_text(&["invite"]).await)).await;
-        ann.run_line("pay Cy 20").await;
-        cy.run_line("wake --no-wait").await;
-        let started_at = Instant::now();
-        let output = cy.run_command(&["pay", "Ben", "20", "--no-wait", "--json"]).await;
-        // A node that hears no quorum during its barrier is out of range, which is the case of bug 249.
-        if output.exit_code == 1 || started_at.elapsed() < BARRIER_TIMEOUT {
-            return assert_eq!(output.expect_json(1)["error"]["code"], "ambiguous_account");
-        }
-    }
-    panic!("the payment was accepted after BARRIER_TIMEOUT in each of {MAX_ATTEMPT_COUNT} groups");
+    let network = Network::start().await;
+    let [ann, _ben, cy, _di, _ed] = network.form_group(["Ann", "Ben", "Cy", "Di", "Ed"]).await;
+    cy.suspend_voter().await;
+    let new_phone = network.start_phone("NewPhone").await;
+    new_phone.run_line(format!("join {} --name Ben", ann.run_text(&["invite"]).await)).await;
+    ann.run_line("pay Cy 20").await;
+    cy.run_line("wake --no-wait").await;
+    assert_eq!(cy.expect_rejection("pay Ben 20").await, "ambiguous_account");
 }
 
 #[tokio::test]
