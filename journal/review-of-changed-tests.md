@@ -108,7 +108,7 @@ By a third reviewing tester, a model, that wrote none of them. It read the histo
 
 ## Fourth review: the changes after e2637f9
 
-By a reviewer, a model, that wrote none of them. It read the changes up to bf15879. Each restored test passed 20 of 20 runs on b4a4474, on a loaded machine without injected pauses.
+By a reviewer, a model, that wrote none of them. It read the changes up to 5ca649b. Each restored test passed 20 of 20 runs on b4a4474, on a loaded machine without injected pauses.
 
 ### Weaker
 
