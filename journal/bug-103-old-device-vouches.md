@@ -30,7 +30,8 @@ Signatures that have already left the device do not matter. No message changed.
 
 - **Tests.** `old_device_does_not_complete_its_signed_cut_after_another_renewal`, the test after it, and `cut_that_an_old_device_signed_earlier_does_not_complete_after_another_renewal`.
   With 10,000 runs each of 3 and 5 voters, that check completed a cut in 7,421 and two in none. On real processes 0.4.0 reversed the payment in three of three runs, and this build in none.
-- **Cost.** One command, if a signer restarts and a second voter moves during one renewal.
+- **Cost.** One command, if a signer restarts or pauses and a second voter moves during one renewal. The tester of this fix, a model, showed that a second voter's restore on its own
+  device has that cost too (4 of 4 runs; 0.4.0 recovers unasked). The fix stays, because the old bug reversed payments.
 - **Limit.** A signer of 0.4.0 still repeats its agreement. The fix is checked at random, and not proven: an answer can be outdated if its voter signs another cut and changes devices right after it.
 
 **Fourth fix: the group went on confirming after a reversal.** A developer, a model, let a holder of the reversed payment meet the renewed group, in 96 simulated combinations of

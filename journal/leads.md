@@ -4,9 +4,8 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Loss or a wrong answer
 
-- The wallet's guard against a double tap blocks only pointer events. Nobody has tried a repeated Enter key.
 - A stall names one previous stall. If a device has lost two that do not name each other, settlement learns of one.
-- `delete` ignores an unconfirmed handover. Once, under heavy load, a leaver stayed in `leaving` for over 100 s while its only peer slept.
+- Once, under heavy load, a leaver stayed in `leaving` for over 100 s while its only peer slept.
 - Handover confirmations, `GapReply` and `ChainMissing` are unsigned.
 - Two price codes with one amount and reference may count as one sale after a restore.
 - A key that moves without its ticket file can read `lapsed` for a paid id until its history arrives.
@@ -23,9 +22,15 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - Phase `asleep` may hide a missing second copy of the log.
 - A voter with only its key reads an empty `submitted-entries` while it joins.
 - `--output` through a dangling link replaces the link.
+- `delete` of a dissolved group does not wait for members that still fetch its log.
+- After a reversal (bug 103), the voter that shares the holder's key showed no conflict for 45 s. It had no quorum.
+- Once, two reads of a rejected refund differed in `order_number`. Once, a customer that had left a recovered stall showed `too_few_intact_voters`.
 
 ## Hangs and refusals
 
+- A retained leaver in an idle group stayed in `leaving` for 60 s after the absent voter returned, until a payment.
+- One renewal waited 30 s without asking for `confirm-device`.
+- An invite that is passed during a storage fault may be dropped. The wait for the output lock ignores `--timeout`.
 - Three voters that only a customer connects take 13 to 36 s for the first transfer of an idle group, up to 53 s for the second, and then up to 13 s (8 runs on real processes).
   One cause is that an idle customer waits 10 s per block before it probes. Having it probe once it hears a voter's probe cut 11 s to about 2.5 s in lossless engine runs.
   On real processes with loss, 2 of 5 runs still exceeded 20 s, against 3 of 5, and the p99 of a partitioned stall rose by up to 4 s, so that change was dropped.
@@ -49,9 +54,9 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 ## Tests
 
 - The benchmark takes a transfer that is rejected as `account_archived` for its id's result, so it would report the entry that replaces it as a violation.
-- No tester has tried Swift, upgrades with fork proofs or pending purchases, or the output lock file across Unix users.
-- No tester has tried the fixes of 152 to 154, 283, 284, 293 to 295, 323, 426, 464, 468 to 472, 474, 555, 571 and 606, that of 120 with over 10 nodes, nor variants of
-  111, 219, 220, 222, 316 and 322.
+- No tester has tried Swift, `reissue --lost-stall`, or the output lock file across Unix users.
+- No tester has tried the fixes of 323, 426, 474 and 479, those of 120 and 478 with over 10 nodes, nor variants of 316. Those of 153, 154, 433, 464, 469,
+  470 and 472 had only random runs.
 - Not tried: bug 442 for a stall's customer and its ticket value, a handover that only a replaced device confirms, revival in parts under faults, and a
   clock that is wrong at a restart.
 - Any change of the protocol draws the simulated runs again. `flood.rs`, `joiners_do_not_collapse_a_slow_shared_channel` (3 of 56 seeds) and the

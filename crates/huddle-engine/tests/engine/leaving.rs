@@ -27,8 +27,8 @@ fn restart_device(network: &mut Network, index: usize) {
     network.replace_device(index, network.devices[index].disk.clone());
 }
 
-/// Returns a group that has just removed device 0 from its roster, and whose only member lacks records.
-fn start_handover() -> Network {
+/// Returns a group of device 0 and a new voter that lacks records.
+fn admit_newcomer() -> Network {
     let mut network = Network::form_group(1);
     for _ in 1..NEWCOMER_INDEX {
         let visitor = network.add_member();
@@ -39,6 +39,13 @@ fn start_handover() -> Network {
     network.start_member();
     let now = network.now;
     network.wait_until(NEWCOMER_INDEX, |engine| engine.get_status(now).voter_count == 2);
+    network
+}
+
+/// Returns a group that has just removed device 0 from its roster, and whose only member lacks records.
+fn start_handover() -> Network {
+    let mut network = admit_newcomer();
+    let now = network.now;
     request_leave(&mut network, 0);
     for index in [0, NEWCOMER_INDEX] {
         network.wait_until(index, |engine| engine.get_status(now).voter_count == 1);
@@ -59,6 +66,17 @@ fn leaver_is_needed_until_a_member_confirms_its_log() {
     network.run_for(Duration::from_secs(60));
     assert_eq!(network.devices[NEWCOMER_INDEX].engine.find_log_gap(), None);
     assert!(!is_needed_leaver(&network, 0));
+}
+
+#[test]
+#[should_panic(expected = "bug 722")]
+fn only_holder_of_the_log_is_needed_if_it_leaves_out_of_range() {
+    let mut network = admit_newcomer();
+    run_without_device(&mut network, 0, 10);
+    request_leave(&mut network, 0);
+    run_without_device(&mut network, 0, 30);
+    assert!(network.devices[NEWCOMER_INDEX].engine.find_log_gap().is_some());
+    assert!(is_needed_leaver(&network, 0), "bug 722");
 }
 
 #[test]
@@ -260,6 +278,25 @@ fn newcomer_joins_with_any_valid_one_of_its_invites() {
             assert_eq!(network.devices[0].engine.get_balance().final_balance, 5);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 726")]
+fn payment_of_a_former_host_follows_its_fallback_invite() {
+    let mut network = Network::form_group(3);
+    let invites = [(); 2].map(|()| create_invite(&mut network));
+    request_leave(&mut network, 0);
+    network.wait_for_phase(0, Phase::Left);
+    network.add_device(MemoryDisk::new(), |config, store, now| Engine::join(config, store, &invites[0], "", now));
+    run_without_device(&mut network, 2, 10);
+    request_rejoin(&mut network, 0, &invites[0]);
+    run_without_device(&mut network, 2, 10);
+    request_rejoin(&mut network, 0, &invites[1]);
+    let id = network.submit_transfer(0, "payment", 1, 5);
+    run_without_device(&mut network, 2, 3);
+    network.wait_for_phase(0, Phase::Voting);
+    network.run_for(Duration::from_secs(10));
+    assert_eq!(get_submission_state(&network, 0, &id), SubmissionState::Applied, "bug 726");
 }
 
 #[test]

@@ -8,7 +8,8 @@ use crate::StoreNotice;
 use crate::engine::Engine;
 use crate::signer::negotiation::{Need, Stage, is_from_known_device};
 
-const REMEDY: &str = "Unless members with a later roster come into range, export a statement and open a new group.";
+const REMEDY: &str = "Unless members with a later roster come into range, or an only voter restarts with its original \
+                      state directory, export a statement and open a new group.";
 
 impl Engine {
     /// Returns what the lost stores that this node knows of require.
