@@ -26,8 +26,23 @@ pub(crate) const MIN_SENDER_FRACTION: f64 = 0.3;
 struct Neighbor {
     /// `None` if it takes no turns, and so relays nothing.
     voter: Option<VoterId>,
+    /// Whether it is in the roster of its report. A voter that cannot create an event reports outside a turn.
+    is_in_roster: bool,
     hop_counts: BTreeMap<VoterId, u8>,
     needs_relays: bool,
+}
+
+impl Neighbor {
+    /// Returns whether this is a voter that reports no path to `creator`. A report outside a turn counts only if the
+    /// reachable voters are no quorum.
+    fn is_voter_disconnected_from(&self, creator: VoterId) -> bool {
+        let voter_count = self.hop_counts.len();
+        // Voters that have lost a path increment each other's counts, which can take 20 s to reach `MAX_COUNT`.
+        let is_unreachable = |&count: &u8| count == HopCounts::MAX_COUNT || usize::from(count) > voter_count;
+        let lacks_quorum = || 3 * self.hop_counts.values().copied().filter(is_unreachable).count() >= voter_count;
+        self.hop_counts.get(&creator).is_some_and(is_unreachable)
+            && (self.voter.is_some() || self.is_in_roster && lacks_quorum())
+    }
 }
 
 #[derive(Default)]
@@ -57,12 +72,20 @@ impl Relay {
         self.own.needs_relays || self.neighbors.values().any(|neighbor| neighbor.needs_relays)
     }
 
-    /// Records the `report` of `peer`, which takes turns as `voter`.
-    pub fn record_report(&mut self, peer: PeerId, voter: Option<VoterId>, report: &HopCounts, table: &Table) {
+    /// Records the `report` of `peer`, whose voter id is `voter`. It counts as a relay only if `is_turn`.
+    pub fn record_report(
+        &mut self,
+        peer: PeerId,
+        voter: Option<VoterId>,
+        is_turn: bool,
+        report: &HopCounts,
+        table: &Table,
+    ) {
         let voters = table.epochs.iter().find(|&(epoch, _)| epoch == report.epoch).map_or(&[][..], |(_, ids)| ids);
         let hop_counts = BTreeMap::from_iter(voters.iter().copied().zip(report.iter_counts()));
+        let is_in_roster = voter.is_some_and(|voter| voters.contains(&voter));
         *self.neighbors.get_or_insert(self.active_time, peer) =
-            Neighbor { voter, hop_counts, needs_relays: report.needs_relays };
+            Neighbor { voter: voter.filter(|_| is_turn), is_in_roster, hop_counts, needs_relays: report.needs_relays };
     }
 
     /// Drops old reports, now that the group has been active for another `elapsed`, and decides whether to ask for relays.
@@ -125,9 +148,7 @@ impl Relay {
 
     /// Returns whether a voter in range reports that no chain of voters connects it to `creator`.
     pub fn has_disconnected_voter(&self, creator: VoterId) -> bool {
-        self.neighbors.values().any(|neighbor| {
-            neighbor.voter.is_some() && neighbor.hop_counts.get(&creator) == Some(&HopCounts::MAX_COUNT)
-        })
+        self.neighbors.values().any(|neighbor| neighbor.is_voter_disconnected_from(creator))
     }
 
     /// Takes the next queued event, if it has at most `max_bytes`.
@@ -137,5 +158,32 @@ impl Relay {
 
     pub fn has_events(&self) -> bool {
         !self.queue.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether a report of `hop_counts` from `reporter` asks non-voters to relay the events of voter 3.
+    fn is_relay_requested(reporter: Option<VoterId>, is_turn: bool, hop_counts: [u8; 4]) -> bool {
+        let (mut relay, mut table) = (Relay::default(), Table::default());
+        table.add_epoch(1, (0..4).map(VoterId).collect());
+        relay.record_report(PeerId(0), reporter, is_turn, &HopCounts::new(1, true, hop_counts.into_iter()), &table);
+        relay.has_disconnected_voter(VoterId(3))
+    }
+
+    #[test]
+    fn voter_without_a_reachable_quorum_gets_relays_after_a_report_outside_a_turn() {
+        assert!(is_relay_requested(Some(VoterId(0)), false, [1, 1, 15, 15]));
+        assert!(!is_relay_requested(Some(VoterId(0)), false, [1, 1, 1, 15]));
+        assert!(!is_relay_requested(Some(VoterId(9)), false, [1, 1, 15, 15]));
+        assert!(!is_relay_requested(None, false, [1, 1, 15, 15]));
+    }
+
+    #[test]
+    fn hop_count_above_the_voter_count_means_no_path() {
+        assert!(is_relay_requested(Some(VoterId(0)), true, [1, 1, 1, 5]));
+        assert!(!is_relay_requested(Some(VoterId(0)), true, [1, 1, 1, 4]));
     }
 }

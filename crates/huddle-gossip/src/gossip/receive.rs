@@ -129,8 +129,8 @@ impl Gossip {
             match (section, &mut self.unicast) {
                 (&Section::Feedback(feedback), _) => self.neighborhood.record_feedback(now, peer, feedback),
                 (Section::HopCounts(report), None) => {
-                    let voter = self.pool.peers.get_voter(peer).filter(|_| flags.is_turn);
-                    self.relay.record_report(peer, voter, report, &self.pool.table)
+                    let voter = self.pool.peers.get_voter(peer);
+                    self.relay.record_report(peer, voter, flags.is_turn, report, &self.pool.table)
                 }
                 (&Section::Hello(member), Some(unicast)) => unicast.record_member(peer, member),
                 (Section::CompactEvent(_) | Section::ExplicitEvent(_) | Section::Fork(_), None) => {
