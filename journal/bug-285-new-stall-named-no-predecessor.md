@@ -21,3 +21,11 @@
 - **Cost.** Staff open a second counter only in range of the first, and that adds a barrier entry to its log.
 - **Still open.** The check is skipped if the device has a branch of its own, because `reopen` would leave that one unnamed. Naming both needs another genesis
   format, which 0.4.0 could not read. `new_stall_names_both_an_own_stall_and_that_of_a_lost_till` is expected to fail.
+
+## Regression: former staff that buy as customers
+
+- **Found by** the tester of the stall fixes, a model. It was in no release.
+- **Symptom.** Staff left, bought at the stall, and went out of range. `stall open` failed for lack of a quorum, and `stall reopen` for lack of the staff role.
+- **Cause.** The check for a lost till took the customer for staff without a vote.
+- **Fix.** That of the regression of bug 705: such a stall has ended on the device.
+- **Test.** `former_staff_that_is_a_customer_opens_a_new_stall_without_the_till`.

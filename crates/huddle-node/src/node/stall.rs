@@ -209,12 +209,14 @@ fn has_unrecorded_predecessor(stalls: &StallRecords, group_id: GroupId) -> bool 
 }
 
 /// Returns whether this device's part in `group` has ended for another cause than a storage fault. The stall of a
-/// retired device has not ended, because it continues on the new device.
+/// retired device has not ended, because it continues on the new device. Former staff that return as customers
+/// have still left.
 fn has_ended_permanently(group: &Group) -> Result<bool> {
-    if is_retired(&group.get_status()?) {
+    let status = group.get_status()?;
+    if is_retired(&status) {
         return Ok(false);
     }
-    group.read(|engine, _| Ok(engine.has_ended() && !engine.is_member_awaiting_storage()))
+    group.read(|engine, _| Ok(status.is_customer || engine.has_ended() && !engine.is_member_awaiting_storage()))
 }
 
 /// Fails if the stall `group` takes no payments now. With other voters, this waits up to 3 s for a barrier, because the

@@ -7,7 +7,7 @@ use huddle_node::engine::{Engine, ErrorClass, Phase, Request};
 use huddle_node::types::{GroupId, Instant};
 
 use crate::support::*;
-use crate::tickets::{complete_purchase, issue_vendor_identity, open_vendor_stall};
+use crate::tickets::{complete_purchase, issue_ticket, issue_vendor_identity, open_vendor_stall};
 
 fn get_previous_group(group: &Group) -> Option<GroupId> {
     group.get_status().unwrap().stall.unwrap().previous_group
@@ -228,6 +228,30 @@ async fn suspended_voter_opens_no_second_counter() {
         Ok(group) => assert_eq!(group.get_id(), stall.get_id()),
         Err(error) => assert_eq!(error.get_code(), "not_caught_up", "{error}"),
     }
+}
+
+/// Has the staff `device` leave `stall`, and buy there as a customer.
+async fn return_as_customer(device: &Device, stall: &Group) {
+    device.get_group().update(Engine::leave).unwrap();
+    wait_for_phase(&device.get_group(), Phase::Left).await;
+    device.node.add_ticket(issue_ticket(0)).unwrap();
+    complete_purchase(device, &stall.create_stall_code().unwrap(), "order").await;
+}
+
+#[tokio::test]
+async fn former_voter_that_is_a_customer_opens_a_new_stall() {
+    let (till, [staff, _others @ ..]) = open_stall_with_voting_staff::<4>().await;
+    return_as_customer(&staff, &till.get_group()).await;
+    assert_eq!(get_previous_group(&open_stall(&staff)), Some(till.get_group().get_id()));
+}
+
+#[tokio::test]
+async fn former_staff_that_is_a_customer_opens_a_new_stall_without_the_till() {
+    let (till, _, staff) = open_vendor_stall();
+    let stall_id = join_staff(&staff, &till.get_group()).await.get_id();
+    return_as_customer(&staff, &till.get_group()).await;
+    till.node.close();
+    assert_eq!(get_previous_group(&open_stall(&staff)), Some(stall_id));
 }
 
 #[tokio::test]
