@@ -9,3 +9,12 @@
 - **Cost.** A modified app can draw more than a purchase costs, pay an accomplice from that, and buy from a top-up. The takings then bear as much as it bought, as if it had bought with the copied ticket.
 - **Limit.** A record holds a cumulative range, so the limits of bugs 277 and 291 remain.
 - **Tests.** `payee_of_a_valid_balance_does_not_bear_the_payers_later_double_draw`. `takings_bear_no_more_than_the_colluding_customers_bought` guards the vendor's side, and passed on 5,000 seeds.
+
+## Regression: a round trip charged the takings of a valid purchase
+
+- **Found by** the tester of the stall fixes, a model. It was in no release.
+- **Symptom.** A cheat bought for 30.00 with a valid ticket, paid Ben 30.00 with a copied one, got it back, and paid Cal. Cal got 30.00 and the vendor 50.00, not 0 and 80.00.
+- **Cause.** The purchases absorbed all refused value that no payee kept, even where a record showed that a payment to a customer had drawn it.
+- **Fix.** Purchases absorb no refused draw that its payee paid back or refunded.
+- **Cost.** If the cheat does buy with the returned value, the payee of its balance bears the dispute, as in 0.4.0.
+- **Test.** `takings_of_a_valid_purchase_do_not_bear_a_double_draw_that_was_paid_back`.

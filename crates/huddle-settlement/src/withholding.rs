@@ -36,7 +36,9 @@ struct PaymentTotals {
     refunded: i128,
     /// The part of `paid` whose refunds that account no longer lists.
     paid_with_unknown_refunds: i128,
-    /// The most that these payments drew from refused tickets, less their refunds and the payee's later payments to the payer.
+    /// The most that these payments drew from refused tickets.
+    refused_draws: i128,
+    /// `refused_draws`, less their refunds and the payee's later payments to the payer.
     unreturned_draws: i128,
     /// The most that they drew from other tickets, less their refunds.
     valid_draws: i128,
@@ -56,11 +58,11 @@ fn sum_payments(payments: &ProvenPayments, is_refused: impl Fn(AccountId, Public
         totals.paid_with_unknown_refunds += if payment.refunded.is_none() { paid } else { 0 };
         let [refused_amount, valid_amount] = [true, false].map(|selection| {
             let draws = payment.draws.iter().filter(|&&(ticket_key, _)| is_refused(payer, ticket_key) == selection);
-            let drawn = draws.map(|&(_, drawn)| drawn).fold(0, Amount::saturating_add).min(amount);
-            i128::from(drawn.saturating_sub(refunded))
+            draws.map(|&(_, drawn)| drawn).fold(0, Amount::saturating_add).min(amount)
         });
-        totals.unreturned_draws += refused_amount;
-        totals.valid_draws += valid_amount;
+        totals.refused_draws += i128::from(refused_amount);
+        totals.unreturned_draws += i128::from(refused_amount.saturating_sub(refunded));
+        totals.valid_draws += i128::from(valid_amount.saturating_sub(refunded));
         if let Some(opposite) = sums.get_mut(&(payee, payer)) {
             opposite.unreturned_draws = (opposite.unreturned_draws - paid).max(0);
         }
@@ -131,12 +133,13 @@ fn exempt_valid_credit(exposures: &mut [Exposure], accounts: &AccountStates, pay
         // After the loop: a lower bound of the account's net purchases and net payments that no record shows.
         let mut purchase_total =
             get_proven_credit(id) - uncertain_credits.get(&id).unwrap_or(&0) - account.get_net_transfers();
-        let mut refused_remainder = spent_refused;
+        let (mut refused_remainder, mut returned_draws) = (spent_refused, 0);
         // A record's range is cumulative, so the records together can show more than the account drew.
         let mut valid_remainder = finding.valid - finding.disputable;
         // A refused draw reaches the payee of its payment, whatever that payee paid the account before.
         for (&(_, payee), totals) in payments.range((id, AccountId(0))..=(id, AccountId(u32::MAX))) {
             purchase_total -= totals.paid;
+            returned_draws += totals.refused_draws - totals.unreturned_draws;
             if let Some(capacity) = capacities.get_mut(&(Vertex::Account(id), get_payee_vertex(payee))) {
                 let net_amount = std::mem::replace(capacity, totals.unreturned_draws.min(spent_refused));
                 let other_amount = (net_amount - *capacity).max(0);
@@ -146,7 +149,9 @@ fn exempt_valid_credit(exposures: &mut [Exposure], accounts: &AccountStates, pay
                 deferred_capacities.insert((Vertex::Balance(id), get_payee_vertex(payee)), other_amount - valid_amount);
             }
         }
-        let refused_balance = (refused_remainder - purchase_total.max(0)).max(0) + untraced_credit.max(0);
+        // A draw that its payee returned is in the balance, so no purchase drew it.
+        let refused_purchases = purchase_total.min(refused_remainder - returned_draws).max(0);
+        let refused_balance = (refused_remainder - refused_purchases).max(0) + untraced_credit.max(0);
         capacities.insert((Vertex::Account(id), Vertex::Balance(id)), refused_balance);
         capacities.insert((Vertex::Balance(id), Vertex::Account(id)), get_proven_credit(id));
     }

@@ -508,3 +508,16 @@ fn takings_bear_no_more_than_the_colluding_customers_bought() {
         assert!(disputed <= sale_total, "seed {seed}: the takings bear {disputed}, above sale_total {sale_total}");
     }
 }
+
+#[test]
+fn takings_of_a_valid_purchase_do_not_bear_a_double_draw_that_was_paid_back() {
+    let (mut stalls, bearer) = ([0, 1].map(open_stall), issue_ticket(0, 30));
+    spend_ticket(&mut stalls[0], &bearer, FOUNDER);
+    let stall = &mut stalls[1];
+    let [intermediary, payee] = [1, 2].map(|index| stall.join_by_ticket(&issue_ticket(index, 1)).unwrap());
+    let cheat = spend_ticket(stall, &issue_ticket(3, 20), FOUNDER);
+    pay_account(stall, [cheat, intermediary], &bearer, 0..30, 30);
+    transfer_amount(stall, [intermediary, cheat], 30);
+    transfer_amount(stall, [cheat, payee], 30);
+    assert_eq!(summarize_settlement(&stalls.each_mut().map(close_with_member_payments)), (50, 0, 30, true));
+}
