@@ -9,3 +9,21 @@
 - **Cost.** A stall whose staff lost every store would have stopped all reissues for good, so `reissue --lost-stall` accepts its customers' files. `settle` keeps naming it.
 - **Limits.** An old statement of the staff still counts, as does one that names no exporter (0.1.0), or that of a voting ticket holder.
 - **Tests.** `tests/evidence/missing_statements.rs` in `huddle-settlement`.
+
+## Ticket evidence of a staff device
+
+- **Found by** the tester of the stall fixes, a model.
+- **Symptom.** A staff member's purchase was refunded, and it saved `ticket evidence` after a later sale of 40.00. With only that file, both symptoms above returned.
+- **Cause.** The evidence is a statement from the time of the refund, and its exporter is staff.
+- **Fix.** The node marks the evidence that it exports, including what an earlier release stored. A marked file is a customer's file unless it is closed.
+- **Limit.** A file that a node of 0.4.0 or earlier exported has no mark, and counts as an old statement of the staff.
+- **Test.** `ticket_evidence_of_staff_counts_as_the_statement_only_if_it_is_closed`.
+
+## Still open: the closing statement of former staff
+
+- **Found by** the same tester.
+- **Symptom.** Staff left and bought as a customer. With only that device's closing statement, `settle` pays the sales but exits with status 3, and `reissue` refuses. 0.4.0 accepted it.
+- **Cause.** The state holds only an account's last role.
+- **Not fixed.** Recording earlier roles changes the ledger's format. Accepting any closed file would let a customer's file hide a vendor's later stall, which is worse than a refusal.
+  A statement of current staff, or `reissue --lost-stall`, resolves it.
+- **Test.** `closing_statement_of_former_staff_that_is_a_customer_counts_as_the_vendors` is expected to fail.

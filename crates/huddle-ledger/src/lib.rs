@@ -50,7 +50,7 @@ pub use ledger::Ledger;
 pub use log_conflict::LogConflict;
 pub use membership::Membership;
 pub use prepare::{PrepareError, split_expense};
-pub use proof_file::{MAX_FILE_BYTES, Proof, ProofError, VerifiedProof, verify_proof_file};
+pub use proof_file::{MAX_FILE_BYTES, Proof, ProofError, VerifiedProof, mark_ticket_evidence, verify_proof_file};
 pub use receipt::Receipt;
 pub use refund::get_refunded_total;
 pub use renewal::{Cut, Renewal, RenewalError, get_max_lost_count};

@@ -52,6 +52,9 @@ struct Envelope<P> {
     /// See [`Statement::with_member_payments`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     member_payments: Vec<ProvenRecord>,
+    /// See [`mark_ticket_evidence`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_ticket_evidence: bool,
 }
 
 /// Why a proof is refused.
@@ -93,9 +96,16 @@ impl Proof {
     pub fn to_json(&self) -> String {
         let member_payments =
             if let Self::Statement(statement) = self { statement.member_payments.clone() } else { Vec::new() };
-        serde_json::to_string(&Envelope { version: VERSION, proof: self, member_payments })
+        serde_json::to_string(&Envelope { version: VERSION, proof: self, member_payments, is_ticket_evidence: false })
             .expect("every map key is a number")
     }
+}
+
+/// Returns `file` marked as ticket evidence, or `None` if it does not parse. Such a statement ends where value returned to a
+/// ticket, so an open one is a customer's file even if its exporter is staff. Releases up to 0.4.0 ignore the mark.
+pub fn mark_ticket_evidence(file: &str) -> Option<String> {
+    let envelope: Envelope<&RawValue> = serde_json::from_str(file).ok()?;
+    serde_json::to_string(&Envelope { is_ticket_evidence: true, ..envelope }).ok()
 }
 
 fn count_json_bytes(value: &impl Serialize) -> u64 {
@@ -111,7 +121,8 @@ impl Statement {
             let payment = payment?;
             file_bytes += if included.is_empty() {
                 let proof = Proof::Statement(Box::new(&self));
-                count_json_bytes(&Envelope { version: VERSION, proof, member_payments: vec![payment.clone()] })
+                let member_payments = vec![payment.clone()];
+                count_json_bytes(&Envelope { version: VERSION, proof, member_payments, is_ticket_evidence: false })
             } else {
                 ",".len() as u64 + count_json_bytes(&payment)
             };
@@ -151,7 +162,8 @@ fn verify_content(
         Proof::CertificateConflict(conflict) if conflict.verify(verifier) => Proof::CertificateConflict(conflict),
         Proof::LogConflict(conflict) if conflict.verify(verifier) => Proof::LogConflict(conflict),
         Proof::Receipt(receipt) => Proof::Receipt(Box::new(receipt.verify(verifier)?)),
-        Proof::Statement(statement) => {
+        Proof::Statement(mut statement) => {
+            statement.is_ticket_evidence = envelope.is_ticket_evidence && !statement.is_closed;
             Proof::Statement(Box::new(statement.with_member_payments(envelope.member_payments).verify(verifier)?))
         }
         Proof::HistoryConflict(conflict) => Proof::HistoryConflict(Box::new(conflict.verify(verifier)?)),

@@ -27,7 +27,7 @@ pub(crate) type ProvenRecord = (Position, LogRecord, InclusionProof);
 #[serde(deny_unknown_fields)]
 pub struct Statement {
     /// Repeats a result of verification at the top of the file, for people who read it.
-    is_closed: bool,
+    pub(crate) is_closed: bool,
     pub(crate) genesis: Genesis,
     /// The state at the last certificate of `chain`, or `None` if `chain` is empty.
     pub(crate) state: Option<State>,
@@ -46,6 +46,9 @@ pub struct Statement {
     /// A file holds them outside the statement, where releases up to 0.3.0 ignore them.
     #[serde(skip)]
     pub(crate) member_payments: Vec<ProvenRecord>,
+    /// Set for an open statement whose file has the mark of [`crate::mark_ticket_evidence`].
+    #[serde(skip)]
+    pub(crate) is_ticket_evidence: bool,
 }
 
 fn select_archived<'a>(state: &State, candidates: impl IntoIterator<Item = &'a ArchivedAccount>) -> ArchivedAccounts {
@@ -75,6 +78,7 @@ impl Statement {
             events: Tail::default(),
             exporter: None,
             member_payments: Vec::new(),
+            is_ticket_evidence: false,
         }
     }
 
@@ -220,11 +224,12 @@ impl VerifiedStatement {
         self.source.exporter.map(|(key, _)| key)
     }
 
-    /// Returns whether the file is a receipt, or its exporter is not shown to be staff. Files of version 1 name no exporter.
+    /// Returns whether the file is a receipt or open ticket evidence, or its exporter is not shown to be staff. Files of
+    /// version 1 name no exporter.
     pub fn is_customer_file(&self) -> bool {
         let is_staff = |account: &Account| !account.extension.is_customer || self.state.hosts.contains_key(&account.id);
         let is_staff_key = |key| self.list_accounts().iter().any(|account| account.key == key && is_staff(account));
-        self.receipt_record.is_some() || !self.get_exporter().is_none_or(is_staff_key)
+        self.receipt_record.is_some() || self.source.is_ticket_evidence || !self.get_exporter().is_none_or(is_staff_key)
     }
 
     /// Returns whether only the founder signed this statement, and dissolved its history before anybody else could vote. Only

@@ -6,7 +6,7 @@ use huddle_engine::{
     Engine, EntryPage, Error as EngineError, HeldTicket, PageQuery, Phase, Request, SubmissionId, SubmissionState,
     SubmissionView, TicketStore,
 };
-use huddle_ledger::{Proof, verify_proof_file};
+use huddle_ledger::{Proof, mark_ticket_evidence, verify_proof_file};
 use huddle_types::{
     Admission, BearerTicket, DirectVerifier, DoubleDrawProof, Genesis, GroupId, Invite, PublicKey, TicketRevocation,
     parse_ticket_text,
@@ -55,12 +55,13 @@ impl Node {
     /// Returns, by group, the statement which proves that the group gave value back to this device's tickets. It clears
     /// the holder at settlement if the group claims that value after all.
     pub fn list_ticket_evidence(&self) -> Result<BTreeMap<GroupId, String>> {
-        self.device.runtime.tickets.list_evidence()
+        let files = self.device.runtime.tickets.list_evidence()?;
+        Ok(files.into_iter().map(|(group_id, file)| (group_id, mark_ticket_evidence(&file).unwrap_or(file))).collect())
     }
 
     /// Returns the closing statements in [`Self::list_ticket_evidence`] that have every account. The others may lack sales.
     pub fn list_closing_evidence(&self) -> Result<BTreeMap<GroupId, String>> {
-        let mut files = self.list_ticket_evidence()?;
+        let mut files = self.device.runtime.tickets.list_evidence()?;
         files.retain(|_, file| match verify_proof_file(file.as_bytes(), None, &DirectVerifier) {
             Ok(Proof::Statement(statement)) => statement.is_closed() && statement.get_missing_account_count() == 0,
             _ => false,

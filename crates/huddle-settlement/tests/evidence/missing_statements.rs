@@ -1,6 +1,8 @@
 //! A customer's file is paid, and does not hide that the staff's statement is missing.
 
+use huddle_ledger::{Proof, mark_ticket_evidence, verify_proof_file};
 use huddle_settlement::MissingEvidence;
+use huddle_types::{Admission, Join};
 
 use super::*;
 
@@ -69,4 +71,41 @@ fn customer_file_counts_as_the_statement_of_a_lost_stall() {
     export_early_files(&mut stall);
     let terms = Terms { lost_groups: [*stall.ledger.group()].into(), ..create_vendor_terms() };
     assert_eq!(compute_leftover(&[&export_statement(&mut stall, AccountId(2))], &terms), Ok(10));
+}
+
+#[test]
+fn ticket_evidence_of_staff_counts_as_the_statement_only_if_it_is_closed() {
+    let (mut stall, terms) = (open_stall(0), create_vendor_terms());
+    let (staff, group) = (stall.join_by_invite(), *stall.ledger.group());
+    let export_evidence = |stall: &TestGroup| {
+        let file = Proof::Statement(Box::new(stall.export_statement().sign(&derive_key(staff)))).to_json();
+        let file = mark_ticket_evidence(&file).unwrap();
+        verify_proof_file(file.as_bytes(), None, &DirectVerifier).unwrap()
+    };
+    stall.certify_checkpoint();
+    let open_evidence = export_evidence(&stall);
+    export_early_files(&mut stall);
+    close_group(&mut stall, staff);
+    for (proof, expected) in
+        [(open_evidence, Err(MissingEvidence::StaffStatement(group))), (export_evidence(&stall), Ok(10))]
+    {
+        let Proof::Statement(file) = proof else { panic!("expected a statement, got {proof}") };
+        assert_eq!(compute_leftover(&[&file], &terms), expected);
+    }
+}
+
+/// A fix needs the account's earlier role, which the state does not hold.
+#[test]
+#[should_panic(expected = "bug 701")]
+fn closing_statement_of_former_staff_that_is_a_customer_counts_as_the_vendors() {
+    let (mut stall, terms) = (open_stall(0), create_vendor_terms());
+    let staff = stall.join_by_invite();
+    stall.submit_operation(staff, Operation::Leave).unwrap();
+    stall.run_until_idle();
+    let admission = Admission::from_ticket(stall.ledger.group(), &stall.get_account(staff).key, &issue_ticket(0, 5));
+    stall
+        .submit_operation(staff, Operation::Join(Box::new(Join { name: "staff".parse().unwrap(), admission })))
+        .unwrap();
+    let settlement = settle(vec![close_group(&mut stall, staff)], &terms);
+    assert_eq!(settlement.missing_vendors, [], "bug 701: the statement counts as a customer's file");
 }
