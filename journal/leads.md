@@ -31,9 +31,6 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - A retained leaver in an idle group stayed in `leaving` for 60 s after the absent voter returned, until a payment.
 - One renewal waited 30 s without asking for `confirm-device`.
 - An invite that is passed during a storage fault may be dropped. The wait for the output lock ignores `--timeout`.
-- Three voters that only a customer connects take 13 to 36 s for the first transfer of an idle group, up to 53 s for the second, and then up to 13 s (8 runs on real processes).
-  One cause is that an idle customer waits 10 s per block before it probes. Having it probe once it hears a voter's probe cut 11 s to about 2.5 s in lossless engine runs.
-  On real processes with loss, 2 of 5 runs still exceeded 20 s, against 3 of 5, and the p99 of a partitioned stall rose by up to 4 s, so that change was dropped.
 - On multicast with a path MTU of 1,280, a backfill of large frames took 72 s in one run on an overloaded machine.
 - At load averages of 400 to 800, one rejoin after store damage stayed `catching_up` for over 30 s, and one `stall reopen` timed out.
 - A full disk still refuses `statement` if the failed commit holds a certified checkpoint above the last reported block.
@@ -55,7 +52,8 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 - The benchmark takes a transfer that is rejected as `account_archived` for its id's result, so it would report the entry that replaces it as a violation.
 - No tester has tried Swift, `reissue --lost-stall`, or the output lock file across Unix users.
-- No tester has tried the fixes of 323, 426, 474 and 479, those of 120 and 478 with over 10 nodes, nor variants of 316. Those of 153, 154, 433, 464, 469,
+- No tester has tried the fixes of 323, 426, 474 and 479, the second fixes of 280, 701, 705, 712, 715, 717 and 718, that of 492,
+  those of 120 and 478 with over 10 nodes, nor variants of 316. Those of 153, 154, 433, 464, 469,
   470 and 472 had only random runs.
 - Not tried: bug 442 for a stall's customer and its ticket value, a handover that only a replaced device confirms, revival in parts under faults, and a
   clock that is wrong at a restart.

@@ -105,3 +105,28 @@ fn customers_with_many_neighbors_join_from_beyond_the_range_of_the_till() {
     let phases = Vec::from_iter(stall.network.devices[1..].iter().map(|device| device.engine.get_phase()));
     assert_eq!(phases, [Phase::Following; 2 * NEARBY_CUSTOMER_COUNT]);
 }
+
+/// Returns the latency of a transfer in an idle group of three voters, the last of which hears only `neighbors`.
+fn measure_idle_transfer_latency(neighbors: &[usize]) -> Duration {
+    let mut network = Stall::open_with_credit(3).network;
+    let is_in_range = |source, destination| {
+        let endpoints = [source, destination];
+        !endpoints.contains(&2) || neighbors.iter().any(|index| endpoints.contains(index))
+    };
+    network.run_for(Duration::from_secs(2));
+    let (submitted_at, id) = (network.now, network.submit_transfer(0, "after", 1, 1));
+    while network.devices[0].engine.get_submission(&id).unwrap().state != SubmissionState::Applied {
+        assert!(network.now - submitted_at < TRANSFER_TIMEOUT, "the transfer did not apply in {TRANSFER_TIMEOUT:?}");
+        network.run_with_filter(LOAD_INTERVAL, is_in_range);
+    }
+    network.now - submitted_at
+}
+
+#[test]
+#[should_panic(expected = "bug 491")]
+fn voters_connected_only_by_a_customer_order_a_transfer_within_five_seconds() {
+    const MAX_LATENCY: Duration = Duration::from_secs(5);
+    assert!(measure_idle_transfer_latency(&[0, 1, 3]) < MAX_LATENCY);
+    let latency = measure_idle_transfer_latency(&[3]);
+    assert!(latency < MAX_LATENCY, "bug 491: the transfer took {latency:?}");
+}
