@@ -15,5 +15,8 @@ The p99 of a partitioned stall changed by -1.6 to +3.1 s on four seeds, from 20 
 
 **Limit.** Each batch still waits for three broadcasts, so a distant customer that keeps paying can fall behind. With 16 members over two hops, 5 transfers/s and wiped stores,
 two of four seeds had transfers pending 60 s after the load, and one of them rejected 19.
+A later build left 93 and 155 pending on two of those seeds, and the latter run rejected 31. All 31 failed on the payer's node as `lapsed`, and none as `draw_overlap` or
+`insufficient_funds`, so they are not bug 558. In that run two of the four voters were still `catching_up` with an empty log at the end, and the stall had stopped for 80 s.
+Why they did not catch up was not examined.
 
 **Test.** `pipelined_requests_do_not_reset_the_retry_count_of_unanswered_entries`.
