@@ -20,3 +20,10 @@ Found by the tester of the client fixes, a model, before the release.
 - **Fix.** A pending request does not count while the group is stalled. A final one still needs its withdrawal.
 - **Test.** `payee_leaves_a_version_2_group_while_its_request_is_pending_without_a_quorum`.
 - **Cost.** If the quorum returns, that request is ordered and the leave deletes it, as in 0.4.0. The log keeps it.
+
+## Open after the second fix
+
+Found by the tester of the second fixes, a model. No further fix was tried.
+
+The exception for a stalled group uses a local timeout. So a payee that is 3 s out of range, or on a link with 1.5 s of delay, can `split` and `leave`, and the split is
+forgotten, as in 0.4.0. This case has no test.

@@ -18,3 +18,10 @@
 - **Fix.** Purchases absorb no refused draw that its payee paid back or refunded.
 - **Cost.** If the cheat does buy with the returned value, the payee of its balance bears the dispute, as in 0.4.0.
 - **Test.** `takings_of_a_valid_purchase_do_not_bear_a_double_draw_that_was_paid_back`.
+
+## Open after the second fix
+
+Found by the tester of the second fixes, a model. No further fix was tried.
+
+The second fix's cost also follows a plain refund, although that returns to the ticket and not to the balance. Leaving refunds out of `returned_draws` may fix that case.
+`payee_of_a_valid_balance_does_not_bear_a_later_double_draw_that_was_paid_back_and_spent` is expected to fail.

@@ -22,3 +22,10 @@ Found by the tester of the client fixes, a model, before the release.
   The vendor's other stalls are refused until the customer leaves that stall.
 - **Measured.** On real processes with a provisioned key, such a purchase took nothing from the ticket, and was rejected when the stall returned after its deadline.
   After `leave`, the vendor's other stall was paid.
+
+## Open after the second fix
+
+Found by the tester of the second fixes, a model. No further fix was tried.
+
+`confirm-upgrade` removes the marker even if no data is from 0.1.0. A first start that creates `KEY/` and cannot write the marker loses it too. The device then behaves as in 0.4.0.
+`key_is_marked_as_imported_after_a_start_that_created_only_its_state_directory` is expected to fail.

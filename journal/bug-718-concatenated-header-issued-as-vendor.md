@@ -6,3 +6,9 @@
 - **Fix.** The reader removes that mark at the start of every line, for all commands. The repeated header is then refused with its row number.
 - **Second fix.** The tester of the client fixes, a model, joined the files without a line break. A cell that ends in that mark and the first column's title is refused too.
 - **Test.** Three cases in `rule_header_and_row_count_of_a_table_are_not_issued_as_vendors`.
+
+## Open after the second fix
+
+Found by the tester of the second fixes, a model. No further fix was tried.
+
+Without a line break between the files, a second file with no header or another one still joins two names. This case has no test.

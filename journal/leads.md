@@ -52,8 +52,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 - The benchmark takes a transfer that is rejected as `account_archived` for its id's result, so it would report the entry that replaces it as a violation.
 - No tester has tried Swift, `reissue --lost-stall`, or the output lock file across Unix users.
-- No tester has tried the fixes of 323, 426, 474 and 479, the second fixes of 280, 701, 705, 712, 715, 717 and 718, that of 492,
-  those of 120 and 478 with over 10 nodes, nor variants of 316. Those of 153, 154, 433, 464, 469,
+- No tester has tried the fixes of 323, 426, 474 and 479, those of 120 and 478 with over 10 nodes, nor variants of 316. Those of 153, 154, 433, 464, 469,
   470 and 472 had only random runs.
 - Not tried: bug 442 for a stall's customer and its ticket value, a handover that only a replaced device confirms, revival in parts under faults, and a
   clock that is wrong at a restart.

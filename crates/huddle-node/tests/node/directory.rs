@@ -53,6 +53,18 @@ fn key_that_moves_with_a_ticket_file_is_marked_as_imported() {
 }
 
 #[test]
+#[should_panic(expected = "bug 717")]
+fn key_is_marked_as_imported_after_a_start_that_created_only_its_state_directory() {
+    let mut device = Device::open(open_transport(LOOPBACK_UNICAST));
+    device.node.close();
+    let state_path = device.directory.path().join("state");
+    fs::remove_dir_all(&state_path).unwrap();
+    fs::create_dir_all(state_path.join(device.node.get_public_key().to_string())).unwrap();
+    device.restart_node(LOOPBACK_UNICAST);
+    assert!(has_import_marker(&device), "bug 717");
+}
+
+#[test]
 fn confirm_upgrade_removes_the_import_marker() {
     let mut device = Device::open(open_transport(LOOPBACK_UNICAST));
     device.node.close();

@@ -521,3 +521,19 @@ fn takings_of_a_valid_purchase_do_not_bear_a_double_draw_that_was_paid_back() {
     transfer_amount(stall, [cheat, payee], 30);
     assert_eq!(summarize_settlement(&stalls.each_mut().map(close_with_member_payments)), (50, 0, 30, true));
 }
+
+#[test]
+#[should_panic(expected = "bug 712")]
+fn payee_of_a_valid_balance_does_not_bear_a_later_double_draw_that_was_paid_back_and_spent() {
+    let (mut stalls, bearer) = ([0, 1].map(open_stall), issue_ticket(0, 30));
+    spend_ticket(&mut stalls[0], &bearer, FOUNDER);
+    let stall = &mut stalls[1];
+    let [intermediary, payee, cheat] = [1, 2, 3].map(|index| stall.join_by_ticket(&issue_ticket(index, 1)).unwrap());
+    spend_ticket(stall, &issue_ticket(4, 30), cheat);
+    transfer_amount(stall, [cheat, payee], 30);
+    pay_account(stall, [cheat, intermediary], &bearer, 0..30, 30);
+    transfer_amount(stall, [intermediary, cheat], 30);
+    transfer_amount(stall, [cheat, FOUNDER], 30);
+    let (_, customer_total, ..) = summarize_settlement(&stalls.each_mut().map(close_with_member_payments));
+    assert_eq!(customer_total, 30, "bug 712");
+}
