@@ -31,3 +31,5 @@ several trials. Apart from the attack above, none failed in five runs. The emula
 Each fix of bugs 263 and 266, 269, 463, 552, 559, 560, 561, 564 and 573, and that of the vector clocks in bug 427, was disabled in turn, some in several parts. For bugs 263 and 266 the
 check was disabled; the old clock arithmetic was not restored. A test failed in 17 of 18 cases. The exception was the wait after a restore in
 [bug 552](bug-552-split-id-conflict-during-backfill.md), which now has a test.
+
+`stall_with_a_quorum_is_reported_as_open_immediately_after_a_wake` met the 3 s timeout of its barrier once, at a load average of about 60. It then passed 120 of 120 runs, and is unchanged.

@@ -29,6 +29,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 ## Hangs and refusals
 
 - A retained leaver in an idle group stayed in `leaving` for 60 s after the absent voter returned, until a payment.
+- One load run stopped with `too_few_intact_voters` after 2 of 5 stores were wiped. A pending change to four voters may explain it.
 - One renewal waited 30 s without asking for `confirm-device`.
 - An invite that is passed during a storage fault may be dropped. The wait for the output lock ignores `--timeout`.
 - On multicast with a path MTU of 1,280, a backfill of large frames took 72 s in one run on an overloaded machine.
