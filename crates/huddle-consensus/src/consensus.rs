@@ -120,7 +120,7 @@ impl Consensus {
             avoided_voters: Vec::new(),
             statistics: Statistics::default(),
             passing_voter_count: PASSING_VOTER_COUNT,
-            version: GroupVersion::V4,
+            version: GroupVersion::V5,
         };
         consensus.start_block(roster, next_voter_id);
         consensus

@@ -98,7 +98,7 @@ impl VotingRules {
         let max_dissenter_count = (self.quorum - usize::from(!is_famous)) / 2;
         match self.version {
             GroupVersion::V2 => 0,
-            GroupVersion::V3 | GroupVersion::V4 => {
+            GroupVersion::V3 | GroupVersion::V4 | GroupVersion::V5 => {
                 max_dissenter_count.saturating_sub(max_dishonest_count).min(max_dishonest_count)
             }
         }

@@ -13,7 +13,7 @@ use crate::StoreError;
 use crate::container::sync_disk;
 
 /// The version of the file layout, the tables and the encoding of their values.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 /// The oldest version that opens. Its rows are valid in [`FORMAT_VERSION`] too.
 pub const MIN_FORMAT_VERSION: u32 = 2;
 

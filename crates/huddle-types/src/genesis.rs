@@ -51,8 +51,10 @@ pub enum GroupVersion {
     V2,
     /// The rules of release 0.2.
     V3,
-    /// The rules of every new group.
+    /// The rules of releases 0.3 and 0.4.
     V4,
+    /// The rules of every new group.
+    V5,
 }
 
 /// The parameters of a version-3 group. A version-2 group has the default, which must mean the version-2 behaviour.
@@ -124,7 +126,7 @@ impl Genesis {
             credit_limit: 0,
             draw_limit: Self::DEFAULT_DRAW_LIMIT,
             min_voters: Self::DEFAULT_MIN_VOTERS,
-            version: GroupVersion::V4,
+            version: GroupVersion::V5,
             extension: GenesisExtension::default(),
         }
     }
@@ -139,6 +141,12 @@ impl Genesis {
     /// version 3 depends on this, because restarts and statements replay an older group's journal.
     pub fn is_v4(&self) -> bool {
         self.version >= GroupVersion::V4
+    }
+
+    /// Returns whether the group follows the version-5 rules. Every ordering or execution rule that differs from
+    /// version 4 depends on this, because archives and statements replay an older group's journal.
+    pub fn is_v5(&self) -> bool {
+        self.version >= GroupVersion::V5
     }
 
     /// Returns the account that receives a stall's sales: the founder's, in a group whose issuer is someone else.

@@ -112,7 +112,7 @@ fn without_a_vendor_only_hosts_of_a_version_3_stall_refund_from_the_takings() {
         group.submit_operation(FOUNDER, Operation::new_transfer(ALICE, 500)).unwrap();
         let expected = match version {
             GroupVersion::V2 => [Err(Rejection::InvalidRefund); 2],
-            GroupVersion::V3 | GroupVersion::V4 => [Ok(()), Err(Rejection::InsufficientFunds)],
+            GroupVersion::V3 | GroupVersion::V4 | GroupVersion::V5 => [Ok(()), Err(Rejection::InsufficientFunds)],
         };
         assert_eq!([(); 2].map(|()| group.submit_operation(ALICE, refund.clone())), expected);
     }
