@@ -8,7 +8,7 @@ By a reviewing tester, a model, that wrote none of the changes. It read the hist
 | --- | --- | --- |
 | `audit/checker.py`, `is_in_log` | Ignores `refunded_amount` in every run, although only a stall's run has refunds. | Return false if `entry.get("refunded_amount") and not model.customers`. |
 | `audit/checker.py`, `check_idempotency` | Omits all refunds, so one that nobody requested passes. | Omit them only if `model.customers`. |
-| `requests_of_all_members_…`, `groups_share_the_channel_by_their_size` | The airtime limits rose from 20% to 72%, and from 70% to 78%. | The former limits run as expected failures of [bug 602](bug-602-weakened-tests.md), and need a fix of the scheduler. |
+| `requests_of_all_members_…`, `groups_share_the_channel_by_their_size` | The airtime limits rose from 20% to 72%, and from 70% to 78%. | The former limits run as expected failures of [bug 602](bugs/bug-602-weakened-tests.md), and need a fix of the scheduler. |
 
 ## Other changes
 
@@ -73,7 +73,7 @@ The other new expected failures (103, 134, 210, 217, 249, 271, 421, 452, 532 and
 
 ### The reproduction of bug 412
 
-The claim in [its journal](bug-412-refused-renewal-reported-as-running.md) holds: `ordering/restored_voters_report_each_other_missing` rejects a correct recovery. A store that
+The claim in [its journal](bugs/bug-412-refused-renewal-reported-as-running.md) holds: `ordering/restored_voters_report_each_other_missing` rejects a correct recovery. A store that
 is one event behind its counter is repaired, so only one of two stores is lost, which a renewal must survive. With the script's workload, seven of eight runs recovered.
 In each, both members held all 81 payments at their positions, and a new payment by each applied. The eighth reported the refusal.
 
@@ -112,7 +112,7 @@ By a reviewer, a model, that wrote none of them. It read the changes up to 5ca64
 
 ### Weaker
 
-All but the last come from [bug 604](bug-604-tests-reuse-released-ports.md).
+All but the last come from [bug 604](bugs/bug-604-tests-reuse-released-ports.md).
 
 | Test or helper | What it lost | Verdict |
 | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 **How it showed.** Tens of groups on one channel, and groups over three hops, had not formed after 180 s.
 
-**Causes and fixes.** [Quiet groups](quiet-groups.md) and [relays](relays.md) have them. With those changes, on seed 730105002, `campsite` formed in 69 s, `market` in 44 s and
+**Causes and fixes.** [Quiet groups](../quiet-groups.md) and [relays](../relays.md) have them. With those changes, on seed 730105002, `campsite` formed in 69 s, `market` in 44 s and
 `multi_hop` in 35 s.
 
 **First attempts.** Thirty members over six hops. The members at the end lag behind voters that never fall idle, are admitted while they lag, and are suspended again.

@@ -4,7 +4,7 @@
 
 **How it shows.** Newcomers among forgers and flooders need tens of seconds, or do not arrive before the run ends.
 
-**Causes.** [One server per attempt](catch-up.md) and the [defenses against floods](floods.md) removed the first ones. A trace then showed a server that sent two symbols
+**Causes.** [One server per attempt](../catch-up.md) and the [defenses against floods](../floods.md) removed the first ones. A trace then showed a server that sent two symbols
 per second on a half-idle channel of 5 Mbit/s. The wait for the shared stream's guaranteed airtime started again with every overheard datagram, so on a busy channel it never ended.
 Its test had checked a single instant.
 

@@ -19,7 +19,7 @@ Two browser tests had [failed that way](bug-606-closed-dialog-stayed-in-the-page
 | `saved_statement_is_replaced_only_by_a_later_one_of_its_group` | A paused emulator delivered the dissolution to the restored node, which wrote the identical file. | That node gets a new emulator. 20 of 20 pass. |
 | `an_id_of_a_lost_store_does_not_pay_in_the_next_default_group` | The first group was still closing, so `invite` required `--group`. | It waits for the close. 20 of 20 pass. |
 | `invalid_payments_are_refused_and_change_nothing` | After a barrier's timeout the payment is stored, and fails for the same reason. | `expect_error` repeats such a command. 20 of 20 pass. |
-| `a_name_is_ambiguous_right_after_a_wake_if_a_namesake_has_joined` | **The product was wrong** (bug 713): after a longer sleep the command skipped its barrier. Separately, a node that hears no quorum for 3 s is out of range (bug 249). | With the second case repeated, 6 of 20 runs failed without the fix of bug 713, and 0 of 24 with it. The [review](review-of-changed-tests.md) removed the repetition, so that case fails the test. |
+| `a_name_is_ambiguous_right_after_a_wake_if_a_namesake_has_joined` | **The product was wrong** (bug 713): after a longer sleep the command skipped its barrier. Separately, a node that hears no quorum for 3 s is out of range (bug 249). | With the second case repeated, 6 of 20 runs failed without the fix of bug 713, and 0 of 24 with it. The [review](../review-of-changed-tests.md) removed the repetition, so that case fails the test. |
 | `valid_flood::is_tolerated_by_processes` | The run counted no ordered event of the attacker. | None: the review removed a repetition of such runs. |
 | `reads_tilted_and_inverted_photos_of_an_invite` | By reading: decoding stops after 2 s. | A failed scan that took that long is repeated. |
 

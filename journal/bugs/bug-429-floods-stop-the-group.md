@@ -4,7 +4,7 @@
 
 **How it showed.** With 26 of 80 voters flooding, no block ended.
 
-**Cause and fix.** [Floods](floods.md) has both. With them and 12 flooders of 40, three seeds had a p99 of 20 to 24 s, and a fourth did not converge on one build.
+**Cause and fix.** [Floods](../floods.md) has both. With them and 12 flooders of 40, three seeds had a p99 of 20 to 24 s, and a fourth did not converge on one build.
 
 `flood` still converged on none of seeds 1 to 3. Traces of it and of campaign seed 44700077 (13 fork bombs among 56, stuck for 900 s) showed four more causes.
 
@@ -28,7 +28,7 @@ The first fix alone changed nothing measurable; the other three were measured to
 **Failed attempts.** Pulls at most once per period during a flood, no sync probes during one, and half the turns' share for a stream: none gave a clear gain on 3 to 5 seeds.
 
 **What remains.** With 26 of 80 running `fork_bomb`, two seeds converged 43 and 65 s after the load. Four customers that flood a stall delay payments by over 3 s. No fix was tried for the
-[limits on live events and on an election's length](../docs/safety.md#limits-of-the-liveness-argument).
+[limits on live events and on an election's length](../../docs/safety.md#limits-of-the-liveness-argument).
 
 **Tests.** `a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_forks`, which allows 25 s, and `several_flooders_delay_no_payment_by_seconds` are expected to fail.
 

@@ -2,7 +2,7 @@
 
 **Found by** the scenarios `weak_members` and `access_point`. **Still open for slow or fading channels.**
 
-**How it shows.** `weak_members` converges on seed 730105002, with a p99 of 2.1 s, since [coded repair](coded-repair.md) serves a weak member's deficit. No run of `access_point` was completed.
+**How it shows.** `weak_members` converges on seed 730105002, with a p99 of 2.1 s, since [coded repair](../coded-repair.md) serves a weak member's deficit. No run of `access_point` was completed.
 Twenty members over three hops at 250 kbit/s, with sleeps, joins and a partition, converge, but a median seed has a p99 of about 50 s and some take over two minutes. Campaign seed 91000141,
 with 32 members, 40% loss and fades at 5 Mbit/s, had not formed after 420 s.
 

@@ -4,7 +4,7 @@
 - **Symptom.** Back in range, a member stayed `voting` without its last payment. A customer's refund never reached its ticket, also
   when the till had died and only other staff held it.
 - **Cause.** Only voters' gossip told an idle node that it was behind, and there is none in a closed group or without the till.
-- **Fix.** [Beacons](../docs/protocol/recovery.md#beacons). One makes its receiver wait for a block, which is the existing trigger
+- **Fix.** [Beacons](../../docs/protocol/recovery.md#beacons). One makes its receiver wait for a block, which is the existing trigger
   of a sync.
 - **Options not built.** A customer that polls would send for every stall that it has ever visited, all over the site. Unsolicited
   beacons from every closed group would grow with each shared ride. So only a stall's staff send unasked, and other nodes answer.

@@ -16,7 +16,7 @@ two of the link's. **The restored tests that fail are still open**, and no fix w
 | `kitty_meets_its_latency_limit` | Expected failure: a p99 of 1,001 ms against 1,000 |
 | `walk_up_meets_its_arrival_limit` | Expected failure since the fixes of purchases: 1,606 ms against 1,500 |
 | `requests_of_an_idle_group_take_a_fifth_…` | Expected failure: 63% of the airtime against 20%. Messages may use what the turns leave, because a renewal needs many. |
-| `several_groups_keep_to_the_target_of_one_group` | Expected failure: the target for several groups was [raised to 76%](airtime-scheduler.md), and the former bound is 70%. |
+| `several_groups_keep_to_the_target_of_one_group` | Expected failure: the target for several groups was [raised to 76%](../airtime-scheduler.md), and the former bound is 70%. |
 
 `kitty` and `walk_up` must still converge and meet their other limits. They miss so narrowly that any change could flip one seed, so
 each runs up to 16 and stops at the first miss.

@@ -1,6 +1,6 @@
 # Bug 603: sync timeouts were chosen to fit the tests' seeds
 
-**Found by** the convergence tester, a model, in [the journal of catch-up](catch-up.md).
+**Found by** the convergence tester, a model, in [the journal of catch-up](../catch-up.md).
 
 **How it showed.** An attempt ended before an honest checkpoint could arrive, and the next one was strict and started again. Raising the timeout to 128 round trips had
 cured that on the default radio, but not for a group with a small share of the channel.
