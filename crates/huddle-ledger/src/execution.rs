@@ -203,6 +203,8 @@ impl Ledger {
             Operation::Dissolve => {
                 is_open.and(ensure(self.is_host(sender) || self.can_vote_to_dissolve(sender), Rejection::NotHost))
             }
+            Operation::Void { reason } if self.genesis.is_v5() => Err(*reason),
+            Operation::Void { .. } => Err(Rejection::InvalidArgument),
         }
     }
 
@@ -227,6 +229,7 @@ impl Ledger {
             Operation::CancelRequest(position) => self.cancel_shares(*position, sender),
             Operation::Dissolve => self.count_dissolve_vote(sender),
             Operation::Barrier { .. } => self.schedule.is_requested |= self.genesis.is_v3() && self.is_host(sender),
+            Operation::Void { .. } => {}
         }
     }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Admission, Amount, Deposit, Draw, EntryTag, Fingerprint, InclusionProof, Memo, Name, Nonce, Position,
-    Purchase, PurchaseTerms,
+    Purchase, PurchaseTerms, Rejection,
 };
 
 /// The content of an account entry.
@@ -48,6 +48,11 @@ pub enum Operation {
     PurchaseRefund(Box<Purchase>),
     /// A `Request` for the others' shares of an expense.
     Split(Box<Split>),
+    /// Gives the request with this entry's tag a result without executing it. The ledger always rejects it.
+    Void {
+        /// The rejection that the entry gets.
+        reason: Rejection,
+    },
 }
 
 impl Operation {

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
     Deserialize,
     displaydoc::Display,
     thiserror::Error,
+    strum::EnumString,
     strum::IntoStaticStr,
 )]
 #[serde(rename_all = "snake_case")]
@@ -86,6 +87,28 @@ pub enum Rejection {
     Lapsed,
     /// another customer has already paid this price code, and nothing was paid; ask the vendor for a new one
     PriceCodePaid,
+    /// an earlier purchase with this amount and reference was applied meanwhile; submit a new id to pay twice
+    AlreadyPaid,
+    /// another purchase at this stall was applied meanwhile; check it in the history, then submit this one with a new id
+    EarlierPurchaseApplied,
+    /// a later purchase replaced this one
+    Superseded,
+    /// it was waiting or withdrawn when the store was restored or lost
+    StoreRestored,
+    /// this device's tickets do not cover the amount; add a ticket, or pay less
+    TicketExhausted,
+    /// this device's tickets are from release 0.1 and may be a backup's; run `huddle confirm-upgrade` if they are not
+    TicketUnconfirmed,
+    /// this device could not read or write its tickets
+    TicketsUnavailable,
+    /// the account was not a member of the group; join again with an invite
+    NotMember,
+    /// the account lacks the role that this request needs
+    PermissionDenied,
+    /// a split needs distinct participants with positive weights, and a share for someone other than the payee
+    InvalidSplit,
+    /// the request is not valid in this group
+    InvalidArgument,
 }
 
 impl Rejection {

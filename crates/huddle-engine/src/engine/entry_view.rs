@@ -33,6 +33,7 @@ fn get_kind(body: &RecordBody) -> EntryKind {
             Operation::CancelRequest(_) => EntryKind::CancelRequest,
             Operation::Dissolve => EntryKind::Dissolve,
             Operation::Barrier { .. } => EntryKind::Barrier,
+            Operation::Void { .. } => EntryKind::Void,
         },
         RecordBody::Funded { .. } => EntryKind::Funded,
         RecordBody::Left { .. } => EntryKind::Left,

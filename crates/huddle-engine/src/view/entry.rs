@@ -61,6 +61,8 @@ pub enum EntryKind {
     HostAppointed,
     /// The customer `account` checks that its log is current.
     Barrier,
+    /// `account` gives up a request without executing it. The entry is always rejected, and `reason` says why.
+    Void,
 }
 
 /// The result of a final entry.

@@ -17,3 +17,4 @@ mod roster_changes;
 mod stalls;
 mod support;
 mod tickets;
+mod voids;
