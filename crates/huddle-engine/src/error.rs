@@ -69,14 +69,14 @@ pub enum Error {
         "this device's tickets are from release 0.1 and may be a backup's; run `huddle confirm-upgrade` if they are not, or have the issuer replace them"
     )]
     TicketUnconfirmed,
-    #[error(
-        "this stall was opened with release 0.1 and refuses value that came back to a ticket; pay less, or elsewhere"
-    )]
-    ReturnedValueRefused,
     #[error("this device's tickets are unavailable: {0}")]
     TicketsUnavailable(String),
     #[error("the group is dissolved; settle up from its statement, or create a new group")]
     Dissolved,
+    #[error(
+        "a release before 0.5 founded this group, so it is a read-only archive; settle up from its statement, and found a new group or stall, or ask for its code (tickets keep their value)"
+    )]
+    GroupArchived,
     #[error("the node has halted this group: {0}")]
     Halted(String),
     #[error("storage failed: {0}; check the device's free space, then retry")]
@@ -135,7 +135,6 @@ impl Error {
         matches!(
             self,
             Self::TicketUnconfirmed
-                | Self::ReturnedValueRefused
                 | Self::Refused(
                     PrepareError::TicketExhausted { .. }
                         | PrepareError::Rejected(DrawLimitExceeded | DrawOverlap | TicketBlocked | TicketUsed)
@@ -175,8 +174,8 @@ impl Error {
             Self::StoreRestored => ("store_restored", ErrorClass::Conflict),
             Self::TicketUnconfirmed => ("ticket_unconfirmed", ErrorClass::Conflict),
             Self::TicketsUnavailable(_) => ("tickets_unavailable", ErrorClass::Internal),
-            Self::ReturnedValueRefused => ("returned_value_refused", ErrorClass::Conflict),
             Self::Dissolved => ("dissolved", ErrorClass::Conflict),
+            Self::GroupArchived => ("group_archived", ErrorClass::Conflict),
             Self::Halted(_) => ("halted", ErrorClass::Internal),
             Self::Storage(_) => ("storage_failed", ErrorClass::Internal),
         }

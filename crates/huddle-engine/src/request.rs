@@ -173,15 +173,6 @@ impl Request {
     /// After how many seconds a payment from a ticket lapses, unless it says otherwise.
     pub const DEFAULT_PURCHASE_TIMEOUT_S: u32 = 60;
 
-    /// Returns whether this request, under the id of `earlier`, repeats it. The command line of release 0.2 submitted a
-    /// split among all with a list of the open accounts.
-    pub(crate) fn is_repetition_of(&self, earlier: &Self) -> bool {
-        self == earlier
-            || matches!(earlier, Self::Split { total, participants, reference }
-                if participants.iter().all(|participant| participant.weight == 1)
-                    && *self == Self::SplitAmongAll { total: *total, reference: reference.clone() })
-    }
-
     /// Returns a purchase as the transfer that it makes, and any other request unchanged.
     pub fn into_plain_form(self) -> Self {
         match self {

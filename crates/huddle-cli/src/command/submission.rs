@@ -296,15 +296,9 @@ fn describe_prerequisite(reason: WaitReason) -> &'static str {
 
 fn describe_reason(submission: &SubmissionView) -> String {
     let code = submission.reason.as_deref().unwrap_or_default();
-    let error = [
-        Error::AlreadyPaid,
-        Error::Superseded,
-        Error::StoreRestored,
-        Error::TicketUnconfirmed,
-        Error::ReturnedValueRefused,
-    ]
-    .into_iter()
-    .find(|error| error.get_code() == code);
+    let error = [Error::AlreadyPaid, Error::Superseded, Error::StoreRestored, Error::TicketUnconfirmed]
+        .into_iter()
+        .find(|error| error.get_code() == code);
     (serde_plain::from_str::<Rejection>(code).ok().map(|reason| reason.to_string()))
         .or(error.map(|error| error.to_string()))
         .or_else(|| submission.failure_message.clone())

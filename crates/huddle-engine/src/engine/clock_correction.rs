@@ -11,8 +11,6 @@ use crate::clock::WallClock;
 
 /// How long a sole voter presumes its stall to have been idle if its clock was set back while it was not running.
 const PRESUMED_IDLE_TIME_S: u64 = 3600;
-/// The start of 2025, which precedes every release. A wall clock that reads less has been reset.
-const MIN_PLAUSIBLE_TIME_MS: u64 = 1_735_689_600_000;
 
 #[derive(Default)]
 pub(super) struct ClockCorrection {
@@ -25,9 +23,6 @@ pub(super) struct ClockCorrection {
 impl Engine {
     /// Records that the wall clock reads `unix_time_ms` at `now`. Needed only after it jumps.
     pub fn set_wall_clock(&mut self, now: Instant, unix_time_ms: u64) {
-        if self.is_harmful_reset(unix_time_ms) {
-            return;
-        }
         let clock = WallClock { read_at: now, unix_time_ms };
         let setback_s = self.wall_clock.get_event_timestamp_ms(now).saturating_sub(unix_time_ms) / 1000;
         let earlier_barrier = self.purchases.correction.pending.take().map(|(_, barrier)| barrier);
@@ -42,19 +37,8 @@ impl Engine {
         }
     }
 
-    /// Returns whether this voter must not date an event `unix_time_ms`. Before version 4, the correction of a reset adds
-    /// decades to the group's clock, and the third exhausts its range.
-    fn is_harmful_reset(&self, unix_time_ms: u64) -> bool {
-        unix_time_ms < MIN_PLAUSIBLE_TIME_MS
-            && self.ledger.ordering().block_time_ms >= MIN_PLAUSIBLE_TIME_MS
-            && !self.ledger.genesis().is_v4()
-            && self.has_deadlines()
-            && self.creator.voter.is_some()
-    }
-
     fn has_deadlines(&self) -> bool {
-        let genesis = self.ledger.genesis();
-        genesis.is_v3() && genesis.get_takings_account().is_some() && !self.ledger.is_dissolved()
+        self.ledger.genesis().get_takings_account().is_some() && !self.ledger.is_dissolved()
     }
 
     /// Has a stall order an event of a new voter whose clock differs, or of one whose clock was set back, so that it knows
@@ -66,10 +50,6 @@ impl Engine {
             && self.get_clock_lead_s().is_some_and(|lead_s| lead_s >= 0)
         {
             return;
-        }
-        if self.is_harmful_reset(self.get_wall_time_ms()) {
-            let unix_time_ms = self.ledger.ordering().block_time_ms.saturating_add(PRESUMED_IDLE_TIME_S * 1000);
-            self.wall_clock = WallClock { read_at: self.now, unix_time_ms };
         }
         let voter = self.get_signing_voter().filter(|_| self.has_deadlines());
         if let Some((clock, barrier)) = self.purchases.correction.pending {

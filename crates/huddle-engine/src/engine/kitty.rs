@@ -1,6 +1,6 @@
 //! Payment requests, split expenses and refunds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use huddle_ledger::{PrepareError, split_expense};
 use huddle_types::{AccountId, Amount, Join, MAX_VOTERS, Memo, Nonce, Operation, Position, Purpose, RecordBody, Split};
@@ -9,7 +9,7 @@ use super::Engine;
 use super::requests::Unprepared;
 use crate::outbox::SubmissionIndex;
 use crate::tables::{SPLIT_PENDING_JOINS, SPLIT_TIMES};
-use crate::{Error, Participant, Request, Result, SubmissionId};
+use crate::{Error, Participant, Request, Result};
 
 /// A log record that opens or closes `account`.
 struct MembershipChange {
@@ -51,10 +51,6 @@ impl Engine {
         let Some(client) = client.filter(|client| matches!(client.request, Request::SplitAmongAll { .. })) else {
             return Ok(());
         };
-        // Whether a listed split has executed this request must be known before it is signed or fails.
-        if let Some((position, listed)) = self.find_listed_split(client).map_err(Error::from)? {
-            self.is_split_among_all(None, &listed, Some(position))?;
-        }
         let id = client.id.to_string();
         let Some((_, start)) = self.store.get_row(&SPLIT_TIMES, &id).map_err(Error::from)? else { return Ok(()) };
         let earlier_joins = self.store.get_row(&SPLIT_PENDING_JOINS, &id).map_err(Error::from)?.unwrap_or_default();
@@ -76,43 +72,12 @@ impl Engine {
         if names.is_empty() { Ok(()) } else { Err(Error::AmbiguousParticipants(names.join(", ")).into()) }
     }
 
-    /// Returns whether the listed split `request` counts as a split among all: it omits no account that was open at
-    /// `position`, or now, or release 0.2 may have listed it, in a group before version 4. `id` is `None` for a request
-    /// that this store does not hold. Fails while the node lacks the records or accounts that decide it.
-    pub(super) fn is_split_among_all(
-        &self,
-        id: Option<&SubmissionId>,
-        request: &Request,
-        position: Option<Position>,
-    ) -> Result<bool, Unprepared> {
-        let Request::Split { participants, .. } = request else { return Ok(false) };
-        if !self.ledger.genesis().is_v4() && !id.is_some_and(|id| self.is_recorded_split(id)) {
-            return Ok(true);
-        }
-        let changes = self.read_membership_changes(position.unwrap_or(Position::MAX))?;
-        let mut was_open = BTreeMap::new();
-        // An account's oldest change is inserted last.
-        was_open.extend(changes.iter().map(|change| (change.account, change.join.is_none())));
-        was_open.remove(&self.get_own_id());
-        Ok(self.list_participants_before(&was_open)?.iter().all(|participant| participants.contains(participant)))
-    }
-
     /// Returns every open account, active or archived, with equal weights.
     pub(super) fn list_open_participants(&self) -> Result<Vec<Participant>, Unprepared> {
-        self.list_participants_before(&BTreeMap::new())
-    }
-
-    /// Returns whether this release stored the split `id`.
-    fn is_recorded_split(&self, id: &SubmissionId) -> bool {
-        self.store.get_row(&SPLIT_TIMES, &id.to_string()).is_ok_and(|row| row.is_some())
-    }
-
-    /// Returns every account, active or archived, that was open before `changes`, with equal weights.
-    fn list_participants_before(&self, changes: &BTreeMap<AccountId, bool>) -> Result<Vec<Participant>, Unprepared> {
         let (mut participants, mut unfetched) = (Vec::new(), Vec::new());
         for id in (0..self.ledger.get_account_count()).map(AccountId) {
             match self.find_account_state(id).map_err(Error::from)? {
-                Some(account) if changes.get(&id).copied().unwrap_or(account.is_open()) => {
+                Some(account) if account.is_open() => {
                     participants.push(Participant { account: account.key, weight: 1 })
                 }
                 Some(_) => {}
@@ -144,7 +109,7 @@ impl Engine {
         };
         let participants = participants.iter().map(resolve_participant).collect::<Result<Vec<_>, Unprepared>>()?;
         let request = split_expense(self.get_own_id(), total, &participants, memo)?;
-        self.require_active_parties(if self.ledger.genesis().is_v3() && request.sum_shares() < total {
+        self.require_active_parties(if request.sum_shares() < total {
             Operation::Split(Box::new(Split { request, total }))
         } else {
             Operation::Request(Box::new(request))

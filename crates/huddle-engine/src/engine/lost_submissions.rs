@@ -6,13 +6,13 @@
 //! tags, and so on their ids, which therefore cannot contain it.
 
 use huddle_ledger::Ledger;
-use huddle_store::{Direction, Result as StoreResult};
+use huddle_store::Result as StoreResult;
 use huddle_types::{EntryRecord, EntryTag, LogRecord, Position, Price};
 
 use super::Engine;
 use crate::outbox::{Cancellation, ChainHead, ClientRequest, SubmissionIndex, is_outdated_attempt};
 use crate::tables::{SPLIT_PENDING_JOINS, SPLIT_TIMES, UNCLAIMED_ENTRIES};
-use crate::{Error, PageQuery, Participant, Request, Result, SubmissionId};
+use crate::{Error, Request, Result, SubmissionId};
 
 /// The number of bytes of the Merkle root in [`crate::Status::new_id_prefix`].
 const ID_PREFIX_BYTES: usize = 8;
@@ -88,9 +88,6 @@ impl Engine {
             None if client.request.is_purchase() => {
                 self.store.get_row(&UNCLAIMED_ENTRIES, &client.compute_exact_tag().0)?
             }
-            None => self.find_listed_split(client)?.and_then(|(position, listed)| {
-                self.is_split_among_all(None, &listed, Some(position)).unwrap_or(false).then_some(position)
-            }),
             position => position,
         };
         let Some(position) = position else { return Ok(None) };
@@ -100,38 +97,6 @@ impl Engine {
             .restate_request(&entry.operation)?
             .is_some_and(|request| request != client.request.clone().into_plain_form());
         Ok((!is_collision).then(|| (position, entry.clone())))
-    }
-
-    /// If `client` is a [`Request::SplitAmongAll`], returns the position and the request of an unclaimed split that differs
-    /// only in listing its participants, as the command line of release 0.2 did.
-    pub(super) fn find_listed_split(&self, client: &ClientRequest) -> StoreResult<Option<(Position, Request)>> {
-        let Request::SplitAmongAll { total, reference } = &client.request else { return Ok(None) };
-        if self.store.read_rows(&UNCLAIMED_ENTRIES, .., Direction::Ascending, 1)?.is_empty() {
-            return Ok(None);
-        }
-        let mut cursor = 0;
-        while let page @ [.., (last_position, _)] =
-            &self.store.read_history(cursor, Direction::Ascending, PageQuery::MAX_LIMIT)?[..]
-        {
-            cursor = last_position + 1;
-            for entry in page.iter().filter_map(|(_, record)| record.as_entry()) {
-                let Some(split) = entry.operation.as_request() else { continue };
-                let mut ids = Vec::from_iter(split.shares.iter().map(|share| share.debtor).chain([entry.account]));
-                ids.sort_unstable();
-                let mut participants = Vec::new();
-                for id in ids {
-                    participants
-                        .extend(self.get_account_label(id)?.key.map(|account| Participant { account, weight: 1 }));
-                }
-                let request = Request::Split { total: *total, participants, reference: reference.clone() };
-                let listed = ClientRequest { id: client.id.clone(), request };
-                if listed.compute_tag() == entry.tag {
-                    let position = self.store.get_row(&UNCLAIMED_ENTRIES, &entry.tag.0)?;
-                    return Ok(position.zip(Some(listed.request)));
-                }
-            }
-        }
-        Ok(None)
     }
 
     /// Returns whether a submission has this `id`, or a lost store executed `request` under it.

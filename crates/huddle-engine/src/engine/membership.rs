@@ -1,6 +1,5 @@
 //! Joining, sleeping, resuming and leaving.
 
-mod dissolve_vote;
 mod fallback_invites;
 mod presence_check;
 
@@ -19,7 +18,6 @@ use super::attestation::RequestOrigin;
 use super::handover::Handover;
 use super::submissions::prerequisites::Prerequisites;
 use crate::outbox::SubmissionIndex;
-use crate::signer::negotiation::Need;
 use crate::{Error, Notification, Phase, Result, SubmissionId, WaitReason};
 
 /// How long a node that gave notice of sleep waits for its suspension.
@@ -30,11 +28,6 @@ const HOST_TIMEOUT: Duration = Duration::from_secs(60);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval between `Resume` entries above the ledger's rate limit. In an idle group only they advance its block time.
 const RESUME_RETRY_INTERVAL: Duration = Duration::from_secs(5);
-const OLD_CUSTOMER_MESSAGE: &str = "this device is a customer of a group that an earlier release founded; a host must appoint it before it joins again";
-const OLD_MEMBER_MESSAGE: &str =
-    "this device was a member of a group that an earlier release founded, and can return to it only with an invite";
-const OLD_TILL_MESSAGE: &str = "an earlier release opened this stall, so it would end for the other staff if its till left; reopen the stall on another staff device, and then dissolve this one";
-const OLD_PAYEE_MESSAGE: &str = "release 0.1.0 founded this group, so leaving would delete this account's unpaid requests; wait until they are paid, or withdraw them first";
 
 pub(super) struct Lifecycle {
     pub phase: Phase,
@@ -159,6 +152,7 @@ impl Engine {
     /// cancels a newcomer's join that the group has not answered. It also cancels a former member's.
     pub fn leave(&mut self, now: Instant) -> Result<()> {
         self.begin_call(now);
+        self.check_not_archive()?;
         self.end_sleep()?;
         if self.has_unsigned_rejoin() {
             self.save_membership_request(None, true, None)?;
@@ -171,14 +165,6 @@ impl Engine {
         if !self.local.is_leaving || is_unattested || self.may_have_superseded_request() {
             if !self.local.is_leaving && !is_unattested {
                 self.check_can_submit()?;
-            }
-            // A stall that has lost too many stores orders nothing, and only a leaver can delete it.
-            if self.ledger.would_abandon_staff(&self.key) && self.assess_renewal_need() != Need::Unsafe {
-                return Err(Error::for_parameter("group")(OLD_TILL_MESSAGE));
-            }
-            // A node that cannot submit could not withdraw them.
-            if self.would_drop_requests() && self.check_can_submit().is_ok() {
-                return Err(Error::for_parameter("group")(OLD_PAYEE_MESSAGE));
             }
             self.save_pending_handover();
             let origin = is_unattested.then_some(RequestOrigin::LeaveAfterRestore);
@@ -245,6 +231,7 @@ impl Engine {
     /// The join follows a `Leave` that is signed, and cancels one that is not. An invite also makes a customer a member.
     pub fn rejoin(&mut self, now: Instant, name: &str, admission: Admission) -> Result<()> {
         self.begin_call(now);
+        self.check_not_archive()?;
         let is_invite = matches!(admission.credential, Credential::Invite(_));
         let is_promotion = is_invite && self.is_customer();
         let needs_invite = self.may_lack_leave() || self.has_other_refused_join(&admission);
@@ -256,10 +243,6 @@ impl Engine {
         if is_demotion && self.lifecycle.phase != Phase::Left {
             return Err(Error::LeavePending);
         }
-        if is_promotion && !self.ledger.genesis().is_v4() {
-            return Err(Error::InvalidInvite(OLD_CUSTOMER_MESSAGE.to_owned()));
-        }
-        self.check_former_role(&admission)?;
         let join = Join { name: Name::parse_typed(name).map_err(Error::for_parameter("name"))?, admission };
         let was_leaving = self.local.is_leaving;
         if self.local.join.is_none() || was_leaving {
@@ -272,13 +255,6 @@ impl Engine {
         self.restart_lifecycle();
         self.update_phase();
         Ok(())
-    }
-
-    fn check_former_role(&self, admission: &Admission) -> Result<()> {
-        match self.ledger.would_restore_former_role(&self.key, &admission.credential) {
-            true => Err(Error::InvalidInvite(OLD_MEMBER_MESSAGE.to_owned())),
-            false => Ok(()),
-        }
     }
 
     /// Drops other accounts' entries of a group that this account is no longer in.
@@ -310,10 +286,6 @@ impl Engine {
         let Some(join) = self.local.join.clone() else { return true };
         if self.may_have_superseded_request() {
             return self.get_own_account().is_some_and(|account| account.is_open());
-        }
-        if let Err(error) = self.check_former_role(&join.admission) {
-            self.cancel_rejoin(&error);
-            return true;
         }
         let result = self.ledger.check_join(&self.key, &join.admission);
         let is_premature = result == Err(Rejection::InvalidInvite) && self.may_lack_host(&join.admission);
@@ -460,12 +432,11 @@ impl Engine {
         }
     }
 
-    /// Before version 4, the ledger would remove a voter that the quorum needs, so that voter postpones its `Leave`.
     fn queue_leave(&mut self) {
         if self.may_have_superseded_request() || self.await_ticket_blocks() {
             return;
         }
-        if !self.must_await_joiner() && (self.ledger.genesis().is_v4() || self.check_quorum_after_leave()) {
+        if !self.must_await_joiner() {
             return self.queue_operation(Operation::Leave);
         }
         self.lifecycle.outbox_retry_at = Some(self.now + self.gossip.get_period());
@@ -511,6 +482,10 @@ impl Engine {
     }
 
     pub(super) fn update_phase(&mut self) {
+        if self.is_archive() {
+            self.lifecycle.phase = Phase::Archived;
+            return;
+        }
         self.detect_foreign_rejoin();
         let phase = self.compute_phase();
         let is_stalled = !self.ledger.is_closed() && self.check_timer(self.progress.get_stall_time());

@@ -64,7 +64,7 @@ use crate::outbox::Outbox;
 use crate::presence::Progress;
 use crate::signer::Signer;
 use crate::tables::{LOCAL_STATE, LocalState};
-use crate::{Fault, Notification, Phase, TicketStore};
+use crate::{Error, Fault, Notification, Phase, Result, TicketStore};
 
 /// One group's state machine.
 ///
@@ -204,13 +204,25 @@ impl Engine {
     pub fn is_radio_on(&self) -> bool {
         match self.lifecycle.phase {
             Phase::Left => self.lifecycle.refresh_deadline.is_some() || self.lifecycle.handover.is_resumed,
-            phase => !matches!(phase, Phase::Asleep | Phase::Expelled | Phase::Halted),
+            phase => !matches!(phase, Phase::Asleep | Phase::Expelled | Phase::Halted | Phase::Archived),
         }
+    }
+
+    /// Returns whether the group's version precedes 5. Such an engine only replays its store and answers queries.
+    pub fn is_archive(&self) -> bool {
+        !self.ledger.genesis().is_v5()
+    }
+
+    fn check_not_archive(&self) -> Result<()> {
+        if self.is_archive() { Err(Error::GroupArchived) } else { Ok(()) }
     }
 
     /// Does everything that is due, and computes the next deadline.
     fn advance(&mut self) {
         self.deadline = None;
+        if self.is_archive() {
+            return self.return_ticket_value();
+        }
         self.retry_failed_sync();
         let result = match self.is_radio_on() {
             true => self.run_steps(),

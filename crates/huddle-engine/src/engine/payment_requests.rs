@@ -7,7 +7,7 @@ use huddle_store::Direction;
 use huddle_types::{AccountId, Amount, LogRecord, Operation, Position, Purpose, RecordBody, Share};
 
 use super::Engine;
-use crate::{Error, PaymentRequestView, Request, Result, ShareState, ShareView};
+use crate::{Error, PaymentRequestView, Result, ShareState, ShareView};
 
 const PAGE_LENGTH: usize = 1024;
 /// Bounds the time for which one call searches the log for the answers of other accounts.
@@ -116,27 +116,6 @@ impl Engine {
             }
         }
         Ok(states)
-    }
-
-    /// Returns whether a `Leave` would delete a request of this account, as it does in a group of version 2. Pending requests
-    /// and withdrawals count as applied. A payee must be able to leave a group that has lost its quorum, so a stalled
-    /// request does not count: it has no position by which to withdraw it.
-    pub(super) fn would_drop_requests(&self) -> bool {
-        if self.ledger.genesis().is_v3() {
-            return false;
-        }
-        let iter_pending = || self.outbox.iter_requests().map(|client| &client.request);
-        let is_withdrawn = |position| iter_pending().any(|request| *request == Request::CancelRequest { position });
-        self.ledger
-            .iter_open_requests()
-            .any(|(position, open)| open.payee == self.get_own_id() && !is_withdrawn(position))
-            || !self.is_stalled()
-                && iter_pending().any(|request| {
-                    matches!(
-                        request,
-                        Request::RequestPayment { .. } | Request::Split { .. } | Request::SplitAmongAll { .. }
-                    )
-                })
     }
 
     /// Returns the amount of this account's unpaid share of the request at `position`.

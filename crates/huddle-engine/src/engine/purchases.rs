@@ -175,7 +175,7 @@ impl Engine {
         index: SubmissionIndex,
         operation: Operation,
     ) -> Result<Operation, Unprepared> {
-        let mut transfer = match operation {
+        let transfer = match operation {
             Operation::Transfer(transfer) if transfer.get_original().is_none() => transfer,
             operation => return Ok(operation),
         };
@@ -199,21 +199,12 @@ impl Engine {
         if self.needs_unchecked_ticket(&transfer, chosen_ticket) {
             return Err(Unprepared::Waiting);
         }
-        let mut draws = match self.sign_draws(&transfer, chosen_ticket, deadline_s) {
+        let draws = match self.sign_draws(&transfer, chosen_ticket, deadline_s) {
             Err(error) if error.is_shortfall() && self.is_return_pending() => return Err(Unprepared::Waiting),
             result => result?,
         };
         self.signer.record_purchase();
-        if self.ledger.genesis().is_v3() {
-            return Ok(Operation::Purchase(Box::new(Purchase {
-                transfer,
-                terms: PurchaseTerms { draws, deadline_s },
-            })));
-        }
-        if let Some(draw) = draws.pop() {
-            transfer.details.get_or_insert_default().draw = Some(draw);
-        }
-        Ok(Operation::Transfer(transfer))
+        Ok(Operation::Purchase(Box::new(Purchase { transfer, terms: PurchaseTerms { draws, deadline_s } })))
     }
 
     /// Returns whether the last pending draw on `ticket` is in a purchase that may lapse before it is ordered, and
@@ -435,9 +426,6 @@ impl Engine {
     pub(super) fn get_clock_lead_s(&self) -> Option<i64> {
         let is_ordering = self.get_signing_voter().is_some() && !self.ledger.is_dissolved();
         let account = self.order.own_account.filter(|_| is_ordering)?;
-        if !self.ledger.genesis().is_v3() {
-            return Some(0);
-        }
         Some(
             self.ledger.get_voter_clock_s(account, self.get_wall_time_ms())
                 - i64::from(self.ledger.get_block_clock_s()),

@@ -40,11 +40,6 @@ impl Engine {
         (genesis.get_takings_account().is_some() && !self.is_customer()).then_some(genesis.issuer)
     }
 
-    /// Returns whether a new group would have the same ledger rules as this one.
-    pub fn has_latest_rules(&self) -> bool {
-        self.ledger.genesis().is_v4()
-    }
-
     /// Returns a price of `amount` with a new reference.
     pub fn create_price(&mut self, amount: Amount) -> Result<Price> {
         check_amount(amount)?;

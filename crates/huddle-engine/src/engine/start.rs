@@ -104,9 +104,12 @@ impl Engine {
         Self::start_on_store(config, store, now, true)
     }
 
-    /// Restarts on a `store` that [`create`](Self::create) or [`join`](Self::join) initialized. The engine starts awake.
+    /// Restarts on a `store` that [`create`](Self::create) or [`join`](Self::join) initialized. The engine starts awake,
+    /// unless it [is an archive](Self::is_archive).
     pub fn open(config: Config, mut store: Store, now: Instant) -> Result<Self> {
-        super::signing::restore_unmatched_signer(&mut store)?;
+        if store.get_identity().is_some_and(|(genesis, _)| genesis.is_v5()) {
+            super::signing::restore_unmatched_signer(&mut store)?;
+        }
         Self::start_on_store(config, store, now, false)
     }
 
@@ -117,9 +120,12 @@ impl Engine {
             engine.replay_journal()?;
         }
         engine.report_stored_state();
-        engine.load_report()?;
-        engine.verify_store(is_new)?;
-        engine.start_recovery_after_restart();
+        // An archive never becomes current, so it withholds no stored entry. It signs no event, so it ignores its counter.
+        if !engine.is_archive() {
+            engine.load_report()?;
+            engine.verify_store(is_new)?;
+            engine.start_recovery_after_restart();
+        }
         engine.update_phase();
         engine.advance();
         Ok(engine)
@@ -133,6 +139,7 @@ impl Engine {
         }
         let local = store.get_row(&LOCAL_STATE, &())?.ok_or(StoreError::Uninitialized)?;
         let ledger = load_ledger(&store, genesis.clone(), verifier.clone())?;
+        let signer = if genesis.is_v5() { store.get_row(&SIGNER, &())? } else { None };
         let mut rng = ChaCha20Rng::from_seed(seed);
         let link_config = LinkConfig {
             group_key: local.group_key,
@@ -164,7 +171,7 @@ impl Engine {
             report: Report::new(&ledger),
             items: Default::default(),
             carry_schedule: Default::default(),
-            signer: store.get_row(&SIGNER, &())?.unwrap_or_else(|| Signer::new(0, local.min_voter_id)),
+            signer: signer.unwrap_or_else(|| Signer::new(0, local.min_voter_id)),
             barriers: Default::default(),
             certification: Default::default(),
             commits: Default::default(),

@@ -72,6 +72,7 @@ impl Engine {
             return Ok(());
         }
         let client = ClientRequest { id: id.clone(), request };
+        self.check_not_archive()?;
         self.check_not_halted()?;
         if self.find_unclaimed_entry(&client)?.is_none() {
             self.check_new_request(&id, &client.request)?;
@@ -102,15 +103,7 @@ impl Engine {
         // `Storage` would tell the client that the submission never executes.
         let to_unknown_outcome = |error| if matches!(error, Error::Storage(_)) { Error::NotSynced } else { error };
         match self.find_submission(id).map_err(to_unknown_outcome)? {
-            Some(existing)
-                if !request.is_repetition_of(&existing.request)
-                    || *request != existing.request
-                        && !self
-                            .is_split_among_all(Some(id), &existing.request, existing.position)
-                            .unwrap_or(false) =>
-            {
-                Err(Error::SubmissionIdConflict(id.clone()))
-            }
+            Some(existing) if *request != existing.request => Err(Error::SubmissionIdConflict(id.clone())),
             existing => Ok(existing),
         }
     }
@@ -263,6 +256,7 @@ impl Engine {
     }
 
     pub(super) fn check_can_submit(&self) -> Result<()> {
+        self.check_not_archive()?;
         self.check_not_halted()?;
         if self.ledger.is_dissolved() {
             return Err(Error::Dissolved);
@@ -329,7 +323,6 @@ impl Engine {
                 self.fail_unexecuted_submissions(&Error::NotMember);
             }
             self.queue_resume();
-            self.repeat_dissolve_vote()?;
             if self.recovery.is_fresh && self.creator.voter.is_none() {
                 self.queue_barrier();
             }
@@ -410,12 +403,10 @@ impl Engine {
         if self.report.is_restarting {
             return Ok(());
         }
-        self.track_dissolve_vote(&record);
         let mut resolved = None;
         if let Some(entry) = record.as_entry().filter(|entry| Some(entry.account) == self.order.own_account) {
             self.record_ordered_operation(position, &entry.operation)?;
             match self.outbox.complete_entry(entry) {
-                Some(client) if self.is_suspended_vote(entry) => _ = self.outbox.push_submission(Some(client)),
                 Some(client) => resolved = Some(self.save_result(client, position, entry)?),
                 None => {
                     self.record_unclaimed_entry(position, entry);

@@ -164,22 +164,18 @@ impl Engine {
         deadline_s: u32,
     ) -> Result<Vec<Draw>> {
         let (genesis, group) = (self.ledger.genesis(), self.ledger.group());
-        let max_count = if genesis.is_v3() { PurchaseTerms::MAX_DRAWS } else { 1 };
-        let (mut draws, mut total, mut refused_total) = (Vec::new(), 0, 0);
+        let (mut draws, mut total) = (Vec::new(), 0);
         let mut rejection = tickets.iter().all(|held| held.is_blocked).then_some(Rejection::TicketBlocked);
         for held in tickets.iter().filter(|held| !held.is_unconfirmed) {
             let pending = self.outbox.iter_operations(self.get_final_nonce());
             let range =
                 self.ledger.find_extensible_range(&held.bearer.ticket, &self.key, held.get_cursor(group), pending);
-            // Version 2 refuses the offsets beyond a ticket's value, with which returned value is spent.
-            let max_end = if genesis.is_v3() { Amount::MAX } else { held.bearer.ticket.value };
-            refused_total += held.get_spendable_end().saturating_sub(range.end.max(max_end));
-            let part = held.get_spendable_end().min(max_end).saturating_sub(range.end).min(amount - total);
-            if part == 0 || draws.len() == max_count {
+            let part = held.get_spendable_end().saturating_sub(range.end).min(amount - total);
+            if part == 0 || draws.len() == PurchaseTerms::MAX_DRAWS {
                 continue;
             }
             // The group rejects a draw that extends a rejected one. A refund is divided among tickets by their ranges.
-            let is_divided = genesis.is_v4() && part < price;
+            let is_divided = part < price;
             let start = if is_divided || self.is_last_draw_expiring(&held.bearer.ticket, deadline_s) {
                 range.end
             } else {
@@ -196,25 +192,13 @@ impl Engine {
         }
         if total == amount {
             self.ledger.check_draw_limit(amount).map_err(PrepareError::from)?;
-            if !genesis.is_v4() {
-                // A refund fills the last ticket first, up to all that it has paid here, which is exact for a new one.
-                draws.sort_by_key(|draw| !self.has_earlier_draws(&draw.ticket.key));
-            }
             return Ok(draws);
         }
         let remaining = genesis.currency.format_money(total);
         Err(match rejection.filter(|_| total == 0) {
-            _ if total + refused_total >= amount => Error::ReturnedValueRefused,
             Some(rejection) => Error::Refused(rejection.into()),
             None => Error::Refused(PrepareError::TicketExhausted { remaining }),
         })
-    }
-
-    /// Returns whether the account has a pending draw on the ticket with this `key`, or a final one that is not refunded.
-    fn has_earlier_draws(&self, key: &PublicKey) -> bool {
-        let mut pending = self.outbox.iter_operations(self.get_final_nonce()).flat_map(Operation::get_draws);
-        self.get_own_account().is_some_and(|account| account.get_net_drawn(key) > 0)
-            || pending.any(|draw| draw.ticket.key == *key)
     }
 
     /// Returns the end of the draws on `held` that the account or the outbox holds.
@@ -410,12 +394,6 @@ impl Engine {
         }
         self.begin_call(now);
         self.check_can_submit()?;
-        if !self.ledger.genesis().is_v3() && revocation.issuer == self.ledger.genesis().issuer {
-            return Err(Error::for_parameter("group")(
-                "release 0.1.0 founded this group, so it cannot order a block and still accepts the ticket; dissolve it \
-                 and open a new stall",
-            ));
-        }
         self.ledger.check_revocation(revocation).map_err(PrepareError::from)?;
         self.recovery.is_ready.then_some(()).ok_or(Error::NotCaughtUp)?;
         self.submit_item(Item::RevokeTicket(Box::new(revocation.clone())));

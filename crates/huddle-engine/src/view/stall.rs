@@ -83,8 +83,11 @@ pub fn parse_payment_code(text: &str) -> Result<PaymentCode> {
     Ok(code)
 }
 
-/// Refuses an `invite` whose genesis record is invalid, or commits to another `group_key`.
+/// Refuses an `invite` whose genesis record is invalid or precedes version 5, or commits to another `group_key`.
 pub(crate) fn check_invite(invite: &Invite) -> Result<()> {
+    if !invite.genesis.is_v5() {
+        return Err(Error::GroupArchived);
+    }
     invite.genesis.check_limits().map_err(|error| Error::InvalidInvite(error.to_string()))?;
     if !invite.genesis.accepts_group_key(&invite.group_key) {
         let reason = "its group key is not the one that the vendor signed; scan the code on the vendor's device";

@@ -37,6 +37,8 @@ pub enum Phase {
     Dissolved,
     /// It has stopped taking part; [`Status::fault`] says why.
     Halted,
+    /// A release before 0.5 founded the group. The node answers queries from its store, and never sends or is current.
+    Archived,
 }
 
 /// Why a node has halted a group.

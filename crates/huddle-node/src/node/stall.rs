@@ -65,10 +65,7 @@ impl Node {
                 return check_accepts_payments(&group).map(|()| group);
             }
             // A repeated command selects the replacement that it founded.
-            if record.is_till
-                && record.previous_group.is_some()
-                && group.read(|engine, _| Ok(engine.has_latest_rules()))?
-            {
+            if record.is_till && record.previous_group.is_some() {
                 let result = check_accepts_payments(&group);
                 if result.is_ok() || is_sleeping(&status) && status.store_notice.is_none() {
                     return result.map(|()| group);

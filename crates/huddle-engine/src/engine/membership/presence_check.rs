@@ -1,11 +1,9 @@
-//! Postpones a `Resume` or `Leave` until the order shows which voters are present, where the ledger does not check that.
-//!
-//! Voters count from the block that orders something new of this node, because an idle group leaves old events unordered.
+//! Postpones a `Resume` or `Leave` in a roster of one or two, where the ledger does not check which voters are present.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_types::{AccountId, EntryRecord, EventId, Height, Instant, Item, LogRecord, Operation, RecordBody};
+use huddle_types::{AccountId, EntryRecord, Instant, LogRecord, Operation, RecordBody};
 use rand::RngExt;
 
 use crate::engine::Engine;
@@ -17,12 +15,8 @@ const JOINER_TIMEOUT_PERIOD_COUNT: u32 = 20;
 
 #[derive(Default)]
 pub(super) struct PresenceCheck {
-    /// The first own event after the `Leave` became due, and the height of the block that ordered it.
-    leave_barrier: Option<EventId>,
-    leave_height: Option<Height>,
-    /// Whether a `Join` or `Barrier` has been pending since the `Resume` became due, and the height at which it was final.
+    /// Whether a `Join` or `Barrier` has been pending since the `Resume` became due.
     has_addition_probe: bool,
-    addition_height: Option<Height>,
     /// The accounts with a recent `Join` or `Barrier` and no `Resume` since, and when this node stops waiting for each.
     joiner_deadlines: BTreeMap<AccountId, Instant>,
 }
@@ -30,7 +24,7 @@ pub(super) struct PresenceCheck {
 impl PresenceCheck {
     /// Makes the next `Resume` need another check.
     pub fn reset_addition(&mut self) {
-        (self.has_addition_probe, self.addition_height) = (false, None);
+        self.has_addition_probe = false;
     }
 }
 
@@ -70,31 +64,13 @@ impl Engine {
     }
 
     fn is_addition_checked_by_ledger(&self) -> bool {
-        self.ledger.roster().voters.len() > 2 && self.ledger.genesis().is_v4()
-    }
-
-    /// Returns whether the group has a quorum without this node, and wakes it to find out.
-    pub(super) fn check_quorum_after_leave(&mut self) -> bool {
-        let Some((account, next_event)) = self.order.own_account.zip(self.create_barrier()) else { return true };
-        let check = &mut self.lifecycle.presence_check;
-        check.leave_barrier.take_if(|barrier| barrier.voter != next_event.voter);
-        let barrier = *check.leave_barrier.get_or_insert(next_event);
-        if !self.check_barrier(barrier) {
-            return false;
-        }
-        let height = *self.lifecycle.presence_check.leave_height.get_or_insert(self.ledger.height() + 1);
-        let has_unheard_voter = self.ledger.has_unheard_voter(height);
-        if has_unheard_voter && !self.order.needs_blocks {
-            self.submit_item(Item::RequestCheckpoint);
-        }
-        // Other voters may leave at the same time, and `min_voters` would then retain the absent ones.
-        !has_unheard_voter && !self.ledger.has_planned_suspension() && self.ledger.has_quorum_without(account, height)
+        self.ledger.roster().voters.len() > 2
     }
 
     /// Returns whether this node may ask for an additional voter id, and wakes the group to find out.
     ///
     /// A roster of two depends on the voter that it adds, so it must not order the request after an outage, when this node
-    /// may be gone. A larger roster before version 4 would count a voter that departed while the group was idle.
+    /// may be gone.
     pub(super) fn check_voters_before_addition(&mut self) -> bool {
         // A sent `Join` wakes the group, so a ledger that still looks idle is a neighbor's old one.
         let is_join_unanswered = matches!(self.find_pending_membership_operation(), Some(Operation::Join(_)))
@@ -114,16 +90,10 @@ impl Engine {
         if is_probe_pending {
             return false;
         }
-        if had_probe {
-            let height = *check.addition_height.get_or_insert(self.ledger.height() + 1);
-            if voter_count == 2 || !self.ledger.has_unheard_live_voter(height) {
-                return true;
-            }
-        }
-        if !had_probe || !self.order.needs_blocks && !self.consensus.has_unordered_payload() {
+        if !had_probe {
             let barrier = Operation::Barrier { salt: self.rng.random() };
             self.queue_operation(barrier);
         }
-        false
+        had_probe
     }
 }

@@ -105,9 +105,6 @@ impl Engine {
         if matches!(request, Request::Dissolve {}) && self.has_pending_refund_before(index) {
             return Ok(Attempt::Stopped);
         }
-        if matches!(request, Request::Dissolve {}) && self.must_postpone_vote() {
-            return Ok(Attempt::Deferred(WaitReason::GroupResponse));
-        }
         if matches!(request, Request::SplitAmongAll { .. }) && !self.check_submission_barrier(index) {
             return Ok(Attempt::Deferred(WaitReason::GroupResponse));
         }
