@@ -22,3 +22,8 @@ The tester of the CSV fixes, a model, found two more.
 - **Still open.** Such a GBK file is read as UTF-8 without `--encoding`, and refused with it, because its bytes equal those of a correct UTF-8 file.
   `gbk_name_that_is_also_valid_utf8_is_unchanged_or_refused` is expected to fail. `--encoding` does not support CP850, whose `á` still reads as a space
   next to a digit or with no adjacent letter.
+
+## Third fix
+
+`--encoding gbk` now prevails over valid UTF-8 (`multibyte_encoding_prevails_over_valid_utf8`). Without the option, both open cases have
+[the bytes of a correct file](../order-files.md#what-no-rule-can-close), so they are limits. Their expected-failure tests stay.

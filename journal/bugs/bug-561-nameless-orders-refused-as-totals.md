@@ -19,3 +19,7 @@ Refusals among 450 generated lists of 20, 100 or 500 orders, of which 5, 20 or 4
 | Of every group | 437 | 437 |
 | Of the groups in the first 70% of the orders | 442 | 442 |
 | Of one group | 422 | 340 |
+
+## Closed
+
+The detector is deleted. A doubtful file needs [control totals](../order-files.md). Test: `subtotal_of_any_length_among_many_unlabeled_orders_is_never_issued`.

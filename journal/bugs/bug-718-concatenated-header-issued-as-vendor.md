@@ -12,3 +12,8 @@
 Found by the tester of the second fixes, a model. No further fix was tried.
 
 Without a line break between the files, a second file with no header or another one still joins two names. This case has no test.
+
+## Third fix
+
+A row with a byte order mark is refused, whatever follows it. Without that mark the bytes equal those of a list with one longer name, which
+[only `--expected-count` can tell apart](../order-files.md#what-no-rule-can-close). Test: `vendor_files_that_are_joined_without_a_line_break_are_refused`.

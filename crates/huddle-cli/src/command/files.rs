@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
-use encoding_rs::{Encoding, UTF_8};
+use encoding_rs::Encoding;
 use huddle_settlement::MAX_FILE_BYTES;
 use huddle_types::Hash;
 use rustix::fs::{FlockOperation, flock};
@@ -67,9 +67,9 @@ impl EncodingOption {
     fn convert_to_utf8(&self, bytes: Vec<u8>) -> Result<Vec<u8>> {
         let Some(encoding) = self.encoding else { return Ok(bytes) };
         let (text, encoding, has_errors) = encoding.decode(&bytes);
-        // Short text in a multibyte code page can be valid UTF-8 too, so only the user can select the decoding.
+        // Short text in a multibyte code page is often valid UTF-8 too, so there the option prevails.
         let is_separator = |character: char| character.is_ascii() && !character.is_alphabetic();
-        if encoding != UTF_8
+        if encoding.is_single_byte()
             && let Some(word) =
                 str::from_utf8(&bytes).unwrap_or_default().split(is_separator).find(|word| !word.is_ascii())
         {
@@ -90,7 +90,7 @@ impl EncodingOption {
 
 /// Fails if `path` exists.
 pub fn check_absent(path: &Path) -> Result<()> {
-    if path.try_exists()? {
+    if path.is_symlink() || path.try_exists()? {
         return Err(build_error("file_exists", format!("{} already exists; choose another path", path.display())));
     }
     Ok(())
@@ -153,7 +153,12 @@ pub fn lock_parent_directory(path: &Path) -> Option<DirectoryLock> {
 }
 
 impl<'a> OutputFile<'a> {
+    /// Fails if `path` is a pipe, a device, a directory or a dangling link, because the rename would replace it.
     pub fn create(path: &'a Path) -> Result<Self> {
+        if path.symlink_metadata().is_ok() && !path.is_file() {
+            let message = format!("{} exists and is not a regular file; choose another path", path.display());
+            return Err(build_error("file_exists", message));
+        }
         let target_path = resolve_file_link(path)?;
         let file =
             NamedTempFile::new_in(target_path.with_file_name(".")).with_context(|| describe_write_error(path))?;

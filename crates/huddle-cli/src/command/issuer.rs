@@ -1,40 +1,22 @@
 //! The payments operator's commands, which need no node.
 
-mod subtotals;
+pub mod control_totals;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use huddle_engine::GroupSettings;
 use huddle_types::{Amount, BearerTicket, Currency, GroupId, KeySeed, PublicKey, SecretKey, TopUp};
 use serde_json::json;
 
+use self::control_totals::{ControlTotalOptions, ControlTotals, check_orders};
 use super::context::Context;
 use super::files::{EncodingOption, check_absent, lock_parent_directory, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
-use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text, is_column_title, is_unambiguous_text};
+use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text, is_unambiguous_text};
 
 const AMOUNT_COLUMN: &str = "amount";
-const TOTAL_LABELS: [&str; 9] =
-    ["total", "totals", "grand total", "subtotal", "sum", "summe", "gesamt", "totaal", "totale"];
-/// These and [`TOTAL_LABELS`] also occur in longer labels and in names, so such a row must be a sum too.
-const TOTAL_WORDS: [&str; 12] = [
-    "ergebnis",
-    "gesamtbetrag",
-    "gesamtergebnis",
-    "somme",
-    "suma",
-    "razem",
-    "celkem",
-    "toplam",
-    "итого",
-    "合計",
-    "合计",
-    "합계",
-];
-/// A last row that sums fewer rows, as in 10, 20 and 30, is too often an order.
-const MIN_UNLABELED_SUMMAND_COUNT: usize = 3;
 
 /// Make an issuer key, and issue tickets, vendor identities and top-ups offline
 #[derive(clap::Subcommand)]
@@ -53,7 +35,8 @@ pub enum IssuerCommand {
     },
     /// Issue prepaid tickets, which any stall that names this issuer accepts
     #[command(after_help = "Examples:\n  huddle issuer ticket 50 --key issuer.key --qr\n  \
-                            huddle issuer ticket --csv orders.csv --output tickets.csv --key issuer.key")]
+                            huddle issuer ticket --csv orders.csv --expected-count 812 --expected-total 40600 \
+                            --output tickets.csv --key issuer.key")]
     Ticket(IssueOptions),
     Vendor(super::vendor::VendorCommand),
     Block(super::lost_ticket::BlockCommand),
@@ -82,6 +65,8 @@ pub struct IssueOptions {
     csv: Option<PathBuf>,
     #[command(flatten)]
     encoding: EncodingOption,
+    #[command(flatten)]
+    control_totals: ControlTotalOptions,
     /// With --csv, the file to create: the input's columns, and what was issued for each row
     #[arg(long = "output", value_name = "FILE", requires = "csv")]
     output_file: Option<PathBuf>,
@@ -138,12 +123,14 @@ struct Issuer<'a> {
     options: IssueOptions,
     key: SecretKey,
     currency: Currency,
+    control_totals: Option<ControlTotals>,
 }
 
 impl<'a> Issuer<'a> {
     fn new(context: &'a Context, options: IssueOptions) -> Result<Self> {
         let (key, currency) = options.signing.load_key_and_currency()?;
-        Ok(Self { context, key, currency, options })
+        let control_totals = options.control_totals.parse_totals(&currency)?;
+        Ok(Self { context, key, currency, options, control_totals })
     }
 
     fn issue_tickets(&self) -> Result<()> {
@@ -236,16 +223,8 @@ impl<'a> Issuer<'a> {
             sheet.parse_column("currency", check_code)?;
         }
         let amounts = sheet.parse_column(AMOUNT_COLUMN, |cell| self.parse_amount(cell))?;
-        let advice = "if it is an order, give it another name or move it to the top, and otherwise delete it";
-        if let Some(numbers) = subtotals::find_subtotal_rows(sheet, &amounts) {
-            let others = Vec::from_iter(numbers[1..].iter().map(usize::to_string)).join(", ");
-            let ending = if others.is_empty() { others } else { format!("; the same applies to row {others}") };
-            bail!("row {}: it looks like a total of other rows; {advice}{ending}", numbers[0]);
-        }
-        match find_total_row(sheet, &amounts, &self.currency.list_units()) {
-            Some(row) => Err(row.build_error(format!("it looks like a total of other rows; {advice}"))),
-            None => Ok(amounts),
-        }
+        check_orders(sheet, &amounts, self.control_totals)?;
+        Ok(amounts)
     }
 
     fn print_text_form(&self, view: &serde_json::Value, text: String) -> Result<()> {
@@ -298,56 +277,4 @@ struct BatchSummary {
 /// Parses a key or a group id.
 pub fn parse_id<T: std::str::FromStr>(text: &str) -> Result<T, &'static str> {
     text.parse().map_err(|_| "expected 64 hexadecimal digits")
-}
-
-pub fn is_total_label(cell: &str) -> bool {
-    is_total_label_with_unit(cell, &[])
-}
-
-fn is_total_label_with_unit(cell: &str, units: &[String]) -> bool {
-    TOTAL_LABELS.iter().any(|label| is_column_title(cell.trim_end_matches(':'), label, units))
-}
-
-/// Returns the words of `cell` in lower case.
-fn split_words(cell: &str) -> impl Iterator<Item = String> {
-    cell.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()).map(str::to_lowercase)
-}
-
-/// German forms compounds, such as "Tagessumme".
-fn is_total_word(word: &str) -> bool {
-    is_total_label(word) || TOTAL_WORDS.contains(&word) || word.ends_with("summe")
-}
-
-fn has_total_word(cell: &str) -> bool {
-    split_words(cell).any(|word| is_total_word(&word))
-}
-
-/// Returns how many of the first `amounts`, which are positive, sum to `total`.
-fn count_summands<'a>(amounts: impl Iterator<Item = &'a Amount>, total: Amount) -> Option<usize> {
-    let mut remainders = amounts.scan(total, |remainder, &amount| {
-        *remainder = remainder.checked_sub(amount)?;
-        Some(*remainder)
-    });
-    remainders.position(|remainder| remainder == 0).map(|index| index + 1)
-}
-
-/// Returns a row that is labeled as a total, or that sums adjacent rows and has another sign of being one.
-fn find_total_row<'a>(sheet: &'a Sheet, amounts: &[Amount], units: &[String]) -> Option<&'a Row> {
-    let count_filled = |row: &Row| row.cells.iter().filter(|cell| !cell.is_empty()).count();
-    let is_total = |&(index, row): &(usize, &Row)| {
-        let above_count = count_summands(amounts[..index].iter().rev(), amounts[index]);
-        let is_sum = above_count.max(count_summands(amounts[index + 1..].iter(), amounts[index])) > Some(1);
-        // A label that the adjacent row shares is, for example, the event's name.
-        let has_own_label = || {
-            let adjacent_row = &sheet.rows[index.checked_sub(1).unwrap_or(1)];
-            row.cells.iter().any(|cell| has_total_word(cell) && !adjacent_row.cells.contains(cell))
-        };
-        let is_sparse = || sheet.rows[..index].iter().all(|other| count_filled(other) > count_filled(row));
-        let (is_last, has_many_summands) = (index + 1 == amounts.len(), index >= MIN_UNLABELED_SUMMAND_COUNT);
-        row.cells.iter().any(|cell| is_total_label_with_unit(cell, units))
-            || (is_sum || above_count == Some(index)) && has_own_label()
-            || above_count == Some(index)
-                && (is_last && has_many_summands || (is_last || has_many_summands) && is_sparse())
-    };
-    sheet.rows.iter().enumerate().find(is_total).map(|(_, row)| row)
 }

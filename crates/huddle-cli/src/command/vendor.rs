@@ -10,7 +10,8 @@ use serde_json::json;
 
 use super::context::Context;
 use super::files::{EncodingOption, check_absent, lock_parent_directory, write_file};
-use super::issuer::{SigningOptions, is_total_label};
+use super::issuer::SigningOptions;
+use super::issuer::control_totals::{check_row_count, is_total_word};
 use super::membership::render_qr_code;
 use super::output::build_error;
 use crate::spreadsheet::{Sheet, encode_sheet, escape_text, is_unambiguous_text};
@@ -32,6 +33,9 @@ pub struct VendorCommand {
     csv: Option<PathBuf>,
     #[command(flatten)]
     encoding: EncodingOption,
+    /// With --csv, the number of vendors; a file with another number of rows is refused
+    #[arg(long, value_name = "COUNT", requires = "csv")]
+    expected_count: Option<usize>,
     /// With --csv, the file to create, with the columns "name", "vendor_key" and "vendor"
     #[arg(long = "output", value_name = "FILE", requires = "csv")]
     output_file: Option<PathBuf>,
@@ -53,7 +57,9 @@ impl VendorCommand {
         if let Some((input_file, output_file)) = self.csv.as_ref().zip(self.output_file.as_ref()) {
             let _lock = lock_parent_directory(output_file);
             check_absent(output_file)?;
-            let names = self.encoding.read_sheet(input_file, NAME_COLUMN, &[], parse_names)?;
+            let names = self
+                .encoding
+                .read_sheet(input_file, NAME_COLUMN, &[], |sheet| parse_names(&sheet, self.expected_count))?;
             let identities: Vec<_> = names.into_iter().map(issue).collect();
             return write_identities(context, output_file, &identities);
         }
@@ -65,7 +71,7 @@ impl VendorCommand {
     }
 }
 
-fn parse_names(sheet: Sheet) -> Result<Vec<Name>> {
+fn parse_names(sheet: &Sheet, expected_count: Option<usize>) -> Result<Vec<Name>> {
     let cause = "it has a column named \"vendor_key\", so its rows are already issued";
     ensure!(sheet.find_column("vendor_key")?.is_none(), sheet.header.build_error(cause));
     sheet.check_encoding(|column_name, cell| column_name != NAME_COLUMN || is_unambiguous_text(cell, ""))?;
@@ -75,10 +81,19 @@ fn parse_names(sheet: Sheet) -> Result<Vec<Name>> {
         ensure!(!is_code_fence(name.as_str()), row.build_error("it is a Markdown code fence, not a name; delete it"));
         let cause = "it is a table's rule, header or row count, not a name; delete it";
         ensure!(!is_table_markup(name.as_str()), row.build_error(cause));
+        let cause = "it has a byte order mark, where another file starts; put a line break between the files";
+        ensure!(!row.cells.iter().any(|cell| cell.contains('\u{feff}')), row.build_error(cause));
         let cause = format!("an earlier row also has the name \"{name}\"; customers could not tell the stalls apart");
         ensure!(folded_names.insert(fold_name(name.as_str())), row.build_error(cause));
     }
+    expected_count.map_or(Ok(()), |count| check_row_count(sheet, count))?;
     Ok(names)
+}
+
+/// A name may contain a word for a total, as in "Dim Sum".
+fn is_total_label(text: &str) -> bool {
+    let text = text.trim_end_matches(':');
+    text.eq_ignore_ascii_case("grand total") || !text.contains(' ') && is_total_word(text)
 }
 
 /// Tildes around text, as in "~~~ Tacos ~~~", are part of a name.

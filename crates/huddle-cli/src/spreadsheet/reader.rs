@@ -109,7 +109,7 @@ fn decode_text(bytes: &[u8]) -> (String, bool) {
 }
 
 /// Returns whether `title` is `name`, alone or with one of `units`: `Amount (EUR)`, `Amount in €`, `amount_eur`.
-pub fn is_column_title(title: &str, name: &str, units: &[String]) -> bool {
+fn is_column_title(title: &str, name: &str, units: &[String]) -> bool {
     let Some((_, rest)) = title.split_at_checked(name.len()).filter(|(start, _)| start.eq_ignore_ascii_case(name))
     else {
         return false;

@@ -3,6 +3,7 @@
 mod archive;
 #[path = "../common/mod.rs"]
 mod common;
+mod control_totals;
 mod disputes;
 mod dissolution;
 mod festival;

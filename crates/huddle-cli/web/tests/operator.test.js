@@ -43,7 +43,12 @@ async function issueFromFile(kind, lines, ...options) {
   return { path, codes: (await readFile(path, "utf8")).match(/huddle-\w+:[\w-]+/g) ?? [] };
 }
 
-const tickets = await issueFromFile("ticket", ["Amount (EUR)", "50", "30", ...Array(QUEUE_LENGTH).fill("1")]);
+const tickets = await issueFromFile(
+  "ticket",
+  ["Amount (EUR)", "50", "30", ...Array(QUEUE_LENGTH).fill("1")],
+  `--expected-count=${QUEUE_LENGTH + 2}`,
+  `--expected-total=${QUEUE_LENGTH + 80}`,
+);
 const [adaTicket = "", boTicket = "", ...queueTickets] = tickets.codes;
 const vendors = await issueFromFile("vendor", ["name", "Tacos", "Coffee"], "--draw-limit=30");
 const fileOptions = ["--tickets", tickets.path, "--vendors", vendors.path];
