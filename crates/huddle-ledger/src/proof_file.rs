@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 use crate::execution::ensure;
 use crate::statement::ProvenRecord;
 use crate::{
-    AuditError, ChainError, HistoryConflict, Identity, LogConflict, Receipt, SnapshotError, Statement,
+    AuditError, ChainError, HistoryConflict, Identity, KnownStalls, LogConflict, Receipt, SnapshotError, Statement,
     VerifiedStatement,
 };
 
@@ -55,6 +55,9 @@ struct Envelope<P> {
     /// See [`mark_ticket_evidence`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_ticket_evidence: bool,
+    /// See [`Statement::sign_known_stalls`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    known_stalls: Option<KnownStalls>,
 }
 
 /// Why a proof is refused.
@@ -94,10 +97,18 @@ pub enum ProofError {
 impl Proof {
     /// Returns the content of the proof's file.
     pub fn to_json(&self) -> String {
-        let member_payments =
-            if let Self::Statement(statement) = self { statement.member_payments.clone() } else { Vec::new() };
-        serde_json::to_string(&Envelope { version: VERSION, proof: self, member_payments, is_ticket_evidence: false })
-            .expect("every map key is a number")
+        let (member_payments, known_stalls) = match self {
+            Self::Statement(statement) => (statement.member_payments.clone(), statement.known_stalls.clone()),
+            _ => (Vec::new(), None),
+        };
+        serde_json::to_string(&Envelope {
+            version: VERSION,
+            proof: self,
+            member_payments,
+            is_ticket_evidence: false,
+            known_stalls,
+        })
+        .expect("every map key is a number")
     }
 }
 
@@ -122,7 +133,13 @@ impl Statement {
             file_bytes += if included.is_empty() {
                 let proof = Proof::Statement(Box::new(&self));
                 let member_payments = vec![payment.clone()];
-                count_json_bytes(&Envelope { version: VERSION, proof, member_payments, is_ticket_evidence: false })
+                count_json_bytes(&Envelope {
+                    version: VERSION,
+                    proof,
+                    member_payments,
+                    is_ticket_evidence: false,
+                    known_stalls: self.known_stalls.clone(),
+                })
             } else {
                 ",".len() as u64 + count_json_bytes(&payment)
             };
@@ -164,6 +181,7 @@ fn verify_content(
         Proof::Receipt(receipt) => Proof::Receipt(Box::new(receipt.verify(verifier)?)),
         Proof::Statement(mut statement) => {
             statement.is_ticket_evidence = envelope.is_ticket_evidence && !statement.is_closed;
+            statement.known_stalls = envelope.known_stalls;
             Proof::Statement(Box::new(statement.with_member_payments(envelope.member_payments).verify(verifier)?))
         }
         Proof::HistoryConflict(conflict) => Proof::HistoryConflict(Box::new(conflict.verify(verifier)?)),

@@ -15,7 +15,7 @@ use crate::chain::verify_chain_from_genesis;
 use crate::execution::ensure;
 use crate::state::State;
 use crate::tail::REPLAY_TIMEOUT;
-use crate::{AuditError, Ledger, OpenRequest, ProofError, SnapshotError, Tail, merkle};
+use crate::{AuditError, KnownStalls, Ledger, OpenRequest, ProofError, SnapshotError, Tail, merkle};
 
 type ArchivedAccounts = BTreeMap<AccountId, ArchivedAccount>;
 /// A record, with its position and its path to a checkpoint's log root.
@@ -49,6 +49,9 @@ pub struct Statement {
     /// Set for an open statement whose file has the mark of [`crate::mark_ticket_evidence`].
     #[serde(skip)]
     pub(crate) is_ticket_evidence: bool,
+    /// A file holds them outside the statement, so that a receipt or a proof of a conflict does not repeat them.
+    #[serde(skip)]
+    pub(crate) known_stalls: Option<KnownStalls>,
 }
 
 fn select_archived<'a>(state: &State, candidates: impl IntoIterator<Item = &'a ArchivedAccount>) -> ArchivedAccounts {
@@ -79,6 +82,7 @@ impl Statement {
             exporter: None,
             member_payments: Vec::new(),
             is_ticket_evidence: false,
+            known_stalls: None,
         }
     }
 
@@ -112,6 +116,13 @@ impl Statement {
     /// settlement follows this one for that member's account.
     pub fn sign(self, key: &SecretKey) -> Self {
         Self { exporter: Some((key.get_public_key(), key.sign(&self.compute_digest()))), ..self }
+    }
+
+    /// Marks the finished statement as its vendor's, and lists that vendor's other stalls among `stalls`.
+    pub fn sign_known_stalls(self, stalls: &[Genesis], exported_at_ms: TimestampMs, vendor_key: &SecretKey) -> Self {
+        let known_stalls =
+            KnownStalls::sign((&self.genesis, &self.compute_digest()), stalls, exported_at_ms, vendor_key);
+        Self { known_stalls: Some(known_stalls), ..self }
     }
 
     fn compute_digest(&self) -> Hash {
@@ -166,6 +177,9 @@ impl Statement {
         self.archived.values().try_for_each(|archived| auditor.audit_account(&archived.account))?;
         let is_signed = |(key, signature)| verifier.verify(&key, &self.compute_digest(), &signature);
         ensure(self.exporter.is_none_or(is_signed), ProofError::Invalid("the exporter's signature does not verify"))?;
+        if let Some(known_stalls) = &self.known_stalls {
+            known_stalls.verify((&self.genesis, &self.compute_digest()), verifier)?;
+        }
         let verified = VerifiedStatement {
             group,
             source: self,
@@ -222,6 +236,11 @@ impl VerifiedStatement {
     /// Returns the key that signed the statement as its own history.
     pub fn get_exporter(&self) -> Option<PublicKey> {
         self.source.exporter.map(|(key, _)| key)
+    }
+
+    /// Returns the vendor's other stalls, if the vendor's key signed the file.
+    pub fn get_known_stalls(&self) -> Option<&KnownStalls> {
+        self.source.known_stalls.as_ref()
     }
 
     /// Returns whether the file is a receipt or open ticket evidence, or its exporter is not shown to be staff. Files of

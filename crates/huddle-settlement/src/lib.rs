@@ -4,6 +4,7 @@
 //! final state is paid out, and the result does not depend on the order or the repetition of statements.
 
 mod ceilings;
+mod completeness;
 mod disputes;
 mod files;
 mod group;
@@ -23,6 +24,7 @@ use crate::disputes::Claimant;
 use crate::selection::Selection;
 use crate::withholding::GroupPayouts;
 
+pub use completeness::IncompleteReason;
 pub use files::{FileError, RefusedFile, read_statements};
 pub use group::{AccountSettlement, GroupSettlement, UnpaidShare};
 pub use huddle_ledger::{MAX_FILE_BYTES, Payment};
@@ -62,6 +64,8 @@ pub struct Settlement {
     pub withheld_groups: Vec<WithheldGroup>,
     /// The [`Terms::vendors`] whose staff handed in no statement. What their customers' files show is still paid.
     pub missing_vendors: Vec<Vendor>,
+    /// The keys of the replacements of each ticket that has several.
+    pub repeated_replacements: BTreeMap<PublicKey, Vec<PublicKey>>,
     /// For each group of [`Terms::issuer`], the fingerprints of the tickets that its missing accounts used.
     #[serde(skip)]
     pub missing_credentials: BTreeMap<GroupId, BTreeSet<Fingerprint>>,
@@ -145,6 +149,9 @@ pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
     }
     settlement.groups.sort_by_key(|group| group.group);
     settlement.groups.iter().for_each(|group| books.add_payouts(group));
+    settlement.repeated_replacements = (terms.replacements.iter().filter(|(_, tickets)| tickets.len() > 1))
+        .map(|(&lost_key, tickets)| (lost_key, tickets.iter().map(|ticket| ticket.key).collect()))
+        .collect();
     settlement.currencies = books.into_settlements(terms);
     settlement
 }

@@ -2,7 +2,7 @@
 
 mod sheets;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -59,8 +59,6 @@ struct Report {
     #[serde(flatten)]
     settlement: Settlement,
     refused_files: Vec<RefusedFile>,
-    /// The keys of the replacements of each ticket that has several.
-    repeated_replacements: BTreeMap<PublicKey, Vec<PublicKey>>,
 }
 
 #[derive(Serialize)]
@@ -79,18 +77,14 @@ impl SettleCommand {
         let refused_files = (unreadable.into_iter().chain(refused))
             .map(|file| RefusedFile { path: file.path.display().to_string(), reason: file.error.to_string() })
             .collect();
-        let repeated_replacements = (terms.replacements.iter().filter(|(_, tickets)| tickets.len() > 1))
-            .map(|(&lost_key, tickets)| (lost_key, tickets.iter().map(|ticket| ticket.key).collect()))
-            .collect();
-        let report = Report { settlement: settle(statements, &terms), refused_files, repeated_replacements };
+        let report = Report { settlement: settle(statements, &terms), refused_files };
         if let Some(directory) = &self.output_directory {
             report.write_directory(directory).with_context(|| format!("cannot write {}", directory.display()))?;
         }
         progress_bar.finish_and_clear();
         context.output.print_value(&report, report.describe())?;
-        let Settlement { withheld_groups, missing_vendors, .. } = &report.settlement;
-        let is_complete = report.refused_files.is_empty() && withheld_groups.is_empty() && missing_vendors.is_empty();
-        if is_complete && report.repeated_replacements.is_empty() { Ok(()) } else { Err(Unsuccessful::Rejected.into()) }
+        let is_complete = report.refused_files.is_empty() && report.settlement.is_complete();
+        if is_complete { Ok(()) } else { Err(Unsuccessful::Rejected.into()) }
     }
 
     fn read_terms(&self) -> Result<Terms> {
@@ -190,7 +184,7 @@ impl Report {
     }
 
     fn describe(&self) -> String {
-        let Settlement { currencies, groups, withheld_groups, missing_vendors, .. } = &self.settlement;
+        let Settlement { currencies, groups, .. } = &self.settlement;
         let unclosed_count = groups.iter().filter(|group| !group.is_closed).count();
         let mut sections = vec![format!("Settled groups: {}, of which NOT CLOSED: {unclosed_count}.", groups.len())];
         sections.extend(currencies.iter().map(describe_totals));
@@ -213,17 +207,8 @@ impl Report {
             format!("UNASSIGNED \"{name}\" ({}): the files do not prove who is owed {amount}", group.group)
         }));
         let refusals = self.refused_files.iter().map(|file| format!("REFUSED {:?}: {}", file.path, file.reason));
-        let withheld = withheld_groups
-            .iter()
-            .map(|group| format!("WITHHELD \"{}\" ({}): {}", group.name, group.group, group.reason));
-        let missing =
-            missing_vendors.iter().map(|vendor| format!("MISSING \"{}\": no statement of this vendor", vendor.name));
-        let repeated = self.repeated_replacements.iter().map(|(lost_key, keys)| {
-            let keys = Vec::from_iter(keys.iter().map(PublicKey::to_string)).join(", ");
-            format!("REISSUED MORE THAN ONCE: ticket {lost_key} has the replacements {keys}; deduct its overdraft from their leftovers")
-        });
-        sections
-            .extend(refusals.chain(withheld).chain(missing).chain(repeated).reduce(|lines, line| lines + "\n" + &line));
+        let reasons = self.settlement.list_incomplete_reasons().into_iter().map(|reason| reason.to_string());
+        sections.extend(refusals.chain(reasons).reduce(|lines, line| lines + "\n" + &line));
         sections.join("\n\n")
     }
 }
