@@ -1,6 +1,5 @@
 //! The node's monotonic and wall clocks.
 
-use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use huddle_types::{Instant, TimestampMs};
@@ -16,10 +15,13 @@ fn read_continuous_clock() -> Duration {
     clock_gettime(CONTINUOUS_CLOCK).try_into().expect("a monotonic clock is not negative")
 }
 
+pub(crate) fn read_wall_clock() -> TimestampMs {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
 pub(crate) struct Clock {
     origin: Duration,
     awake_origin: std::time::Instant,
-    offset_ms: AtomicI64,
     #[cfg(test)]
     pub simulated_suspend: parking_lot::Mutex<Duration>,
 }
@@ -29,7 +31,6 @@ impl Clock {
         Self {
             awake_origin: std::time::Instant::now(),
             origin: read_continuous_clock(),
-            offset_ms: AtomicI64::new(0),
             #[cfg(test)]
             simulated_suspend: Default::default(),
         }
@@ -50,14 +51,5 @@ impl Clock {
     /// Converts a recent `instant`.
     pub fn convert_instant(&self, instant: std::time::Instant) -> Instant {
         self.read_monotonic().saturating_sub(instant.elapsed())
-    }
-
-    pub fn read_wall_clock(&self) -> TimestampMs {
-        let system_time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        system_time_ms.saturating_add_signed(self.offset_ms.load(Ordering::Relaxed))
-    }
-
-    pub fn set_offset(&self, offset_ms: i64) {
-        self.offset_ms.store(offset_ms, Ordering::Relaxed);
     }
 }

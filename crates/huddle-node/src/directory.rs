@@ -256,14 +256,10 @@ fn create_directory_durably(path: &Path) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn generate_key() -> SecretKey {
-    SecretKey::from_seed(rand::random())
-}
-
 /// Reads the secret key at `path`, or generates one and stores it there if the file does not exist.
 pub fn load_or_create_key(path: &Path) -> Result<SecretKey> {
     if !path.try_exists().with_path(path)? {
-        store_key(path, &generate_key())?;
+        store_key(path, &SecretKey::from_seed(rand::random()))?;
     }
     load_key(path)
 }

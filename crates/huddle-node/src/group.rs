@@ -14,14 +14,15 @@ use huddle_types::{GroupId, Instant, Invite, Item, PaymentCode, PublicKey};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
-use crate::commit_worker::CommitWorker;
+use crate::context::Context;
+use crate::device::Frame;
 use crate::directory::GroupFile;
+use crate::environment::Worker;
 use crate::error::{Error, Result};
 use crate::failure_files::FailureFiles;
-use crate::runtime::Runtime;
 use crate::stall_files::StallRecord;
 use crate::subscription::{Feed, Subscription};
-use crate::transport::{Discovery, ReceivedFrame};
+use crate::transport::Discovery;
 
 /// A timer that is this late, or a suspend that is this long, means that the group may have ordered without this node.
 pub(crate) const MIN_PAUSE: Duration = Duration::from_secs(1);
@@ -35,7 +36,7 @@ pub struct Group(Arc<Shared>);
 
 struct Shared {
     id: GroupId,
-    runtime: Arc<Runtime>,
+    context: Arc<Context>,
     /// The engine, or the reason why there is none.
     engine: Mutex<Result<Engine, String>>,
     /// The total time of the device's suspends that the engine knows of.
@@ -43,7 +44,7 @@ struct Shared {
     changes: watch::Sender<()>,
     /// Like `changes`, but leaves out other members' entries, which arrive many times per second.
     own_changes: watch::Sender<()>,
-    commit_worker: CommitWorker,
+    commit_worker: Box<dyn Worker>,
     /// The number of running calls of [`Group::reclaim_space`].
     reclamation_count: AtomicUsize,
 }
@@ -83,19 +84,15 @@ impl Stalls {
     }
 }
 
-pub(crate) fn block_on<T>(future: impl Future<Output = T>) -> T {
-    // Inside a Tokio task whose cooperative budget is spent, the wake-up would wait for that task to yield.
-    pollster::block_on(tokio::task::unconstrained(future))
-}
-
 impl Group {
     /// Returns a group that is not running yet.
-    pub(crate) fn new(id: GroupId, runtime: Arc<Runtime>) -> Self {
-        let (known_suspend, changes, own_changes, commit_worker, reclamation_count) = Default::default();
+    pub(crate) fn new(id: GroupId, context: Arc<Context>) -> Self {
+        let (known_suspend, changes, own_changes, reclamation_count) = Default::default();
+        let commit_worker = context.environment.create_worker("huddle-commit");
         let engine = Mutex::new(Err("it is starting".to_owned()));
         Self(Arc::new(Shared {
             id,
-            runtime,
+            context,
             engine,
             known_suspend,
             changes,
@@ -107,19 +104,19 @@ impl Group {
 
     /// Starts driving `engine`.
     pub(crate) fn start(&self, mut engine: Engine, ticket_blocks: Vec<Item>) {
-        let runtime = &self.0.runtime;
-        engine.set_ticket_store(runtime.tickets.clone());
-        let counter_path = runtime.state_directory.get_counter_path(self.0.id);
+        let context = &self.0.context;
+        engine.set_ticket_store(context.tickets.clone());
+        let counter_path = context.state_directory.get_counter_path(self.0.id);
         if let Err(error) = engine.set_failure_store(Box::new(FailureFiles { counter_path })) {
             tracing::error!(%error, "failed to copy the stored failures to the state directory");
         }
         // Before the first frame, which may hold a draw on one of these tickets.
         if !ticket_blocks.is_empty() {
-            engine.queue_ticket_blocks(runtime.clock.read_monotonic(), ticket_blocks);
+            engine.queue_ticket_blocks(context.environment.read_monotonic(), ticket_blocks);
         }
         engine.delegate_commits();
-        runtime.stalls.groups.lock().extend(engine.get_vendor_key().map(|vendor| (vendor, Arc::downgrade(&self.0))));
-        *self.0.known_suspend.lock() = runtime.clock.measure_suspend(runtime.clock.read_monotonic());
+        context.stalls.groups.lock().extend(engine.get_vendor_key().map(|vendor| (vendor, Arc::downgrade(&self.0))));
+        *self.0.known_suspend.lock() = context.environment.measure_suspend(context.environment.read_monotonic());
         *self.0.engine.lock() = Ok(engine);
         if let Err(error) = self.add_addresses(&[]).and(self.record_stall()) {
             tracing::error!(%error, "failed to start a group");
@@ -132,7 +129,7 @@ impl Group {
     pub(crate) fn record_stall(&self) -> Result<()> {
         let get_own_vendor = |engine: &Engine, _| Ok(engine.get_own_stall_issuer().and(engine.get_vendor_key()));
         match (self.read(get_own_vendor), self.build_stall_record()) {
-            (Ok(Some(vendor)), Some(record)) => self.0.runtime.stall_files.record_stall(vendor, self.0.id, record),
+            (Ok(Some(vendor)), Some(record)) => self.0.context.stall_files.record_stall(vendor, self.0.id, record),
             _ => Ok(()),
         }
     }
@@ -154,13 +151,13 @@ impl Group {
     pub fn read<T>(&self, query: impl FnOnce(&Engine, Instant) -> huddle_engine::Result<T>) -> Result<T> {
         let mut state = self.0.engine.lock();
         // After a pause or a suspend, a client can run before the timer thread does.
-        let now = self.0.runtime.clock.read_monotonic();
+        let now = self.0.context.environment.read_monotonic();
         let is_late = |engine: &Engine| engine.poll_timeout().is_some_and(|deadline| now - deadline > MIN_PAUSE);
         if state.as_ref().is_ok_and(is_late) || self.find_new_suspend(now).is_some() {
             MutexGuard::unlocked(&mut state, || self.handle_timeout());
         }
         let engine = state.as_ref().map_err(|reason| self.create_unavailable_error(reason))?;
-        Ok(query(engine, self.0.runtime.clock.read_monotonic())?)
+        Ok(query(engine, self.0.context.environment.read_monotonic())?)
     }
 
     /// Runs `command` on the engine with the present time, then sends what it produced and notifies subscribers.
@@ -175,7 +172,7 @@ impl Group {
         &self,
         command: impl Fn(&mut Engine, Instant) -> huddle_engine::Result<T>,
     ) -> Result<T> {
-        block_on(self.update_with_barrier_async(command))
+        self.block_on(self.update_with_barrier_async(command))
     }
 
     /// Like [`Self::update_with_barrier`], without blocking the thread.
@@ -199,13 +196,13 @@ impl Group {
 
     /// Returns a summary of this node and the group.
     pub fn get_status(&self) -> Result<Status> {
-        let is_offline = self.0.runtime.transport.is_offline();
+        let is_offline = self.0.context.transport.is_offline();
         self.read(|engine, now| Ok(Status { is_offline, ..engine.get_status(now) }))
     }
 
     /// Stores `request` durably and queues it for ordering. Repeating a call with the same `id` never pays twice.
     pub fn submit(&self, id: SubmissionId, request: Request) -> Result<SubmissionView> {
-        block_on(self.submit_async(id, request))
+        self.block_on(self.submit_async(id, request))
     }
 
     /// Like [`Self::submit`], without blocking the thread during the sync. Concurrent submissions share one sync.
@@ -222,7 +219,7 @@ impl Group {
 
     /// Queues `request`. For a new purchase, that is atomic with the check of the vendor's other stalls.
     fn queue_submission(&self, id: &SubmissionId, request: &Request) -> Result<()> {
-        let stalls = &self.0.runtime.stalls;
+        let stalls = &self.0.context.stalls;
         let purchase_guard = matches!(request, Request::Purchase { .. }).then(|| stalls.purchase_lock.lock());
         let find_vendor =
             |engine: &Engine, _| Ok(engine.get_vendor_key().filter(|_| engine.get_submission(id).is_err()));
@@ -258,7 +255,7 @@ impl Group {
     }
 
     fn add_invite_addresses(&self, invite: Invite) -> Invite {
-        Invite { addresses: self.0.runtime.transport.list_invite_addresses(self.0.id), ..invite }
+        Invite { addresses: self.0.context.transport.list_invite_addresses(self.0.id), ..invite }
     }
 
     /// Returns a receiver that is marked as changed by each new final entry and each change of status.
@@ -289,17 +286,17 @@ impl Group {
         .await
     }
 
-    pub(crate) fn handle_frames(&self, frames: &[ReceivedFrame]) {
-        let started_at = std::time::Instant::now();
+    pub(crate) fn handle_frames(&self, frames: &[Frame]) {
+        let environment = &self.0.context.environment;
+        let started_at = environment.read_monotonic();
         // A group that is not running ignores frames.
         let _ = self.drive_engine(|engine, _| {
             for frame in frames {
-                let arrival_time = self.0.runtime.clock.convert_instant(frame.arrival_time);
-                engine.handle_datagram(arrival_time, frame.source, frame.payload);
+                engine.handle_datagram(frame.arrival_time, frame.source, frame.payload);
             }
         });
         if let Ok(engine) = &mut *self.0.engine.lock() {
-            engine.record_processing_time(started_at.elapsed());
+            engine.record_processing_time(environment.read_monotonic() - started_at);
         }
     }
 
@@ -341,6 +338,11 @@ impl Group {
         self.remove_engine(&mut self.0.engine.lock(), reason);
     }
 
+    /// Blocks until `future` is complete, and returns its output.
+    pub(crate) fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.0.context.block_on(future)
+    }
+
     pub(crate) async fn wait_until<T>(&self, check: impl Fn(&Engine) -> huddle_engine::Result<Option<T>>) -> Result<T> {
         let mut changes = self.watch_own_changes();
         loop {
@@ -356,12 +358,12 @@ impl Group {
         let mut state = self.0.engine.lock();
         let engine = state.as_mut().map_err(|reason| self.create_unavailable_error(reason))?;
         let outcome = catch_unwind(AssertUnwindSafe(|| {
-            let now = self.0.runtime.clock.read_monotonic();
+            let now = self.0.context.environment.read_monotonic();
             if let Some(suspend) = self.find_new_suspend(now) {
                 *self.0.known_suspend.lock() = suspend;
                 engine.handle_suspend(now);
             }
-            engine.set_wall_clock(now, self.0.runtime.clock.read_wall_clock());
+            engine.set_wall_clock(now, self.0.context.read_wall_clock());
             let value = input(engine, now);
             self.drain_outputs(engine);
             value
@@ -375,14 +377,14 @@ impl Group {
 
     /// Returns the total time of the device's suspends, if the engine does not know of the last one.
     fn find_new_suspend(&self, now: Instant) -> Option<Duration> {
-        Some(self.0.runtime.clock.measure_suspend(now))
+        Some(self.0.context.environment.measure_suspend(now))
             .filter(|&total| total > *self.0.known_suspend.lock() + MIN_PAUSE)
     }
 
     fn drain_outputs(&self, engine: &mut Engine) {
-        let runtime = &self.0.runtime;
-        while let Some(transmit) = engine.poll_transmit(runtime.clock.read_monotonic()) {
-            runtime.send_frame(self.0.id, &transmit);
+        let context = &self.0.context;
+        while let Some(transmit) = engine.poll_transmit(context.environment.read_monotonic()) {
+            context.send_frame(self.0.id, &transmit);
         }
         while let Some(notification) = engine.poll_notification() {
             if notification == Notification::StatusChanged {
@@ -394,41 +396,41 @@ impl Group {
             self.0.changes.send_replace(());
         }
         if let Some(deadline) = engine.poll_timeout() {
-            runtime.timer.schedule_deadline(deadline);
+            context.environment.schedule_deadline(deadline);
         }
         let Some(commit) = engine.poll_commit() else { return };
         let group = self.clone();
-        let result = self.0.commit_worker.submit_job(move || {
+        let result = self.0.commit_worker.submit_job(Box::new(move || {
             // The engine reads the result from its store, also after a panic. A stopped group needs none.
             let _ = catch_unwind(AssertUnwindSafe(|| commit.run()));
             let _ = group.drive_engine(Engine::handle_commit);
-        });
+        }));
         if let Err(error) = result {
             tracing::warn!(%error, "failed to start the commit thread, so the commit blocks this one");
-            engine.handle_commit(runtime.clock.read_monotonic());
+            engine.handle_commit(context.environment.read_monotonic());
             self.drain_outputs(engine);
         }
     }
 
     /// Keeps peer discovery running exactly while the engine may send.
     fn update_discovery(&self, engine: &Engine, addresses: &[SocketAddr]) {
-        let Shared { id: group_id, runtime, .. } = &*self.0;
-        let cache_path = &runtime.directory.get_path(*group_id, GroupFile::Peers);
+        let Shared { id: group_id, context, .. } = &*self.0;
+        let cache_path = &context.directory.get_path(*group_id, GroupFile::Peers);
         let discovery = Discovery { group_id: *group_id, group_key: engine.get_group_key(), addresses, cache_path };
         if engine.is_radio_on() {
-            runtime.transport.start_discovery(discovery);
-            runtime.transport.set_stalled(*group_id, engine.is_stalled());
+            context.transport.start_discovery(discovery);
+            context.transport.set_stalled(*group_id, engine.is_stalled());
         } else {
-            runtime.transport.stop_discovery(*group_id);
+            context.transport.stop_discovery(*group_id);
             if !addresses.is_empty() {
-                runtime.transport.store_addresses(discovery);
+                context.transport.store_addresses(discovery);
             }
         }
     }
 
     fn remove_engine(&self, state: &mut Result<Engine, String>, reason: &str) {
         *state = Err(reason.to_owned());
-        self.0.runtime.transport.stop_discovery(self.0.id);
+        self.0.context.transport.stop_discovery(self.0.id);
         self.notify_watchers();
     }
 

@@ -1,7 +1,8 @@
 //! Huddle's embedding API: one device's key, storage, transport and groups.
 //!
 //! Open a [`Transport`], pass it to [`Node::open`], and create or join groups. Each [`Group`] wraps one
-//! [`engine::Engine`], which the node feeds with datagrams and timer ticks from two background threads.
+//! [`engine::Engine`], which the node feeds with datagrams and timer ticks from two background threads. To run
+//! the same logic without threads or in virtual time, drive a [`Device`] with an [`Environment`] of your own.
 //!
 //! Handles are cheap to clone and can be used from any thread. Ordinary calls block for at most a few disk syncs and
 //! never wait for the network. Calls that wait for the group are `async` and work with any executor.
@@ -11,8 +12,10 @@
 //! ```
 
 mod clock;
-mod commit_worker;
+mod context;
+mod device;
 mod directory;
+mod environment;
 mod error;
 mod failure_files;
 mod group;
@@ -25,8 +28,11 @@ mod subscription;
 mod ticket_file;
 mod timer;
 pub mod transport;
+mod worker;
 
+pub use device::{Device, Frame};
 pub use directory::{KEY_FILE_NAME, load_key, load_or_create_key, register_new_key, store_key, write_private_file};
+pub use environment::{Environment, Job, Worker};
 pub use error::{Error, Result};
 pub use group::Group;
 pub use huddle_engine as engine;

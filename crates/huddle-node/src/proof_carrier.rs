@@ -11,9 +11,9 @@ use huddle_engine::{Engine, Phase, TicketStore};
 use huddle_ledger::DrawIndex;
 use huddle_types::{DirectVerifier, DoubleDrawProof, GroupId, Instant, Item, PublicKey, TicketRevocation};
 
+use crate::context::Context;
 use crate::error::Result;
 use crate::group::Group;
-use crate::runtime::Runtime;
 use crate::stall_files::StallFiles;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
@@ -71,11 +71,11 @@ impl ProofCarrier {
     }
 
     /// Carries proofs between `groups`, at most once per [`SCAN_INTERVAL`]. Returns when to call again, if it defers.
-    pub fn carry_proofs(&mut self, now: Instant, groups: &[Group], runtime: &Runtime) -> Option<Instant> {
+    pub fn carry_proofs(&mut self, now: Instant, groups: &[Group], context: &Context) -> Option<Instant> {
         if now < self.next_scan_time {
             return Some(self.next_scan_time);
         }
-        if self.scan_device(groups, runtime) {
+        if self.scan_device(groups, context) {
             self.next_scan_time = now + SCAN_INTERVAL;
             let is_radio_on = |group: &&Group| group.read(|engine, _| Ok(engine.is_radio_on())).unwrap_or(false);
             groups.iter().filter(is_radio_on).for_each(|group| self.submit_proofs(group));
@@ -84,8 +84,8 @@ impl ProofCarrier {
     }
 
     /// Collects the proofs and blocks of `groups` and `tickets`. Returns false if the device has nowhere to carry any.
-    pub fn scan_device(&mut self, groups: &[Group], runtime: &Runtime) -> bool {
-        let held_tickets = runtime.tickets.list_tickets();
+    pub fn scan_device(&mut self, groups: &[Group], context: &Context) -> bool {
+        let held_tickets = context.tickets.list_tickets();
         self.add_revocations(held_tickets.iter().filter_map(|held| held.revocation.clone()));
         let is_carrier = groups.len() > 1 || !held_tickets.is_empty();
         for group in groups {
@@ -94,11 +94,11 @@ impl ProofCarrier {
         }
         if is_carrier {
             self.collect_proofs(groups);
-            if let Err(error) = runtime.tickets.block_tickets(self.revocations.values()) {
+            if let Err(error) = context.tickets.block_tickets(self.revocations.values()) {
                 tracing::debug!(%error, "failed to block the device's revoked tickets");
             }
         }
-        if let Err(error) = self.save_blocks(&runtime.stall_files) {
+        if let Err(error) = self.save_blocks(&context.stall_files) {
             tracing::debug!(%error, "failed to store the ticket blocks");
         }
         is_carrier || !self.revocations.is_empty() || !self.stall_issuers.is_empty()

@@ -1,83 +1,161 @@
-//! What a node's groups share: key, directory, clocks, timer, transport and traffic counters.
+//! The threads, clocks and timer that drive a [`Device`] in a running process.
 
+use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
-use huddle_engine::{Config, Metrics};
-use huddle_types::{DirectVerifier, GroupId, SecretKey, Transmit};
+use huddle_types::{DirectVerifier, Instant, TimestampMs, Verifier};
+use parking_lot::Mutex;
 
-use crate::clock::Clock;
-use crate::directory::{DataDirectory, StateDirectory, SubmissionFiles};
-use crate::group::Stalls;
-use crate::stall_files::StallFiles;
-use crate::ticket_file::TicketFile;
-use crate::timer::Timer;
-use crate::transport::Transport;
+use crate::clock::{Clock, read_wall_clock};
+use crate::device::{Device, Frame};
+use crate::environment::{Environment, Worker};
+use crate::error::{Error, Result};
+use crate::group::Group;
+use crate::timer::{Timer, allow_timer_slack};
+use crate::transport::{NextRead, ReceivedFrame};
+use crate::worker::ThreadWorker;
 
-#[derive(Default)]
-pub(crate) struct Counters {
-    sent_datagrams: AtomicU64,
-    sent_bytes: AtomicU64,
-    send_errors: AtomicU64,
-    received_datagrams: AtomicU64,
-    received_bytes: AtomicU64,
-}
+/// While frames arrive densely, the receive thread polls for them at this interval and at each timer, and runs the
+/// timers itself. That delays a final entry by at most this much (`journal/phone-cost.md`).
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Each frame extends the polling by this much, so polling starts where it saves wake-ups.
+const POLL_TIME_PER_FRAME: Duration = Duration::from_millis(15);
+/// Polling ends at most this long after the last frame.
+const MAX_POLL_TIME: Duration = Duration::from_millis(60);
 
-impl Counters {
-    pub fn record_reception(&self, datagram: &[u8]) {
-        self.received_datagrams.fetch_add(1, Ordering::Relaxed);
-        self.received_bytes.fetch_add(datagram.len() as u64, Ordering::Relaxed);
-    }
-
-    pub fn get_metrics(&self) -> Metrics {
-        let counters = [
-            ("sent_datagrams", &self.sent_datagrams),
-            ("sent_bytes", &self.sent_bytes),
-            ("send_errors", &self.send_errors),
-            ("received_datagrams", &self.received_datagrams),
-            ("received_bytes", &self.received_bytes),
-        ];
-        let counters = counters.map(|(name, counter)| (name.to_owned(), counter.load(Ordering::Relaxed)));
-        Metrics { counters: counters.into(), ..Metrics::default() }
-    }
-}
-
-pub(crate) struct Runtime {
-    pub secret_key: SecretKey,
-    pub directory: DataDirectory,
-    pub state_directory: StateDirectory,
-    pub submission_files: SubmissionFiles,
-    pub stall_files: StallFiles,
-    pub tickets: Arc<TicketFile>,
-    pub stalls: Stalls,
-    pub transport: Arc<dyn Transport>,
+/// The operating system's clocks, randomness and threads.
+pub(crate) struct SystemEnvironment {
     pub clock: Clock,
     pub timer: Timer,
-    pub counters: Counters,
+}
+
+impl SystemEnvironment {
+    pub fn new() -> Self {
+        Self { clock: Clock::new(), timer: Timer::default() }
+    }
+}
+
+impl Environment for SystemEnvironment {
+    fn read_monotonic(&self) -> Instant {
+        self.clock.read_monotonic()
+    }
+
+    fn measure_suspend(&self, now: Instant) -> Duration {
+        self.clock.measure_suspend(now)
+    }
+
+    fn read_wall_clock(&self) -> TimestampMs {
+        read_wall_clock()
+    }
+
+    fn generate_seed(&self) -> [u8; 32] {
+        rand::random()
+    }
+
+    fn get_verifier(&self) -> Arc<dyn Verifier> {
+        Arc::new(DirectVerifier)
+    }
+
+    fn schedule_deadline(&self, deadline: Instant) {
+        self.timer.schedule_deadline(deadline);
+    }
+
+    fn create_worker(&self, name: &'static str) -> Box<dyn Worker> {
+        Box::new(ThreadWorker::new(name))
+    }
+
+    fn block_on(&self, future: Pin<&mut dyn Future<Output = ()>>) {
+        // Inside a Tokio task whose cooperative budget is spent, the wake-up would wait for that task to yield.
+        pollster::block_on(tokio::task::unconstrained(future));
+    }
+}
+
+/// A device's receive thread and timer thread. Dropping it closes the device.
+pub(crate) struct Runtime {
+    device: Arc<Device>,
+    pub environment: Arc<SystemEnvironment>,
+    /// Empty once the node is closed.
+    threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
 impl Runtime {
-    /// Returns the parameters for one start of an engine, with a fresh seed.
-    pub fn create_engine_config(&self) -> Config {
-        let properties = self.transport.get_properties();
-        Config {
-            secret_key: self.secret_key.clone(),
-            medium: properties.medium,
-            max_payload_bytes: properties.max_payload_bytes,
-            seed: rand::random(),
-            unix_time_ms: self.clock.read_wall_clock(),
-            verifier: Arc::new(DirectVerifier),
-        }
+    /// Starts driving `device`, which was opened with `environment`.
+    pub fn start(device: Arc<Device>, environment: Arc<SystemEnvironment>) -> Result<Self> {
+        let runtime = Self { device, environment, threads: Mutex::default() };
+        runtime.spawn_thread("huddle-receive", receive_frames)?;
+        runtime.spawn_thread("huddle-timer", run_timers)?;
+        Ok(runtime)
     }
 
-    /// Sends `transmit`. The protocol tolerates loss, so a failure is only counted.
-    pub fn send_frame(&self, group_id: GroupId, transmit: &Transmit) {
-        if let Err(error) = self.transport.send_frame(group_id, transmit) {
-            tracing::debug!(%error, "failed to send a datagram");
-            self.counters.send_errors.fetch_add(1, Ordering::Relaxed);
-        } else {
-            self.counters.sent_datagrams.fetch_add(1, Ordering::Relaxed);
-            self.counters.sent_bytes.fetch_add(transmit.payload.len() as u64, Ordering::Relaxed);
+    fn spawn_thread(&self, name: &str, run: fn(&Arc<Device>, &SystemEnvironment)) -> Result<()> {
+        let (device, environment) = (self.device.clone(), self.environment.clone());
+        let run_with_slack = move || {
+            allow_timer_slack();
+            run(&device, &environment);
+        };
+        let thread = thread::Builder::new().name(name.into()).spawn(run_with_slack).map_err(Error::Thread)?;
+        self.threads.lock().push(thread);
+        Ok(())
+    }
+
+    /// Stops the threads, and closes the transport and the device.
+    pub fn close(&self) {
+        let mut threads = self.threads.lock();
+        *self.device.is_open.lock() = false;
+        self.device.context.transport.close();
+        self.environment.timer.close();
+        for thread in threads.drain(..) {
+            if thread.join().is_err() {
+                tracing::error!("a node thread panicked");
+            }
         }
+        self.device.close();
+    }
+}
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+fn receive_frames(device: &Arc<Device>, SystemEnvironment { clock, timer }: &SystemEnvironment) {
+    let transport = &device.context.transport;
+    let (mut poll_until, mut next_read) = (Instant::default(), NextRead::Blocking);
+    let mut is_offline = transport.is_offline();
+    transport.receive_frames(&mut |frames| {
+        if !frames.is_empty() {
+            device.handle_frames(&Vec::from_iter(frames.iter().map(
+                |&ReceivedFrame { source, arrival_time, payload }| Frame {
+                    source,
+                    arrival_time: clock.convert_instant(arrival_time),
+                    payload,
+                },
+            )));
+        } else if is_offline != transport.is_offline() {
+            is_offline = !is_offline;
+            device.list_groups().iter().for_each(Group::notify_watchers);
+        }
+        if next_read == NextRead::Immediate {
+            device.handle_timeout();
+        }
+        let now = clock.read_monotonic();
+        poll_until = (poll_until.max(now) + POLL_TIME_PER_FRAME * frames.len() as u32).min(now + MAX_POLL_TIME);
+        next_read = if poll_until > now + POLL_INTERVAL {
+            timer.wait_for_poll(clock, now + POLL_INTERVAL);
+            NextRead::Immediate
+        } else {
+            timer.stop_polling();
+            NextRead::Blocking
+        };
+        next_read
+    });
+}
+
+fn run_timers(device: &Arc<Device>, SystemEnvironment { clock, timer }: &SystemEnvironment) {
+    while timer.wait_for_deadline(clock) {
+        device.handle_timeout();
     }
 }

@@ -35,7 +35,7 @@ impl Node {
             return Err(Error::LeaverNeeded);
         }
         let empty_status = status.filter(|status| status.log_head.length == 0 && status.pending_count == 0);
-        let has_failed_store = !self.device.runtime.directory.list_failed_stores(group_id)?.is_empty();
+        let has_failed_store = !self.device.context.directory.list_failed_stores(group_id)?.is_empty();
         if !should_discard_records && (empty_status.is_none() || has_failed_store) {
             return Err(Error::GroupHasRecords);
         }
@@ -45,11 +45,11 @@ impl Node {
             Ok(true) => group.update(Engine::export_statement).ok(),
             _ => None,
         };
-        self.device.proof_carrier.lock().scan_device(&self.list_groups(), &self.device.runtime);
+        self.device.proof_carrier.lock().scan_device(&self.list_groups(), &self.device.context);
         let fingerprints = group.read(|engine, _| engine.list_submission_fingerprints()).unwrap_or_default();
         let save_statement =
-            || statement.iter().try_for_each(|view| self.device.runtime.tickets.save_evidence(&group_id, &view.file));
-        let record_submissions = || self.device.runtime.submission_files.record_submissions(group_id, &fingerprints);
+            || statement.iter().try_for_each(|view| self.device.context.tickets.save_evidence(&group_id, &view.file));
+        let record_submissions = || self.device.context.submission_files.record_submissions(group_id, &fingerprints);
         // On a full disk these succeed only after the removal has freed space.
         let is_statement_saved = save_statement().is_ok();
         let is_recorded = match record_submissions() {
@@ -63,10 +63,10 @@ impl Node {
         group.stop("it was deleted");
         // Otherwise the rollback counter stays, and tells the next store that an earlier one may have signed entries.
         if is_cancelled_join {
-            let counter_path = self.device.runtime.state_directory.get_counter_path(group_id);
+            let counter_path = self.device.context.state_directory.get_counter_path(group_id);
             std::fs::remove_file(&counter_path).with_path(&counter_path)?;
         }
-        self.device.runtime.directory.remove_group_files(group_id)?;
+        self.device.context.directory.remove_group_files(group_id)?;
         self.device.groups.write().remove(&group_id);
         if !is_recorded {
             record_submissions()?;
@@ -74,14 +74,14 @@ impl Node {
         if !is_statement_saved {
             save_statement()?;
         }
-        self.device.proof_carrier.lock().save_blocks(&self.device.runtime.stall_files)
+        self.device.proof_carrier.lock().save_blocks(&self.device.context.stall_files)
     }
 
     /// Notes outside the store that `group_id` has accepted `request` under `id`, for [`Self::find_deleted_submission`].
     /// Without that, the id is noted only when a readable store is opened or deleted.
     pub fn record_submission(&self, group_id: GroupId, id: SubmissionId, request: Request) {
         let [id_hash, ..] = Engine::compute_submission_fingerprints(id, request);
-        if let Err(error) = self.device.runtime.submission_files.append_submission(group_id, id_hash) {
+        if let Err(error) = self.device.context.submission_files.append_submission(group_id, id_hash) {
             tracing::debug!(%error, "failed to record a submission's id");
         }
     }
@@ -94,7 +94,7 @@ impl Node {
         request: Request,
     ) -> Result<Option<GroupId>> {
         let fingerprints = Engine::compute_submission_fingerprints(id, request);
-        self.device.runtime.submission_files.find_submission_group(|other_id| other_id != group_id, &fingerprints)
+        self.device.context.submission_files.find_submission_group(|other_id| other_id != group_id, &fingerprints)
     }
 }
 

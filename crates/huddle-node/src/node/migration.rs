@@ -12,7 +12,7 @@ impl Node {
         for group in self.list_groups().into_iter().filter(|group| group.get_status().is_ok()) {
             group.update(Engine::confirm_upgrade)?;
         }
-        self.device.runtime.tickets.confirm_upgrade()
+        self.device.context.tickets.confirm_upgrade()
     }
 
     /// Confirms that this member has used the groups that show `device_unconfirmed` on no other device since they last ran

@@ -9,7 +9,7 @@ use huddle_types::{GroupId, VendorIdentity};
 
 use super::Node;
 use crate::error::{Error, Result};
-use crate::group::{Group, block_on};
+use crate::group::Group;
 use crate::stall_files::StallRecord;
 
 type StallRecords = BTreeMap<GroupId, StallRecord>;
@@ -150,7 +150,7 @@ impl Node {
     /// Lists the stalls that `group` replaces, latest first. The list continues through this device's deleted stalls.
     pub fn list_previous_stalls(&self, group: &Group) -> Result<Vec<GroupId>> {
         let Some(vendor) = group.read(|engine, _| Ok(engine.get_vendor_key()))? else { return Ok(Vec::new()) };
-        let mut stalls = self.device.runtime.stall_files.read_stalls(vendor)?;
+        let mut stalls = self.device.context.stall_files.read_stalls(vendor)?;
         stalls.extend(self.list_groups().iter().filter_map(|each| Some((each.get_id(), each.build_stall_record()?))));
         Ok(iter_chain(&stalls, group.get_id()).skip(1).collect())
     }
@@ -159,7 +159,7 @@ impl Node {
     fn read_stalls(&self, identity: &VendorIdentity) -> Result<StallRecords> {
         // A write may have failed when the group started, or the device was a customer then.
         self.list_groups().iter().try_for_each(Group::record_stall)?;
-        self.device.runtime.stall_files.read_stalls(identity.get_key())
+        self.device.context.stall_files.read_stalls(identity.get_key())
     }
 
     /// Returns whether `head_id` ends one of several branches of `stalls`, and each stall of that branch was deleted
@@ -180,7 +180,7 @@ impl Node {
     }
 
     fn found_stall(&self, identity: &VendorIdentity, previous_group: Option<GroupId>) -> Result<Group> {
-        let config = self.device.runtime.create_engine_config();
+        let config = self.device.context.create_engine_config();
         let new_group = NewGroup::new_stall(&config, identity, previous_group)?;
         self.add_group(new_group.get_group_id(), config, |config, store, now| {
             let mut engine = Engine::create(config, store, new_group, now)?;
@@ -224,7 +224,7 @@ fn check_accepts_payments(group: &Group) -> Result<()> {
     if is_sole_voter || status.fault.is_some() || is_sleeping(&status) {
         return check_device_state(group);
     }
-    let barrier_result = block_on(group.wait_for_barrier());
+    let barrier_result = group.block_on(group.wait_for_barrier());
     check_device_state(group)?;
     match barrier_result {
         Err(Error::Engine(EngineError::NotCaughtUp)) => Err(Error::StallQuorumTimeout(group.get_id())),

@@ -1,9 +1,16 @@
 //! What needs the node's private state.
 
+use std::time::Duration;
+
 use huddle_types::{Item, SecretKey, TicketRevocation};
 
 use super::*;
 use crate::TransportConfig;
+use crate::proof_carrier::ProofCarrier;
+
+fn get_environment(node: &Node) -> &SystemEnvironment {
+    &node.runtime.as_ref().unwrap().environment
+}
 
 fn open_node(directory: &tempfile::TempDir, name: &str) -> Node {
     let state_directory = Some(directory.path().join("state"));
@@ -17,8 +24,8 @@ fn restarted_group_has_the_stored_ticket_blocks_before_any_timer_runs() {
     let (node, issuer) = (open_node(&directory, "till"), SecretKey::from_seed([1; 32]));
     let revocation = TicketRevocation::sign(SecretKey::from_seed([2; 32]).get_public_key(), &issuer);
     let stall = node.create_group(GroupSettings { issuer: Some(revocation.issuer), ..Default::default() }).unwrap();
-    let Runtime { timer, stall_files, .. } = &*node.device.runtime;
-    timer.close();
+    let stall_files = &node.device.context.stall_files;
+    get_environment(&node).timer.close();
     stall.stop("it is restarting");
     stall_files.write_blocks(&[Item::RevokeTicket(Box::new(revocation.clone()))]).unwrap();
     *node.device.proof_carrier.lock() = ProofCarrier::load_blocks(stall_files);
@@ -35,7 +42,7 @@ async fn balance_is_not_current_after_a_suspend_until_the_group_has_ordered_agai
     let group = member.join_group(&invite, "member").unwrap();
     let wait_for_voting =
         || tokio::time::timeout(Duration::from_secs(60), group.wait_for_phase(|phase| phase == Phase::Voting));
-    let suspend_device = || *member.device.runtime.clock.simulated_suspend.lock() += Duration::from_secs(2);
+    let suspend_device = || *get_environment(&member).clock.simulated_suspend.lock() += Duration::from_secs(2);
     let is_current = || group.read(|engine, _| Ok(engine.get_balance().is_current)).unwrap();
     wait_for_voting().await.unwrap().unwrap();
     suspend_device();

@@ -14,7 +14,7 @@ use huddle_types::{
 
 use super::Node;
 use crate::error::{Error, PathContext, Result};
-use crate::group::{Group, block_on};
+use crate::group::Group;
 
 /// The optional terms of [`Node::pay_stall_with_options`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,13 +55,13 @@ impl Node {
     /// Returns, by group, the statement which proves that the group gave value back to this device's tickets. It clears
     /// the holder at settlement if the group claims that value after all.
     pub fn list_ticket_evidence(&self) -> Result<BTreeMap<GroupId, String>> {
-        let files = self.device.runtime.tickets.list_evidence()?;
+        let files = self.device.context.tickets.list_evidence()?;
         Ok(files.into_iter().map(|(group_id, file)| (group_id, mark_ticket_evidence(&file).unwrap_or(file))).collect())
     }
 
     /// Returns the closing statements in [`Self::list_ticket_evidence`] that have every account. The others may lack sales.
     pub fn list_closing_evidence(&self) -> Result<BTreeMap<GroupId, String>> {
-        let mut files = self.device.runtime.tickets.list_evidence()?;
+        let mut files = self.device.context.tickets.list_evidence()?;
         files.retain(|_, file| match verify_proof_file(file.as_bytes(), None, &DirectVerifier) {
             Ok(Proof::Statement(statement)) => statement.is_closed() && statement.get_missing_account_count() == 0,
             _ => false,
@@ -76,7 +76,7 @@ impl Node {
         let mut held = HeldTicket::new(bearer);
         held.revocation = revocation.filter(|revocation| revocation.verify(&DirectVerifier));
         let is_same = |stored: &HeldTicket| stored.bearer.ticket.key == held.bearer.ticket.key;
-        self.device.runtime.tickets.update_tickets(&mut |tickets| match tickets
+        self.device.context.tickets.update_tickets(&mut |tickets| match tickets
             .iter_mut()
             .find(|stored| is_same(stored))
         {
@@ -91,12 +91,12 @@ impl Node {
 
     /// Fails with `tickets_unavailable` if a ticket file is damaged, or another node with this key uses the tickets.
     pub fn check_tickets(&self) -> Result<()> {
-        Ok(self.device.runtime.tickets.check_available()?)
+        Ok(self.device.context.tickets.check_available()?)
     }
 
     /// Returns this device's tickets, oldest first, or none while [`Self::check_tickets`] fails.
     pub fn list_tickets(&self) -> Vec<HeldTicket> {
-        self.device.runtime.tickets.list_tickets()
+        self.device.context.tickets.list_tickets()
     }
 
     /// Returns one proof for each ticket that this device's groups show to have been drawn twice.
@@ -109,7 +109,7 @@ impl Node {
     /// if a lost or deleted store may have paid there, and otherwise with `unknown_group`.
     pub fn read_submitted_entries(&self, group_id: GroupId, query: PageQuery) -> Result<EntryPage> {
         let group = self.get_group(group_id);
-        let counter_path = self.device.runtime.state_directory.get_counter_path(group_id);
+        let counter_path = self.device.context.state_directory.get_counter_path(group_id);
         if group.is_err()
             && (counter_path.try_exists().with_path(&counter_path)?
                 || self.list_tickets().iter().any(HeldTicket::has_unknown_usage))
@@ -144,7 +144,7 @@ impl Node {
         reference: String,
         options: PurchaseOptions,
     ) -> Result<SubmissionView> {
-        block_on(self.pay_stall_async(code, name, id, amount, reference, options))
+        self.device.context.block_on(self.pay_stall_async(code, name, id, amount, reference, options))
     }
 
     /// Like [`Self::pay_stall_with_options`], without blocking the thread while it waits for a barrier.
@@ -171,7 +171,7 @@ impl Node {
             return group.submit_async(id, if is_transfer { existing.request } else { request }).await;
         }
         if let Some(vendor) = &code.genesis.extension.vendor {
-            self.device.runtime.stalls.supersede_purchases(vendor.key, code.genesis.compute_group_id(), &id)?;
+            self.device.context.stalls.supersede_purchases(vendor.key, code.genesis.compute_group_id(), &id)?;
         }
         if let Some(group_id) = self.find_purchase_at_other_stall(&code.genesis, &id, &request)? {
             return Err(Error::PurchaseAtOtherStall { id, group_id });
@@ -213,7 +213,7 @@ impl Node {
         }
         let is_candidate = |group_id| candidates.get(&group_id).copied().unwrap_or(vendor.previous_group.is_some());
         let fingerprints = Engine::compute_submission_fingerprints(id.clone(), request.clone());
-        self.device.runtime.submission_files.find_submission_group(is_candidate, &fingerprints)
+        self.device.context.submission_files.find_submission_group(is_candidate, &fingerprints)
     }
 
     /// Returns the admission from the secret of `invite`, or from the oldest ticket with value left. If the group refuses
@@ -223,7 +223,7 @@ impl Node {
         if let Some(secret) = &invite.secret {
             return Ok(Admission::from_invite(&group_id, &key, secret));
         }
-        self.device.runtime.tickets.check_available()?;
+        self.device.context.tickets.check_available()?;
         let tickets = self.list_tickets();
         let accepted = tickets.iter().filter(|held| invite.genesis.accepts_ticket(&held.bearer.ticket));
         let held = accepted

@@ -9,10 +9,10 @@ use huddle_store::{Store, StoreError};
 use huddle_types::GroupId;
 
 use super::Device;
+use crate::context::Context;
 use crate::directory::GroupFile;
 use crate::error::Error;
 use crate::group::Group;
-use crate::runtime::Runtime;
 
 /// Minimum time between periodic quota checks. They run after an engine's timer, so they cause no wake-up.
 const QUOTA_CHECK_INTERVAL: Duration = Duration::from_secs(30);
@@ -21,7 +21,7 @@ const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Why a stored group did not start.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum OpenError {
+pub(crate) enum OpenError {
     #[error("{0}; join the group again to recover from its other members")]
     Damaged(StoreError),
     #[error("the disk is full; the group starts once there is space")]
@@ -61,8 +61,8 @@ impl From<EngineError> for OpenError {
 }
 
 /// Adds the rollback counter of `group_id` to `store`.
-pub(super) fn add_counter(runtime: &Runtime, group_id: GroupId, store: Store) -> huddle_engine::Result<Store> {
-    let counter_path = runtime.state_directory.get_counter_path(group_id);
+pub(crate) fn add_counter(context: &Context, group_id: GroupId, store: Store) -> huddle_engine::Result<Store> {
+    let counter_path = context.state_directory.get_counter_path(group_id);
     store.with_counter_file(&counter_path).map_err(|error| {
         EngineError::Storage(match error {
             StoreError::Locked => "another node with this key is running the group; stop one of them".to_owned(),
@@ -72,14 +72,14 @@ pub(super) fn add_counter(runtime: &Runtime, group_id: GroupId, store: Store) ->
     })
 }
 
-fn open_engine(runtime: &Runtime, group_id: GroupId) -> Result<Engine, OpenError> {
-    let store = Store::open_file(&runtime.directory.get_path(group_id, GroupFile::Store))?;
+fn open_engine(context: &Context, group_id: GroupId) -> Result<Engine, OpenError> {
+    let store = Store::open_file(&context.directory.get_path(group_id, GroupFile::Store))?;
     store.get_identity().ok_or(StoreError::Uninitialized)?;
-    let store = add_counter(runtime, group_id, store)?;
-    let engine = Engine::open(runtime.create_engine_config(), store, runtime.clock.read_monotonic())?;
+    let store = add_counter(context, group_id, store)?;
+    let engine = Engine::open(context.create_engine_config(), store, context.environment.read_monotonic())?;
     // An earlier release or another device may have accepted these submissions.
     let fingerprints = engine.list_submission_fingerprints().map_err(Error::from);
-    if let Err(error) = fingerprints.and_then(|each| runtime.submission_files.record_submissions(group_id, &each)) {
+    if let Err(error) = fingerprints.and_then(|each| context.submission_files.record_submissions(group_id, &each)) {
         tracing::warn!(%error, %group_id, "failed to record the store's submission ids");
     }
     Ok(engine)
@@ -87,8 +87,8 @@ fn open_engine(runtime: &Runtime, group_id: GroupId) -> Result<Engine, OpenError
 
 impl Device {
     /// Starts `group`, which is not running, from its store.
-    pub(super) fn restart_group(&self, group: &Group) -> Result<(), OpenError> {
-        let result = catch_unwind(AssertUnwindSafe(|| open_engine(&self.runtime, group.get_id())))
+    pub(crate) fn restart_group(&self, group: &Group) -> Result<(), OpenError> {
+        let result = catch_unwind(AssertUnwindSafe(|| open_engine(&self.context, group.get_id())))
             .unwrap_or_else(|_| Err(OpenError::Other("its engine panicked".to_owned())));
         if matches!(result, Err(OpenError::DiskFull)) {
             self.groups_awaiting_space.lock().insert(group.get_id());
@@ -103,12 +103,12 @@ impl Device {
     }
 
     /// Starts `group` if it is not running. Fails if a storage fault prevents that, because the store may be intact.
-    pub(super) fn retry_opening(&self, group: &Group) -> Result<(), Error> {
+    pub(crate) fn retry_opening(&self, group: &Group) -> Result<(), Error> {
         self.start_stopped_group(group, |error| !matches!(error, OpenError::DiskFull | OpenError::Inaccessible(_)))
     }
 
     /// Like [`Self::retry_opening`], but fails for every cause except a damaged store and an unknown format.
-    pub(super) fn retry_opening_for_deletion(&self, group: &Group) -> Result<(), Error> {
+    pub(crate) fn retry_opening_for_deletion(&self, group: &Group) -> Result<(), Error> {
         self.start_stopped_group(group, |error| matches!(error, OpenError::Damaged(_) | OpenError::UnknownVersion(_)))
     }
 
@@ -123,14 +123,13 @@ impl Device {
     }
 
     /// Starts the maintenance if it is due and not running.
-    pub(super) fn start_maintenance(self: &Arc<Self>) {
-        let now = self.runtime.clock.read_monotonic();
+    pub(crate) fn start_maintenance(self: &Arc<Self>) {
+        let now = self.context.environment.read_monotonic();
         if self.next_maintenance.lock().take_if(|deadline| *deadline <= now).is_none() {
             return self.schedule_reopening();
         }
         let device = self.clone();
-        let thread = std::thread::Builder::new().name("huddle-maintain".into()).spawn(move || device.maintain_stores());
-        if let Err(error) = thread {
+        if let Err(error) = self.maintenance_worker.submit_job(Box::new(move || device.maintain_stores())) {
             tracing::warn!(%error, "failed to start the maintenance thread, so the maintenance blocks this one");
             self.maintain_stores();
         }
@@ -148,7 +147,7 @@ impl Device {
         if let Err(error) = self.enforce_quota() {
             tracing::warn!(%error, "failed to enforce the disk quota");
         }
-        *self.next_maintenance.lock() = Some(self.runtime.clock.read_monotonic() + QUOTA_CHECK_INTERVAL);
+        *self.next_maintenance.lock() = Some(self.context.environment.read_monotonic() + QUOTA_CHECK_INTERVAL);
         self.schedule_reopening();
     }
 
@@ -157,8 +156,8 @@ impl Device {
         if !self.groups_awaiting_space.lock().is_empty()
             && let Some(deadline) = &mut *self.next_maintenance.lock()
         {
-            *deadline = (*deadline).min(self.runtime.clock.read_monotonic() + REOPEN_INTERVAL);
-            self.runtime.timer.schedule_deadline(*deadline);
+            *deadline = (*deadline).min(self.context.environment.read_monotonic() + REOPEN_INTERVAL);
+            self.context.environment.schedule_deadline(*deadline);
         }
     }
 }

@@ -1,0 +1,99 @@
+//! What a device's groups share: key, files, environment, transport and traffic counters.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+
+use huddle_engine::{Config, Metrics};
+use huddle_types::{GroupId, SecretKey, TimestampMs, Transmit};
+
+use crate::directory::{DataDirectory, StateDirectory, SubmissionFiles};
+use crate::environment::Environment;
+use crate::group::Stalls;
+use crate::stall_files::StallFiles;
+use crate::ticket_file::TicketFile;
+use crate::transport::Transport;
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    sent_datagrams: AtomicU64,
+    sent_bytes: AtomicU64,
+    send_errors: AtomicU64,
+    received_datagrams: AtomicU64,
+    received_bytes: AtomicU64,
+}
+
+impl Counters {
+    pub fn record_reception(&self, datagram: &[u8]) {
+        self.received_datagrams.fetch_add(1, Ordering::Relaxed);
+        self.received_bytes.fetch_add(datagram.len() as u64, Ordering::Relaxed);
+    }
+
+    pub fn get_metrics(&self) -> Metrics {
+        let counters = [
+            ("sent_datagrams", &self.sent_datagrams),
+            ("sent_bytes", &self.sent_bytes),
+            ("send_errors", &self.send_errors),
+            ("received_datagrams", &self.received_datagrams),
+            ("received_bytes", &self.received_bytes),
+        ];
+        let counters = counters.map(|(name, counter)| (name.to_owned(), counter.load(Ordering::Relaxed)));
+        Metrics { counters: counters.into(), ..Metrics::default() }
+    }
+}
+
+pub(crate) struct Context {
+    pub secret_key: SecretKey,
+    pub directory: DataDirectory,
+    pub state_directory: StateDirectory,
+    pub submission_files: SubmissionFiles,
+    pub stall_files: StallFiles,
+    pub tickets: Arc<TicketFile>,
+    pub stalls: Stalls,
+    pub transport: Arc<dyn Transport>,
+    pub environment: Arc<dyn Environment>,
+    /// Added to the environment's wall clock.
+    pub clock_offset_ms: AtomicI64,
+    pub counters: Counters,
+}
+
+impl Context {
+    /// Returns the parameters for one start of an engine, with a fresh seed.
+    pub fn create_engine_config(&self) -> Config {
+        let properties = self.transport.get_properties();
+        Config {
+            secret_key: self.secret_key.clone(),
+            medium: properties.medium,
+            max_payload_bytes: properties.max_payload_bytes,
+            seed: self.environment.generate_seed(),
+            unix_time_ms: self.read_wall_clock(),
+            verifier: self.environment.get_verifier(),
+        }
+    }
+
+    pub fn read_wall_clock(&self) -> TimestampMs {
+        self.environment.read_wall_clock().saturating_add_signed(self.clock_offset_ms.load(Ordering::Relaxed))
+    }
+
+    pub fn set_clock_offset(&self, offset_ms: i64) {
+        self.clock_offset_ms.store(offset_ms, Ordering::Relaxed);
+    }
+
+    /// Blocks until `future` is complete, and returns its output.
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        let mut output = None;
+        self.environment.block_on(pin!(async { output = Some(future.await) }));
+        output.expect("`Environment::block_on` returned before the future was complete")
+    }
+
+    /// Sends `transmit`. The protocol tolerates loss, so a failure is only counted.
+    pub fn send_frame(&self, group_id: GroupId, transmit: &Transmit) {
+        if let Err(error) = self.transport.send_frame(group_id, transmit) {
+            tracing::debug!(%error, "failed to send a datagram");
+            self.counters.send_errors.fetch_add(1, Ordering::Relaxed);
+        } else {
+            self.counters.sent_datagrams.fetch_add(1, Ordering::Relaxed);
+            self.counters.sent_bytes.fetch_add(transmit.payload.len() as u64, Ordering::Relaxed);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! One device's groups, and the inputs that drive them.
+
+mod stores;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use huddle_types::{GroupId, Instant, PeerId, SecretKey};
+use parking_lot::{Mutex, RwLock};
+
+pub(crate) use self::stores::{OpenError, add_counter};
+use crate::context::Context;
+use crate::directory::{
+    DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, SubmissionFiles, check_existence, load_key, store_key,
+};
+use crate::environment::{Environment, Worker};
+use crate::error::Result;
+use crate::group::{Group, MIN_PAUSE};
+use crate::node::NodeConfig;
+use crate::proof_carrier::ProofCarrier;
+use crate::quota::enforce_quota;
+use crate::stall_files::StallFiles;
+use crate::ticket_file::TicketFile;
+use crate::transport::Transport;
+
+pub(crate) const CLOSED_REASON: &str = "the node is closed";
+
+/// A frame from another device.
+#[derive(Clone, Copy, Debug)]
+pub struct Frame<'a> {
+    /// The neighbor that sent it.
+    pub source: PeerId,
+    /// When it reached this device, by [`Environment::read_monotonic`].
+    pub arrival_time: Instant,
+    /// Its bytes.
+    pub payload: &'a [u8],
+}
+
+/// One device's key, files and groups, without threads, sockets, clocks or ambient randomness.
+///
+/// [`Node::open`](crate::Node::open) drives one with threads. Any other caller passes each received frame to
+/// [`Self::handle_frames`], calls [`Self::handle_timeout`] when its [`Environment`] is asked to, runs the jobs of that
+/// environment's workers, and makes clients' calls through [`Node::from_device`](crate::Node::from_device).
+pub struct Device {
+    pub(crate) context: Arc<Context>,
+    quota_bytes: u64,
+    pub(crate) groups: RwLock<BTreeMap<GroupId, Group>>,
+    pub(crate) proof_carrier: Mutex<ProofCarrier>,
+    /// Locked during a change to the set of running groups.
+    pub(crate) is_open: Mutex<bool>,
+    /// Held from the choice of a new stall's `previous_group` until it runs, so that no two stalls name the same one.
+    pub(crate) stall_opening_lock: Mutex<()>,
+    /// The groups whose stores did not open because the disk was full.
+    groups_awaiting_space: Mutex<BTreeSet<GroupId>>,
+    /// `None` while the maintenance runs.
+    next_maintenance: Mutex<Option<Instant>>,
+    maintenance_worker: Box<dyn Worker>,
+}
+
+impl Device {
+    /// Like [`Node::open`](crate::Node::open), but starts no thread, and neither reads from `transport` nor closes it.
+    pub fn open(
+        config: NodeConfig,
+        transport: Arc<dyn Transport>,
+        environment: Arc<dyn Environment>,
+    ) -> Result<Arc<Self>> {
+        let directory = DataDirectory::open(&config.data_directory)?;
+        let key_path = config.data_directory.join(KEY_FILE_NAME);
+        let has_stored_key = check_existence(&key_path)?;
+        let secret_key =
+            if has_stored_key { load_key(&key_path)? } else { SecretKey::from_seed(environment.generate_seed()) };
+        let (state_directory, is_first_start) =
+            StateDirectory::open(config.state_directory, &secret_key.get_public_key())?;
+        if !has_stored_key {
+            // If the key were stored before its state directory, a failed start would make it look imported.
+            store_key(&key_path, &secret_key)?;
+        } else if is_first_start {
+            TicketFile::record_key_import(&state_directory.get_ticket_counter_path())?;
+        }
+        let (clock_offset_ms, counters) = Default::default();
+        let tickets = Arc::new(TicketFile::open(&config.data_directory, state_directory.get_ticket_counter_path()));
+        let context = Arc::new(Context {
+            secret_key,
+            directory,
+            submission_files: SubmissionFiles::new(&config.data_directory, &state_directory),
+            stall_files: StallFiles::open(state_directory.get_replica_directories(&config.data_directory)),
+            state_directory,
+            tickets,
+            stalls: Default::default(),
+            transport,
+            environment,
+            clock_offset_ms,
+            counters,
+        });
+        context.directory.recover_new_stores()?;
+        let group_ids = context.directory.list_group_ids(GroupFile::Store)?;
+        let device = Arc::new(Self {
+            groups: RwLock::new(group_ids.into_iter().map(|id| (id, Group::new(id, context.clone()))).collect()),
+            proof_carrier: Mutex::new(ProofCarrier::load_blocks(&context.stall_files)),
+            maintenance_worker: context.environment.create_worker("huddle-maintain"),
+            context,
+            quota_bytes: config.quota_bytes,
+            is_open: Mutex::new(true),
+            stall_opening_lock: Mutex::default(),
+            groups_awaiting_space: Mutex::default(),
+            next_maintenance: Mutex::new(Some(Instant::default())),
+        });
+        for group in device.list_groups() {
+            if let Err(error) = device.restart_group(&group) {
+                tracing::error!(%error, group_id = %group.get_id(), "failed to open a store");
+            }
+        }
+        Ok(device)
+    }
+
+    /// Passes `frames`, oldest first, to every group.
+    pub fn handle_frames(self: &Arc<Self>, frames: &[Frame]) {
+        let Some(oldest) = frames.first() else { return };
+        // An engine detects a pause of the process by its overdue timer, and must do so before it reads the frames that
+        // the socket buffered meanwhile.
+        if self.context.environment.read_monotonic() - oldest.arrival_time > MIN_PAUSE {
+            self.handle_timeout();
+        }
+        frames.iter().for_each(|frame| self.context.counters.record_reception(frame.payload));
+        // An engine measures the airtime that other groups use from their frames.
+        self.list_responsive_groups().iter().for_each(|group| group.handle_frames(frames));
+    }
+
+    /// Runs the timers that are due, and schedules the next deadline of each.
+    pub fn handle_timeout(self: &Arc<Self>) {
+        let (environment, groups) = (&self.context.environment, self.list_responsive_groups());
+        groups.iter().for_each(Group::handle_timeout);
+        if let Some(deadline) =
+            self.proof_carrier.lock().carry_proofs(environment.read_monotonic(), &groups, &self.context)
+        {
+            environment.schedule_deadline(deadline);
+        }
+        self.start_maintenance();
+    }
+
+    /// Closes every store and unlocks the data directory, without notice to the groups.
+    pub fn close(&self) {
+        *self.is_open.lock() = false;
+        self.list_groups().iter().for_each(|group| group.stop(CLOSED_REASON));
+        self.context.tickets.close();
+        if let Err(error) = self.context.directory.release_lock() {
+            tracing::warn!(%error, "failed to unlock the data directory");
+        }
+    }
+
+    pub(crate) fn list_groups(&self) -> Vec<Group> {
+        self.groups.read().values().cloned().collect()
+    }
+
+    /// Lists the groups whose engines the node's threads can drive without waiting for a compaction.
+    pub(crate) fn list_responsive_groups(&self) -> Vec<Group> {
+        self.groups.read().values().filter(|group| !group.is_reclaiming_space()).cloned().collect()
+    }
+
+    pub(crate) fn enforce_quota(&self) -> Result<()> {
+        enforce_quota(&self.context.directory, self.list_groups(), self.quota_bytes)
+    }
+}
