@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::container::{Container, sync_disk};
 use crate::layout::{EXTENTS_OFFSET, MappedDisk, WAL_OFFSET, rewrite_range};
-use crate::wal::{Cursor, MAX_PAYLOAD_BYTES};
+use crate::wal::{Cursor, MAX_PAYLOAD_BYTES, Record};
 use crate::{Commit, Direction, Key, Result, StoreError, Table};
 
 /// Holds the upper levels of every tree. The operating system caches the remainder.
@@ -316,6 +316,24 @@ impl Database {
         self.finish_commit()
     }
 
+    /// Writes the uncommitted rows where the next commit overwrites them, without a sync. So the log never has more than
+    /// one record that is not durable. Returns false if they need a commit instead.
+    pub fn write_unsynced_record(&mut self) -> Result<bool> {
+        self.finish_commit()?;
+        let mut cursor = self.wal;
+        let record = self.new_writes.as_ref().and_then(|new_writes| cursor.append_record(new_writes));
+        let Some(record) = record.filter(Record::is_single_page) else { return Ok(false) };
+        record.write_pages(&*self.file).map(|()| true)
+    }
+
+    /// Waits for the running commit, and records without a sync that it is durable.
+    pub fn seal_last_commit(&mut self) {
+        if self.finish_commit().is_ok() && std::mem::take(&mut self.is_last_commit_unsealed) {
+            // The seal holds no data.
+            let _ = self.wal.seal_commits(&*self.file);
+        }
+    }
+
     /// Commits, then moves the pages to the start of the file and truncates it.
     pub fn compact_file(&mut self) -> Result<()> {
         self.new_writes = None;
@@ -331,11 +349,8 @@ impl Database {
 }
 
 impl Drop for Database {
-    /// Waits for the running commit, which holds the file open, and seals it.
+    /// Waits for the running commit, which holds the file open, and seals it. redb syncs the file as it closes.
     fn drop(&mut self) {
-        if self.finish_commit().is_ok() && self.is_last_commit_unsealed {
-            // The seal holds no data, and redb syncs the file as it closes.
-            let _ = self.wal.seal_commits(&*self.file);
-        }
+        self.seal_last_commit();
     }
 }

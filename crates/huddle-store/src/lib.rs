@@ -19,6 +19,7 @@ mod memory_disk;
 mod page_cache;
 mod store;
 mod table;
+mod table_file;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod wal;
@@ -34,3 +35,4 @@ pub use log::{HistoryPage, LogPageQuery, LogSlice, RewrittenPrefix, SliceQuery, 
 pub use memory_disk::MemoryDisk;
 pub use store::Store;
 pub use table::{Direction, Key, Table};
+pub use table_file::TableFile;

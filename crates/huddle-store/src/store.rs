@@ -53,7 +53,7 @@ pub struct Store {
 }
 
 /// Opens and locks `path`, or creates an empty file that only its owner can read.
-fn open_locked_file(path: &Path) -> Result<Arc<dyn StorageBackend>> {
+pub(crate) fn open_locked_file(path: &Path) -> Result<Arc<dyn StorageBackend>> {
     let mut options = File::options();
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);

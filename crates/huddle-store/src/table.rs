@@ -45,6 +45,7 @@ implement_key!(u32, |key: &u32| key.to_be_bytes(), |bytes| Key::from_bytes(bytes
 implement_key!(u64, |key: &u64| key.to_be_bytes(), |bytes| Key::from_bytes(bytes).map(u64::from_be_bytes));
 implement_key!(Hash, |key: &Hash| key.0, |bytes| Key::from_bytes(bytes).map(Hash));
 implement_key!(PublicKey, |key: &PublicKey| key.0, |bytes| Key::from_bytes(bytes).map(PublicKey));
+implement_key!(Vec<u8>, Vec::as_slice, |bytes: &[u8]| Some(bytes.to_vec()));
 implement_key!(String, String::as_bytes, |bytes| str::from_utf8(bytes).ok().map(String::from));
 
 impl<const LENGTH: usize> Key for [u8; LENGTH] {

@@ -106,6 +106,11 @@ impl Cursor {
 }
 
 impl Record {
+    /// Returns whether a kill cannot tear the write of this record.
+    pub fn is_single_page(&self) -> bool {
+        self.pages.len() == PAGE_BYTES
+    }
+
     /// Writes the record to `file`, without syncing. After [`StoreError::DiskFull`] the file does not hold it.
     pub fn write_pages(&self, file: &dyn StorageBackend) -> Result<()> {
         self.start.seal_commits(file)?;

@@ -7,4 +7,5 @@ mod faults;
 mod journal;
 mod log;
 mod member_payments;
+mod table_file;
 mod tables;
