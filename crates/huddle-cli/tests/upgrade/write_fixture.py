@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
 """Writes the data directories and files of a small festival, for the upgrade test.
 
-Usage: write_fixture.py HUDDLE_BINARY OUTPUT.tar.xz
+Usage: write_fixture.py HUDDLE_BINARY OUTPUT.tar.xz [FIXTURE.tar.xz]
+
+With FIXTURE, it instead records what the binary's read commands print for each device of that fixture, in `golden.json`.
 """
 
+import csv
 import json
 import os
 import shutil
@@ -19,6 +22,7 @@ from typing import Any
 
 BINARY = os.path.abspath(sys.argv[1])
 OUTPUT_PATH = os.path.abspath(sys.argv[2])
+FIXTURE_PATHS = [os.path.abspath(path) for path in sys.argv[3:]]
 TIMEOUT_S = 90
 PROCESSES = ExitStack()
 
@@ -52,6 +56,10 @@ class Node:
     def run_text(self, line: str) -> str:
         return run_text(f"{line} --data-dir {self.name}")
 
+    def run_unchecked(self, line: str) -> None:
+        """Runs a command that may be refused, or time out."""
+        subprocess.run([BINARY, *line.split(), "--data-dir", self.name], check=False)
+
     def run_json(self, line: str) -> Any:
         return json.loads(self.run_text(f"{line} --json"))
 
@@ -82,6 +90,10 @@ class Node:
         state = {command: self.run_json(command) for command in commands}
         Path(f"{self.name}.json").write_text(json.dumps(state))
         self.kill_process()
+
+
+def read_column(path: str, name: str) -> list[str]:
+    return [row[name] for row in csv.DictReader(Path(path).read_text(encoding="utf-8-sig").splitlines())]
 
 
 def start_radio() -> str:
@@ -162,6 +174,90 @@ def write_stalls() -> None:
     customer.save_state()
 
 
+def write_vendor_stalls() -> None:
+    """Writes the stalls of a second issuer, whose files are in the directory `market`."""
+    os.makedirs("market/statements")
+    key_option = "--key market/issuer.key"
+    Path("market/issuer.txt").write_text(run_text("issuer create-key market/issuer.key"))
+    Path("market/orders.csv").write_text("amount\n10\n40\n25\n70\n33\n")
+    Path("market/names.csv").write_text("name\nTacos\nBeer\n")
+    run_text(f"issuer ticket --csv market/orders.csv --output market/tickets.csv {key_option}")
+    run_text(f"issuer vendor --csv market/names.csv --output market/vendors.csv {key_option}")
+    tickets, vendors = read_column("market/tickets.csv", "ticket"), read_column("market/vendors.csv", "vendor")
+    radio_address = start_radio()
+    vic, sam, uma, cat, dan, eli, pia = (
+        Node(name, radio_address) for name in ["Vic", "Sam", "Uma", "Cat", "Dan", "Eli", "Pia"]
+    )
+    for customer, ticket in zip([cat, cat, dan, eli, pia], tickets, strict=True):
+        customer.run_text(f"ticket add {ticket}")
+
+    # Uma deletes a stall without a sale, and keeps its statement as evidence.
+    uma.run_text(f"stall open {vendors[1]}")
+    uma.run_text("dissolve")
+    uma.run_text("delete --discard-records")
+    uma.run_text(f"stall open {vendors[1]}")
+    beer_code = uma.run_text("invite --stall")
+    eli.run_text(f"buy {beer_code} 5 --id deleted")
+    eli.run_text("leave")
+    wait_until(lambda: eli.run_json("status")["phase"] == "left")
+    eli.run_text("delete --discard-records")
+
+    vic.run_text(f"stall open {vendors[0]}")
+    sam.run_text(f"join {vic.run_text('invite')} --name Sam")
+    code = vic.run_text("invite --stall")
+    position = cat.run_json(f"buy {code} 12 --name Cat --id two-tickets")["position"]
+    vic.wait_for_position(position)
+    vic.run_text(f"refund {position} 3")
+    wait_until(lambda: sum(ticket["remaining"] for ticket in cat.run_json("ticket list")) == 4100)
+    price_code = vic.run_text("stall price 4")
+    cat.run_text(f"buy {price_code} 4 --id priced")
+    dan.run_text(f"buy {code} 6 --name Dan")
+    vic.run_text(f"ticket block {run_text(f'issuer block {tickets[2]} {key_option}')}")
+    dan.run_unchecked(f"buy {code} 1 --id blocked")
+    sam.wait_for_position(vic.run_json("status")["log_head"]["length"] - 1)
+    vic.run_text("statement --output market/statements/Vic.json")
+    vic.kill_process()
+
+    # The till is gone, and the staff replace the stall.
+    sam.run_text("statement --timeout 0 --output market/statements/Sam-lost.json")
+    sam.run_text("stall reopen")
+    code = sam.run_text("invite --stall")
+    Path("market/code.txt").write_text(code)
+    cat.run_text(f"buy {code} 5 --name Cat --id reopened")
+    pia.run_text(f"buy {code} 1 --name Pia")
+    sam.run_text("statement --output market/statements/Sam.json")
+    uma.run_text("statement --output market/statements/Uma.json")
+    uma.run_text("ticket evidence --output market/statements")
+    uma.kill_process()
+    write_signed_purchase(pia, sam, code)
+    cat.run_unchecked(f"buy {beer_code} 2 --id lapsed --lapse-after 5")
+    eli.run_text(f"buy {beer_code} 2 --id unsigned --lapse-after 600 --no-wait")
+    cat.run_text("ticket evidence --output market/statements")
+    for node in [cat, dan, eli]:
+        node.kill_process()
+    run_text(
+        f"settle market/statements --issuer {Path('market/issuer.txt').read_text()} --tickets market/tickets.csv "
+        "--vendors market/vendors.csv --output market/settlement"
+    )
+
+
+def write_signed_purchase(customer: Node, till: Node, code: str) -> None:
+    """Stops both nodes while `customer` holds a signed purchase with the id `signed` that `till` has not ordered."""
+    remaining = customer.run_json("ticket list")[0]["remaining"]
+    till.kill_process()
+    customer.run_text(f"buy {code} 7 --id signed --lapse-after 600 --no-wait")
+    wait_until(lambda: customer.run_json("ticket list")[0]["remaining"] < remaining)
+    customer.kill_process()
+
+
+def write_unfinished_join() -> None:
+    """Writes a store that has an invite and a pending payment, but has never fetched the ledger."""
+    nia = Node("Nia", start_radio())
+    nia.run_unchecked(f"join {Path('invite.txt').read_text()} --name Nia --timeout 1")
+    nia.run_text(f"pay {json.loads(Path('Ann.json').read_text())['status']['key']} 2 --id pending --no-wait")
+    nia.kill_process()
+
+
 def write_conflict_proofs() -> None:
     """Runs copies of two voters out of range of the originals, so that both pairs sign different histories."""
     nodes = form_group("Twins", ["Gus", "Hal"], "--credit-limit 40")
@@ -188,7 +284,7 @@ def write_fork_proof() -> None:
     nodes[3:] = (Node(name, nodes[0].radio_address) for name in ["Lou", "Lou2"])
     for node in nodes[3:]:
         # The node refuses the payment if the events that it signed as it started have already exposed it.
-        subprocess.run([BINARY, "pay", "Ida", "1", "--no-wait", "--data-dir", node.name], check=False)
+        node.run_unchecked("pay Ida 1 --no-wait")
     wait_until(lambda: nodes[0].run_json("proofs --output proofs"))
     for node in nodes:
         node.delete_device()
@@ -201,6 +297,8 @@ def write_fixture() -> None:
     write_fork_proof()
     write_kitty()
     write_stalls()
+    write_vendor_stalls()
+    write_unfinished_join()
     run_text(
         f"settle statements --issuer {Path('issuer.txt').read_text()} --tickets tickets.csv "
         "--stalls stalls.csv --output settlement"
@@ -211,6 +309,52 @@ def write_fixture() -> None:
         for path in Path(directory).iterdir()
     }
     Path("files.json").write_text(json.dumps(findings))
+
+
+def record_command(node: Node, line: str) -> dict[str, Any]:
+    """Returns the exit status and the output of `line`. Output that is not JSON is returned as a string."""
+    result = subprocess.run([BINARY, *line.split(), "--data-dir", node.name], capture_output=True, text=True)
+    output = json.loads(result.stdout) if line.endswith("--json") else result.stdout
+    return {"line": line, "exit_code": result.returncode, "output": output}
+
+
+def record_group(node: Node, group_id: str) -> list[dict[str, Any]]:
+    """Runs `statement` and `receipt` last, because they make a voter order a checkpoint."""
+
+    def record_line(line: str, suffix: str = " --json") -> dict[str, Any]:
+        return record_command(node, f"{line} --group {group_id}{suffix}")
+
+    lines = ["status", "balance --timeout 0", "members", "pending", "requests", "stall sales", "proofs"]
+    lines += ["history --limit 1000", "history --all --limit 1000", "export", "export --all"]
+    records = [record_line(line) for line in lines] + [record_line("export", "")]
+    outputs = {line: record["output"] for line, record in zip(lines, records, strict=False)}
+    entries = outputs["history --limit 1000"].get("entries", [])
+    submission_ids = {entry["submission_id"] for entry in entries if entry.get("submission_id")}
+    submission_ids |= {submission["id"] for submission in outputs["pending"]} | {"lapsed"}
+    records += [record_line(f"wait {submission_id} --no-wait") for submission_id in sorted(submission_ids)]
+    records += [record_line(f"requests {entry['position']}") for entry in entries if entry["kind"] == "request"]
+    records.append(record_line("statement --timeout 0"))
+    for entry in entries[:2] + entries[-1:]:
+        records.append(record_line(f"receipt {entry['position']} --timeout 0 --output {node.name}.receipt"))
+    return records
+
+
+def write_golden(fixture_path: str) -> None:
+    """Starts each device alone on a radio."""
+    subprocess.run(["tar", "-xJf", fixture_path, "--one-top-level=fixture"], check=True)
+    os.chdir("fixture")
+    golden = {}
+    for path in sorted(Path().glob("*/identity.key")):
+        node = Node(path.parent.name, start_radio())
+        lines = ["ticket list", "ticket proofs", f"ticket evidence --output {node.name}.evidence"]
+        records = [record_command(node, f"{line} --json") for line in lines]
+        for group in node.run_json("groups")["groups"]:
+            records += record_group(node, group["group_id"])
+        golden[node.name] = records
+        node.kill_process()
+    os.chdir("..")
+    shutil.rmtree("fixture")
+    Path("golden.json").write_text(json.dumps(golden, indent=1))
 
 
 def filter_entry(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
@@ -224,6 +368,9 @@ def filter_entry(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory, PROCESSES:
         os.chdir(directory)
-        write_fixture()
+        if FIXTURE_PATHS:
+            write_golden(FIXTURE_PATHS[0])
+        else:
+            write_fixture()
         with tarfile.open(OUTPUT_PATH, "w:xz") as archive:
             archive.add(".", filter=filter_entry)
