@@ -44,6 +44,7 @@ impl GroupClient {
                 (Some(fault), _) => (fault.code.as_str(), fault.message.clone()),
                 (None, Phase::Left | Phase::Expelled) => describe_error(&EngineError::NotMember),
                 (None, Phase::Dissolved) => describe_error(&EngineError::Dissolved),
+                (None, Phase::Archived) => describe_error(&EngineError::GroupArchived),
                 _ => continue,
             };
             return Err(ErrorDetail { code: code.into(), message, retryable: false }.into());

@@ -22,7 +22,7 @@ fn has_same_vendor(status: &Status, other: &Status) -> bool {
 }
 
 fn has_ended(status: &Status) -> bool {
-    matches!(status.phase, Phase::Left | Phase::Expelled | Phase::Dissolved)
+    matches!(status.phase, Phase::Left | Phase::Expelled | Phase::Dissolved | Phase::Archived)
 }
 
 fn is_till(status: &Status) -> bool {
@@ -55,7 +55,17 @@ fn list_candidates<'a>(groups: &'a [Status], selector: Option<&str>) -> Vec<&'a 
     };
     let is_candidate =
         |status: &&Status| is_selected_by_id(status.group_id, selector) || is_match(status) && !is_replaced(status);
-    groups.iter().filter(is_candidate).collect()
+    let mut candidates = Vec::from_iter(groups.iter().filter(is_candidate));
+    // A name must not select a deletable group in place of an archive that the user may mean to delete.
+    let supersedes_archives = |status: &&Status| match status.phase {
+        Phase::Archived => false,
+        Phase::Leaving | Phase::Halted => selector.is_none(),
+        _ => selector.is_none() || !has_ended(status),
+    };
+    if candidates.iter().any(supersedes_archives) {
+        candidates.retain(|status| status.phase != Phase::Archived || is_selected_by_id(status.group_id, selector));
+    }
+    candidates
 }
 
 pub fn select_group<'a>(list: &'a GroupList, selector: Option<&str>) -> Result<&'a Status> {

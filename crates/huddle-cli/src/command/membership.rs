@@ -239,7 +239,7 @@ pub async fn leave_group(context: &Context, wait: WaitOptions) -> Result<()> {
     wait.report_status(&group, |status| matches!(status.phase, Phase::Left | Phase::Dissolved), &text).await
 }
 
-/// Delete this device's files of a group that it has left or is leaving, or that has ended, halted or failed to open
+/// Delete this device's files of a group that it has left or is leaving, or that is an archive, or has ended, halted or failed to open
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  huddle statement --group Ride --output ride.json\n  \
                         huddle delete --group Ride --discard-records")]
@@ -264,8 +264,10 @@ impl DeleteCommand {
     /// Refuses to discard the records of one of several groups by default. The node refuses a running one itself.
     async fn select_group(&self, context: &Context) -> Result<huddle_types::GroupId> {
         let status = context.connect_group().await?.status;
-        let has_stopped =
-            matches!(status.phase, Phase::Leaving | Phase::Left | Phase::Expelled | Phase::Dissolved | Phase::Halted);
+        let has_stopped = matches!(
+            status.phase,
+            Phase::Leaving | Phase::Left | Phase::Expelled | Phase::Dissolved | Phase::Halted | Phase::Archived
+        );
         if context.group.is_none() && self.discard_records && has_stopped {
             let list = context.connect_node()?.list_groups().await?;
             if list.groups.len() + list.unavailable.len() > 1 {

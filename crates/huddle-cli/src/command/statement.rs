@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use huddle_api::{ExportFormat, ExportQuery, IS_CURRENT_HEADER, Scope};
-use huddle_engine::{Request, StatementView};
+use huddle_engine::{Phase, Request, StatementView};
 use huddle_ledger::{
     HistoryConflict, MAX_FILE_BYTES, Proof, ProofError, Receipt, VerifiedProof, VerifiedStatement, verify_proof_file,
 };
@@ -198,11 +198,15 @@ impl ReceiptCommand {
             let file = group.client.export_receipt(self.position).await?;
             Ok(if self.parties_only { remove_statement(&file) } else { Some(file) })
         };
-        let receipt = (self.timeout.poll_request(export_receipt, Option::is_some).await?).ok_or_else(|| {
-            build_error(
-                "not_certified",
-                "no checkpoint covers the entry yet; export it on a device that votes, or omit --parties-only",
-            )
+        let is_archive = group.status.phase == Phase::Archived;
+        let is_complete = |receipt: &Option<String>| receipt.is_some() || is_archive;
+        let receipt = (self.timeout.poll_request(export_receipt, is_complete).await?).ok_or_else(|| {
+            let message = if is_archive {
+                "no checkpoint of this archive covers the entry; omit --parties-only"
+            } else {
+                "no checkpoint covers the entry yet; export it on a device that votes, or omit --parties-only"
+            };
+            build_error("not_certified", message)
         })?;
         let copy_path = write_proof_file(&self.output_file, &receipt)?.map(|path| path.display().to_string());
         let (path, group_id) = (self.output_file.display(), group.status.group_id);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use huddle_engine::{
-    Error, MemberView, PaymentRequestView, Request, Status, SubmissionId, SubmissionState, SubmissionView, WaitReason,
-    format_order_number,
+    Error, MemberView, PaymentRequestView, Phase, Request, Status, SubmissionId, SubmissionState, SubmissionView,
+    WaitReason, format_order_number,
 };
 use huddle_types::{PublicKey, Rejection};
 
@@ -87,7 +87,9 @@ impl WaitOptions {
         description: &str,
     ) -> Result<()> {
         let id = submission.id.clone();
-        let outcome = self.run_with_timeout(group.client.wait_for_outcome(&id)).await;
+        let is_archive = group.status.phase == Phase::Archived;
+        let wait = Self { no_wait: self.no_wait || is_archive, ..self };
+        let outcome = wait.run_with_timeout(group.client.wait_for_outcome(&id)).await;
         let submission = match outcome.with_context(|| describe_unknown_outcome(&id))? {
             Some(outcome) => outcome,
             None if self.no_wait => submission,
@@ -104,6 +106,12 @@ impl WaitOptions {
             }
             SubmissionState::Pending => {
                 let status = read_latest_status(group).await;
+                if is_archive {
+                    let text = format!(
+                        "Pending, not final: {description}. This device cannot learn its outcome; another member's history may show it."
+                    );
+                    return self.report_pending(group, &submission, &status, text);
+                }
                 let mut text =
                     format!("Pending, not final: {description}. It may still complete; see `huddle wait {id}`.");
                 text.extend(

@@ -66,6 +66,10 @@ impl Engine {
 
     /// Returns whether new entries may be reported, once they are durable.
     pub(super) fn is_caught_up(&self) -> bool {
+        // Members that have not upgraded may extend an archive's log, unless it has ended.
+        if self.is_archive() {
+            return self.ledger.is_dissolved();
+        }
         self.recovery.is_ready && self.recovery.is_fresh && !self.awaits_certificate_chain()
     }
 

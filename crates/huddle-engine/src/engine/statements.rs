@@ -219,7 +219,7 @@ impl Engine {
 
     pub(super) fn get_final_record(&self, position: Position) -> Result<LogRecord> {
         let length = self.ledger.log().length();
-        match self.is_current() {
+        match self.is_current() || self.is_archive() {
             true if position >= length => Err(Error::PositionOutOfRange { position, length }),
             false if position >= self.report.head.length => Err(Error::NotCaughtUp),
             _ => self.store.get_record(position)?.ok_or(Error::LogUnavailable { position }),
