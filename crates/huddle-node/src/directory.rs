@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use huddle_store::notify_sync_observer;
 use huddle_types::{GroupId, PublicKey, SecretKey};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
@@ -124,6 +125,7 @@ impl DataDirectory {
         for path in self.list_failed_stores(group_id)?.into_iter().chain(paths) {
             if check_existence(&path)? {
                 fs::remove_file(&path).with_path(&path)?;
+                notify_sync_observer();
             }
         }
         File::open(&self.groups_path).and_then(|directory| directory.sync_all()).with_path(&self.groups_path)
@@ -298,6 +300,7 @@ pub fn write_private_file(path: &Path, contents: &[u8]) -> Result<()> {
 /// Renames a file within its directory, and syncs the directory.
 pub(crate) fn rename_durably(from: &Path, to: &Path) -> Result<()> {
     fs::rename(from, to).with_path(from)?;
+    notify_sync_observer();
     File::open(to.with_file_name(".")).and_then(|directory| directory.sync_all()).with_path(to)
 }
 

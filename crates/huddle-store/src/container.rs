@@ -16,6 +16,7 @@ use crate::layout::{check_read_bounds, read_padded, rewrite_range};
 
 /// A failed sync may have written or dropped any page, so it never counts as a full disk.
 fn sync_backend(disk: &dyn StorageBackend) -> io::Result<()> {
+    crate::notify_sync_observer();
     disk.sync_data().map_err(|error| io::Error::other(error.to_string()))
 }
 

@@ -8,6 +8,7 @@ use serde_bytes::Bytes;
 
 use crate::container::sync_disk;
 use crate::layout::read_padded;
+use crate::sync_observer::{has_sync_observer, notify_sync_observer};
 use crate::{Commit, Result, StoreError};
 
 /// Writes alternate between two slots, so that a torn one leaves the previous value intact.
@@ -73,6 +74,7 @@ impl Counter {
         let slot = codec::encode(&(compute_checksum(write_count, value), write_count, Bytes::new(value)));
         let write_slot = move |bytes: &[u8]| {
             let result = disk.write(write_count % 2 * SLOT_BYTES as u64, bytes).and_then(|()| disk.sync_data());
+            notify_sync_observer();
             // `DiskFull` would tell the caller that the store's commit did not happen.
             result.map_err(|error| StoreError::Io(format!("cannot write the rollback counter: {error}")))
         };
@@ -81,7 +83,12 @@ impl Counter {
             let write_counter = || write_slot(&slot);
             let result = match order {
                 CounterOrder::AfterStore => write_store().and_then(|()| write_counter()),
-                CounterOrder::Concurrent if is_blocking => std::thread::scope(|scope| {
+                // An observer sees only its own thread's syncs, and must see both orders.
+                CounterOrder::Concurrent if has_sync_observer() && write_count % 2 == 0 => {
+                    let counter_result = write_counter();
+                    write_store().and(counter_result)
+                }
+                CounterOrder::Concurrent if is_blocking && !has_sync_observer() => std::thread::scope(|scope| {
                     let counter_thread = std::thread::Builder::new().spawn_scoped(scope, write_counter)?;
                     write_store().and(counter_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
                 }),

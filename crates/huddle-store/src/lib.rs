@@ -18,6 +18,7 @@ mod memory_disk;
 #[cfg(any(target_os = "linux", target_os = "android"))]
 mod page_cache;
 mod store;
+mod sync_observer;
 mod table;
 mod table_file;
 #[cfg(feature = "testing")]
@@ -34,5 +35,6 @@ pub use layout::FORMAT_VERSION;
 pub use log::{HistoryPage, LogPageQuery, LogSlice, RewrittenPrefix, SliceQuery, subtract_range};
 pub use memory_disk::MemoryDisk;
 pub use store::Store;
+pub use sync_observer::{notify_sync_observer, set_sync_observer};
 pub use table::{Direction, Key, Table};
 pub use table_file::TableFile;
