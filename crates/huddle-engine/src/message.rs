@@ -1,7 +1,8 @@
 //! The control messages that engines exchange over the link layer.
 
+mod replication;
+
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use huddle_ledger::merkle::Subtrees;
 use huddle_types::{
@@ -9,6 +10,9 @@ use huddle_types::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::replication::{
+    ChainMissing, Confirmation, GapQuery, GapReply, HandoverQuery, ReplicationMessage, Salt, Signed, SignedContent,
+};
 pub use crate::signer::negotiation::{Agreement, Announcement, Ballot, Stage, VoterState};
 pub use crate::stall_clock::{ClockQuery, ClockReply};
 
@@ -31,30 +35,16 @@ pub enum Message {
     ClockReply(ClockReply),
     /// Part of the search for a conflicting branch of the group.
     Branch(BranchMessage),
-    /// What a leaver holds, and no other member has confirmed yet.
-    HandoverQuery(huddle_catchup::Inventory),
-    /// The parts of a [`Message::HandoverQuery`] that the sender holds durably.
-    HandoverReply(huddle_catchup::Inventory),
+    /// Part of the exchange about who holds which part of the log.
+    Replication(ReplicationMessage),
     /// The sender lacks the certificate chain from genesis.
-    ChainMissing {
-        /// Whether it asks the voters that lack the chain too to say so.
-        is_waiting: bool,
-    },
+    ChainMissing(Box<Signed<ChainMissing>>),
     /// Part of the check of stores of format version 2, with the sender's signature.
     StoreReport(Box<StoreReport>, Signature),
     /// What the sender holds, where no voter gossips.
     Beacon(Beacon),
     /// A [`Message::Carry`] that also asks for what the sender's next entries need.
     CarryWithPrerequisites(CarryRequest, Box<PrerequisiteRequest>),
-    /// Asks the voters which parts of these gaps of a restored log they hold.
-    GapQuery(Vec<Range<Position>>),
-    /// Answers a [`Message::GapQuery`].
-    GapReply {
-        /// The ranges of the query.
-        gaps: Vec<Range<Position>>,
-        /// The parts of `gaps` that the sender holds durably.
-        held: Vec<Range<Position>>,
-    },
     /// Asks the voters for a [`Message::Attestation`], because the sender has no open account to order an entry with.
     AttestationQuery {
         /// A random value that excludes replays.

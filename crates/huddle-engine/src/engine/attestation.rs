@@ -52,6 +52,12 @@ pub(super) struct Attestation {
     next_reply_at: Instant,
 }
 
+impl Attestation {
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+}
+
 impl Engine {
     /// Returns whether the ledger may lack entries of another store of this key, and no quorum has vouched for it since
     /// recovery started. No entry follows a dissolution or an expulsion.
@@ -96,7 +102,8 @@ impl Engine {
 
     pub(super) fn send_attestation_query(&mut self) {
         let is_needed = self.recovery.attestation.is_join_refused && self.is_unattested()
-            || self.is_unattested_backup() && self.is_account_closed();
+            || self.is_unattested_backup() && self.is_account_closed()
+            || self.is_refresh_unattested();
         if !is_needed || !self.recovery.is_ready || !self.check_timer(self.recovery.attestation.next_query_at) {
             return;
         }
@@ -130,7 +137,8 @@ impl Engine {
     }
 
     pub(super) fn handle_attestation(&mut self, key: PublicKey, log_length: u64, signature: &Signature) {
-        if let Some(salt) = self.recovery.attestation.salt.filter(|_| self.is_unattested())
+        if let Some(salt) =
+            self.recovery.attestation.salt.filter(|_| self.is_unattested() || self.is_refresh_unattested())
             && self.ledger.roster().find_voter_by_key(&key).is_some()
             && !self.recovery.attestation.log_lengths.contains_key(&key)
             && self.verifier.verify(&key, &self.hash_attestation(salt, log_length), signature)

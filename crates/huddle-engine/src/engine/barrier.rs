@@ -52,6 +52,11 @@ pub(super) struct Barriers {
 }
 
 impl Barriers {
+    /// Returns whether a client waits for a barrier.
+    pub fn is_awaited(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
     /// Returns the requests alone, which a restarted engine must prove again.
     pub fn discard_proofs(self) -> Self {
         Self { last_requested: self.last_requested, awaited: self.awaited, ..Self::default() }

@@ -69,7 +69,7 @@ impl Engine {
             is_stalled: self.contact.is_stalled,
             is_behind: self.contact.is_behind,
             keeps_whole_log: !self.is_customer(),
-            is_backfill_proxy: self.is_backfill_proxy(),
+            is_backfill_proxy: self.replication.is_backfill_proxy(self.now),
             is_restoring_log: self.is_restoring_log(),
             ledger: self.has_ledger().then_some(&self.ledger),
             link: &mut self.link,
@@ -202,6 +202,9 @@ impl Engine {
     }
 
     fn send_catch_up_message(&mut self, recipient: Recipient, message: Box<huddle_catchup::Message>) {
+        if self.dormancy.is_dormant() && matches!(*message, huddle_catchup::Message::Request(_)) {
+            return;
+        }
         if let huddle_catchup::Message::Request(request) = &*message
             && matches!(&request.subject, Some(Subject::Sync(state)) if state.is_probe && request.authenticator.is_some())
         {

@@ -143,7 +143,7 @@ impl Engine {
         self.outbox.save_changes(&mut self.store);
         self.save_signer();
         self.save_report();
-        self.stage_gaps();
+        self.replication.stage_commit(&mut self.store);
         let commit = self.store.start_commit()?;
         if commit.is_some() {
             self.increment_counter("syncs");
@@ -169,7 +169,9 @@ impl Engine {
         if self.commits.queued.remove_covered() | self.commits.failed.remove_covered() {
             self.notifications.push_back(Notification::SubmissionsSynced);
         }
-        self.publish_gaps();
+        if self.replication.finish_commit(self.catch_up.get_statistics().failed_backfill_count) {
+            self.notifications.push_back(Notification::StatusChanged);
+        }
         let was_current = self.is_current();
         if self.is_caught_up() {
             self.report.publish_state(&mut self.notifications);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_types::{Account, Operation};
+use huddle_types::{Account, Instant, Operation};
 use rand::RngExt;
 
 use super::Engine;
@@ -10,7 +10,61 @@ use super::Engine;
 /// Gossip has brought an idle customer level by then, unless it is stuck.
 const IDLE_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// An idle customer sends nothing once it has run for this long without a sign of its stall. Voters in range send about
+/// one frame per second, and one of those ends the silence.
+const DORMANCY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A longer time between two steps is a pause or a sleep, in which the node could hear nothing.
+const MAX_STEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Measures for how long a customer has had no reason to send.
+#[derive(Default)]
+pub(super) struct Dormancy {
+    idle_duration: Duration,
+    updated_at: Option<Instant>,
+    last_contact_at: Option<Instant>,
+}
+
+impl Dormancy {
+    /// Returns whether the node must start no exchange of its own. It still answers its neighbors' catch-up requests.
+    pub fn is_dormant(&self) -> bool {
+        self.idle_duration >= DORMANCY_TIMEOUT
+    }
+
+    /// `contact_at` is the time of the latest sign of the stall.
+    fn record_step(&mut self, now: Instant, is_active: bool, contact_at: Option<Instant>) {
+        let interval = self.updated_at.replace(now).map_or(Duration::ZERO, |time| MAX_STEP_INTERVAL.min(now - time));
+        let has_contact = std::mem::replace(&mut self.last_contact_at, contact_at) < contact_at;
+        self.idle_duration = if is_active || has_contact { Duration::ZERO } else { self.idle_duration + interval };
+    }
+}
+
 impl Engine {
+    /// Silences a customer that has nothing pending and has left its stall's range, and restarts its sync on its return.
+    /// Other customers' frames are no sign of the stall, or those that left together would keep each other sending.
+    pub(super) fn update_dormancy(&mut self) {
+        let was_dormant = self.dormancy.is_dormant();
+        let is_active = !self.link.is_broadcast()
+            || !self.is_customer()
+            || !self.has_ledger()
+            || self.local.is_leaving
+            || self.outbox.get_request_count() > 0
+            || !self.local.missed_ranges.is_empty()
+            || self.barriers.is_awaited()
+            || self.catch_up.is_receiving()
+            || self.replication.is_backfill_proxy(self.now)
+            || self.is_behind_beacon()
+            || self.gossip.is_group_far_ahead(self.now);
+        let find_contact_time =
+            || self.get_roster_last_heard().max(self.gossip.get_last_summary_time()).max(self.progress.ordered_at);
+        let contact_at = if is_active { None } else { find_contact_time() };
+        self.dormancy.record_step(self.now, is_active, contact_at);
+        if was_dormant && !self.dormancy.is_dormant() && !self.recovery.is_fresh {
+            // The requests that it did not send have lengthened the intervals between retries.
+            self.carry_schedule = Default::default();
+            self.start_catch_up();
+        }
+    }
+
     /// Returns whether the group has something to order, and this node should ask for it if it does not come. An idle
     /// customer does so only if it still hears a voter after [`IDLE_BLOCK_TIMEOUT`], so it is silent out of range.
     pub(super) fn should_await_blocks(&mut self) -> bool {

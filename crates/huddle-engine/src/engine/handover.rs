@@ -7,13 +7,10 @@ use huddle_store::Table;
 use huddle_types::{Checkpoint, Height, Instant, Item, RemovalReason, RosterChange, TimestampMs, get_quorum};
 
 use super::Engine;
-use super::log_handover::LogHandover;
+use crate::log_replication::LogReplication;
 use crate::signer::negotiation::Need;
 use crate::{Notification, Phase};
 
-/// Has a row from a request to leave until the others have confirmed the log. It is false once the first attempt
-/// has ended, so that later ones do not delay [`Phase::Left`].
-const PENDING_HANDOVER: Table<(), bool> = Table::new("engine.pending_handover");
 /// The ledger's height at the last request to leave.
 const LEAVE_HEIGHT: Table<(), Height> = Table::new("engine.leave_height");
 /// The wall clock's reading at the last request to leave.
@@ -27,8 +24,6 @@ pub(super) const MAX_SMALL_VOTER_COUNT: usize = 9;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a voter postpones its sleep after the group has closed. The others may lack the closing events.
 const CLOSING_TIME: Duration = Duration::from_secs(5);
-/// Twice the longest interval between the requests of a member that fetches the log.
-const SERVICE_TIMEOUT: Duration = Duration::from_secs(32);
 const MAX_EXTENSION: Duration = Duration::from_secs(60);
 /// A group lives for hours, so one that has had no block for this long is presumed to be abandoned.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -38,13 +33,8 @@ pub(super) struct Handover {
     extension_deadline: Option<Instant>,
     deadline: Option<Instant>,
     closing_deadline: Option<Instant>,
-    pub log: Option<LogHandover>,
-    /// Whether `log` is running in [`Phase::Left`], which keeps the radio on.
-    pub is_resumed: bool,
     /// Whether a leave has cancelled a join, which may have interrupted the [`HANDOVER_TIME`] of an earlier leave.
     pub has_cancelled_join: bool,
-    /// How many catch-up requests this node has served, and until when their senders may send more.
-    service: (u64, Instant),
 }
 
 impl Handover {
@@ -61,21 +51,21 @@ impl Engine {
 
     /// Makes a restart continue the handover of the leave that the next commit stores.
     pub(super) fn save_pending_handover(&mut self) {
-        self.store.put_row(&PENDING_HANDOVER, &(), &true);
+        self.replication.request_handover();
         self.store.put_row(&LEAVE_HEIGHT, &(), &self.ledger.height());
         self.store.put_row(&LEAVE_TIME, &(), &self.get_wall_time_ms());
     }
 
-    /// Returns whether the group may need the vote or the records of this node, which has asked to leave.
+    /// Returns whether the group may need the vote or the last events of this node, which has asked to leave.
     ///
     /// A group that has ordered a block since the request had a quorum. That the node hears no quorum at `now` then shows
     /// only that it is out of range or has just restarted. A node with a storage fault hears nothing.
     pub fn is_needed_leaver(&self, now: Instant) -> bool {
         let is_leaver = match self.lifecycle.phase {
             Phase::Halted => self.has_storage_fault() && self.has_ended() && !self.ledger.is_closed(),
-            phase => matches!(phase, Phase::Leaving | Phase::Left),
+            phase => phase == Phase::Leaving,
         };
-        if !is_leaver || !(self.has_needed_vote() || self.has_unconfirmed_log()) {
+        if !is_leaver || !(self.has_needed_vote() || self.replication.is_handover_running()) {
             return false;
         }
         let now_ms = self.wall_clock.get_unix_time_ms(now);
@@ -94,34 +84,24 @@ impl Engine {
     /// Returns whether this key is in the roster or a pending checkpoint adds it, unless the group has lost too many stores.
     fn has_needed_vote(&self) -> bool {
         let added = self.ledger.get_pending_checkpoint().into_iter().flat_map(|checkpoint| &checkpoint.change.added);
-        self.lifecycle.phase != Phase::Left
-            && self.ledger.roster().voters.iter().chain(added).any(|voter| voter.key == self.key)
+        self.ledger.roster().voters.iter().chain(added).any(|voter| voter.key == self.key)
             && self.assess_renewal_need() != Need::Unsafe
-    }
-
-    /// Returns whether this former member has yet to complete its handover to a group that continues.
-    fn has_unconfirmed_log(&self) -> bool {
-        self.is_account_closed()
-            && !self.is_customer()
-            && !self.ledger.is_dissolved()
-            && self.store.get_row(&PENDING_HANDOVER, &()) != Ok(None)
     }
 
     /// Returns whether this node, which has reached the terminal `phase`, has served the others for long enough.
     pub(super) fn check_handover(&mut self, phase: Phase) -> bool {
         if self.lifecycle.handover.deadline.is_none() {
-            let is_pending = phase == Phase::Left && self.store.get_row(&PENDING_HANDOVER, &()) == Ok(Some(true));
+            let is_pending = phase == Phase::Left && self.replication.is_handover_due();
             let is_serving = self.recovery.is_ready || is_pending && self.has_ledger();
             if is_serving && phase == Phase::Left {
-                let is_finished = self.run_log_handover();
-                if self.check_extension() || !is_finished {
+                self.call_replication(LogReplication::start_handover);
+                if self.check_extension() || self.replication.is_handover_running() {
                     return false;
                 }
-                self.save_handover_result();
             }
-            let is_closing = phase == Phase::Dissolved
-                && matches!(self.lifecycle.phase, Phase::Voting | Phase::Suspending | Phase::Leaving)
-                && self.ledger.roster().voters.len() > 1;
+            let has_taken_part = matches!(self.lifecycle.phase, Phase::Voting | Phase::Suspending | Phase::Leaving)
+                || self.lifecycle.phase == Phase::CatchingUp && self.is_current() && self.creator.voter.is_some();
+            let is_closing = phase == Phase::Dissolved && has_taken_part && self.ledger.roster().voters.len() > 1;
             let handover = &mut self.lifecycle.handover;
             let should_serve = is_serving || handover.has_cancelled_join;
             handover.deadline = Some(self.now + if should_serve { HANDOVER_TIME } else { Duration::ZERO });
@@ -132,60 +112,6 @@ impl Engine {
             self.notifications.push_back(Notification::StatusChanged);
         }
         self.check_timer(self.lifecycle.handover.deadline)
-    }
-
-    /// Returns whether this node has left with records or certificates that no other member has confirmed, or is
-    /// serving the log of a dissolved group.
-    pub fn may_hold_last_copy(&self, now: Instant) -> bool {
-        self.has_timed_out_handover()
-            || self.lifecycle.phase == Phase::Dissolved && now < self.lifecycle.handover.service.1
-    }
-
-    fn has_timed_out_handover(&self) -> bool {
-        matches!(self.lifecycle.phase, Phase::Left | Phase::Dissolved)
-            && self.store.get_row(&PENDING_HANDOVER, &()) == Ok(Some(false))
-    }
-
-    /// Notes the time if this node has served a request since the last call.
-    pub(super) fn record_service(&mut self) {
-        let served_count = self.catch_up.get_statistics().served_request_count;
-        if served_count != self.lifecycle.handover.service.0 {
-            self.lifecycle.handover.service = (served_count, self.now + SERVICE_TIMEOUT);
-        }
-    }
-
-    /// Repeats an unconfirmed handover once after each wake and restart.
-    pub(super) fn resume_handover(&mut self) {
-        let was_resumed = self.lifecycle.handover.is_resumed;
-        if !(was_resumed || self.lifecycle.handover.log.is_none() && self.has_timed_out_handover()) {
-            return;
-        }
-        let is_finished = self.run_log_handover();
-        self.lifecycle.handover.is_resumed = !is_finished;
-        if is_finished {
-            self.save_handover_result();
-        }
-        if is_finished || !was_resumed {
-            self.notifications.push_back(Notification::StatusChanged);
-        }
-    }
-
-    /// Starts or continues an attempt to hand over the log, and returns whether it has ended.
-    fn run_log_handover(&mut self) -> bool {
-        let mut log = self.lifecycle.handover.log.take().unwrap_or_else(|| self.create_log_handover());
-        let is_finished = self.advance_log_handover(&mut log);
-        self.lifecycle.handover.log = Some(log);
-        is_finished
-    }
-
-    fn save_handover_result(&mut self) {
-        if self.lifecycle.handover.log.as_ref().is_some_and(LogHandover::is_confirmed) {
-            self.store.delete_row(&PENDING_HANDOVER, &());
-        } else {
-            self.store.put_row(&PENDING_HANDOVER, &(), &false);
-        }
-        self.report.schedule_sync(self.now);
-        self.set_deadline(self.report.sync_at);
     }
 
     /// Returns whether a small roster may lack the events that end this node's epoch, or records. It confirms that it

@@ -48,6 +48,8 @@ pub(super) struct Lifecycle {
     presence_check: PresenceCheck,
     /// Present while a node that has left fetches later entries, such as refunds.
     pub refresh_deadline: Option<Instant>,
+    /// Whether a wake has started such a fetch.
+    is_refreshed: bool,
     /// Whether this node was allowed to submit entries when it fell asleep.
     was_ready: bool,
     /// Whether the ledger has shown the account as closed since the last join.
@@ -71,6 +73,7 @@ impl Default for Lifecycle {
             sleep_deadline: None,
             presence_check: PresenceCheck::default(),
             refresh_deadline: None,
+            is_refreshed: false,
             was_ready: false,
             was_closed: false,
             handover: Handover::default(),
@@ -126,10 +129,15 @@ impl Engine {
         if self.lifecycle.phase == Phase::Left && self.has_ledger() && self.lifecycle.refresh_deadline.is_none() {
             (self.lifecycle.refresh_deadline, self.lifecycle.handover) =
                 (Some(self.now + REFRESH_TIMEOUT), Handover::default());
+            self.lifecycle.is_refreshed = true;
+            self.replication.reset_handover();
             self.skip_buffered_datagrams();
             self.start_recovery();
         } else if self.is_radio_on() {
             self.schedule_beacon_reply();
+            if self.ledger.is_closed() {
+                self.replication.reset_handover();
+            }
         }
         self.end_sleep()
     }
@@ -205,6 +213,7 @@ impl Engine {
 
     fn restart_lifecycle(&mut self) {
         self.lifecycle = Lifecycle::default();
+        self.replication.reset_handover();
         self.start_recovery();
         self.has_input = true;
     }
@@ -486,6 +495,9 @@ impl Engine {
             self.lifecycle.phase = Phase::Archived;
             return;
         }
+        if self.awaits_last_report() {
+            return;
+        }
         self.detect_foreign_rejoin();
         let phase = self.compute_phase();
         let is_stalled = !self.ledger.is_closed() && self.check_timer(self.progress.get_stall_time());
@@ -502,6 +514,25 @@ impl Engine {
         }
     }
 
+    /// Returns whether the phase must stay, because a client that sees a terminal one expects the last entries to be readable.
+    fn awaits_last_report(&mut self) -> bool {
+        let is_ending = self.ledger.is_closed() || self.is_account_closed();
+        if self.fault.is_some() || !is_ending || self.report.head.length == self.ledger.log().length() {
+            return false;
+        }
+        // The members that hold the certificate chain may be gone, so only a fetch with a deadline waits for it.
+        self.recovery.is_ready && !self.awaits_certificate_chain()
+            || self.ledger.is_closed()
+                && self.lifecycle.refresh_deadline.is_some()
+                && !self.check_timer(self.lifecycle.refresh_deadline)
+    }
+
+    /// Returns whether this node has left and was woken, and no quorum has vouched for its ledger since. It may have synced
+    /// from a neighbor that lags.
+    pub(super) fn is_refresh_unattested(&self) -> bool {
+        self.lifecycle.is_refreshed && !self.ledger.is_dissolved() && !self.recovery.attestation.is_complete()
+    }
+
     fn compute_phase(&mut self) -> Phase {
         if self.fault.is_some() {
             return Phase::Halted;
@@ -511,7 +542,8 @@ impl Engine {
             self.lifecycle.refresh_deadline = Some(self.now + REFRESH_TIMEOUT);
         }
         if self.lifecycle.phase == Phase::Left && !self.ledger.is_closed() {
-            let is_reported = !is_needed && self.is_current() && self.report.head.length == self.ledger.log().length();
+            let is_current = self.is_current() && !self.is_refresh_unattested();
+            let is_reported = !is_needed && is_current && self.report.head.length == self.ledger.log().length();
             if is_reported && self.local.missed_ranges.is_empty() && !self.is_return_pending()
                 || self.check_timer(self.lifecycle.refresh_deadline)
             {
@@ -525,8 +557,7 @@ impl Engine {
                 Phase::Left if !is_finished => Phase::Leaving,
                 Phase::Dissolved
                     if self.lifecycle.phase != phase
-                        && (self.signer.is_restored || self.is_senior_voter())
-                        && self.is_restoring_log() =>
+                        && self.replication.is_restoring_shared_copy(&self.build_replication_context()) =>
                 {
                     Phase::CatchingUp
                 }
@@ -571,7 +602,7 @@ impl Engine {
             return Some(Phase::Dissolved);
         }
         // The account may be archived during a long handover.
-        if self.is_cancelled_join() || self.lifecycle.handover.log.is_some() {
+        if self.is_cancelled_join() || self.replication.has_started_handover() {
             return Some(Phase::Left);
         }
         let account = self.find_own_account_state()?;

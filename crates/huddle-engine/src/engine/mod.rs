@@ -16,8 +16,6 @@ mod gaps;
 mod handover;
 mod hook;
 mod kitty;
-mod log_handover;
-mod log_restore;
 mod lost_submissions;
 mod membership;
 mod monitor;
@@ -30,6 +28,7 @@ mod queries;
 mod recovery;
 mod renewal;
 mod replacement_ping;
+mod replication;
 mod report;
 mod requests;
 mod signing;
@@ -59,6 +58,7 @@ pub use self::barrier::Barrier;
 pub use self::hook::{Hook, HookContext};
 use crate::carry::{CarrySchedule, ItemQueue};
 use crate::clock::WallClock;
+use crate::log_replication::LogReplication;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::presence::Progress;
@@ -98,14 +98,15 @@ pub struct Engine {
     items: ItemQueue,
     carry_schedule: CarrySchedule,
     signer: Signer,
+    replication: LogReplication,
     progress: Progress,
     barriers: barrier::Barriers,
     certification: statements::Certification,
     commits: commits::Commits,
     contact: catch_up::Contact,
     creator: creation::Creator,
+    dormancy: customer::Dormancy,
     evidence: evidence::Evidence,
-    gaps: gaps::GapTracker,
     lifecycle: membership::Lifecycle,
     monitor: monitor::Monitor,
     order: ordering::OrderState,
@@ -203,7 +204,7 @@ impl Engine {
     /// Returns whether the engine sends and receives. A [`Notification::StatusChanged`] follows each change.
     pub fn is_radio_on(&self) -> bool {
         match self.lifecycle.phase {
-            Phase::Left => self.lifecycle.refresh_deadline.is_some() || self.lifecycle.handover.is_resumed,
+            Phase::Left => self.lifecycle.refresh_deadline.is_some() || self.replication.is_handover_running(),
             phase => !matches!(phase, Phase::Asleep | Phase::Expelled | Phase::Halted | Phase::Archived),
         }
     }
@@ -235,16 +236,9 @@ impl Engine {
             self.handle_store_error(&error);
         }
         self.return_ticket_value();
-        // A client that sees a terminal phase expects the last entries to be readable.
-        let is_ending = self.ledger.is_closed() || self.is_account_closed();
-        let can_report = self.recovery.is_ready && !self.awaits_certificate_chain();
-        if !(is_ending && can_report && self.report.head.length < self.ledger.log().length()) {
-            self.update_phase();
-        }
+        self.update_phase();
         self.announce_certificate();
-        self.resume_backfill();
-        self.record_service();
-        self.resume_handover();
+        self.advance_replication();
         self.report_barriers();
         self.record_heartbeat();
     }
@@ -264,6 +258,7 @@ impl Engine {
         }
         self.order_received_events()?;
         self.verify_own_sequence();
+        self.update_dormancy();
         self.run_catch_up()?;
         self.update_readiness();
         self.watch_own_events();
@@ -309,14 +304,13 @@ impl Engine {
 
     fn send_due_frames(&mut self) {
         self.query_group_clock();
-        if !self.is_renewing() {
+        if !self.is_renewing() && !self.dormancy.is_dormant() {
             self.request_carrier();
         }
         self.send_announcement();
         self.send_store_report();
         self.send_attestation_query();
         self.send_due_beacon();
-        self.advance_log_restore();
         self.send_gossip_frames();
         let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));
         self.set_deadline(hook_deadline.flatten());
@@ -359,13 +353,10 @@ impl Engine {
             Ok(Message::ClockQuery(query)) => self.handle_clock_query(sender, &query),
             Ok(Message::ClockReply(reply)) => self.handle_clock_reply(sender.member, reply),
             Ok(Message::Branch(message)) => self.handle_branch_message(message)?,
-            Ok(Message::ChainMissing { is_waiting }) => self.handle_missing_chain(sender, is_waiting),
-            Ok(Message::HandoverQuery(query)) => self.handle_handover_query(sender, query),
-            Ok(Message::HandoverReply(held)) => self.handle_handover_reply(&held),
+            Ok(Message::ChainMissing(signed)) => self.handle_missing_chain(&signed),
+            Ok(Message::Replication(message)) => self.handle_replication_message(sender, message),
             Ok(Message::StoreReport(report, signature)) => self.handle_store_report(sender, &report, &signature),
             Ok(Message::Beacon(beacon)) => self.handle_beacon(beacon),
-            Ok(Message::GapQuery(gaps)) => self.handle_gap_query(gaps),
-            Ok(Message::GapReply { gaps, held }) => self.handle_gap_reply(sender, &gaps, held),
             Ok(Message::AttestationQuery { salt, replied_voters }) => {
                 self.handle_attestation_query(sender, salt, &replied_voters)
             }
@@ -396,7 +387,7 @@ impl Engine {
     }
 
     fn send_gossip_frames(&mut self) {
-        if self.lifecycle.handover.is_gossip_stopped(self.now) {
+        if self.lifecycle.handover.is_gossip_stopped(self.now) || self.dormancy.is_dormant() {
             return;
         }
         while let Some(frame) = self.gossip.poll_frame(self.now, |class| self.link.get_grant_time(class)) {

@@ -34,7 +34,7 @@ impl Engine {
     /// Returns a summary of this node and its group.
     pub fn get_status(&self, now: Instant) -> Status {
         let roster = &self.report.roster;
-        let missing_voters = self.list_unavailable_voters(now);
+        let missing_voters = if self.is_archive() { Vec::new() } else { self.list_unavailable_voters(now) };
         let build_label = |voter: &Voter| {
             let name = self.ledger.get_account(voter.account).map(|account| account.name.to_string());
             AccountLabel { id: voter.account.0, key: Some(voter.key), name: name.unwrap_or_default() }
@@ -47,19 +47,23 @@ impl Engine {
             phase: self.lifecycle.phase,
             is_customer: self.is_customer(),
             fault: self.fault.clone(),
-            is_current: self.is_current(),
+            is_current: self.is_current() && !self.is_refresh_unattested(),
             epoch: roster.epoch.into(),
             voters: roster.voters.iter().map(|voter| voter.key).collect(),
             height: self.report.height,
             log_head: self.report.head,
-            missing_entry_count: self.gaps.synced.log.iter().map(|gap| gap.end - gap.start).sum(),
-            new_id_prefix: self.compute_new_id_prefix(),
+            missing_entry_count: self.replication.get_log_gaps().iter().map(|gap| gap.end - gap.start).sum(),
+            is_restoring_log: self.is_restoring_log(),
+            has_unconfirmed_copy: self.has_unconfirmed_copy(),
+            new_id_prefix: self.compute_new_id_prefix().filter(|_| !self.is_archive()),
             voter_count: roster.voters.len() as u32,
             quorum: roster.get_quorum() as u32,
             tolerated_fault_count: roster.voters.len().saturating_sub(1) as u32 / 3,
             needed_voter_count: self.compute_quorum_shortfall(&missing_voters) as u32,
             missing_voters: missing_voters.into_iter().map(build_label).collect(),
-            store_notice: self.build_store_notice(),
+            store_notice: self
+                .build_store_notice()
+                .filter(|_| !matches!(self.lifecycle.phase, Phase::Left | Phase::Archived)),
             is_offline: false,
             pending_count: (self.outbox.get_request_count() + self.iter_unreported_results().count()) as u32,
         }
@@ -77,7 +81,7 @@ impl Engine {
         let pending_outgoing = assigned.chain(unassigned).chain(unreported).fold(0, Amount::saturating_add);
         let available = self.compute_available_funds(final_balance);
         let is_unfetched = self.order.own_account.is_some() && self.find_own_account_state().is_none();
-        let can_pay = !is_unfetched && !self.is_account_closed() && !self.ledger.is_dissolved();
+        let can_pay = !is_unfetched && !self.is_archive() && !self.is_account_closed() && !self.ledger.is_dissolved();
         let spendable = if can_pay { available.saturating_sub(pending_outgoing) } else { 0 };
         // A closed account can still be refunded, and a node whose radio is off does not hear of it.
         let is_current =
@@ -89,7 +93,7 @@ impl Engine {
     /// Returns what a purchase can spend before it draws on tickets. It reopens an account that has left.
     pub fn get_purchase_funds(&self) -> Amount {
         let balance = self.get_balance();
-        if self.ledger.is_dissolved() || !self.needs_rejoin() {
+        if self.is_archive() || self.ledger.is_dissolved() || !self.needs_rejoin() {
             return balance.spendable;
         }
         self.compute_available_funds(balance.final_balance).saturating_sub(balance.pending_outgoing)
@@ -121,7 +125,7 @@ impl Engine {
     /// Reads a page of the group's log. It stops before an entry that this node lacks, and fails with
     /// [`Error::LogUnavailable`] or [`Error::LogDiscarded`] if it starts at one.
     pub fn read_log(&self, query: PageQuery) -> Result<EntryPage> {
-        let positions = self.select_positions(query, &self.gaps.synced.log)?;
+        let positions = self.select_positions(query, self.replication.get_log_gaps())?;
         let cursor = if query.is_descending { positions.end } else { positions.start };
         let limit = (positions.end - positions.start).min(query.limit as u64) as usize;
         let records = self.store.read_log(cursor, get_direction(query), limit)?;
@@ -134,14 +138,13 @@ impl Engine {
 
     /// Like [`Self::read_log`], for the final entries that involve this account. It never skips one.
     pub fn read_history(&self, query: PageQuery) -> Result<EntryPage> {
-        let positions = self.select_positions(query, self.gaps.synced.get_history_gaps())?;
+        let positions = self.select_positions(query, self.replication.get_history_gaps())?;
         self.build_page(query, self.store.read_own_records(positions, get_direction(query), query.limit)?)
     }
 
     /// Returns the first position at which an entry that involves this account may not be fetched yet.
     pub fn find_history_gap(&self) -> Option<Position> {
-        self.gaps
-            .synced
+        self.replication
             .get_history_gaps()
             .first()
             .map(|gap| gap.start)
@@ -150,7 +153,7 @@ impl Engine {
 
     /// Returns the first position that awaits backfill or was discarded.
     pub fn find_log_gap(&self) -> Option<Position> {
-        self.gaps.synced.log.first().map(|gap| gap.start)
+        self.replication.get_log_gaps().first().map(|gap| gap.start)
     }
 
     pub(super) fn build_page(&self, query: PageQuery, records: Vec<(Position, LogRecord)>) -> Result<EntryPage> {

@@ -77,7 +77,7 @@ impl Engine {
         if !(self.store.are_foreign_records_discarded() && takings.is_some() && takings == self.order.own_account) {
             return self.read_log(query);
         }
-        let positions = self.select_positions(query, self.gaps.synced.get_history_gaps())?;
+        let positions = self.select_positions(query, self.replication.get_history_gaps())?;
         let records = self.store.read_held_records(positions, get_direction(query), query.limit)?;
         // It follows a refund by other staff, which the till may not have fetched before the discard.
         for (position, _) in records.iter().filter(|(_, record)| matches!(record.body, RecordBody::RefundFunded { .. }))

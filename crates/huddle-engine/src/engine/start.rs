@@ -13,9 +13,9 @@ use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 
 use super::Engine;
-use super::gaps::GapTracker;
 use super::report::Report;
 use crate::clock::WallClock;
+use crate::log_replication::LogReplication;
 use crate::outbox::Outbox;
 use crate::presence::Progress;
 use crate::signer::Signer;
@@ -178,7 +178,8 @@ impl Engine {
             contact: Default::default(),
             creator: Default::default(),
             evidence: Default::default(),
-            gaps: GapTracker::new(&store),
+            replication: LogReplication::load(&store)?,
+            dormancy: Default::default(),
             lifecycle: Default::default(),
             monitor: Default::default(),
             order: Default::default(),

@@ -15,7 +15,7 @@ use crate::{GroupSettings, LogHead, StallView};
 pub enum Phase {
     /// Its `Join` entry is not final yet.
     Joining,
-    /// It has restarted, woken or fallen behind, and reports nothing as current.
+    /// It has restarted, woken or fallen behind, and reports nothing as current; or see [`Status::is_restoring_log`].
     CatchingUp,
     /// It is current, can pay, and waits for admission to the roster.
     Resuming,
@@ -97,6 +97,13 @@ pub struct Status {
     pub log_head: LogHead,
     /// Number of entries in that prefix that this node has yet to backfill.
     pub missing_entry_count: u64,
+    /// Whether the group counts on this device for a copy of the log that it is still fetching, in any phase. Restore or
+    /// replace no other device meanwhile.
+    #[serde(default)]
+    pub is_restoring_log: bool,
+    /// Whether this device no longer takes part, and a member may lack entries that only it holds.
+    #[serde(default)]
+    pub has_unconfirmed_copy: bool,
     /// Present while the node lacks entries that this account may have submitted. None of them has an id that starts with
     /// this text, so a request with such an id does not wait for them, unless it is a purchase or a refund or needs a ticket.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -121,6 +128,14 @@ pub struct Status {
     pub is_offline: bool,
     /// Number of this node's submissions that are pending.
     pub pending_count: u32,
+}
+
+impl Status {
+    /// Returns whether the node is a current member that can pay, although it may still be restoring the log.
+    pub fn is_participating(&self) -> bool {
+        matches!(self.phase, Phase::Following | Phase::Resuming | Phase::Voting)
+            || self.phase == Phase::CatchingUp && self.is_current && self.voters.contains(&self.key)
+    }
 }
 
 /// This account's money, in minor units.

@@ -325,8 +325,8 @@ fn second_voter_waits_for_the_log_again_after_a_rejoin() {
     assert_eq!(network.devices[1].engine.find_log_gap(), None);
 }
 
-/// Returns whether device 1 has a gap when it shows `voting` after a sleep, in which `leaver_count` of five voters left.
-fn has_gap_after_wake(leaver_count: usize) -> bool {
+/// Returns a group whose device 1 has woken with a gap from a sleep, in which `leaver_count` of five voters left.
+fn wake_second_voter(leaver_count: usize) -> Network {
     let mut network = create_group_with_past_epochs();
     let visitors = [(); 3].map(|()| network.add_member());
     network.devices[1].engine.sleep(network.now).unwrap();
@@ -339,7 +339,14 @@ fn has_gap_after_wake(leaver_count: usize) -> bool {
         network.wait_for_phase(visitor, Phase::Left);
     }
     network.devices[1].engine.wake(network.now).unwrap();
-    network.wait_until(1, |engine| engine.find_log_gap().is_some());
+    let (now, key) = (network.now, derive_key(1).get_public_key());
+    network.wait_until(1, |engine| engine.find_log_gap().is_some() && engine.get_status(now).voters.contains(&key));
+    network
+}
+
+/// Returns whether that device has a gap when it shows `voting`.
+fn has_gap_after_wake(leaver_count: usize) -> bool {
+    let mut network = wake_second_voter(leaver_count);
     network.wait_for_phase(1, Phase::Voting);
     network.devices[1].engine.find_log_gap().is_some()
 }
@@ -351,13 +358,29 @@ fn second_voter_waits_for_the_records_that_it_missed_while_asleep() {
 
 #[test]
 fn second_of_four_or_more_voters_wakes_without_waiting_for_backfill() {
-    assert_eq!([0, 1].map(has_gap_after_wake), [true; 2]);
+    for leaver_count in [0, 1] {
+        let mut network = wake_second_voter(leaver_count);
+        let now = network.now;
+        network.wait_until(1, |engine| engine.get_status(now).is_participating());
+        network.complete_transfer(1, "awake", 0, 1);
+        assert!(network.devices[1].engine.find_log_gap().is_some());
+    }
 }
 
 #[test]
-#[should_panic(expected = "bug 142")]
+fn status_of_a_sleeping_voter_shows_that_its_copy_is_missing() {
+    let mut network = wake_second_voter(3);
+    network.devices[1].engine.sleep(network.now).unwrap();
+    network.wait_for_phase(1, Phase::Asleep);
+    assert!(network.devices[1].engine.get_status(network.now).is_restoring_log);
+    network.devices[1].engine.wake(network.now).unwrap();
+    network.wait_for_phase(1, Phase::Voting);
+    assert!(!network.devices[1].engine.get_status(network.now).is_restoring_log);
+}
+
+#[test]
 fn second_of_four_voters_shows_voting_only_with_a_complete_log() {
-    assert!(!has_gap_after_wake(1), "bug 142: the phase is `voting` while the log has a gap");
+    assert!(!has_gap_after_wake(1), "the phase is `voting` while the log has a gap");
 }
 
 #[test]

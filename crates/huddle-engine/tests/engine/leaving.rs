@@ -19,6 +19,10 @@ fn is_needed_leaver(network: &Network, index: usize) -> bool {
     network.devices[index].engine.is_needed_leaver(network.now)
 }
 
+fn has_unconfirmed_copy(network: &Network, index: usize) -> bool {
+    network.devices[index].engine.get_status(network.now).has_unconfirmed_copy
+}
+
 fn run_without_device(network: &mut Network, index: usize, duration_s: u64) {
     network.run_with_filter(Duration::from_secs(duration_s), |sender, receiver| sender != index && receiver != index);
 }
@@ -57,36 +61,35 @@ fn start_handover() -> Network {
 #[test]
 fn leaver_is_needed_until_a_member_confirms_its_log() {
     let mut network = start_handover();
-    assert!(is_needed_leaver(&network, 0));
+    assert!(has_unconfirmed_copy(&network, 0));
     run_without_device(&mut network, 0, 120);
     assert_eq!(network.devices[0].engine.get_phase(), Phase::Left);
-    assert!(is_needed_leaver(&network, 0));
+    assert!(has_unconfirmed_copy(&network, 0));
     restart_device(&mut network, 0);
-    assert!(is_needed_leaver(&network, 0));
+    assert!(has_unconfirmed_copy(&network, 0));
     network.run_for(Duration::from_secs(60));
     assert_eq!(network.devices[NEWCOMER_INDEX].engine.find_log_gap(), None);
-    assert!(!is_needed_leaver(&network, 0));
+    assert!(!has_unconfirmed_copy(&network, 0));
 }
 
 #[test]
-#[should_panic(expected = "bug 722")]
 fn only_holder_of_the_log_is_needed_if_it_leaves_out_of_range() {
     let mut network = admit_newcomer();
     run_without_device(&mut network, 0, 10);
     request_leave(&mut network, 0);
     run_without_device(&mut network, 0, 30);
     assert!(network.devices[NEWCOMER_INDEX].engine.find_log_gap().is_some());
-    assert!(is_needed_leaver(&network, 0), "bug 722");
+    assert!(has_unconfirmed_copy(&network, 0));
 }
 
 #[test]
-fn unconfirmed_log_of_an_abandoned_group_is_not_needed() {
+fn copy_stays_unconfirmed_in_an_abandoned_group() {
     let mut network = start_handover();
     run_without_device(&mut network, 0, 120);
     network.now += ABANDONMENT_TIMEOUT;
-    assert!(!is_needed_leaver(&network, 0));
+    assert!(has_unconfirmed_copy(&network, 0));
     restart_device(&mut network, 0);
-    assert!(!is_needed_leaver(&network, 0));
+    assert!(has_unconfirmed_copy(&network, 0));
 }
 
 #[test]
@@ -101,7 +104,8 @@ fn no_leaver_is_needed_after_all_members_have_left() {
             }
             network.run_for(Duration::from_secs(70));
             for index in 0..member_count {
-                assert!(!is_needed_leaver(&network, index), "device {index} of {member_count}, {interval_ms} ms");
+                let is_needed = is_needed_leaver(&network, index) || has_unconfirmed_copy(&network, index);
+                assert!(!is_needed, "device {index} of {member_count}, {interval_ms} ms");
             }
         }
     }
@@ -235,7 +239,7 @@ fn leave_cancels_the_unanswered_join_of_a_former_member() {
     run_without_device(&mut network, 1, 3);
     for _ in 0..2 {
         assert_eq!(network.devices[1].engine.get_phase(), Phase::Left);
-        assert!(!is_needed_leaver(&network, 1));
+        assert!(!is_needed_leaver(&network, 1) && !has_unconfirmed_copy(&network, 1));
         network.run_for(Duration::from_secs(20));
         restart_device(&mut network, 1);
     }

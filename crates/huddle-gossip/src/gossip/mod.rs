@@ -115,6 +115,8 @@ pub struct Gossip {
     /// The symbols that this voter owes.
     repair_credit: f64,
     summary_at: Instant,
+    /// When an unsolicited summary last arrived.
+    summary_heard_at: Option<Instant>,
     is_active: bool,
     /// Whether the next turn is now, because this node wakes a quiet group.
     is_waking: bool,
@@ -170,6 +172,7 @@ impl Gossip {
             turn_count: rng.random::<u8>().into(),
             repair_credit: rng.random(),
             summary_at: now,
+            summary_heard_at: None,
             is_active: false,
             is_waking: false,
             skipped_turns: Default::default(),
@@ -369,6 +372,11 @@ impl Gossip {
     /// Returns when `voter` last had an event verified or was heard directly.
     pub fn get_last_heard(&self, voter: VoterId) -> Option<Instant> {
         self.pool.table.get_chain(voter)?.verified_at.max(self.pool.peers.get_heard_at(voter))
+    }
+
+    /// Returns when a voter's periodic summary last arrived. It names no sender, and other members send none.
+    pub fn get_last_summary_time(&self) -> Option<Instant> {
+        self.summary_heard_at
     }
 
     /// Returns when `voter` last had an event verified.

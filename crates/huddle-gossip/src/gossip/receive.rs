@@ -302,7 +302,10 @@ impl Gossip {
     /// Handles the sections that matter only when they arrive, and not in a replay.
     fn process_request(&mut self, now: Instant, peer: PeerId, section: Section) {
         match section {
-            Section::Summary(summary) => self.process_summary(now, &summary),
+            Section::Summary(summary) => {
+                self.summary_heard_at = Some(now);
+                self.process_summary(now, &summary);
+            }
             Section::Pull(pull) => self.process_pull(now, peer, &pull),
             _ => {}
         }

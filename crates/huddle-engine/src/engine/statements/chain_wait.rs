@@ -7,12 +7,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use huddle_link::{MemberId, Recipient, Sender};
+use huddle_link::Recipient;
 use huddle_store::Table;
-use huddle_types::{Instant, Voter};
+use huddle_types::{Instant, PublicKey, Voter};
 
 use crate::engine::Engine;
-use crate::message::Message;
+use crate::message::{ChainMissing, Message, Signed};
 
 /// Has a row from when the store lacks no chain until a quorum has said that it does.
 const IS_CHAIN_EXPECTED: Table<(), bool> = Table::new("engine.is_chain_expected");
@@ -25,7 +25,7 @@ pub(super) struct ChainWait {
     waiting_since: Option<Instant>,
     announced_at: Option<Instant>,
     /// The voters that have announced during this wait that they lack the chain.
-    lacking_voters: BTreeSet<MemberId>,
+    lacking_voters: BTreeSet<PublicKey>,
 }
 
 impl Engine {
@@ -59,11 +59,13 @@ impl Engine {
         }
     }
 
-    pub(in crate::engine) fn handle_missing_chain(&mut self, sender: Sender, is_waiting: bool) {
-        let roster = self.ledger.roster();
+    pub(in crate::engine) fn handle_missing_chain(&mut self, signed: &Signed<ChainMissing>) {
+        let (roster, ChainMissing { epoch, is_waiting }) = (self.ledger.roster(), signed.content);
         if self.awaits_certificate_chain() {
-            let is_voter = roster.voters.iter().any(|voter| MemberId::from(&voter.key) == sender.member);
-            self.certification.chain_wait.lacking_voters.extend(is_voter.then_some(sender.member));
+            let is_voter = roster.find_voter_by_key(&signed.key).is_some() && epoch >= roster.epoch;
+            if is_voter && signed.is_authentic(self.ledger.group(), &*self.verifier) {
+                self.certification.chain_wait.lacking_voters.insert(signed.key);
+            }
         } else if is_waiting
             && self.store.lacks_genesis_chain()
             && roster.find_voter_by_key(&self.key).is_some()
@@ -79,7 +81,7 @@ impl Engine {
 
     fn is_chain_lost(&self) -> bool {
         let (roster, lacking) = (self.ledger.roster(), &self.certification.chain_wait.lacking_voters);
-        let lacks_chain = |voter: &&Voter| voter.key == self.key || lacking.contains(&MemberId::from(&voter.key));
+        let lacks_chain = |voter: &&Voter| voter.key == self.key || lacking.contains(&voter.key);
         // The voters of a closed group may never meet again.
         roster.voters.iter().filter(lacks_chain).count() >= roster.get_quorum()
             || self.ledger.is_closed() && !lacking.is_empty()
@@ -91,6 +93,8 @@ impl Engine {
 
     fn announce_missing_chain(&mut self, is_waiting: bool) {
         self.certification.chain_wait.announced_at = Some(self.now);
-        self.send_message(Recipient::All, &Message::ChainMissing { is_waiting });
+        let content = ChainMissing { epoch: self.ledger.roster().epoch, is_waiting };
+        let signed = Signed::sign(content, self.ledger.group(), &self.secret_key);
+        self.send_message(Recipient::All, &Message::ChainMissing(Box::new(signed)));
     }
 }
