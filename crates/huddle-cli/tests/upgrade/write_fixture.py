@@ -333,9 +333,12 @@ def record_group(node: Node, group_id: str) -> list[dict[str, Any]]:
     submission_ids |= {submission["id"] for submission in outputs["pending"]} | {"lapsed"}
     records += [record_line(f"wait {submission_id} --no-wait") for submission_id in sorted(submission_ids)]
     records += [record_line(f"requests {entry['position']}") for entry in entries if entry["kind"] == "request"]
-    records.append(record_line("statement --timeout 0"))
-    for entry in entries[:2] + entries[-1:]:
-        records.append(record_line(f"receipt {entry['position']} --timeout 0 --output {node.name}.receipt"))
+    saving_lines = ["statement"] + [f"receipt {entry['position']}" for entry in entries[:2] + entries[2:][-1:]]
+    for index, line in enumerate(saving_lines):
+        path = f"{node.name}-{group_id[:8]}-{index}.proof"
+        records.append(record_line(f"{line} --timeout 0 --output {path}"))
+        if records[-1]["exit_code"] == 0:
+            records.append(record_line(f"verify {path}"))
     return records
 
 
