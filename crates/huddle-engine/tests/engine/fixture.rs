@@ -8,13 +8,14 @@ use std::time::Duration;
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
-use huddle_engine::{Engine, PageQuery, Phase, SubmissionState};
+use huddle_engine::{Engine, PageQuery, Phase, Request, SubmissionState, SubmissionView};
+use huddle_ledger::verify_proof_file;
 use huddle_store::{FORMAT_VERSION, MemoryDisk, Store};
+use huddle_types::{Admission, BearerTicket, Currency, DirectVerifier, KeySeed, TicketRevocation};
 
-use crate::network::{Disk, Network};
+use crate::network::{Device, Disk, Network, derive_key};
 
-/// The released versions.
-const VERSIONS: [u32; 3] = [2, 3, 4];
+const ARCHIVE_VERSIONS: [u32; 3] = [2, 3, 4];
 /// The amounts of the transfers below the last certified checkpoint, which fill more than one chunk of the log.
 const CERTIFIED_AMOUNTS: std::ops::Range<u64> = 1..81;
 /// The amount of a final transfer that only the journal holds.
@@ -25,7 +26,7 @@ fn get_fixture_path(version: u32, device_index: usize, extension: &str) -> PathB
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/v{version}-member{device_index}.{extension}.gz"))
 }
 
-pub fn read_fixture(version: u32, device_index: usize) -> Disk {
+fn read_fixture(version: u32, device_index: usize) -> Disk {
     let read_disk = |extension| {
         let (file, mut bytes) = (File::open(get_fixture_path(version, device_index, extension)).unwrap(), Vec::new());
         GzDecoder::new(file).read_to_end(&mut bytes).unwrap();
@@ -58,72 +59,85 @@ fn write_fixture() {
     }
 }
 
-#[test]
-fn group_continues_from_the_stores_of_every_format_version() {
-    for version in VERSIONS {
-        let certified_length = Store::open_memory(&read_fixture(version, 1).store).unwrap().get_log_length();
-        let mut network = Network::default();
-        // A device's seed depends on the time. With that of the fixture's writer, it could issue the same invite again.
-        network.run_for(Duration::from_secs(1));
-        (0..2).for_each(|index| network.add_device(read_fixture(version, index), Engine::open));
-        let get_submission =
-            |engine: &Engine, amount: u64| engine.get_submission(&amount.to_string().parse().unwrap()).unwrap();
-        let payer = &network.devices[1].engine;
-        assert_eq!(get_submission(payer, JOURNALED_AMOUNT).position, Some(certified_length));
-        assert_eq!(get_submission(payer, PENDING_AMOUNT).state, SubmissionState::Pending);
+fn open_archives(version: u32) -> Network {
+    let mut network = Network::default();
+    (0..2).for_each(|index| network.add_device(read_fixture(version, index), Engine::open));
+    network
+}
 
-        network.wait_until(1, |engine| get_submission(engine, PENDING_AMOUNT).state == SubmissionState::Applied);
-        network.wait_for_phase(0, Phase::Voting);
-        let newcomer = network.add_member();
-        network.run_for(Duration::from_secs(20));
-        let expected: Vec<u64> = CERTIFIED_AMOUNTS.chain([JOURNALED_AMOUNT, PENDING_AMOUNT]).collect();
+fn get_submission(engine: &Engine, amount: u64) -> SubmissionView {
+    engine.get_submission(&amount.to_string().parse().unwrap()).unwrap()
+}
+
+#[test]
+fn archive_has_every_entry_and_submission_of_its_store() {
+    for version in ARCHIVE_VERSIONS {
+        let certified_length = Store::open_memory(&read_fixture(version, 1).store).unwrap().get_log_length();
+        let mut network = open_archives(version);
+        network.run_for(Duration::from_secs(600));
+        let payer = &mut network.devices[1].engine;
+        assert_eq!(get_submission(payer, JOURNALED_AMOUNT).position, Some(certified_length));
+        assert_eq!(payer.list_pending_submissions(), [get_submission(payer, PENDING_AMOUNT)]);
+
+        let expected: Vec<u64> = CERTIFIED_AMOUNTS.chain([JOURNALED_AMOUNT]).collect();
         let query = PageQuery { cursor: 0, limit: PageQuery::MAX_LIMIT, is_descending: false };
-        let get_engine = |index: usize| &network.devices[index].engine;
-        for page in [get_engine(0).read_history(query), get_engine(newcomer).read_log(query)] {
+        for page in [payer.read_history(query), payer.read_log(query)] {
             assert_eq!(Vec::from_iter(page.unwrap().entries.iter().filter_map(|entry| entry.amount)), expected);
         }
-        assert_eq!(get_engine(0).get_balance().final_balance, expected.iter().sum::<u64>().cast_signed());
+        let statement = payer.export_statement(network.now).unwrap();
+        assert_eq!((statement.is_closed, statement.log_length), (false, payer.get_log_head().length));
+        assert_eq!(statement.balances[0].balance, expected.iter().sum::<u64>().cast_signed());
+        for file in [statement.file, payer.export_receipt(network.now, certified_length).unwrap()] {
+            verify_proof_file(file.as_bytes(), None, &DirectVerifier).unwrap();
+        }
+        let status = payer.get_status(network.now);
+        assert_eq!((status.phase, status.is_current, status.store_notice), (Phase::Archived, false, None));
+        assert_eq!(payer.get_balance().spendable, 0);
     }
 }
 
 #[test]
-fn migration_creates_the_counter_that_detects_a_restore_of_the_old_store() {
-    let mut network = Network::default();
-    (0..2).for_each(|index| network.add_device(read_fixture(2, index), Engine::open));
-    network.complete_transfer(1, "before-restore", 0, 1);
-    let (expected_balance, mut disk) = (network.devices[1].engine.get_balance(), network.devices.pop().unwrap().disk);
-    disk.store = read_fixture(2, 1).store;
-    network.add_device(disk, Engine::open);
-    assert!(network.devices[1].engine.get_status(network.now).store_notice.is_some());
+fn archive_refuses_every_change_and_neither_sends_nor_writes() {
+    for version in ARCHIVE_VERSIONS {
+        let mut network = open_archives(version);
+        let (now, Device { engine, disk }) = (network.now, &mut network.devices[0]);
+        let read_disks = || [disk.store.to_bytes(), disk.counter.to_bytes()];
+        let contents = read_disks();
+        let (ticket, key) =
+            (BearerTicket::issue(Currency::default(), 1, KeySeed([1; 32]), &derive_key(0)), derive_key(0));
+        let admission = Admission::from_ticket(&engine.get_group_id(), &key.get_public_key(), &ticket);
+        let errors = [
+            engine.submit(now, "new".parse().unwrap(), Request::Dissolve {}).err(),
+            engine.create_invite(now).err(),
+            engine.create_stall_code(now).err(),
+            engine.submit_revocation(now, &TicketRevocation::sign(ticket.ticket.key, &key)).err(),
+            engine.rejoin(now, "", admission).err(),
+            engine.leave(now).err(),
+        ];
+        assert_eq!(errors.map(|error| error.map(|error| error.get_code())), [Some("group_archived"); 6]);
 
-    network.wait_for_phase(1, Phase::Voting);
-    assert_eq!(network.devices[1].engine.get_balance(), expected_balance);
-    network.complete_transfer(1, "after-restore", 0, 1);
-    assert_eq!(network.devices[0].engine.get_metrics().counters["engine_renewals"], 1);
+        engine.sleep(now).unwrap();
+        engine.wake(now).unwrap();
+        engine.handle_suspend(now);
+        engine.request_barrier(now);
+        engine.export_statement(now).unwrap();
+        engine.handle_timeout(now + Duration::from_secs(3600));
+        assert!(engine.poll_transmit(now + Duration::from_secs(3600)).is_none());
+        assert_eq!((engine.get_phase(), engine.poll_timeout()), (Phase::Archived, None));
+        assert!(read_disks() == contents, "version {version}: the archive changed its files");
+    }
 }
 
+/// Release 0.4.1 let such backups approve each other, and then order a second history.
 #[test]
-fn version_2_backup_on_a_new_device_signs_nothing_under_its_old_id() {
-    let mut network = Network::default();
-    (0..2).for_each(|index| network.add_device(read_fixture(2, index), Engine::open));
-    network.complete_transfer(1, "before-restore", 0, 1);
-    network.replace_device(1, read_fixture(2, 1));
-    network.submit_transfer(1, "after-restore", 0, 2);
-    network.run_with_filter(Duration::from_secs(10), |_, _| false);
-    assert_eq!(network.get_notice_code(1).as_deref(), Some("upgrade_unconfirmed"));
-    network.complete_transfer(1, "after-restore", 0, 2);
-    assert_eq!(network.devices[0].engine.get_metrics().counters["engine_renewals"], 1);
-    assert_eq!(network.devices[0].engine.list_fork_proofs().len(), 0);
-}
-
-#[test]
-#[should_panic(expected = "bug 103")]
-fn version_2_backups_of_a_whole_quorum_do_not_approve_each_other() {
-    let mut network = Network::default();
-    (0..2).for_each(|index| network.add_device(read_fixture(2, index), Engine::open));
-    network.complete_transfer(1, "before-restore", 0, 1);
-    (0..2).for_each(|index| _ = network.replace_device(index, read_fixture(2, index)));
-    let id = network.submit_transfer(1, "after-restore", 0, 2);
+fn version_2_backups_of_a_whole_quorum_order_nothing() {
+    let mut network = open_archives(2);
+    let get_heads =
+        |network: &Network| Vec::from_iter(network.devices.iter().map(|device| device.engine.get_log_head()));
+    let expected_heads = get_heads(&network);
     network.run_for(Duration::from_secs(60));
-    assert_eq!(network.devices[1].engine.get_submission(&id).unwrap().state, SubmissionState::Pending, "bug 103");
+    (0..2).for_each(|index| _ = network.replace_device(index, read_fixture(2, index)));
+    network.run_for(Duration::from_secs(60));
+    assert_eq!(get_heads(&network), expected_heads);
+    assert_eq!(get_submission(&network.devices[1].engine, PENDING_AMOUNT).state, SubmissionState::Pending);
 }

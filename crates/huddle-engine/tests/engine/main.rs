@@ -1,6 +1,7 @@
 //! Tests that need cloned devices or hundreds of members. Fault tests are in `huddle-bench/tests/recovery`.
 
 mod conflicts;
+mod departures;
 mod devices;
 mod fixture;
 mod gaps;
@@ -10,7 +11,6 @@ mod last_copy;
 mod leaving;
 mod network;
 mod newcomers;
-mod older_groups;
 mod payment_requests;
 mod purchases;
 mod restored_membership;

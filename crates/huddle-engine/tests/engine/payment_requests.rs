@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use huddle_engine::{Engine, EntryKind, PageQuery, Participant, Phase, Request, ShareState};
+use huddle_engine::{EntryKind, PageQuery, Participant, Phase, Request, ShareState};
 
-use crate::fixture::read_fixture;
 use crate::network::Network;
 
 /// Submits `request` and returns its position.
@@ -64,60 +63,18 @@ fn unpaid_shares_outlast_their_creditor_and_the_group() {
     assert_eq!((statement.is_closed, statement.balances[1].balance), (true, 2500));
 }
 
-fn open_version_2_group() -> Network {
-    let mut network = Network::default();
-    (0..2).for_each(|index| network.add_device(read_fixture(2, index), Engine::open));
-    network.complete_transfer(1, "first", 0, 1);
-    network
-}
-
-#[track_caller]
-fn assert_leave_refused(network: &mut Network) {
-    let error = network.devices[1].engine.leave(network.now).unwrap_err();
-    assert!(error.to_string().contains("unpaid requests"), "{error}");
-}
-
 #[test]
-fn payee_leaves_a_version_2_group_only_after_its_pending_request_is_paid() {
-    let mut network = open_version_2_group();
-    let request = Request::SplitAmongAll { total: 600, reference: String::new() };
-    network.devices[1].engine.submit(network.now, "split".parse().unwrap(), request.clone()).unwrap();
-    assert_leave_refused(&mut network);
-    let position = complete_request(&mut network, 1, "split", request);
-    assert_leave_refused(&mut network);
-    complete_request(&mut network, 0, "pay", Request::PayRequest { position });
-    network.devices[1].engine.leave(network.now).unwrap();
-    network.wait_for_phase(1, Phase::Left);
-}
-
-#[test]
-fn payee_leaves_a_version_2_group_while_its_withdrawal_is_pending() {
-    let mut network = open_version_2_group();
-    let position = split_expense(&mut network);
-    assert_leave_refused(&mut network);
-    let engine = &mut network.devices[1].engine;
-    engine.submit(network.now, "withdraw".parse().unwrap(), Request::CancelRequest { position }).unwrap();
-    engine.leave(network.now).unwrap();
-    network.wait_for_phase(1, Phase::Left);
-}
-
-#[test]
-fn payee_leaves_a_version_2_group_while_its_request_is_pending_without_a_quorum() {
-    let mut network = open_version_2_group();
-    let request = Request::SplitAmongAll { total: 600, reference: String::new() };
-    network.devices[1].engine.submit(network.now, "split".parse().unwrap(), request).unwrap();
-    network.run_with_filter(Duration::from_secs(10), |_, _| false);
-    network.devices[1].engine.leave(network.now).unwrap();
-    network.wait_for_phase(1, Phase::Left);
-}
-
-#[test]
-fn debtor_leaves_a_version_2_group_and_its_share_stays_on_the_statement() {
-    let mut network = open_version_2_group();
-    split_expense(&mut network);
-    network.devices[0].engine.leave(network.now).unwrap();
-    network.wait_for_phase(0, Phase::Left);
-    assert_eq!(network.devices[1].engine.export_statement(network.now).unwrap().unpaid_requests.len(), 1);
+fn request_stays_on_the_statement_after_its_payee_or_debtor_leaves() {
+    for (leaver, is_out_of_range) in [(0, false), (1, false), (1, true)] {
+        let mut network = Network::form_group(2);
+        let request = Request::SplitAmongAll { total: 600, reference: String::new() };
+        network.devices[1].engine.submit(network.now, "split".parse().unwrap(), request).unwrap();
+        network.run_with_filter(Duration::from_secs(10), |_, _| !is_out_of_range);
+        network.devices[leaver].engine.leave(network.now).unwrap();
+        network.wait_for_phase(leaver, Phase::Left);
+        let statement = network.devices[1 - leaver].engine.export_statement(network.now).unwrap();
+        assert_eq!(statement.unpaid_requests.len(), 1, "leaver: {leaver}, is_out_of_range: {is_out_of_range}");
+    }
 }
 
 #[test]

@@ -3,10 +3,10 @@
 mod archive;
 mod deadlines;
 mod faults;
-mod older_stalls;
 mod price_codes;
 mod rejoining;
 mod remote_voters;
+mod till_faults;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};

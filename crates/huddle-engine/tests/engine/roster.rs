@@ -4,34 +4,18 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use huddle_engine::{Engine, GroupSettings, NewGroup, PageQuery, Phase, Request, SubmissionState};
-use huddle_store::Store;
-use huddle_types::{Genesis, GroupVersion};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
 use crate::network::{Disk, Network, derive_key};
 
-/// Returns a network with only the founder of a version-3 group.
-pub fn create_version_3_group(settings: GroupSettings) -> Network {
-    create_group_with_genesis(settings, |genesis| Genesis { version: GroupVersion::V3, ..genesis })
-}
-
-/// Returns a network with only the founder of a group whose genesis is the result of `edit_genesis`.
-pub fn create_group_with_genesis(settings: GroupSettings, edit_genesis: impl FnOnce(Genesis) -> Genesis) -> Network {
-    let (mut network, disk) = (Network::default(), Disk::default());
-    network.add_device(disk.clone(), |config, store, now| {
+/// Returns a network with only the founder of a group with `settings`.
+fn create_group(settings: GroupSettings) -> Network {
+    let mut network = Network::default();
+    network.add_device(Disk::default(), |config, store, now| {
         let group = NewGroup::new(&config, settings)?;
         Engine::create(config, store, group, now)
     });
-    // The store holds no event yet, so nothing else in it depends on the group id.
-    network.devices.clear();
-    let mut store = Store::open_memory(&disk.store).unwrap();
-    let (genesis, &key) = store.get_identity().unwrap();
-    store.initialize(edit_genesis(genesis.clone()), key);
-    store.commit().unwrap();
-    drop(store);
-    network.add_device(disk, Engine::open);
-    network.run_for(Duration::from_secs(5));
     network
 }
 
@@ -63,12 +47,9 @@ fn leave_after_first_entry(create_network: impl Fn() -> Network) -> Network {
     panic!("the last device sent no entry within 1 s");
 }
 
-fn leave_after_join(version: GroupVersion, voter_count: usize) -> Network {
+fn leave_after_join(voter_count: usize) -> Network {
     leave_after_first_entry(|| {
-        let mut network = match version {
-            GroupVersion::V3 => create_version_3_group(GroupSettings::default()),
-            _ => Network::form_group(1),
-        };
+        let mut network = Network::form_group(1);
         (1..voter_count).for_each(|_| _ = network.add_member());
         network.run_for(Duration::from_secs(5));
         network.start_member();
@@ -88,20 +69,16 @@ fn assert_last_device_continues(network: &mut Network) {
 
 #[test]
 fn joiner_continues_the_group_if_every_voter_leaves_just_after_its_join() {
-    for (version, voter_count) in [(GroupVersion::V4, 2), (GroupVersion::V3, 2), (GroupVersion::V3, 3)] {
-        println!("version {version:?}, voter_count {voter_count}");
-        assert_last_device_continues(&mut leave_after_join(version, voter_count));
+    for voter_count in [2, 3] {
+        println!("voter_count {voter_count}");
+        assert_last_device_continues(&mut leave_after_join(voter_count));
     }
 }
 
 #[test]
 fn woken_member_continues_the_group_if_both_voters_leave_just_after_its_barrier() {
     let mut network = leave_after_first_entry(|| {
-        let mut network = Network::default();
-        network.add_device(Disk::default(), |config, store, now| {
-            let group = NewGroup::new(&config, GroupSettings { min_voters: 2, ..Default::default() })?;
-            Engine::create(config, store, group, now)
-        });
+        let mut network = create_group(GroupSettings { min_voters: 2, ..Default::default() });
         (1..3).for_each(|_| _ = network.add_member());
         network.devices[2].engine.sleep(network.now).unwrap();
         network.run_for(Duration::from_secs(10));
@@ -113,7 +90,7 @@ fn woken_member_continues_the_group_if_both_voters_leave_just_after_its_barrier(
 
 #[test]
 fn leaves_complete_if_a_joiner_stops_before_its_resume() {
-    let mut network = leave_after_join(GroupVersion::V4, 2);
+    let mut network = leave_after_join(2);
     network.run_without_devices(&[2], 15);
     for device in &network.devices[..2] {
         let phase = device.engine.get_phase();
@@ -142,10 +119,9 @@ fn retained_leaver_is_not_current_after_a_pause_until_it_holds_the_missed_entrie
 }
 
 #[test]
-#[should_panic(expected = "bug 452")]
-fn version_3_group_with_raised_min_voters_keeps_its_quorum_through_simultaneous_leaves() {
+fn group_with_raised_min_voters_keeps_its_quorum_through_simultaneous_leaves() {
     for leavers in [2..3, 2..4] {
-        let mut network = create_version_3_group(GroupSettings { min_voters: 5, ..Default::default() });
+        let mut network = create_group(GroupSettings { min_voters: 5, ..Default::default() });
         (1..5).for_each(|_| _ = network.add_member());
         network.run_for(Duration::from_secs(20));
         leavers.clone().for_each(|index| network.devices[index].engine.leave(network.now).unwrap());
@@ -153,8 +129,7 @@ fn version_3_group_with_raised_min_voters_keeps_its_quorum_through_simultaneous_
         let id = network.submit_transfer(0, "after-leaves", 1, 1);
         network.run_without_devices(&[4], 10);
         let is_ordered = network.devices[0].engine.get_submission(&id).unwrap().position.is_some();
-        assert!(is_ordered || leavers.len() > 1, "one leave took the quorum");
-        assert!(is_ordered, "bug 452: the roster retains the absent voter among three");
+        assert!(is_ordered, "the leaves of {leavers:?} took the quorum");
     }
 }
 

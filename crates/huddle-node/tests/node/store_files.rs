@@ -83,7 +83,7 @@ async fn joining_again_keeps_the_store_of_a_newer_release() {
 
 #[tokio::test]
 async fn joining_again_replaces_a_store_with_a_damaged_format_version() {
-    for (offset, mask) in [(12, 1), (12, 4), (15, 128)] {
+    for (offset, mask) in [(12, 2), (12, 5), (15, 128)] {
         let (mut device, invite, store_path) = create_closed_device().await;
         let mut bytes = fs::read(&store_path).unwrap();
         bytes[offset] ^= mask;

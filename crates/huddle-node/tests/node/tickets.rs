@@ -3,7 +3,8 @@
 use huddle_node::Group;
 use huddle_node::engine::{GroupSettings, Phase, Request, SubmissionState};
 use huddle_node::types::{
-    BearerTicket, Currency, Genesis, Invite, KeySeed, ReplacementTicket, SecretKey, TicketRevocation, VendorIdentity,
+    BearerTicket, Currency, Genesis, GroupVersion, Invite, KeySeed, ReplacementTicket, SecretKey, TicketRevocation,
+    VendorIdentity,
 };
 
 use crate::support::{Device, LOOPBACK_UNICAST, await_with_timeout, open_transport, wait_for_phase};
@@ -72,14 +73,16 @@ async fn vendor_code_with_an_altered_group_key_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 309")]
-async fn code_of_an_older_stall_with_an_altered_group_key_is_not_verified() {
+async fn code_of_an_older_stall_with_an_altered_group_key_is_refused() {
     let (_till, mut code, customer) = open_vendor_stall();
     // Releases up to 0.3.0 chose a random salt.
-    code.genesis = issue_vendor_identity().sign_stall(Genesis { salt: [7; 16], ..code.genesis }, None);
+    code.genesis =
+        issue_vendor_identity().sign_stall(Genesis { salt: [7; 16], version: GroupVersion::V4, ..code.genesis }, None);
     code.group_key.0[0] ^= 1;
-    let preview = customer.node.preview_code(&code.to_string());
-    assert!(!preview.is_ok_and(|preview| preview.is_verified), "bug 309: no signature covers the group key");
+    let preview_error = customer.node.preview_code(&code.to_string()).unwrap_err();
+    let purchase_error = customer.node.pay_stall(&code, "", "order".parse().unwrap(), 5, String::new()).unwrap_err();
+    assert_eq!([preview_error.get_code(), purchase_error.get_code()], ["group_archived"; 2]);
+    assert!(customer.node.list_groups().is_empty());
 }
 
 #[tokio::test]

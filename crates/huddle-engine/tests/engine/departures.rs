@@ -1,29 +1,22 @@
-//! What a node does for a version-3 group, whose ledger rules cannot change.
+//! Leaves, joins and votes to dissolve around absent voters, and repeated ids of splits.
 
 use std::time::Duration;
 
-use huddle_engine::{Engine, Participant, Phase, Request, SubmissionState};
-use huddle_types::{Admission, BearerTicket, Currency, KeySeed};
+use huddle_engine::{Participant, Phase, Request, SubmissionState};
+use huddle_types::Admission;
 
-use crate::fixture::read_fixture;
 use crate::network::{Disk, Network, derive_key};
 
-fn open_version_3_group() -> Network {
-    let mut network = Network::default();
-    // A device's seed depends on the time, and must differ from that of the fixture's writer.
-    network.run_for(Duration::from_secs(1));
-    (0..2).for_each(|index| network.add_device(read_fixture(3, index), Engine::open));
-    (0..2).for_each(|index| network.wait_for_phase(index, Phase::Voting));
-    network.add_member();
-    network.add_member();
+fn form_idle_group() -> Network {
+    let mut network = Network::form_group(4);
     network.run_for(Duration::from_secs(20));
     network
 }
 
 #[test]
-fn a_voter_postpones_its_leave_while_the_quorum_needs_it() {
+fn leave_waits_while_the_quorum_needs_the_voter() {
     for payment_count in 0..12 {
-        let mut network = open_version_3_group();
+        let mut network = form_idle_group();
         // Each count leaves other events unordered when the group becomes idle.
         (0..payment_count)
             .for_each(|index| network.complete_transfer(index % 4, &format!("before-{index}"), (index + 1) % 4, 1));
@@ -41,7 +34,7 @@ fn a_voter_postpones_its_leave_while_the_quorum_needs_it() {
 
 #[test]
 fn two_retained_sleepers_can_leave() {
-    let mut network = open_version_3_group();
+    let mut network = form_idle_group();
     (2..4).for_each(|index| network.devices[index].engine.sleep(network.now).unwrap());
     (2..4).for_each(|index| network.wait_for_phase(index, Phase::Asleep));
     (2..4).for_each(|index| network.devices[index].engine.leave(network.now).unwrap());
@@ -49,35 +42,25 @@ fn two_retained_sleepers_can_leave() {
 }
 
 #[test]
-fn a_former_member_cannot_return_with_a_ticket() {
-    let mut network = open_version_3_group();
-    network.devices[2].engine.leave(network.now).unwrap();
-    network.wait_for_phase(2, Phase::Left);
-    let status = network.devices[2].engine.get_status(network.now);
-    let ticket = BearerTicket::issue(Currency::default(), 100, KeySeed([1; 32]), &derive_key(0));
-    let admission = Admission::from_ticket(&status.group_id, &status.key, &ticket);
-    let error = network.devices[2].engine.rejoin(network.now, "", admission).unwrap_err();
-    assert_eq!((error.get_code(), network.devices[2].engine.get_phase()), ("invalid_invite", Phase::Left));
-}
-
-#[test]
-fn simultaneous_leaves_do_not_leave_an_absent_voter_in_the_quorum() {
+fn simultaneous_leaves_keep_a_quorum_without_an_absent_voter() {
     for payment_count in 0..6 {
-        let mut network = open_version_3_group();
+        let mut network = form_idle_group();
         let absent = network.add_member();
         (0..payment_count)
             .for_each(|index| network.complete_transfer(index % 5, &format!("before-{index}"), (index + 1) % 5, 1));
         network.run_for(Duration::from_secs(20));
         (2..4).for_each(|index| network.devices[index].engine.leave(network.now).unwrap());
         network.run_without_devices(&[absent], 90);
-        assert_eq!(network.list_ordering_voters(1, &[absent]), [0, 1], "payment_count: {payment_count}");
+        // The ledger retains one leaver, so that three of four voters are present.
+        assert_eq!(network.list_ordering_voters(1, &[absent]).len(), 4, "payment_count: {payment_count}");
+        (2..4).for_each(|index| network.wait_for_phase(index, Phase::Left));
     }
 }
 
 #[test]
 fn joiner_that_vanishes_at_any_time_does_not_stall_an_idle_group_with_a_departed_voter() {
     for (payment_count, delay_ms) in (0..4).flat_map(|count| (5..13).map(move |exponent| (count, 1 << exponent))) {
-        let mut network = open_version_3_group();
+        let mut network = form_idle_group();
         (0..payment_count).for_each(|index| network.complete_transfer(3 - index, &format!("before-{index}"), index, 1));
         network.run_for(Duration::from_secs(20));
         network.start_member();
@@ -91,7 +74,7 @@ fn joiner_that_vanishes_at_any_time_does_not_stall_an_idle_group_with_a_departed
 #[test]
 fn joiner_gets_the_vote_with_and_without_a_departed_voter() {
     for (absent, expected_voters) in [(&[][..], &[0, 1, 2, 3, 4][..]), (&[3], &[0, 1, 2, 4])] {
-        let mut network = open_version_3_group();
+        let mut network = form_idle_group();
         network.start_member();
         network.run_without_devices(absent, 10);
         assert_eq!(network.list_ordering_voters(4, absent), expected_voters);
@@ -103,12 +86,10 @@ fn count_dissolve_votes(network: &Network) -> usize {
 }
 
 #[test]
-fn an_outage_only_delays_a_vote_to_dissolve_as_in_version_4() {
-    for (is_version_3, is_ordered_first, is_restarted) in (0..8).map(|bits| (bits & 1 > 0, bits & 2 > 0, bits & 4 > 0))
-    {
-        let case =
-            format!("is_version_3: {is_version_3}, is_ordered_first: {is_ordered_first}, is_restarted: {is_restarted}");
-        let mut network = if is_version_3 { open_version_3_group() } else { Network::form_group(4) };
+fn an_outage_only_delays_a_vote_to_dissolve() {
+    for (is_ordered_first, is_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let case = format!("is_ordered_first: {is_ordered_first}, is_restarted: {is_restarted}");
+        let mut network = form_idle_group();
         let voter = network.add_member();
         network.run_for(Duration::from_secs(20));
         let engine = &mut network.devices[voter].engine;
@@ -127,9 +108,9 @@ fn an_outage_only_delays_a_vote_to_dissolve_as_in_version_4() {
 }
 
 #[test]
-fn vote_to_dissolve_is_not_repeated_after_a_leave_or_an_appointment() {
+fn vote_to_dissolve_ends_with_a_leave_and_stays_one_vote_after_an_appointment() {
     for is_appointed in [false, true] {
-        let mut network = open_version_3_group();
+        let mut network = form_idle_group();
         let voter = network.add_member();
         network.devices[voter].engine.submit(network.now, "vote".parse().unwrap(), Request::Dissolve {}).unwrap();
         network.run_for(Duration::from_secs(20));
@@ -147,13 +128,14 @@ fn vote_to_dissolve_is_not_repeated_after_a_leave_or_an_appointment() {
             network.devices[voter].engine.rejoin(network.now, "", admission).unwrap();
         }
         network.run_for(Duration::from_secs(60));
-        assert_eq!((network.devices[voter].engine.get_phase(), count_dissolve_votes(&network)), (Phase::Voting, 0));
+        let expected = (Phase::Voting, usize::from(is_appointed));
+        assert_eq!((network.devices[voter].engine.get_phase(), count_dissolve_votes(&network)), expected);
     }
 }
 
 #[test]
 fn split_among_all_conflicts_with_the_id_of_a_new_split_among_some() {
-    let mut network = open_version_3_group();
+    let mut network = form_idle_group();
     let participants =
         (0..2).map(|index| Participant { account: derive_key(index).get_public_key(), weight: 1 }).collect();
     let submit_split = |network: &mut Network, request| {
@@ -170,8 +152,9 @@ fn split_among_all_conflicts_with_the_id_of_a_new_split_among_some() {
     }
 }
 
-/// Returns whether a split among all gets the result of a split among two with its id, after the store is rolled back.
-fn is_partial_split_claimed_after_restore(mut network: Network) -> bool {
+#[test]
+fn split_among_all_does_not_get_the_result_of_a_split_among_some_after_a_restore() {
+    let mut network = form_idle_group();
     let store = network.devices[1].disk.store.create_copy();
     let complete_split = |network: &mut Network, request| {
         let id = network.devices[1].engine.submit(network.now, "taxi".parse().unwrap(), request).unwrap().id;
@@ -183,12 +166,6 @@ fn is_partial_split_claimed_after_restore(mut network: Network) -> bool {
     let position =
         complete_split(&mut network, Request::Split { total: 300, participants, reference: String::new() }).unwrap();
     network.replace_device(1, Disk { store, counter: network.devices[1].disk.counter.create_copy() });
-    complete_split(&mut network, Request::SplitAmongAll { total: 300, reference: String::new() }) == Some(position)
-}
-
-#[test]
-#[should_panic(expected = "bug 532")]
-fn split_among_all_does_not_get_the_result_of_a_split_among_some_after_a_restore() {
-    assert!(!is_partial_split_claimed_after_restore(Network::form_group(4)), "the version-4 group must not claim it");
-    assert!(!is_partial_split_claimed_after_restore(open_version_3_group()), "bug 532: it got the earlier result");
+    let request = Request::SplitAmongAll { total: 300, reference: String::new() };
+    assert_ne!(complete_split(&mut network, request), Some(position));
 }
