@@ -1,7 +1,7 @@
 //! Who may open an account: hosts, invites and tickets.
 
 use huddle_types::{
-    Account, AccountId, AccountStatus, Admission, Credential, EntryTag, InviteGrant, Join, MAX_VOTERS, Operation,
+    Account, AccountId, AccountStatus, Admission, Credential, EntryTag, InviteGrant, Join, MAX_VOTERS, Name, Operation,
     PublicKey, Rejection,
 };
 
@@ -101,7 +101,8 @@ impl Ledger {
     pub(crate) fn open_account(&mut self, key: PublicKey, join: &Join) -> AccountId {
         let id = AccountId(self.state.account_count);
         self.state.account_count += 1;
-        self.state.accounts.insert(id, Account::new(id, key, join.name.clone()));
+        self.state.accounts.insert(id, Account::new(id, key, Name::default()));
+        self.set_account_name(id, &join.name);
         self.consume_credential(id, join.admission.credential.get_key());
         self.assign_role(id, &join.admission.credential);
         self.append_entry(id, EntryTag::NONE, Operation::Join(Box::new(join.clone())), None);
@@ -113,10 +114,9 @@ impl Ledger {
         if self.is_promotion(&self.state.accounts[&id], credential) {
             self.consume_credential(id, credential.get_key());
         }
-        let account = self.state.get_account_mut(id);
-        account.status = AccountStatus::Open;
+        self.state.get_account_mut(id).status = AccountStatus::Open;
         if !join.name.as_str().is_empty() {
-            account.name = join.name.clone();
+            self.set_account_name(id, &join.name);
         }
         if self.genesis.is_v4() {
             self.assign_role(id, credential);

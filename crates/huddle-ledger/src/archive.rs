@@ -205,6 +205,11 @@ impl Ledger {
     }
 
     fn archive_segment(&mut self, ids: &[AccountId]) {
+        for &id in ids {
+            if self.genesis.is_v5() && self.get_account(id).is_some_and(|account| self.is_open_member(account)) {
+                self.state.v5_extension.archived_members.insert(id);
+            }
+        }
         let mut accounts: Vec<Account> = ids.iter().filter_map(|id| self.state.accounts.remove(id)).collect();
         for account in &mut accounts {
             // `append_record` cannot count the `Archived` record, which contains the count.
@@ -312,6 +317,7 @@ impl Ledger {
         segment.credentials.retain(|credential| !archived.account.credentials.contains(credential));
         archive.segments.retain(|segment| segment.iter_accounts().next().is_some());
         archive.net_transfers -= archived.account.get_net_transfers();
+        self.state.v5_extension.archived_members.remove(&archived.account.id);
         self.state.accounts.insert(archived.account.id, archived.account.clone());
         self.append_record(RecordBody::Revived(archived.account.id));
     }

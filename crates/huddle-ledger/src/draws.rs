@@ -5,7 +5,7 @@
 
 use huddle_types::{
     Account, AccountId, Amount, Balance, DoubleDrawProof, Draw, FundingSource, PublicKey, PurchaseTerms, RecordBody,
-    Rejection, Ticket, TicketDraws, TicketRevocation,
+    Rejection, Ticket, TicketDraws, TicketRevocation, Transfer,
 };
 
 use crate::Ledger;
@@ -44,6 +44,24 @@ impl Ledger {
             total = total.saturating_add(self.check_draw(account, draw)?);
         }
         if total > 0 { check_credit(account, total).map(|()| total) } else { Ok(0) }
+    }
+
+    /// Checks that all of `drawn`, which `draws` credit to `payer`, goes to the takings with `transfer`, and that its
+    /// refund would return it to the same tickets.
+    pub(crate) fn check_ticket_restriction(
+        &self,
+        payer: &Account,
+        transfer: &Transfer,
+        draws: &[Draw],
+        drawn: Amount,
+    ) -> Result<(), Rejection> {
+        if draws.is_empty() || !self.genesis.restricts_ticket_value() {
+            return Ok(());
+        }
+        ensure(self.genesis.accepts_draws_for(transfer.payee), Rejection::TicketRestricted)?;
+        // A refund knows only the ranges, so a draw may extend an earlier one only if it pays the whole amount.
+        let is_exact = |draw: &Draw| get_draw_credit(payer, draw) == draw.range.get_amount().min(transfer.amount);
+        ensure(drawn <= transfer.amount && draws.iter().all(is_exact), Rejection::InvalidTicket)
     }
 
     /// Checks the `amount` that one payment draws.

@@ -1,5 +1,7 @@
 //! Executes an event's items and appends the results to the log.
 
+pub(crate) mod conditions;
+
 use huddle_types::{
     AbridgedPurchases, Account, AccountId, DebitEvidence, Entries, EntryDigest, EntryRecord, EntryTag, Event, Item,
     LogRecord, Operation, RecordBody, Rejection, SignedEntries, TimestampMs,
@@ -64,7 +66,9 @@ impl Ledger {
             Item::Revive(archived) => self.can_revive(archived),
             Item::RevivalPart(part) => self.can_add_revival_part(part),
             // Version 2 would not return the draw of a rejected payment to its ticket.
-            Item::TrackPriceCodes => self.genesis.is_v3() && self.state.paid_price_codes.is_none(),
+            Item::TrackPriceCodes => {
+                self.genesis.is_v3() && !self.genesis.is_v5() && self.state.paid_price_codes.is_none()
+            }
             Item::ReportSilence(voters) => voters.iter().any(|&voter| self.accepts_silence_report(voter)),
             Item::YieldVote => self.schedule.yielding_voter.is_none() && self.is_till_requesting_vote(),
         }
@@ -167,10 +171,14 @@ impl Ledger {
             if self.state.is_dissolved {
                 return;
             }
-            let spent_total = self.state.accounts[&sender].spent_total.saturating_add(operation.get_debit());
+            let Account { key, next_nonce, spent_total, .. } = &self.state.accounts[&sender];
+            let spent_total = spent_total.saturating_add(operation.get_debit());
             let is_authorized = operation.get_debit() == 0 || spent_total <= evidence.get_spent_total();
-            let result =
-                self.check_operation(sender, operation).and(ensure(is_authorized, Rejection::SpentTotalExceeded));
+            let result = (self.check_operation(sender, operation))
+                .and(ensure(is_authorized, Rejection::SpentTotalExceeded))
+                .and_then(|()| {
+                    entries.iter_conditions(*next_nonce).try_for_each(|each| self.check_condition(key, each))
+                });
             self.append_entry(sender, tag, operation.clone(), result.err());
             if result.is_ok() {
                 self.apply_operation(sender, operation, evidence);
@@ -203,6 +211,9 @@ impl Ledger {
             Operation::Dissolve => {
                 is_open.and(ensure(self.is_host(sender) || self.can_vote_to_dissolve(sender), Rejection::NotHost))
             }
+            Operation::VoteToDissolve => {
+                is_open.and(ensure(self.genesis.is_v5() && self.can_vote_to_dissolve(sender), Rejection::NotHost))
+            }
             Operation::Void { reason } if self.genesis.is_v5() => Err(*reason),
             Operation::Void { .. } => Err(Rejection::InvalidArgument),
         }
@@ -227,7 +238,8 @@ impl Ledger {
             Operation::AppointHost(host) => self.appoint_host(*host),
             Operation::Request(request) => self.state.requests.insert(self.state.log.length() - 1, sender, request),
             Operation::CancelRequest(position) => self.cancel_shares(*position, sender),
-            Operation::Dissolve => self.count_dissolve_vote(sender),
+            Operation::Dissolve if self.is_host(sender) => self.dissolve_group(),
+            Operation::Dissolve | Operation::VoteToDissolve => self.count_dissolve_vote(sender),
             Operation::Barrier { .. } => self.schedule.is_requested |= self.genesis.is_v3() && self.is_host(sender),
             Operation::Void { .. } => {}
         }

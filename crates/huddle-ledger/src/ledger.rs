@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use huddle_types::{
     Account, AccountId, AccountStatus, Amount, Certificate, Fingerprint, ForkProof, Genesis, GroupId, Height,
-    InvalidGenesis, LogRecord, OrderingState, PublicKey, Roster, Verifier, VoterId,
+    InvalidGenesis, LogRecord, Name, OrderingState, PublicKey, Roster, Verifier, VoterId,
 };
 
 use crate::archive::RevivalParts;
@@ -53,15 +53,17 @@ impl Ledger {
         let roster = genesis.get_initial_roster();
         let founder = roster.voters[0];
         let mut state = State {
-            accounts: [(founder.account, Account::new(founder.account, founder.key, genesis.founder_name.clone()))]
-                .into(),
+            accounts: [(founder.account, Account::new(founder.account, founder.key, Name::default()))].into(),
             account_count: 1,
             hosts: [(founder.account, founder.key)].into(),
             recent_checkpoints: [Fingerprint::compute(&group, &group.0)].into(),
             ..State::default()
         };
         state.planner.next_voter_id = VoterId(founder.id.0 + 1);
-        Ok(Self::from_state(genesis, roster, state, verifier))
+        let founder_name = genesis.founder_name.clone();
+        let mut ledger = Self::from_state(genesis, roster, state, verifier);
+        ledger.set_account_name(founder.account, &founder_name);
+        Ok(ledger)
     }
 
     pub(crate) fn from_state(genesis: Genesis, roster: Roster, state: State, verifier: Arc<dyn Verifier>) -> Self {

@@ -108,10 +108,8 @@ impl Ledger {
     }
 
     pub(crate) fn count_dissolve_vote(&mut self, account: AccountId) {
-        if !self.is_host(account) {
-            self.state.dissolve_votes.insert(account);
-        }
-        if self.is_host(account) || self.has_dissolve_quorum() {
+        self.state.dissolve_votes.insert(account);
+        if self.has_dissolve_quorum() {
             self.dissolve_group();
         }
     }

@@ -48,7 +48,7 @@ impl Ledger {
             Operation::Purchase(purchase) if !is_refund => self.check_deadline(&purchase.terms)?,
             _ => ensure(is_refund && matches!(operation, Operation::PurchaseRefund(_)), Rejection::InvalidRefund)?,
         }
-        ensure(is_refund || !self.is_vendor_account(payer.id), Rejection::TakingsLocked)?;
+        ensure(is_refund || !self.genesis.locks_takings_of(payer.id), Rejection::TakingsLocked)?;
         check_amount(transfer.amount)?;
         self.check_price_code(payer.id, operation)?;
         let refunder = self.check_refund(payer.id, payee, transfer, operation.get_refunded_terms())?;
@@ -59,6 +59,7 @@ impl Ledger {
         }
         let drawn = self.check_draws(payer, operation.get_draws())?;
         self.check_draw_limit(drawn)?;
+        self.check_ticket_restriction(payer, transfer, operation.get_draws(), drawn)?;
         ensure(
             transfer.amount <= self.get_available_funds(payer) + drawn + from_takings,
             Rejection::InsufficientFunds,

@@ -8,9 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, CustomerSweep};
 use crate::clock::GroupClock;
+use crate::execution::conditions::NameCounts;
 use crate::merkle::Accumulator;
 use crate::requests::OpenRequests;
 use crate::roster_plan::{RosterPlanner, Silence, StallPlanner};
+use crate::stall::price_codes::PaidPriceCodes;
 
 /// Everything that ordering and execution read, except the genesis record and the roster.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,9 +45,11 @@ pub(crate) struct State {
     #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
     pub stall_planner: StallPlanner,
     /// The latest paid price codes with their payers, oldest first. `None` takes no bytes, and is the only value before
-    /// an [`huddle_types::Item::TrackPriceCodes`].
+    /// an [`huddle_types::Item::TrackPriceCodes`] and from version 5 on.
     #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
     pub paid_price_codes: Option<VecDeque<(Fingerprint, AccountId)>>,
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub v5_extension: StateExtensionV5,
 }
 
 /// The version-3 state of a group. The default takes no bytes, and is the only value in a version-2 group.
@@ -68,11 +72,23 @@ pub(crate) struct StateExtensionV4 {
     pub addition_height: Height,
 }
 
+/// The version-5 state of a group. The default takes no bytes, and is the only value in an older group.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StateExtensionV5 {
+    pub name_counts: NameCounts,
+    /// The archived accounts that are open and no customers.
+    pub archived_members: BTreeSet<AccountId>,
+    pub price_codes: PaidPriceCodes,
+}
+
 impl State {
     /// Returns the bytes of a snapshot: the version-2 fields, and then the extensions up to the last that is not the
     /// default.
     pub fn encode(&self) -> Vec<u8> {
-        if let Some(codes) = &self.paid_price_codes {
+        let codes = self.paid_price_codes.clone().unwrap_or_default();
+        if self.v5_extension != StateExtensionV5::default() {
+            codec::encode(&(self, &self.extension, &self.v4_extension, &self.stall_planner, codes, &self.v5_extension))
+        } else if self.paid_price_codes.is_some() {
             codec::encode(&(self, &self.extension, &self.v4_extension, &self.stall_planner, codes))
         } else if self.stall_planner != StallPlanner::default() {
             codec::encode(&(self, &self.extension, &self.v4_extension, &self.stall_planner))
@@ -100,6 +116,9 @@ impl State {
         }
         if !remainder.is_empty() {
             state.paid_price_codes = Some(codec::decode_prefix(&mut remainder)?);
+        }
+        if !remainder.is_empty() {
+            (state.paid_price_codes, state.v5_extension) = (None, codec::decode_prefix(&mut remainder)?);
         }
         if state.encode() == bytes { Ok(state) } else { Err(DecodeError::NotCanonical) }
     }

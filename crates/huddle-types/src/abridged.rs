@@ -41,7 +41,7 @@ struct AbridgedPurchase {
 impl AbridgedPurchases {
     /// Returns the short form of `signed`, if [`Self::expand`] restores it from `account`.
     pub fn new(signed: &SignedEntries, account: &Account) -> Option<Self> {
-        let Entries { first_nonce, spent_total, ref operations, ref tags, previous_digest } = signed.entries;
+        let Entries { first_nonce, spent_total, ref operations, ref tags, previous_digest, .. } = signed.entries;
         let ticket = &operations.first()?.get_draws().first()?.ticket;
         let abridge_purchase = |(operation, &tag): (&Operation, &EntryTag)| {
             let Operation::Purchase(purchase) = operation else { return None };
@@ -77,7 +77,7 @@ impl AbridgedPurchases {
         let (tags, operations) = self.purchases.iter().map(expand_purchase).unzip();
         let (first_nonce, spent_total, previous_digest) =
             (self.first_nonce, self.spent_total, Some(self.previous_digest));
-        let entries = Entries { first_nonce, spent_total, operations, tags, previous_digest };
+        let entries = Entries { first_nonce, spent_total, operations, tags, previous_digest, conditions: Vec::new() };
         Some(SignedEntries { key: account.key, entries, signature: self.signature })
     }
 

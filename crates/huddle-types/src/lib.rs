@@ -8,6 +8,7 @@ mod account;
 mod amount;
 mod checkpoint;
 pub mod codec;
+mod condition;
 mod crypto;
 mod deposit;
 mod entry_chain;
@@ -39,6 +40,7 @@ pub use amount::{Amount, Balance, Currency, InvalidCurrency, MAX_AMOUNT};
 pub use checkpoint::{
     Certificate, CertificateConflict, Checkpoint, Height, InvalidCertificate, RemovalReason, RosterChange,
 };
+pub use condition::{Condition, MemberDigest};
 pub use crypto::{DirectVerifier, GroupId, GroupKey, Hash, PublicKey, SecretKey, Signature, Verifier};
 pub use deposit::{Deposit, DepositTotal, TopUp};
 pub use entry_chain::{EntryDigest, EntryTag};
@@ -46,7 +48,7 @@ pub use event::{Event, EventBody, EventHeader, EventId, EventRef, ForkProof, Inv
 pub use event_codec::EventCodec;
 pub use genesis::{Genesis, GenesisExtension, GroupVersion, InvalidGenesis};
 pub use invite::{Admission, Credential, Invite, InviteGrant, InviteSecret, KeySeed, RosterPin};
-pub use name::{are_names_confusable, fold_name};
+pub use name::{NameFingerprint, are_names_confusable, compute_name_fingerprints, fold_name};
 pub use operation::{
     Join, Operation, OriginalPayment, PaymentRequest, Purpose, Share, Split, Transfer, TransferDetails,
 };

@@ -1,11 +1,20 @@
-//! Names as people type and see them. The ledger stores a name's bytes and never compares them.
+//! Names as people type and see them.
+//!
+//! The ledger's state holds [`compute_name_fingerprints`] of every account's name, so that function is part of group
+//! version 5. The manifest pins the crates with its Unicode tables, and a test compares it on every code point.
 
 use caseless::Caseless;
 use icu_properties::CodePointSetData;
 use icu_properties::props::DefaultIgnorableCodePoint;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::{InvalidText, Name};
+use crate::{Hash, InvalidText, Name};
+
+define_byte_array!(
+    /// A short hash that look-alike names share. A collision can only make a name ambiguous.
+    NameFingerprint,
+    4
+);
 
 /// Returns whether `character` has no glyph, as a zero-width space, a direction mark or an empty Braille cell.
 pub(crate) fn is_invisible(character: char) -> bool {
@@ -23,12 +32,21 @@ pub fn fold_name(text: &str) -> String {
     normalize_spacing(text).nfkd().default_case_fold().nfkd().collect()
 }
 
-/// Returns whether a reader could take one name for the other (Unicode Technical Standard 39).
-pub fn are_names_confusable(first: &str, second: &str) -> bool {
+/// Returns the hashes of the distinct skeletons of `text` (Unicode Technical Standard 39): one or two, or none if it is
+/// blank.
+pub fn compute_name_fingerprints(text: &str) -> Vec<NameFingerprint> {
     let compute_skeleton = |text: &str| unicode_security::skeleton(text).collect::<String>();
     // Case changes a letter's shape: `I` resembles `l`, and `i` does not.
-    let compute_keys = |text: &str| [compute_skeleton(&fold_name(text)), fold_name(&compute_skeleton(text))];
-    std::iter::zip(compute_keys(first), compute_keys(second)).any(|(first, second)| first == second)
+    let mut skeletons = vec![compute_skeleton(&fold_name(text)), fold_name(&compute_skeleton(text))];
+    skeletons.dedup();
+    skeletons.retain(|skeleton| !skeleton.is_empty());
+    skeletons.iter().map(|skeleton| NameFingerprint(Hash::compute("huddle/name", skeleton).truncate())).collect()
+}
+
+/// Returns whether a reader could take one name for the other.
+pub fn are_names_confusable(first: &str, second: &str) -> bool {
+    let first_fingerprints = compute_name_fingerprints(first);
+    compute_name_fingerprints(second).iter().any(|fingerprint| first_fingerprints.contains(fingerprint))
 }
 
 impl Name {

@@ -34,7 +34,7 @@ pub enum Operation {
     Request(Box<PaymentRequest>),
     /// Withdraws the request at this position, or declines the sender's share of it.
     CancelRequest(Position),
-    /// From a host, ends the order. From another voter, counts toward a quorum that ends it.
+    /// From a host, ends the order. From another account, it is a `VoteToDissolve`.
     Dissolve,
     /// A member without a vote that sees it ordered knows that its log holds everything that was final before. From a
     /// host, it also requests a checkpoint.
@@ -53,6 +53,8 @@ pub enum Operation {
         /// The rejection that the entry gets.
         reason: Rejection,
     },
+    /// Counts toward a quorum of the roster that ends the order, also if the sender is a host by then.
+    VoteToDissolve,
 }
 
 impl Operation {

@@ -5,8 +5,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbridgedPurchases, AccountId, Amount, ArchivedAccount, DoubleDrawProof, EntryDigest, EntryTag, ForkProof, GroupId,
-    Hash, Height, Operation, PublicKey, SecretKey, Signature, SignedHeader, TicketRevocation, Verifier, VoterId, codec,
+    AbridgedPurchases, AccountId, Amount, ArchivedAccount, Condition, DoubleDrawProof, EntryDigest, EntryTag,
+    ForkProof, GroupId, Hash, Height, Operation, PublicKey, SecretKey, Signature, SignedHeader, TicketRevocation,
+    Verifier, VoterId, codec,
 };
 
 /// The number of an entry among its account's entries, from 0.
@@ -86,7 +87,7 @@ pub enum Item {
     RevivalPart(Box<RevivalPart>),
     /// From the only voter of a vendor's stall: passes the vote to the founder, whose `Resume` is queued.
     YieldVote,
-    /// Makes the group record who pays each price code from now on, and reject another account's payment of it.
+    /// Made a group of version 3 or 4 record who pays each price code. It has no effect in other versions.
     TrackPriceCodes,
 }
 
@@ -162,7 +163,7 @@ impl Item {
 
 /// Entries of one account with consecutive nonces. Each executes only if its nonce is the account's next, so a run
 /// may repeat entries that already have a result.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Entries {
     /// The nonce of `operations[0]`.
     pub first_nonce: Nonce,
@@ -176,18 +177,57 @@ pub struct Entries {
     /// The account's digest before `first_nonce`. If present, an entry executes only if the account's earlier entries
     /// are exactly those that the signer expected.
     pub previous_digest: Option<EntryDigest>,
+    /// What must hold for an entry to apply, each with the entry's index in `operations`. An empty list takes no bytes.
+    pub conditions: Vec<(u8, Condition)>,
+}
+
+/// The last two fields of [`Entries`]. The first two variants have the encoding of `previous_digest` alone, which is all
+/// that groups before version 5 have.
+#[derive(Serialize, Deserialize)]
+enum EntriesTrailer<C> {
+    Empty,
+    Digest(EntryDigest),
+    Conditional(Option<EntryDigest>, C),
+}
+
+impl Serialize for Entries {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let trailer = match self.previous_digest {
+            digest if !self.conditions.is_empty() => EntriesTrailer::Conditional(digest, &self.conditions),
+            digest => digest.map_or(EntriesTrailer::Empty, EntriesTrailer::Digest),
+        };
+        (self.first_nonce, self.spent_total, &self.operations, &self.tags, trailer).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Entries {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (first_nonce, spent_total, operations, tags, trailer) = Deserialize::deserialize(deserializer)?;
+        let (previous_digest, conditions) = match trailer {
+            EntriesTrailer::Empty => (None, Vec::new()),
+            EntriesTrailer::Digest(digest) => (Some(digest), Vec::new()),
+            EntriesTrailer::Conditional(digest, conditions) => (digest, conditions),
+        };
+        Ok(Self { first_nonce, spent_total, operations, tags, previous_digest, conditions })
+    }
 }
 
 impl Entries {
     /// `spent_before` is the account's final spent total plus the debits of its pending entries below `first_nonce`.
     pub fn new(first_nonce: Nonce, spent_before: Amount, operations: Vec<Operation>) -> Self {
         let spent_total = operations.iter().map(Operation::get_debit).fold(spent_before, Amount::saturating_add);
-        Self { first_nonce, spent_total, operations, tags: Vec::new(), previous_digest: None }
+        Self { first_nonce, spent_total, operations, ..Self::default() }
     }
 
     /// Returns the nonces of the entries.
     pub fn get_nonces(&self) -> Range<Nonce> {
         self.first_nonce..self.first_nonce.saturating_add(self.operations.len() as u64)
+    }
+
+    /// Iterates over the conditions of the entry with `nonce`.
+    pub fn iter_conditions(&self, nonce: Nonce) -> impl Iterator<Item = &Condition> {
+        let offset = nonce.checked_sub(self.first_nonce);
+        self.conditions.iter().filter(move |(index, _)| Some(Nonce::from(*index)) == offset).map(|(_, each)| each)
     }
 
     /// Iterates over the entries that execute for an account with `next_nonce` and `entry_digest`.

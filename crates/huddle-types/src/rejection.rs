@@ -81,11 +81,11 @@ pub enum Rejection {
     RefundTooLarge,
     /// the account has asked for a new voter id too often; it can still pay
     ResumeRateExceeded,
-    /// a stall's takings belong to its vendor, and can only be refunded
+    /// a stall's takings are paid out at settlement, and can only be refunded
     TakingsLocked,
     /// the purchase did not reach the stall in time, and nothing was paid
     Lapsed,
-    /// another customer has already paid this price code, and nothing was paid; ask the vendor for a new one
+    /// this price code was paid earlier, and was not paid again; ask the vendor for a new one
     PriceCodePaid,
     /// an earlier purchase with this amount and reference was applied meanwhile; submit a new id to pay twice
     AlreadyPaid,
@@ -109,6 +109,14 @@ pub enum Rejection {
     InvalidSplit,
     /// the request is not valid in this group
     InvalidArgument,
+    /// tickets pay only the stall itself, and the balance does not cover this payment; get a top-up, or pay less
+    TicketRestricted,
+    /// another member has this name or one like it, or its holder has changed; repeat it with a new id and the @id or key
+    AmbiguousAccount,
+    /// a member joined or left meanwhile, so nobody was asked to pay; repeat it with a new id, or list the participants
+    AmbiguousParticipants,
+    /// this price code has expired, and nothing was paid; ask the vendor for a new one
+    PriceCodeExpired,
 }
 
 impl Rejection {

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::text_form::{TextFormError, decode_text, define_text_form, encode_text};
 use crate::{
-    Amount, Currency, Genesis, GroupId, Hash, Invite, KeySeed, Memo, Name, PublicKey, SecretKey, Signature, Verifier,
+    Amount, Currency, Genesis, GroupId, Hash, Invite, KeySeed, Memo, Name, Position, PublicKey, SecretKey, Signature,
+    Verifier,
 };
 
 /// The issuer's permission to open stalls under `name`, whose takings it pays to the vendor's key. Whoever has it can
@@ -122,13 +123,31 @@ pub struct Price {
 }
 
 impl Price {
-    /// Returns a price of `amount` whose reference holds `salt`.
+    /// Returns a price of `amount` for the start of the log.
     pub fn new(amount: Amount, salt: u32) -> Self {
-        Self { amount, reference: format!("{PRICE_PREFIX}{salt:08x}").parse().expect("the reference is a valid memo") }
+        Self::for_log_length(amount, salt, 0)
+    }
+
+    /// Returns a price of `amount` whose reference holds `salt` and the `log_length` at which it is created.
+    pub fn for_log_length(amount: Amount, salt: u32, log_length: Position) -> Self {
+        let reference = format!("{PRICE_PREFIX}{salt:08x}-{log_length}");
+        Self { amount, reference: reference.parse().expect("the reference is a valid memo") }
+    }
+
+    /// Returns the log length in `memo`, if it has the form of a price's reference.
+    pub fn parse_log_length(memo: &str) -> Option<Position> {
+        let (prefix, digits) = memo.split_once('-')?;
+        let is_reference = Self::is_legacy_reference(prefix) && digits.bytes().all(|byte| byte.is_ascii_digit());
+        digits.parse().ok().filter(|_| is_reference)
     }
 
     /// Returns whether `memo` has the form of a price's reference.
     pub fn is_reference(memo: &str) -> bool {
+        Self::parse_log_length(memo).is_some()
+    }
+
+    /// Returns whether `memo` has the form of a price's reference before group version 5, which lacks the log length.
+    pub fn is_legacy_reference(memo: &str) -> bool {
         let is_salt =
             |text: &str| text.len() == 8 && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
         memo.strip_prefix(PRICE_PREFIX).is_some_and(is_salt)

@@ -2,7 +2,8 @@
 
 use huddle_types::{
     AccountId, AmountError, BearerTicket, Currency, Genesis, GroupKey, InvalidText, Invite, InviteSecret, KeySeed,
-    MAX_AMOUNT, Name, RosterPin, SecretKey, TextFormError, TopUp, are_names_confusable, codec, fold_name,
+    MAX_AMOUNT, Name, RosterPin, SecretKey, TextFormError, TopUp, are_names_confusable, codec,
+    compute_name_fingerprints, fold_name,
 };
 use proptest::prelude::*;
 
@@ -223,4 +224,15 @@ fn refuses_a_separator_directly_after_a_currency_sign() {
         assert_eq!(currency.parse_amount(&format!("{sign}50")).ok(), Some(5000));
         assert!(currency.parse_amount(&format!("{sign}.50")).is_err(), "{sign}");
     }
+}
+
+/// The ledger's state holds these fingerprints. If an upgrade of a dependency changes them, two releases would compute
+/// different states for one group: keep the old tables for version 5.
+#[test]
+fn name_fingerprints_of_every_code_point_are_frozen() {
+    // The combining marks expose the character's combining class.
+    let compute_fingerprints = |character| compute_name_fingerprints(&format!("a\u{301}{character}\u{323}"));
+    let fingerprints = Vec::from_iter((char::MIN..=char::MAX).map(compute_fingerprints));
+    let digest = huddle_types::Hash::compute("huddle/test-names", &fingerprints);
+    assert_eq!(format!("{digest:.16}"), "7bc5f7c8396eaa54");
 }

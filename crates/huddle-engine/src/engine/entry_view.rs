@@ -31,7 +31,7 @@ fn get_kind(body: &RecordBody) -> EntryKind {
             Operation::AppointHost(_) => EntryKind::AppointHost,
             Operation::Request(_) | Operation::Split(_) => EntryKind::Request,
             Operation::CancelRequest(_) => EntryKind::CancelRequest,
-            Operation::Dissolve => EntryKind::Dissolve,
+            Operation::Dissolve | Operation::VoteToDissolve => EntryKind::Dissolve,
             Operation::Barrier { .. } => EntryKind::Barrier,
             Operation::Void { .. } => EntryKind::Void,
         },

@@ -169,7 +169,7 @@ impl Engine {
                 self.ledger.prepare_deposit(&self.secret_key, *account, *amount, pending)?
             }
             Request::TopUp { top_up } if self.ledger.holds_vendor_takings(&top_up.deposit.payee) => {
-                let cause = "its account opened this stall and holds the vendor's takings, so it cannot spend a top-up";
+                let cause = "its account opened this stall and holds its takings, so it cannot spend a top-up";
                 return Err(Error::for_parameter("top_up")(cause).into());
             }
             Request::TopUp { top_up } => {

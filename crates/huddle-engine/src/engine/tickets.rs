@@ -129,18 +129,22 @@ impl Engine {
             .filter(|held| genesis.accepts_ticket(&held.bearer.ticket))
             .filter(|held| chosen.is_none_or(|key| key == held.bearer.ticket.key))
             .collect();
-        let can_apply =
-            self.ledger.get_account(transfer.payee).is_some_and(|payee| self.ledger.can_be_paid(payee, transfer));
+        let can_apply = !self.ledger.holds_vendor_takings(&self.key)
+            && self.ledger.get_account(transfer.payee).is_some_and(|payee| self.ledger.can_be_paid(payee, transfer));
         let shortfall = Amount::try_from(i128::from(transfer.amount) - balance.max(0)).unwrap_or(0);
         if usable.is_empty() || shortfall == 0 || !can_apply {
             return Ok(Vec::new());
+        }
+        let is_covered_by_credit = balance + i128::from(genesis.credit_limit) >= transfer.amount.into();
+        if !genesis.accepts_draws_for(transfer.payee) {
+            return is_covered_by_credit.then(Vec::new).ok_or(Error::Refused(Rejection::TicketRestricted.into()));
         }
         let result = self.select_draws(&usable, shortfall, transfer.amount, deadline_s).or_else(|_| {
             usable.sort_by_key(|held| Reverse(held.get_remaining_value()));
             self.select_draws(&usable, shortfall, transfer.amount, deadline_s)
         });
         let draws = match result {
-            Err(_) if balance + i128::from(genesis.credit_limit) >= transfer.amount.into() => Vec::new(),
+            Err(_) if is_covered_by_credit => Vec::new(),
             Err(_) if usable.iter().any(|held| held.is_unconfirmed && held.get_remaining_value() > 0) => {
                 return Err(Error::TicketUnconfirmed);
             }

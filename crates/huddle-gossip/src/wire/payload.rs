@@ -15,7 +15,8 @@ fn find_plain_transfers(payload: &Payload) -> Option<(RunHeader, Vec<PlainTransf
         Some((transfer.payee, transfer.amount, tag))
     });
     let transfers: Vec<_> = transfers.collect::<Option<_>>()?;
-    (!transfers.is_empty() && entries.tags.len() == entries.operations.len()).then_some((header, transfers))
+    (!transfers.is_empty() && entries.tags.len() == entries.operations.len() && entries.conditions.is_empty())
+        .then_some((header, transfers))
 }
 
 /// Returns the list of plain transfers and the header of their run, or an empty list and the general form.
@@ -35,12 +36,15 @@ pub(super) fn parse_payload(bytes: &mut &[u8]) -> Result<Payload, WireError> {
     let (first_nonce, spent_total, previous_digest): RunHeader = codec::decode_prefix(bytes)?;
     let (operations, tags) =
         transfers.into_iter().map(|(payee, amount, tag)| (Operation::new_transfer(payee, amount), tag)).unzip();
-    let entries = Entries { first_nonce, spent_total, operations, tags, previous_digest: Some(previous_digest) };
+    let (previous_digest, conditions) = (Some(previous_digest), Vec::new());
+    let entries = Entries { first_nonce, spent_total, operations, tags, previous_digest, conditions };
     Ok(Payload { items: vec![Item::Own(entries)] })
 }
 
 #[cfg(test)]
 mod tests {
+    use huddle_types::{Condition, MemberDigest};
+
     use super::*;
 
     #[test]
@@ -54,6 +58,7 @@ mod tests {
             Entries { tags: vec![EntryTag::NONE], ..plain.clone() },
             Entries { tags: vec![EntryTag::NONE; 3], ..plain.clone() },
             Entries { previous_digest: None, ..plain.clone() },
+            Entries { conditions: vec![(1, Condition::Members(MemberDigest([2; 8])))], ..plain.clone() },
             Entries { operations: vec![Operation::Suspend; 2], ..plain.clone() },
             Entries { operations: Vec::new(), tags: Vec::new(), ..plain.clone() },
         ];

@@ -1,16 +1,15 @@
 //! Vendor identities, and the takings of a stall.
 
+use huddle_ledger::PrepareError;
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed};
-use huddle_ledger::{PrepareError, Proof, verify_proof_file};
 use huddle_types::{
-    AccountId, Amount, BearerTicket, Currency, DirectVerifier, Genesis, GroupVersion, InvalidGenesis, Item, Memo,
-    Operation, Position, Price, Purchase, PurchaseTerms, Rejection, SecretKey, Transfer, TransferDetails,
-    VendorIdentity,
+    AccountId, Amount, BearerTicket, Currency, Genesis, GroupVersion, InvalidGenesis, Item, Memo, Operation, Position,
+    Rejection, SecretKey, Transfer, VendorIdentity,
 };
 
-use crate::support::{ALICE, BOB, CAROL, assert_every_snapshot_resumes, create_funded_group, list_balances};
+use crate::support::{ALICE, BOB, CAROL, assert_every_snapshot_resumes, list_balances};
 
-fn derive_operator_key() -> SecretKey {
+pub fn derive_operator_key() -> SecretKey {
     derive_seed("operator", 0).to_secret_key()
 }
 
@@ -210,58 +209,4 @@ fn idle_stall_has_one_voter_or_at_least_four_after_any_joins_sleeps_and_leaves()
             assert_every_snapshot_resumes(&group);
         }
     }
-}
-
-fn pay_price(
-    group: &mut TestGroup,
-    payer: AccountId,
-    Price { amount, reference: memo }: Price,
-) -> Result<(), Rejection> {
-    let transfer = Transfer::new(FOUNDER, amount, TransferDetails { memo, ..Default::default() });
-    let terms = PurchaseTerms { draws: Vec::new(), deadline_s: group.ledger.get_block_clock_s() + 60 };
-    group.submit_operation(payer, Operation::Purchase(Box::new(Purchase { transfer, terms })))
-}
-
-#[test]
-fn second_payer_of_a_price_code_is_rejected_only_once_the_group_tracks_codes() {
-    let mut group = create_funded_group(3);
-    let order = || Price { amount: 5, reference: "price:tacos".parse().unwrap() };
-    [ALICE, BOB].into_iter().for_each(|payer| pay_price(&mut group, payer, Price::new(5, 0)).unwrap());
-    group.carry_item(Item::TrackPriceCodes);
-    for (payer, price, expected) in [
-        (BOB, Price::new(2000, 1), Err(Rejection::InsufficientFunds)),
-        (BOB, Price::new(4, 1), Ok(())),
-        (ALICE, Price::new(5, 1), Ok(())),
-        (BOB, Price::new(5, 1), Err(Rejection::PriceCodePaid)),
-        (ALICE, Price::new(5, 1), Ok(())),
-        (BOB, Price::new(5, 2), Ok(())),
-        (ALICE, order(), Ok(())),
-        (BOB, order(), Ok(())),
-    ] {
-        assert_eq!(pay_price(&mut group, payer, price.clone()), expected, "{payer:?} {price:?}");
-        group.carry_item(Item::TrackPriceCodes);
-        group.certify_checkpoint();
-    }
-    assert_every_snapshot_resumes(&group);
-    let file = Proof::Statement(Box::new(group.export_statement())).to_json();
-    verify_proof_file(file.as_bytes(), None, &DirectVerifier).unwrap();
-}
-
-#[test]
-fn group_tracks_the_last_256_paid_price_codes() {
-    let mut group = create_funded_group(3);
-    group.carry_item(Item::TrackPriceCodes);
-    (0..=256).for_each(|salt| pay_price(&mut group, ALICE, Price::new(1, salt)).unwrap());
-    assert_eq!(pay_price(&mut group, BOB, Price::new(1, 1)), Err(Rejection::PriceCodePaid));
-    assert_eq!(pay_price(&mut group, BOB, Price::new(1, 0)), Ok(()));
-}
-
-#[test]
-#[should_panic(expected = "bug 210")]
-fn second_payer_of_a_price_code_is_rejected_after_1000_later_codes() {
-    let mut group = create_funded_group(3);
-    group.carry_item(Item::TrackPriceCodes);
-    (0..1000).for_each(|salt| pay_price(&mut group, ALICE, Price::new(1, salt)).unwrap());
-    pay_price(&mut group, BOB, Price::new(1, 1000)).unwrap();
-    assert_eq!(pay_price(&mut group, BOB, Price::new(1, 0)), Err(Rejection::PriceCodePaid), "bug 210");
 }
